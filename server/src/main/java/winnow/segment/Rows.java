@@ -1,0 +1,21 @@
+package winnow.segment;
+
+import winnow.row.Batch;
+
+/**
+ * The raw rows of one extent, whether in a log or a segment, losers included. Safe from any thread.
+ * Columns are named by position in the table, below {@link #columnCount}. Damaged bytes raise
+ * DATA_CORRUPTED and are never returned.
+ */
+public interface Rows {
+  int rows();
+
+  /** How many columns the table had when these rows were written. */
+  int columnCount();
+
+  /** Rows {@code [from, to)}. */
+  Batch read(int[] columns, int from, int to);
+
+  /** The rows at {@code offsets[0..count)}, which ascend. */
+  Batch fetch(int[] columns, int[] offsets, int count);
+}
