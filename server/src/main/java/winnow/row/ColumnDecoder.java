@@ -1,0 +1,190 @@
+package winnow.row;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads what {@link ColumnEncoder} wrote, which must have passed its checksum. An instance joins
+ * rows of several encoded LONGS or BYTES columns into one column.
+ */
+public final class ColumnDecoder {
+  private static final byte[] NO_BYTES = {};
+  private static final int[] NO_INTS = {};
+  private static final long[] NO_LONGS = {};
+
+  private final int capacity;
+  private long[] longs = NO_LONGS;
+  private int[] offsets = NO_INTS;
+  private byte[] data = NO_BYTES;
+  private boolean @Nullable [] nulls;
+  private int size;
+
+  /** Where the parts of one encoded column lie. */
+  private record Layout(int form, int nullsAt, int width, long least, int packedAt, int restAt) {
+    static Layout of(byte[] bytes, int start, int rows) {
+      boolean hasNulls = (bytes[start] & ColumnEncoder.HAS_NULLS) != 0;
+      int at = start + 1 + (hasNulls ? Math.ceilDiv(rows, Byte.SIZE) : 0);
+      int packedAt = at + ColumnEncoder.PACKED_HEADER_BYTES;
+      return new Layout(
+          bytes[start] & (ColumnEncoder.HAS_NULLS - 1),
+          hasNulls ? start + 1 : -1,
+          bytes[at],
+          LittleEndian.getLong(bytes, at + 1),
+          packedAt,
+          packedAt + bytes[at] * rows);
+    }
+
+    long value(byte[] bytes, int row) {
+      return least + LittleEndian.get(bytes, packedAt + row * width, width);
+    }
+
+    int sum(byte[] bytes, int from, int to) {
+      long sum = least * (to - from);
+      for (int row = from; width > 0 && row < to; row++) {
+        sum += LittleEndian.get(bytes, packedAt + row * width, width);
+      }
+      return (int) sum;
+    }
+
+    boolean isNull(byte[] bytes, int row) {
+      return nullsAt >= 0 && (bytes[nullsAt + (row >>> 3)] >> (row & 7) & 1) != 0;
+    }
+  }
+
+  /** A decoder that will be given exactly this many rows. */
+  public ColumnDecoder(int rows) {
+    this.capacity = rows;
+  }
+
+  /** Rows {@code [from, to)} of the column of {@code rows} rows that starts at {@code at}. */
+  public static Column decode(byte[] bytes, int at, int rows, int from, int to) {
+    Layout layout = Layout.of(bytes, at, rows);
+    ColumnDecoder decoder = new ColumnDecoder(to - from);
+    if (layout.form == ColumnEncoder.DICTIONARY) {
+      int[] codes = new int[to - from];
+      for (int row = from; row < to; row++) {
+        codes[row - from] = (int) layout.value(bytes, row);
+      }
+      int entries = LittleEndian.getInt(bytes, layout.restAt);
+      Column dictionary = decode(bytes, layout.restAt + Integer.BYTES, entries, 0, entries);
+      decoder.addNulls(bytes, layout, from, to);
+      return new DictColumn(codes, (BytesColumn) dictionary, decoder.nulls, to - from);
+    }
+    decoder.add(bytes, at, rows, from, to);
+    Column column = decoder.build();
+    return layout.form == ColumnEncoder.OBJECTS ? deserialize((BytesColumn) column) : column;
+  }
+
+  /** Adds rows {@code [from, to)} of the column of {@code rows} rows that starts at {@code at}. */
+  public void add(byte[] bytes, int at, int rows, int from, int to) {
+    Layout layout = open(bytes, at, rows);
+    if (layout.form == ColumnEncoder.LONGS) {
+      addLongs(bytes, layout, from, to);
+    } else {
+      addBytes(bytes, layout, layout.restAt + layout.sum(bytes, 0, from), from, to);
+    }
+  }
+
+  /** Adds the rows {@code picked[from..to)}, which ascend, each less {@code base}. */
+  public void pick(byte[] bytes, int at, int rows, int[] picked, int from, int to, int base) {
+    Layout layout = open(bytes, at, rows);
+    int passed = 0;
+    int start = layout.restAt;
+    for (int i = from; i < to; i++) {
+      int row = picked[i] - base;
+      if (layout.form == ColumnEncoder.LONGS) {
+        addLongs(bytes, layout, row, row + 1);
+      } else {
+        start += layout.sum(bytes, passed, row);
+        passed = row;
+        addBytes(bytes, layout, start, row, row + 1);
+      }
+    }
+  }
+
+  /** The column. At least one call, even for no rows, must have shown its form. */
+  public Column build() {
+    return offsets.length > 0
+        ? new BytesColumn(data, offsets, nulls, size)
+        : new LongColumn(longs, nulls, size);
+  }
+
+  private Layout open(byte[] bytes, int at, int rows) {
+    Layout layout = Layout.of(bytes, at, rows);
+    if (layout.form == ColumnEncoder.DICTIONARY) {
+      throw new IllegalArgumentException("a dictionary column cannot be joined to others");
+    }
+    if (layout.form == ColumnEncoder.LONGS && longs.length == 0) {
+      longs = new long[capacity];
+    } else if (layout.form != ColumnEncoder.LONGS && offsets.length == 0) {
+      offsets = new int[capacity + 1];
+    }
+    return layout;
+  }
+
+  private void addLongs(byte[] bytes, Layout layout, int from, int to) {
+    long[] out = longs;
+    int shift = size - from;
+    for (int row = from; row < to; row++) {
+      out[row + shift] = layout.value(bytes, row);
+    }
+    addNulls(bytes, layout, from, to);
+  }
+
+  private void addBytes(byte[] bytes, Layout layout, int source, int from, int to) {
+    int[] out = offsets;
+    int shift = size - from + 1;
+    int start = out[size];
+    int end = start;
+    for (int row = from; row < to; row++) {
+      end = Math.addExact(end, (int) layout.value(bytes, row));
+      out[row + shift] = end;
+    }
+    addNulls(bytes, layout, from, to);
+    if (end > data.length) {
+      data = Arrays.copyOf(data, roomFor(end));
+    }
+    System.arraycopy(bytes, source, data, start, end - start);
+  }
+
+  /** Room for all rows if the rest are like those so far, which a few big ones must not inflate. */
+  private int roomFor(int needed) {
+    long expected = (long) needed * capacity / size;
+    long generous = size == capacity ? needed : expected + expected / 16;
+    long cautious = Math.max(2L * needed, 64L * capacity);
+    return Math.clamp(Math.min(generous, cautious), needed, Integer.MAX_VALUE - 8);
+  }
+
+  /** Copies the NULLs, and counts the rows as added. */
+  private void addNulls(byte[] bytes, Layout layout, int from, int to) {
+    if (layout.nullsAt >= 0) {
+      if (nulls == null) {
+        nulls = new boolean[capacity];
+      }
+      for (int row = from; row < to; row++) {
+        nulls[size + row - from] = layout.isNull(bytes, row);
+      }
+    }
+    size += to - from;
+  }
+
+  private static ObjectColumn deserialize(BytesColumn column) {
+    @Nullable Object[] values = new Object[column.size()];
+    for (int row = 0; row < values.length; row++) {
+      if (!column.isNull(row)) {
+        ByteBuffer in = ByteBuffer.wrap(column.data(), column.offsets()[row], column.length(row));
+        if (in.get() == ColumnEncoder.DECIMAL) {
+          int scale = in.getInt();
+          values[row] =
+              new BigDecimal(new BigInteger(column.data(), in.position(), in.remaining()), scale);
+        } else {
+          values[row] = new Interval(in.getInt(), in.getInt(), in.getLong());
+        }
+      }
+    }
+    return new ObjectColumn(values, values.length);
+  }
+}
