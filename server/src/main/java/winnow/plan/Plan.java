@@ -1,0 +1,252 @@
+package winnow.plan;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import winnow.row.Table;
+import winnow.row.Type;
+
+/**
+ * A tree of relational operators. Plans are values: equal ones compute the same rows, and any can
+ * be sent to another node. An operator's expressions read the columns of its input.
+ */
+public sealed interface Plan {
+  /** The types of the columns that it yields. */
+  List<Type> types();
+
+  /** A plan whose rows come from outside the executor. */
+  sealed interface Leaf extends Plan {}
+
+  /** Which covered rows of a table are read. */
+  enum Mode {
+    WINNERS,
+    RAW,
+    EXCLUDED
+  }
+
+  /**
+   * The rows of a table that pass a filter.
+   *
+   * @param columns positions in the table, or the negative constants for hidden columns
+   * @param filter reads {@code columns}, by their place in that list; TRUE for all rows
+   */
+  record Scan(Table table, Mode mode, List<Integer> columns, Expr filter) implements Leaf {
+    public static final int SEQ = -1;
+    public static final int EXCLUDED = -2;
+    public static final int WINNER_SEQ = -3;
+    public static final int DIFFERS = -4;
+
+    public static Type typeOf(Table table, int column) {
+      return switch (column) {
+        case SEQ, WINNER_SEQ -> Type.INT8;
+        case EXCLUDED, DIFFERS -> Type.BOOL;
+        default -> table.fields().get(column).type();
+      };
+    }
+
+    @Override
+    public List<Type> types() {
+      return columns.stream().map(column -> typeOf(table, column)).toList();
+    }
+  }
+
+  /** All columns of a system table. */
+  record SystemScan(String schema, String name, List<Type> types) implements Leaf {}
+
+  /** Rows that were computed elsewhere, such as a fragment's answers. The id is its maker's. */
+  record Input(int id, List<Type> types) implements Leaf {}
+
+  /** Rows of expressions that read no column. SELECT without FROM has one empty row. */
+  record Values(List<List<Expr>> rows, List<Type> types) implements Plan {}
+
+  /** {@code generate_series}. The expressions read no column. */
+  record Series(Expr start, Expr stop, Expr step) implements Plan {
+    @Override
+    public List<Type> types() {
+      return List.of(start.type());
+    }
+  }
+
+  record Filter(Plan input, Expr condition) implements Plan {
+    @Override
+    public List<Type> types() {
+      return input.types();
+    }
+  }
+
+  record Project(Plan input, List<Expr> outputs) implements Plan {
+    @Override
+    public List<Type> types() {
+      return Expr.types(outputs);
+    }
+  }
+
+  /** Whether an aggregate takes rows or partial states, and yields states or results. */
+  enum Phase {
+    COMPLETE,
+    PARTIAL,
+    MERGE,
+    FINAL;
+
+    public boolean takesStates() {
+      return this == MERGE || this == FINAL;
+    }
+
+    public boolean yieldsStates() {
+      return this == PARTIAL || this == MERGE;
+    }
+  }
+
+  /**
+   * GROUP BY, or DISTINCT when it has no calls. It yields the keys, then each call's result or
+   * state. A phase that takes states reads that same layout, and uses its expressions only for
+   * their types. A phase that yields states may yield a group more than once.
+   */
+  record Aggregate(Plan input, List<Expr> keys, List<AggregateCall> calls, Phase phase)
+      implements Plan {
+    /** Another phase of the same aggregate. */
+    public Aggregate as(Phase other, Plan source) {
+      return new Aggregate(source, keys, calls, other);
+    }
+
+    @Override
+    public List<Type> types() {
+      List<Type> types = new ArrayList<>(Expr.types(keys));
+      calls.forEach(
+          call -> types.addAll(phase.yieldsStates() ? call.state() : List.of(call.type())));
+      return List.copyOf(types);
+    }
+  }
+
+  record Sort(Plan input, List<SortKey> keys) implements Plan {
+    @Override
+    public List<Type> types() {
+      return input.types();
+    }
+  }
+
+  /**
+   * LIMIT and OFFSET, as bigint expressions that read no column; absent or NULL means none. Over a
+   * sort it runs as a top-N.
+   */
+  record Limit(Plan input, @Nullable Expr count, @Nullable Expr offset) implements Plan {
+    @Override
+    public List<Type> types() {
+      return input.types();
+    }
+  }
+
+  /** SEMI and ANTI yield only the left columns. */
+  enum JoinKind {
+    INNER,
+    LEFT,
+    RIGHT,
+    FULL,
+    SEMI,
+    ANTI;
+
+    public boolean yieldsRight() {
+      return this != SEMI && this != ANTI;
+    }
+  }
+
+  /**
+   * An equality of a join, made by {@code exec.Typing}. Each expression reads its own side.
+   *
+   * @param nullsMatch IS NOT DISTINCT FROM, rather than =
+   */
+  record JoinKey(Expr left, Expr right, boolean nullsMatch) {}
+
+  /**
+   * The left columns, then the right. The right side is held in a hash table, so it should be the
+   * smaller.
+   *
+   * @param residual the rest of the condition, over the columns of both sides; TRUE for none
+   */
+  record Join(JoinKind kind, Plan left, Plan right, List<JoinKey> keys, Expr residual)
+      implements Plan {
+    @Override
+    public List<Type> types() {
+      return kind.yieldsRight()
+          ? Stream.concat(left.types().stream(), right.types().stream()).toList()
+          : left.types();
+    }
+  }
+
+  /** UNION ALL of inputs that have the same types. */
+  record Union(List<Plan> inputs) implements Plan {
+    @Override
+    public List<Type> types() {
+      return inputs.getFirst().types();
+    }
+  }
+
+  /** The input's columns, then one for each call. It sorts its input itself. */
+  record Window(Plan input, List<Expr> partition, List<SortKey> order, List<WindowCall> calls)
+      implements Plan {
+    @Override
+    public List<Type> types() {
+      return Stream.concat(input.types().stream(), calls.stream().map(WindowCall::type)).toList();
+    }
+  }
+
+  default List<Plan> children() {
+    List<Plan> children = new ArrayList<>();
+    mapChildren(
+        child -> {
+          children.add(child);
+          return child;
+        });
+    return children;
+  }
+
+  /** A copy with each direct input replaced. */
+  default Plan mapChildren(UnaryOperator<Plan> change) {
+    return map(change, UnaryOperator.identity());
+  }
+
+  /** A copy with each direct input, and each of this operator's own expressions, replaced. */
+  default Plan map(UnaryOperator<Plan> child, UnaryOperator<Expr> expr) {
+    return switch (this) {
+      case Scan p -> new Scan(p.table, p.mode, p.columns, expr.apply(p.filter));
+      case SystemScan _, Input _ -> this;
+      case Values p ->
+          new Values(p.rows.stream().map(row -> Expr.map(row, expr)).toList(), p.types);
+      case Series p -> new Series(expr.apply(p.start), expr.apply(p.stop), expr.apply(p.step));
+      case Filter p -> new Filter(child.apply(p.input), expr.apply(p.condition));
+      case Project p -> new Project(child.apply(p.input), Expr.map(p.outputs, expr));
+      case Aggregate p ->
+          new Aggregate(
+              child.apply(p.input),
+              Expr.map(p.keys, expr),
+              p.calls.stream().map(call -> call.mapExprs(expr)).toList(),
+              p.phase);
+      case Sort p -> new Sort(child.apply(p.input), SortKey.map(p.keys, expr));
+      case Limit p ->
+          new Limit(
+              child.apply(p.input),
+              p.count == null ? null : expr.apply(p.count),
+              p.offset == null ? null : expr.apply(p.offset));
+      case Join p ->
+          new Join(
+              p.kind,
+              child.apply(p.left),
+              child.apply(p.right),
+              p.keys.stream()
+                  .map(
+                      key ->
+                          new JoinKey(expr.apply(key.left), expr.apply(key.right), key.nullsMatch))
+                  .toList(),
+              expr.apply(p.residual));
+      case Union p -> new Union(p.inputs.stream().map(child).toList());
+      case Window p ->
+          new Window(
+              child.apply(p.input),
+              Expr.map(p.partition, expr),
+              SortKey.map(p.order, expr),
+              p.calls.stream().map(call -> call.mapExprs(expr)).toList());
+    };
+  }
+}
