@@ -1,0 +1,21 @@
+package winnow.lab;
+
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The commands that measure and test Winnow. */
+@Command(
+    name = "winnow",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    scope = ScopeType.INHERIT,
+    subcommands = {})
+public final class Lab {
+  private Lab() {}
+
+  public static void main(String[] arguments) {
+    System.exit(
+        new CommandLine(new Lab()).setCaseInsensitiveEnumValuesAllowed(true).execute(arguments));
+  }
+}

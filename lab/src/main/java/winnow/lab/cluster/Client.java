@@ -1,0 +1,100 @@
+package winnow.lab.cluster;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** One thread's connection, which moves to the next node after a failure. */
+public final class Client implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofSeconds(90);
+  private static final Duration PAUSE = Duration.ofMillis(50);
+
+  /** Work that is safe to repeat. */
+  public interface Call<T> {
+    T on(Connection connection) throws SQLException;
+  }
+
+  private final Endpoints endpoints;
+  private final int answerTimeoutSeconds;
+  private int node;
+  private long failures;
+  private @Nullable Connection connection;
+
+  public Client(Endpoints endpoints, int firstNode, int answerTimeoutSeconds) {
+    this.endpoints = endpoints;
+    this.node = Math.floorMod(firstNode, endpoints.size());
+    this.answerTimeoutSeconds = answerTimeoutSeconds;
+  }
+
+  /** Whether the SQLSTATE says that the same statement may succeed later or elsewhere. */
+  public static boolean isRetryable(SQLException failure) {
+    String state = String.valueOf(failure.getSQLState());
+    return !state.equals("08P01") && state.matches("(08|40|53|57P|58).*");
+  }
+
+  /** The node that the next call goes to. */
+  public int node() {
+    return node;
+  }
+
+  public long failures() {
+    return failures;
+  }
+
+  /** Makes one attempt. */
+  public <T> T once(Call<T> call) throws SQLException {
+    try {
+      if (connection == null) {
+        connection = endpoints.connect(node, answerTimeoutSeconds);
+      }
+      return call.on(connection);
+    } catch (SQLException failure) {
+      failures++;
+      moveOn();
+      throw failure;
+    }
+  }
+
+  /** Tries node after node, until one answers or the error is not worth a retry. */
+  public <T> T retrying(Call<T> call) throws SQLException {
+    long start = System.nanoTime();
+    for (int attempt = 0; ; attempt++) {
+      try {
+        return once(call);
+      } catch (SQLException failure) {
+        if (!isRetryable(failure) || System.nanoTime() - start > PATIENCE.toNanos()) {
+          throw failure;
+        }
+        LockSupport.parkNanos(attempt == 0 ? 0 : PAUSE.toNanos());
+      }
+    }
+  }
+
+  public void execute(String sql) throws SQLException {
+    retrying(
+        open -> {
+          Sql.execute(open, sql);
+          return sql;
+        });
+  }
+
+  public void moveOn() {
+    close();
+    node = (node + 1) % endpoints.size();
+  }
+
+  @Override
+  public void close() {
+    Connection old = connection;
+    connection = null;
+    try {
+      if (old != null) {
+        old.abort(Runnable::run);
+      }
+    } catch (SQLException alreadyBroken) {
+      // Nothing is left to release.
+    }
+  }
+}

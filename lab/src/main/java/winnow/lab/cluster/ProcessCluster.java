@@ -1,0 +1,199 @@
+package winnow.lab.cluster;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/** Node processes on loopback, driven only through the documented command line and pid files. */
+public final class ProcessCluster implements AutoCloseable {
+  /** The ports of one node lie this far apart. */
+  public static final int PORT_STRIDE = 1000;
+
+  private static final int PORTS_PER_NODE = 4;
+  private static final int ROOM_TO_GROW = 4;
+
+  private final Path dir;
+  private final int port;
+  private final Map<String, String> environment;
+  private final Thread cleanUp = new Thread(this::killAll);
+  private volatile int nodes;
+
+  /** Starts nothing yet. The environment is added to that of every node. */
+  public ProcessCluster(Path dir, int nodes, int port, Map<String, String> environment) {
+    this.dir = dir.toAbsolutePath();
+    this.nodes = nodes;
+    this.port = port;
+    this.environment = environment;
+    Runtime.getRuntime().addShutdownHook(cleanUp);
+  }
+
+  /** Starts a small cluster on free ports. Settings are {@code name=value}. */
+  public static ProcessCluster start(Path dir, int nodes, String... settings) throws IOException {
+    return new ProcessCluster(dir, nodes, freePort(nodes), Map.of()).up("768m", List.of(settings));
+  }
+
+  /** A base port below the ephemeral range, with every port that the nodes need free. */
+  public static int freePort(int nodes) {
+    while (true) {
+      int base = ThreadLocalRandom.current().nextInt(15_000, 28_000);
+      if (IntStream.range(0, PORTS_PER_NODE * (nodes + ROOM_TO_GROW))
+          .allMatch(i -> isFree(base + i % PORTS_PER_NODE * PORT_STRIDE + i / PORTS_PER_NODE))) {
+        return base;
+      }
+    }
+  }
+
+  private static boolean isFree(int port) {
+    try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return socket.isBound();
+    } catch (IOException taken) {
+      return false;
+    }
+  }
+
+  /** Founds the cluster, or resumes it, and returns when it serves. */
+  public ProcessCluster up(String memory, List<String> settings) throws IOException {
+    List<String> words = new ArrayList<>(List.of("cluster", "up", "--dir=" + dir));
+    words.addAll(List.of("--nodes=" + nodes, "--port=" + port, "--memory=" + memory));
+    settings.forEach(setting -> words.add("--set=" + setting));
+    winnow(words.toArray(String[]::new));
+    return this;
+  }
+
+  /** Starts a node again, or adds the next one. */
+  public void start(int node) throws IOException {
+    nodes = Math.max(nodes, node + 1);
+    winnow("cluster", "start", "--dir=" + dir, "--node=" + node);
+  }
+
+  /** Runs a {@code winnow} command and returns its output. Fails unless it exits with 0. */
+  public String winnow(String... arguments) throws IOException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), "winnow.cli.Main"));
+    command.addAll(List.of(arguments));
+    return run(command, environment);
+  }
+
+  /** Runs any program and returns its output. Fails unless it exits with 0. */
+  public static String run(List<String> command, Map<String, String> environment)
+      throws IOException {
+    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+    builder.environment().putAll(environment);
+    Process process = builder.start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    if (process.onExit().join().exitValue() != 0) {
+      throw new IOException(command.getFirst() + " failed: " + output);
+    }
+    return output;
+  }
+
+  public int nodes() {
+    return nodes;
+  }
+
+  public Path dir() {
+    return dir;
+  }
+
+  public Path folder(int node) {
+    return dir.resolve("node-" + node);
+  }
+
+  public Endpoints endpoints() {
+    List<String> hosts =
+        IntStream.range(0, nodes).mapToObj(i -> "127.0.0.1:" + (port + i)).toList();
+    return new Endpoints(hosts, "winnow", "", "winnow", "");
+  }
+
+  public Connection connect(int node) throws SQLException {
+    return endpoints().connect(node);
+  }
+
+  /** The node's process, if it runs. A stale pid file names no process of ours. */
+  public Optional<ProcessHandle> process(int node) {
+    try {
+      String pid = Files.readString(dir.resolve("node-" + node + ".pid")).strip();
+      return ProcessHandle.of(Long.parseLong(pid)).filter(this::isNode);
+    } catch (IOException | NumberFormatException notStarted) {
+      return Optional.empty();
+    }
+  }
+
+  private boolean isNode(ProcessHandle process) {
+    try {
+      // The JDK cuts a long command line short, and takes an unreaped process for a live one.
+      return Files.readString(Path.of("/proc/" + process.pid(), "cmdline")).contains(dir + "/");
+    } catch (IOException noProcFolder) {
+      return process.info().commandLine().orElse("").contains(dir + "/");
+    }
+  }
+
+  /** Sends SIGKILL to all these nodes at once, and waits until they are gone. */
+  public void kill(int... victims) {
+    List<ProcessHandle> processes =
+        IntStream.of(victims).mapToObj(this::process).flatMap(Optional::stream).toList();
+    processes.forEach(ProcessHandle::destroyForcibly);
+    processes.forEach(ProcessCluster::awaitEnd);
+  }
+
+  private static void awaitEnd(ProcessHandle process) {
+    // The threads of a killed process end, and its sockets close, well before it is reaped.
+    while (process.isAlive()) {
+      String[] threads = Path.of("/proc/" + process.pid(), "task").toFile().list();
+      if (threads != null && threads.length <= 1) {
+        return;
+      }
+      Pause.millis(5);
+    }
+  }
+
+  public void killAll() {
+    kill(IntStream.range(0, nodes).toArray());
+  }
+
+  public void pause(int node) {
+    signal("STOP", node);
+  }
+
+  public void resume(int node) {
+    signal("CONT", node);
+  }
+
+  /** Sends a signal, such as TERM, if the node runs. */
+  public void signal(String name, int node) {
+    Optional<ProcessHandle> process = process(node);
+    try {
+      if (process.isPresent()) {
+        run(List.of("sh", "-c", "kill -" + name + " " + process.get().pid() + " || :"), Map.of());
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Leaves the nodes running when this program ends. */
+  public void detach() {
+    Runtime.getRuntime().removeShutdownHook(cleanUp);
+  }
+
+  /** Kills the nodes. Their folders stay. */
+  @Override
+  public void close() {
+    killAll();
+    detach();
+  }
+}
