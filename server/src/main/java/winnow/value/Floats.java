@@ -1,0 +1,90 @@
+package winnow.value;
+
+import java.math.BigDecimal;
+import java.util.Locale;
+import winnow.row.Kind;
+import winnow.row.Type;
+
+/** Reals and doubles to and from text. */
+final class Floats {
+  /** Up to here a double holds every whole number, so one division rounds correctly. */
+  private static final int EXACT_DIGITS = 15;
+
+  private Floats() {}
+
+  static ValueReader reader(Type type) {
+    Kind kind = type.kind();
+    return (bytes, from, to, into) -> {
+      double value = kind == Kind.FLOAT8 ? plain(bytes, from, to) : Double.NaN;
+      into.addLong(
+          Double.doubleToLongBits(Double.isNaN(value) ? parse(kind, bytes, from, to) : value));
+    };
+  }
+
+  /** The value of a few digits with no exponent, else NaN. */
+  private static double plain(byte[] bytes, int from, int to) {
+    int first = from < to && bytes[from] == '-' ? from + 1 : from;
+    int point = -1;
+    long digits = 0;
+    for (int at = first; at < to; at++) {
+      if (bytes[at] >= '0' && bytes[at] <= '9') {
+        digits = digits * 10 + bytes[at] - '0';
+      } else if (bytes[at] == '.' && point < 0) {
+        point = at;
+      } else {
+        return Double.NaN;
+      }
+    }
+    int count = point < 0 ? to - first : to - first - 1;
+    if (count == 0 || count > EXACT_DIGITS) {
+      return Double.NaN;
+    }
+    double value = (double) digits / (double) Numerics.powerOfTen(point < 0 ? 0 : to - point - 1);
+    return first == from ? value : -value;
+  }
+
+  private static double parse(Kind kind, byte[] bytes, int from, int to) {
+    String text = Bytes.trimmed(bytes, from, to).toLowerCase(Locale.ROOT);
+    if (NumericReader.NOT_FINITE.matcher(text).matches()) {
+      if (text.endsWith("nan")) {
+        return Double.NaN;
+      }
+      return text.startsWith("-") ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;
+    }
+    if (!NumericReader.DECIMAL.matcher(text).matches()) {
+      throw ValueErrors.syntax(kind, bytes, from, to);
+    }
+    double value = kind == Kind.FLOAT4 ? Float.parseFloat(text) : Double.parseDouble(text);
+    boolean vanished =
+        value == 0 && text.chars().takeWhile(c -> c != 'e').anyMatch(c -> c >= '1' && c <= '9');
+    if (vanished || Double.isInfinite(value)) {
+      throw ValueErrors.range(kind, bytes, from, to);
+    }
+    return value;
+  }
+
+  /** Writes the shortest digits that read back as the same value. */
+  static void write(Type type, long bits, ByteSink out) {
+    double value = Double.longBitsToDouble(bits);
+    if (!Double.isFinite(value)) {
+      out.putText(Double.toString(value));
+      return;
+    }
+    if (bits < 0) {
+      out.put('-');
+    }
+    boolean single = type.kind() == Kind.FLOAT4;
+    double size = Math.abs(value);
+    BigDecimal shortest =
+        new BigDecimal(single ? Float.toString((float) size) : Double.toString(size))
+            .stripTrailingZeros();
+    int exponent = shortest.precision() - shortest.scale() - 1;
+    if (exponent >= -4 && exponent < (single ? 6 : EXACT_DIGITS)) {
+      out.putText(shortest.toPlainString());
+      return;
+    }
+    out.putText(shortest.scaleByPowerOfTen(-exponent).toPlainString());
+    out.putText(exponent < 0 ? "e-" : "e+");
+    out.putDecimal(Math.abs(exponent), 2);
+  }
+}
