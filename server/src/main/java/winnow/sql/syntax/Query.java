@@ -1,0 +1,82 @@
+package winnow.sql.syntax;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import winnow.row.SqlState;
+import winnow.row.WinnowException;
+import winnow.sql.syntax.Term.Ordering;
+
+/** A query as written. */
+public record Query(
+    List<Query.With> with,
+    Query.Body body,
+    List<Ordering> order,
+    @Nullable Term limit,
+    @Nullable Term offset) {
+
+  public static final int MAX_COLUMNS = 1664;
+
+  public static WinnowException tooManyColumns() {
+    return new WinnowException(
+        new SqlState("54011"), "target lists can have at most " + MAX_COLUMNS + " entries");
+  }
+
+  public static Query of(Body body) {
+    return new Query(List.of(), body, List.of(), null, null);
+  }
+
+  /** One entry of a WITH clause. Under RECURSIVE it may refer to itself. */
+  public record With(String name, List<String> columns, Query query, boolean recursive) {}
+
+  /** A query without its WITH, ORDER BY and LIMIT. */
+  public sealed interface Body {}
+
+  /**
+   * A SELECT.
+   *
+   * @param distinctOn null without DISTINCT, and empty for DISTINCT on all columns
+   * @param groupingSets empty without GROUP BY; a plain GROUP BY is one set
+   */
+  public record Select(
+      @Nullable List<Term> distinctOn,
+      List<Item> items,
+      List<From> from,
+      @Nullable Term where,
+      List<List<Term>> groupingSets,
+      @Nullable Term having,
+      Map<String, Term.Window> windows)
+      implements Body {}
+
+  /** VALUES. */
+  public record Values(List<List<Term>> rows) implements Body {}
+
+  /** UNION, INTERSECT or EXCEPT of two or more queries, from left to right. */
+  public record SetOperation(String operator, boolean all, List<Query> inputs) implements Body {}
+
+  /** A query in parentheses that has clauses of its own. */
+  public record Nested(Query query) implements Body {}
+
+  /** One entry of a select list. */
+  public record Item(Term term, @Nullable String alias) {}
+
+  /** One entry of a FROM clause. */
+  public sealed interface From {}
+
+  /** A table or a WITH entry, by name. */
+  public record Named(@Nullable String schema, String name) implements From {}
+
+  /** A subquery. */
+  public record Derived(Query query, boolean lateral) implements From {}
+
+  /** A function that returns rows. */
+  public record Function(Term.Call call, boolean ordinality) implements From {}
+
+  /** {@code from AS name (columns)}. */
+  public record Aliased(From from, String name, List<String> columns) implements From {}
+
+  /** A join: inner, left, right or full. A cross join is an inner one without a condition. */
+  public record Join(
+      String kind, From left, From right, @Nullable Term on, List<String> using, boolean natural)
+      implements From {}
+}

@@ -1,0 +1,314 @@
+package winnow.sql.syntax;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import winnow.row.SqlState;
+import winnow.row.WinnowException;
+import winnow.sql.syntax.Query.From;
+import winnow.sql.syntax.Query.Item;
+import winnow.sql.syntax.Token.Sort;
+
+/** Reads a query by PostgreSQL's grammar. */
+public final class QueryParser {
+  private final Tokens in;
+  private final TermParser terms;
+
+  public QueryParser(Tokens in) {
+    this.in = in;
+    this.terms = new TermParser(in, this);
+  }
+
+  /** Reads a query that ends the statement. */
+  public Query statement() {
+    Query query = query();
+    while (in.sees(";")) {
+      in.take();
+    }
+    in.expect(Sort.END);
+    return query;
+  }
+
+  boolean seesQuery() {
+    return in.sees("select") || in.sees("with") || in.sees("values", "(") || in.sees("table");
+  }
+
+  Query query() {
+    int level = in.descend();
+    List<Query.With> with = List.of();
+    if (in.accept("with")) {
+      boolean recursive = in.accept("recursive");
+      with = in.list(() -> with(recursive));
+    }
+    Query query = continued(primary());
+    in.ascend(level);
+    if (with.isEmpty()) {
+      return query;
+    }
+    Query inner = query.with().isEmpty() ? query : Query.of(new Query.Nested(query));
+    return new Query(with, inner.body(), inner.order(), inner.limit(), inner.offset());
+  }
+
+  /** Reads the set operations and clauses that may follow a query's first part. */
+  Query continued(Query first) {
+    Query query = intersections(first);
+    while (in.sees("union") || in.sees("except")) {
+      String operator = in.take().text();
+      boolean all = !in.accept("distinct") && in.accept("all");
+      List<Query> inputs = new ArrayList<>(List.of(query));
+      do {
+        inputs.add(intersections(primary()));
+      } while (operator.equals("union") && acceptUnion(all));
+      query = Query.of(new Query.SetOperation(operator, all, inputs));
+      in.descend();
+    }
+    return clauses(query);
+  }
+
+  private boolean acceptUnion(boolean all) {
+    return all
+        ? in.accept("union", "all")
+        : !in.sees("union", "all") && (in.accept("union", "distinct") || in.accept("union"));
+  }
+
+  private Query intersections(Query first) {
+    Query query = first;
+    while (in.accept("intersect")) {
+      boolean all = !in.accept("distinct") && in.accept("all");
+      query = Query.of(new Query.SetOperation("intersect", all, List.of(query, primary())));
+      in.descend();
+    }
+    return query;
+  }
+
+  /** As in PostgreSQL, clauses after a parenthesis belong to the query inside it. */
+  private Query clauses(Query query) {
+    List<Term.Ordering> order = query.order();
+    if (in.sees("order")) {
+      once(!order.isEmpty(), "ORDER BY");
+      order = terms.orderBy();
+    }
+    Term limit = query.limit();
+    Term offset = query.offset();
+    while (in.sees("limit") || in.sees("fetch") || in.sees("offset")) {
+      if (in.accept("offset")) {
+        once(offset != null, "OFFSET");
+        offset = terms.term();
+        acceptRows();
+      } else {
+        once(limit != null, "LIMIT");
+        limit = limit();
+      }
+    }
+    if (in.sees("for") && !in.accept("for", "read", "only")) {
+      throw Tokens.unsupported("a locking clause (FOR UPDATE, FOR SHARE)");
+    }
+    return new Query(query.with(), query.body(), order, limit, offset);
+  }
+
+  private static void once(boolean seen, String clause) {
+    if (seen) {
+      throw new WinnowException(
+          SqlState.SYNTAX_ERROR, "multiple " + clause + " clauses not allowed");
+    }
+  }
+
+  private boolean acceptRows() {
+    return in.accept("rows") || in.accept("row");
+  }
+
+  private Term limit() {
+    if (in.accept("limit")) {
+      return in.accept("all") ? new Term.Null() : terms.term();
+    }
+    if (!in.accept("fetch", "next")) {
+      in.expect("fetch", "first");
+    }
+    Term count = in.sees("row") || in.sees("rows") ? new Term.Numeral("1") : terms.term();
+    if (!acceptRows()) {
+      throw in.unexpected();
+    }
+    if (in.sees("with", "ties")) {
+      throw Tokens.unsupported("FETCH ... WITH TIES");
+    }
+    in.expect("only");
+    return count;
+  }
+
+  private Query.With with(boolean recursive) {
+    String name = in.name();
+    List<String> columns = columnNames();
+    in.expect("as");
+    if (!in.accept("not", "materialized")) {
+      in.accept("materialized");
+    }
+    return new Query.With(name, columns, in.inParentheses(this::query), recursive);
+  }
+
+  private List<String> columnNames() {
+    return in.sees("(") ? in.inParentheses(() -> in.list(in::name)) : List.of();
+  }
+
+  private Query primary() {
+    if (in.sees("(")) {
+      return in.inParentheses(this::query);
+    }
+    if (in.accept("values")) {
+      return Query.of(new Query.Values(in.list(() -> in.inParentheses(terms::terms))));
+    }
+    if (in.accept("table")) {
+      List<Item> all = List.of(new Item(new Term.Star(List.of()), null));
+      return Query.of(
+          new Query.Select(null, all, List.of(table()), null, List.of(), null, Map.of()));
+    }
+    for (String change : List.of("insert", "update", "delete")) {
+      if (in.sees(change)) {
+        throw Tokens.unsupported(change + " inside a query");
+      }
+    }
+    in.expect("select");
+    return Query.of(select());
+  }
+
+  private Query.Select select() {
+    List<Term> distinctOn = null;
+    if (!in.accept("all") && in.accept("distinct")) {
+      distinctOn = in.accept("on") ? in.inParentheses(terms::terms) : List.of();
+    }
+    boolean noItems = distinctOn == null && (in.sees("from") || in.peek().sort() == Sort.END);
+    List<Item> items = noItems ? List.of() : in.list(this::item);
+    if (in.sees("into")) {
+      throw Tokens.unsupported("SELECT INTO");
+    }
+    List<From> from = in.accept("from") ? in.list(this::from) : List.of();
+    Term where = in.accept("where") ? terms.term() : null;
+    List<List<Term>> sets =
+        in.accept("group", "by") ? new GroupingParser(in, terms).sets() : List.of();
+    Term having = in.accept("having") ? terms.term() : null;
+    return new Query.Select(distinctOn, items, from, where, sets, having, windows());
+  }
+
+  private Map<String, Term.Window> windows() {
+    if (!in.accept("window")) {
+      return Map.of();
+    }
+    Map<String, Term.Window> windows = new HashMap<>();
+    do {
+      String name = in.name();
+      in.expect("as");
+      if (windows.put(name, terms.calls().window()) != null) {
+        throw new WinnowException(
+            new SqlState("42P20"), "window \"" + name + "\" is already defined");
+      }
+    } while (in.accept(","));
+    return windows;
+  }
+
+  private Item item() {
+    if (in.accept("*")) {
+      return new Item(new Term.Star(List.of()), null);
+    }
+    Term term = terms.term();
+    Token next = in.peek();
+    boolean bare =
+        next.sort() == Sort.QUOTED_NAME
+            || (next.sort() == Sort.WORD && Keywords.mayLabelWithoutAs(next.text()));
+    return new Item(term, bare || in.accept("as") ? in.label() : null);
+  }
+
+  private From from() {
+    int level = in.descend();
+    From from = joins(source());
+    in.ascend(level);
+    return from;
+  }
+
+  private From joins(From first) {
+    From left = first;
+    while (true) {
+      boolean cross = in.accept("cross");
+      boolean natural = !cross && in.accept("natural");
+      String kind = cross ? "inner" : joinKind();
+      if (kind == null && !natural) {
+        return left;
+      }
+      in.expect("join");
+      in.descend();
+      From right = cross || natural ? source() : from();
+      Term on = null;
+      List<String> using = List.of();
+      if (!cross && !natural) {
+        if (in.accept("using")) {
+          using = in.inParentheses(() -> in.list(in::name));
+        } else {
+          in.expect("on");
+          on = terms.term();
+        }
+      }
+      left = new Query.Join(kind == null ? "inner" : kind, left, right, on, using, natural);
+    }
+  }
+
+  private @Nullable String joinKind() {
+    if (in.sees("join") || in.accept("inner")) {
+      return "inner";
+    }
+    if (in.sees("left") || in.sees("right") || in.sees("full")) {
+      String kind = in.take().text();
+      in.accept("outer");
+      return kind;
+    }
+    return null;
+  }
+
+  private From source() {
+    boolean lateral = in.accept("lateral");
+    From source;
+    if (in.sees("(")) {
+      source = in.inParentheses(() -> nested(lateral));
+    } else if (in.peek(1).is("(") || (in.peek(1).is(".") && in.peek(3).is("("))) {
+      List<String> name = new ArrayList<>(List.of(in.label()));
+      if (in.accept(".")) {
+        name.add(in.label());
+      }
+      source = new Query.Function(terms.calls().call(name), in.accept("with", "ordinality"));
+    } else {
+      source = table();
+    }
+    if (in.accept("as") || in.seesName()) {
+      source = new Query.Aliased(source, in.name(), columnNames());
+    }
+    if (in.sees("tablesample")) {
+      throw Tokens.unsupported("TABLESAMPLE");
+    }
+    return source;
+  }
+
+  private From nested(boolean lateral) {
+    if (seesQuery()) {
+      return new Query.Derived(query(), lateral);
+    }
+    From inner = from();
+    if (inner instanceof Query.Derived derived) {
+      return new Query.Derived(continued(derived.query()), lateral);
+    }
+    if (!(inner instanceof Query.Join)) {
+      throw in.unexpected();
+    }
+    return inner;
+  }
+
+  /** There is one database, so its name before a schema says nothing. */
+  private From table() {
+    in.accept("only");
+    String schema = null;
+    String name = in.name();
+    for (int dots = 0; dots < 2 && in.accept("."); dots++) {
+      schema = name;
+      name = in.label();
+    }
+    return new Query.Named(schema, name);
+  }
+}
