@@ -42,6 +42,20 @@ public record Cluster(
     return Math.max(tolerance() + 1, Math.min(USUAL_COPIES, active().size()));
   }
 
+  /** The ids of the members that vote, in order. */
+  public List<Integer> voters() {
+    return members.values().stream().filter(Member::voter).map(Member::id).toList();
+  }
+
+  public int wantedVoters() {
+    return 2 * tolerance() + 1;
+  }
+
+  /** Whether enough active members vote for the ledger to outlive any F of them. */
+  public boolean hasItsVoters() {
+    return active().stream().filter(Member::voter).count() >= wantedVoters();
+  }
+
   public Cluster with(Member member) {
     return new Cluster(id, hashSeed, chosenTolerance, members.plus(member.id(), member));
   }

@@ -21,6 +21,26 @@ public record Member(
     RETIRED
   }
 
+  Member at(Place changed) {
+    return new Member(id, identity, changed, phase, up, writable, voter);
+  }
+
+  Member in(Phase changed) {
+    return new Member(id, identity, place, changed, up, writable, voter);
+  }
+
+  Member withUp(boolean changed) {
+    return new Member(id, identity, place, phase, changed, writable, voter);
+  }
+
+  Member withWritable(boolean changed) {
+    return new Member(id, identity, place, phase, up, changed, voter);
+  }
+
+  Member withVote(boolean changed) {
+    return new Member(id, identity, place, phase, up, writable, changed);
+  }
+
   /** Whether new copies of anything may be put here. */
   public boolean takesCopies() {
     return phase == Phase.ACTIVE && up && writable;

@@ -1,5 +1,6 @@
 package winnow.ledger;
 
+import java.util.List;
 import org.pcollections.TreePMap;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
@@ -31,7 +32,7 @@ public sealed interface MemberCommand extends Command {
       }
       for (Member old : cluster.members().values()) {
         if (old.place().link().equals(place.link())) {
-          cluster = cluster.with(inPhase(old, Member.Phase.RETIRED));
+          cluster = cluster.with(old.in(Member.Phase.RETIRED));
         }
       }
       int id = cluster.members().lastKey() + 1;
@@ -40,35 +41,101 @@ public sealed interface MemberCommand extends Command {
     }
   }
 
+  /** A member has come back, with its disk, at other addresses or in another zone. */
+  record Move(int member, Member.Place place) implements MemberCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      return put(state, find(state, member).at(place));
+    }
+  }
+
   record SetUp(int member, boolean up) implements MemberCommand {
     @Override
     public LedgerState apply(LedgerState state) {
-      Member m = find(state, member);
-      return put(
-          state,
-          new Member(m.id(), m.identity(), m.place(), m.phase(), up, m.writable(), m.voter()));
+      return put(state, find(state, member).withUp(up));
     }
   }
 
   record SetWritable(int member, boolean writable) implements MemberCommand {
     @Override
     public LedgerState apply(LedgerState state) {
-      Member m = find(state, member);
-      return put(
-          state,
-          new Member(m.id(), m.identity(), m.place(), m.phase(), m.up(), writable, m.voter()));
+      return put(state, find(state, member).withWritable(writable));
     }
   }
 
   record SetPhase(int member, Member.Phase phase) implements MemberCommand {
     @Override
     public LedgerState apply(LedgerState state) {
-      return put(state, inPhase(find(state, member), phase));
+      LedgerState next = put(state, find(state, member).in(phase));
+      if (next.cluster().active().isEmpty()) {
+        throw new WinnowException(
+            SqlState.WRONG_STATE,
+            "node " + member + " is the last active node",
+            "Add another node first.");
+      }
+      return next;
     }
   }
 
-  private static Member inPhase(Member m, Member.Phase phase) {
-    return new Member(m.id(), m.identity(), m.place(), phase, m.up(), m.writable(), m.voter());
+  /** Ends a drain, provided that nothing has been put on the member since the proposer looked. */
+  record RetireDrained(int member) implements MemberCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      if (!isDue(state)) {
+        throw new WinnowException(SqlState.WRONG_STATE, "node " + member + " is not drained");
+      }
+      return put(state, find(state, member).in(Member.Phase.RETIRED));
+    }
+
+    /** Whether the member is draining, and holds no vote, key range or rows. */
+    public boolean isDue(LedgerState state) {
+      Member drained = find(state, member);
+      return drained.phase() == Member.Phase.DRAINING
+          && !drained.voter()
+          && !judges(state.keyMap())
+          && state.order().uncovered().stream().noneMatch(round -> judges(round.keyMap()))
+          && state.extents().unfrozen().values().stream()
+              .noneMatch(e -> e.holders().contains(member) || (!e.closed() && e.writer() == member))
+          && state.extents().frozen().values().stream()
+              .flatMap(table -> table.values().stream())
+              .noneMatch(segment -> segment.holders().contains(member));
+    }
+
+    private boolean judges(KeyMap map) {
+      return map.ranges().stream()
+          .anyMatch(range -> range.copies().contains(member) || range.learners().contains(member));
+    }
+  }
+
+  /** Records who votes. Raft's own configuration decides that, and this follows it. */
+  record SetVoters(List<Integer> voters) implements MemberCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      Cluster cluster = state.cluster();
+      for (Member member : cluster.members().values()) {
+        if (member.voter() != voters.contains(member.id())) {
+          cluster = cluster.with(member.withVote(!member.voter()));
+        }
+      }
+      return state.with(cluster);
+    }
+  }
+
+  /**
+   * Chooses F.
+   *
+   * @param tolerance from 0 up, or {@link Cluster#AUTOMATIC}
+   */
+  record SetTolerance(int tolerance) implements MemberCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      if (tolerance < 0 && tolerance != Cluster.AUTOMATIC) {
+        throw new WinnowException(
+            SqlState.INVALID_PARAMETER, "the number of nodes to tolerate cannot be negative");
+      }
+      Cluster old = state.cluster();
+      return state.with(new Cluster(old.id(), old.hashSeed(), tolerance, old.members()));
+    }
   }
 
   private static Member find(LedgerState state, int id) {
