@@ -52,6 +52,13 @@
       <version>1.0.1</version>
     </dependency>
     <dependency>
+      <!-- The annotations on pgjdbc's classes, without which javac warns. -->
+      <groupId>org.checkerframework</groupId>
+      <artifactId>checker-qual</artifactId>
+      <version>4.3.1</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter</artifactId>
       <version>6.1.3</version>

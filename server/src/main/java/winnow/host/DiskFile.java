@@ -21,6 +21,11 @@ public interface DiskFile extends AutoCloseable {
   /** The whole file as it is now, read-only, and valid until this file is closed. */
   MemorySegment map();
 
+  /** As {@link #map}, for scattered reads: a miss reads one page, and nothing ahead of it. */
+  default MemorySegment mapForProbes() {
+    return map();
+  }
+
   @Override
   void close();
 

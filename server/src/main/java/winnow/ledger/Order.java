@@ -21,4 +21,9 @@ public record Order(
     List<Round> uncovered,
     TreePMap<Long, Long> doubted) {
   static final Order EMPTY = new Order(0, 0, 0, 0, List.of(), TreePMap.empty());
+
+  /** The round that the watermark waits for, or would wait for next. */
+  public long firstUncoveredRound() {
+    return nextRound - uncovered.size();
+  }
 }

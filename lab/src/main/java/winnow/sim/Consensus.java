@@ -1,0 +1,159 @@
+package winnow.sim;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import winnow.ledger.Cluster;
+import winnow.ledger.Command;
+import winnow.ledger.LedgerState;
+import winnow.ledger.Member;
+import winnow.ledger.MemberCommand;
+import winnow.wire.Codec;
+
+/**
+ * Stands in for Raft: one sequence of committed commands, applied by the real state machine. It
+ * commits only while some leader is connected to a majority of the members, changes leaders slowly,
+ * and marks silent members down. Raft itself is tested on real Ratis servers.
+ */
+public final class Consensus {
+  private static final long WATCH_MILLIS = 100;
+  private static final int SILENT_WATCHES = 7;
+  private static final int MAX_VOTERS = 9;
+
+  private final World world;
+  private final List<LedgerState> states = new ArrayList<>();
+  private final List<BiConsumer<Command, LedgerState>> observers = new ArrayList<>();
+  private final List<SimLedger> followers = new ArrayList<>();
+  private final Map<Integer, SimNode> machines = new HashMap<>();
+  private final Map<Integer, Integer> silence = new HashMap<>();
+  private LedgerState state = LedgerState.EMPTY;
+  private @Nullable SimNode leader;
+  private int leaderlessWatches;
+
+  Consensus(World world) {
+    this.world = world;
+    world.after(WATCH_MILLIS, this::watch);
+  }
+
+  /** The newest committed state. */
+  public LedgerState state() {
+    return state;
+  }
+
+  /** The last node elected, which may have failed since. */
+  public @Nullable SimNode leader() {
+    return leader;
+  }
+
+  /** Tells the observer of each command that takes effect, and of the state after it. */
+  public void observe(BiConsumer<Command, LedgerState> observer) {
+    observers.add(observer);
+  }
+
+  /** Commits a command at once, and returns its index. Throws what rejects it. */
+  public long commit(Command command) {
+    Command decoded = Codec.decode(Command.class, Codec.encode(Command.class, command));
+    state = state.at(state.index() + 1);
+    try {
+      state = decoded.apply(state);
+      observers.forEach(observer -> observer.accept(decoded, state));
+      return state.index();
+    } finally {
+      states.add(state);
+      followers.removeIf(follower -> !follower.isAlive());
+      followers.forEach(SimLedger::fetchSoon);
+    }
+  }
+
+  int admit(Member.Place place) {
+    long identity = world.random().nextLong();
+    commit(
+        state.cluster().members().isEmpty()
+            ? new MemberCommand.Found(
+                1, world.random().nextLong(), Cluster.AUTOMATIC, identity, place)
+            : new MemberCommand.Join(identity, place));
+    int id = state.cluster().members().lastKey();
+    SimNode machine =
+        world.nodes().stream()
+            .filter(n -> n.address().equals(place.link()))
+            .findFirst()
+            .orElseThrow();
+    machines.put(id, machine);
+    if (id == 1) {
+      leader = machine;
+    }
+    return id;
+  }
+
+  @Nullable SimNode machineOf(int member) {
+    return machines.get(member);
+  }
+
+  LedgerState stateAt(long index) {
+    return states.get((int) index);
+  }
+
+  void follow(SimLedger follower) {
+    followers.add(follower);
+  }
+
+  /** Whether this node can reach a leader that can commit. */
+  boolean serves(SimNode node) {
+    return leader != null && world.wires().connects(node, leader) && hasMajority(leader);
+  }
+
+  private boolean hasMajority(SimNode candidate) {
+    if (!candidate.isResponsive()) {
+      return false;
+    }
+    List<SimNode> voters = voters();
+    int votes = 0;
+    for (SimNode voter : voters) {
+      votes += voter.isResponsive() && world.wires().connects(candidate, voter) ? 1 : 0;
+    }
+    return 2 * votes > voters.size();
+  }
+
+  private List<SimNode> voters() {
+    List<SimNode> voters = new ArrayList<>();
+    for (Member member : state.cluster().members().values()) {
+      if (member.phase() != Member.Phase.RETIRED && voters.size() < MAX_VOTERS) {
+        voters.add(machines.get(member.id()));
+      }
+    }
+    return voters;
+  }
+
+  private void watch() {
+    world.after(WATCH_MILLIS, this::watch);
+    if (leader != null && hasMajority(leader)) {
+      leaderlessWatches = 0;
+      markSilentMembers(leader);
+    } else if (++leaderlessWatches >= SILENT_WATCHES) {
+      List<SimNode> able = voters().stream().filter(this::hasMajority).toList();
+      if (!able.isEmpty()) {
+        leader = able.get(world.random().nextInt(able.size()));
+        silence.clear();
+      }
+    }
+    followers.forEach(SimLedger::fetchSoon);
+  }
+
+  private void markSilentMembers(SimNode current) {
+    for (Member member : state.cluster().members().values()) {
+      SimNode machine = machines.get(member.id());
+      if (machine == null || member.phase() == Member.Phase.RETIRED) {
+        continue;
+      }
+      boolean heard = machine.isResponsive() && world.wires().connects(current, machine);
+      int watches = heard ? 0 : silence.getOrDefault(member.id(), 0) + 1;
+      silence.put(member.id(), watches);
+      if (member.up() ? watches >= SILENT_WATCHES : heard) {
+        commit(new MemberCommand.SetUp(member.id(), heard));
+      }
+    }
+  }
+}

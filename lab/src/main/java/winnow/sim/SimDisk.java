@@ -1,0 +1,307 @@
+package winnow.sim;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import winnow.host.Disk;
+import winnow.host.DiskFile;
+
+/** A disk in memory that keeps only what {@link Disk} promises when the power goes. */
+public final class SimDisk {
+  private static final int CLEAN = Integer.MAX_VALUE;
+
+  private static final class Content {
+    byte[] bytes = new byte[0];
+    int size;
+    byte[] synced = new byte[0];
+    int syncedSize;
+    int dirtyFrom = CLEAN;
+
+    void resize(int newSize) {
+      if (newSize > bytes.length) {
+        bytes = Arrays.copyOf(bytes, Math.max(newSize, bytes.length * 2));
+      }
+      Arrays.fill(bytes, Math.min(size, newSize), size, (byte) 0);
+      dirtyFrom = Math.min(dirtyFrom, Math.min(size, newSize));
+      size = newSize;
+    }
+
+    void sync() {
+      if (dirtyFrom != CLEAN) {
+        synced = synced.length < size ? Arrays.copyOf(synced, bytes.length) : synced;
+        System.arraycopy(bytes, dirtyFrom, synced, dirtyFrom, size - dirtyFrom);
+        syncedSize = size;
+        dirtyFrom = CLEAN;
+      }
+    }
+  }
+
+  private final SplittableRandom random;
+  private final TreeMap<String, Content> files = new TreeMap<>();
+  private final TreeMap<String, Content> syncedNames = new TreeMap<>();
+  private int changesUntilPowerLoss = -1;
+  private boolean full;
+  private boolean failingSyncs;
+
+  public SimDisk(SplittableRandom random) {
+    this.random = random;
+  }
+
+  /** This disk, for use outside any simulated process. */
+  public Disk mount() {
+    return mount(() -> true, this::losePower);
+  }
+
+  Disk mount(BooleanSupplier alive, Runnable cutPower) {
+    return new Mount(alive, cutPower);
+  }
+
+  /** All file names, with their folders. */
+  public List<String> names() {
+    return List.copyOf(files.keySet());
+  }
+
+  /** Cuts the power in the middle of a task, just before the nth change or sync from now. */
+  public void losePowerAfter(int changes) {
+    changesUntilPowerLoss = changes;
+  }
+
+  public void setFull(boolean isFull) {
+    full = isFull;
+  }
+
+  public void setFailingSyncs(boolean failing) {
+    failingSyncs = failing;
+  }
+
+  /** Flips a random bit of a file, durably. */
+  public void flipBit(String name) {
+    Content content = find(name);
+    if (content.size > 0) {
+      int at = random.nextInt(content.size);
+      content.bytes[at] ^= (byte) (1 << random.nextInt(8));
+      if (at < content.syncedSize && at < content.dirtyFrom) {
+        content.synced[at] = content.bytes[at];
+      }
+    }
+  }
+
+  /** Loses a file, durably. */
+  public void lose(String name) {
+    files.remove(name);
+    syncedNames.remove(name);
+  }
+
+  /** A backup of the files as they are now. */
+  public SimDisk copy() {
+    SimDisk copy = new SimDisk(random.split());
+    files.forEach(
+        (name, content) -> {
+          Content twin = new Content();
+          twin.resize(content.size);
+          System.arraycopy(content.bytes, 0, twin.bytes, 0, content.size);
+          twin.sync();
+          copy.files.put(name, twin);
+        });
+    copy.syncedNames.putAll(copy.files);
+    return copy;
+  }
+
+  /** Each folder keeps or loses its unsynced names, and each file part of its unsynced bytes. */
+  public void losePower() {
+    changesUntilPowerLoss = -1;
+    TreeSet<String> folders = new TreeSet<>();
+    files.keySet().forEach(name -> folders.add(folderOf(name)));
+    syncedNames.keySet().forEach(name -> folders.add(folderOf(name)));
+    for (String folder : folders) {
+      if (random.nextBoolean()) {
+        syncNames(folder);
+      }
+    }
+    files.clear();
+    var survivors = new IdentityHashMap<Content, Content>();
+    syncedNames.replaceAll((_, content) -> survivors.computeIfAbsent(content, this::survivor));
+    files.putAll(syncedNames);
+  }
+
+  private Content survivor(Content content) {
+    Content left = new Content();
+    left.resize(content.syncedSize);
+    System.arraycopy(content.synced, 0, left.bytes, 0, content.syncedSize);
+    if (content.dirtyFrom < content.size && random.nextBoolean()) {
+      int end = random.nextInt(content.dirtyFrom, content.size) + 1;
+      left.resize(Math.max(left.size, random.nextBoolean() ? end : content.size));
+      System.arraycopy(
+          content.bytes, content.dirtyFrom, left.bytes, content.dirtyFrom, end - content.dirtyFrom);
+    }
+    left.sync();
+    return left;
+  }
+
+  private void syncNames(String folder) {
+    syncedNames.keySet().removeIf(name -> folderOf(name).equals(folder));
+    files.forEach(
+        (name, content) -> {
+          if (folderOf(name).equals(folder)) {
+            syncedNames.put(name, content);
+          }
+        });
+  }
+
+  private static String folderOf(String name) {
+    return name.substring(0, Math.max(0, name.lastIndexOf('/')));
+  }
+
+  private Content find(String name) {
+    Content content = files.get(name);
+    if (content == null) {
+      throw new UncheckedIOException(new NoSuchFileException(name));
+    }
+    return content;
+  }
+
+  private static void failIf(boolean condition, String reason) {
+    if (condition) {
+      throw new UncheckedIOException(new IOException(reason));
+    }
+  }
+
+  private final class Mount implements Disk {
+    private final BooleanSupplier alive;
+    private final Runnable cutPower;
+
+    Mount(BooleanSupplier alive, Runnable cutPower) {
+      this.alive = alive;
+      this.cutPower = cutPower;
+    }
+
+    void beforeChange() {
+      failIf(!alive.getAsBoolean(), "the process has ended");
+      if (changesUntilPowerLoss >= 0 && changesUntilPowerLoss-- == 0) {
+        cutPower.run();
+        failIf(true, "the power is gone");
+      }
+    }
+
+    @Override
+    public DiskFile create(String name) {
+      beforeChange();
+      failIf(full, "No space left on device");
+      files.put(name, new Content());
+      return open(name);
+    }
+
+    @Override
+    public DiskFile open(String name) {
+      return new Handle(this, find(name));
+    }
+
+    @Override
+    public boolean exists(String name) {
+      return files.containsKey(name) || !list(name).isEmpty();
+    }
+
+    @Override
+    public List<String> list(String folder) {
+      String prefix = folder.isEmpty() ? "" : folder + "/";
+      return files.subMap(prefix, prefix + Character.MAX_VALUE).keySet().stream()
+          .map(name -> name.substring(prefix.length()).split("/")[0])
+          .distinct()
+          .sorted()
+          .toList();
+    }
+
+    @Override
+    public void rename(String from, String to) {
+      beforeChange();
+      Content content = find(from);
+      files.remove(from);
+      files.put(to, content);
+    }
+
+    @Override
+    public void delete(String name) {
+      beforeChange();
+      files.remove(name);
+    }
+
+    @Override
+    public void syncFolder(String folder) {
+      beforeChange();
+      failIf(failingSyncs, "Input/output error");
+      syncNames(folder);
+    }
+
+    @Override
+    public long freeBytes() {
+      return full ? 0 : 1L << 40;
+    }
+  }
+
+  private final class Handle implements DiskFile {
+    private final Mount mount;
+    private final Content content;
+    private boolean closed;
+
+    Handle(Mount mount, Content content) {
+      this.mount = mount;
+      this.content = content;
+    }
+
+    @Override
+    public long size() {
+      failIf(closed, "the file is closed");
+      return content.size;
+    }
+
+    @Override
+    public void read(long position, ByteBuffer into) {
+      if (position + into.remaining() > size()) {
+        throw new UncheckedIOException(new EOFException("the file ends early"));
+      }
+      into.put(content.bytes, (int) position, into.remaining());
+    }
+
+    @Override
+    public void write(long position, ByteBuffer from) {
+      mount.beforeChange();
+      failIf(full, "No space left on device");
+      content.resize((int) Math.max(size(), position + from.remaining()));
+      content.dirtyFrom = Math.min(content.dirtyFrom, (int) position);
+      from.get(content.bytes, (int) position, from.remaining());
+    }
+
+    @Override
+    public void sync() {
+      mount.beforeChange();
+      failIf(closed || failingSyncs, "Input/output error");
+      content.sync();
+    }
+
+    @Override
+    public void truncate(long size) {
+      mount.beforeChange();
+      content.resize((int) Math.min(size(), size));
+    }
+
+    @Override
+    public MemorySegment map() {
+      return MemorySegment.ofArray(content.bytes).asSlice(0, size()).asReadOnly();
+    }
+
+    @Override
+    public void close() {
+      closed = true;
+    }
+  }
+}

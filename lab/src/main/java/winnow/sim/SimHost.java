@@ -1,0 +1,188 @@
+package winnow.sim;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.util.ArrayDeque;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import winnow.host.Disk;
+import winnow.host.Host;
+import winnow.host.Loop;
+import winnow.host.Settings;
+
+/** One simulated process. Once it has ended, nothing it does has any effect. */
+public final class SimHost implements Host {
+  private static final int TASK_MICROS = 100;
+  private static final int SLOW_TASK_MICROS = 20_000;
+  private static final int SLOW_TASK_ODDS = 500;
+
+  private final World world;
+  private final SimNode node;
+  private final int id;
+  private final SplittableRandom random;
+  private final Disk disk;
+  private final SimNetwork network;
+  private final MeterRegistry meters = new CompositeMeterRegistry();
+  private final long startMillis;
+  private boolean alive = true;
+  private long pausedUntilMicros;
+
+  SimHost(World world, SimNode node) {
+    this.world = world;
+    this.node = node;
+    this.id = node.id();
+    this.random = world.random().split();
+    this.startMillis = world.nowMillis();
+    this.disk = node.disk().mount(this::isAlive, node::crash);
+    this.network = new SimNetwork(world, this);
+  }
+
+  public int id() {
+    return id;
+  }
+
+  public boolean isAlive() {
+    return alive;
+  }
+
+  @Override
+  public Loop loop(String name) {
+    return new SimLoop(name);
+  }
+
+  @Override
+  public long nowMillis() {
+    return world.nowMillis() - startMillis;
+  }
+
+  @Override
+  public long wallMillis() {
+    return world.nowMillis();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random.split();
+  }
+
+  @Override
+  public Disk disk() {
+    return disk;
+  }
+
+  @Override
+  public SimNetwork network() {
+    return network;
+  }
+
+  @Override
+  public Settings settings() {
+    return world.settings();
+  }
+
+  @Override
+  public MeterRegistry meters() {
+    return meters;
+  }
+
+  @Override
+  public long memoryBytes() {
+    return settings().getLong("sim.memoryBytes", 32 << 20);
+  }
+
+  @Override
+  public int cores() {
+    return 2;
+  }
+
+  SimNode node() {
+    return node;
+  }
+
+  boolean isPaused() {
+    return world.nowMicros() < pausedUntilMicros;
+  }
+
+  void pause(long millis) {
+    pausedUntilMicros = Math.max(pausedUntilMicros, world.nowMicros() + millis * 1000);
+  }
+
+  void end() {
+    if (alive) {
+      alive = false;
+      network.reset();
+    }
+  }
+
+  /** Runs code of this process now. It may end in the middle, by losing power. */
+  void run(Runnable code) {
+    try {
+      code.run();
+    } catch (RuntimeException | Error failure) {
+      if (alive) {
+        throw failure;
+      }
+    }
+  }
+
+  /** Tasks take a random time each, which interleaves the loops differently for every seed. */
+  private final class SimLoop implements Loop {
+    private final String name;
+    private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    private boolean scheduled;
+
+    SimLoop(String name) {
+      this.name = name;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      if (alive) {
+        tasks.add(task);
+        if (!scheduled) {
+          scheduleNext();
+        }
+      }
+    }
+
+    @Override
+    public Timer after(long delayMillis, Runnable task) {
+      boolean[] cancelled = {false};
+      World.Event due =
+          world.schedule(
+              delayMillis * 1000,
+              () ->
+                  execute(
+                      () -> {
+                        if (!cancelled[0]) {
+                          task.run();
+                        }
+                      }));
+      return () -> {
+        cancelled[0] = true;
+        due.cancel();
+      };
+    }
+
+    private void scheduleNext() {
+      scheduled = true;
+      int limit = random.nextInt(SLOW_TASK_ODDS) == 0 ? SLOW_TASK_MICROS : TASK_MICROS;
+      long resumeMicros = Math.max(0, pausedUntilMicros - world.nowMicros());
+      world.schedule(resumeMicros + 1 + random.nextInt(limit), this::runNext);
+    }
+
+    private void runNext() {
+      if (alive && !isPaused()) {
+        try {
+          run(tasks.remove());
+        } catch (RuntimeException broken) {
+          throw new AssertionError("loop " + name + " of " + node + " stopped the node", broken);
+        }
+      }
+      scheduled = false;
+      if (alive && !tasks.isEmpty()) {
+        scheduleNext();
+      }
+    }
+  }
+}

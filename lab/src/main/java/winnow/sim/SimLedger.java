@@ -1,0 +1,158 @@
+package winnow.sim;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import winnow.host.Loop;
+import winnow.host.Network;
+import winnow.ledger.Command;
+import winnow.ledger.Ledger;
+import winnow.ledger.LedgerState;
+import winnow.ledger.Replica;
+import winnow.row.SqlState;
+import winnow.row.WinnowException;
+
+/** A simulated process's view of the {@link Consensus}: late, and stuck while it is cut off. */
+final class SimLedger implements Ledger {
+  private static final long PATIENCE_MILLIS = 4_000;
+  private static final long RETRY_MILLIS = 50;
+  private static final int SNAPSHOT_AFTER_ENTRIES = 200;
+  private static final int LAG_ODDS = 200;
+  private static final int LAG_MILLIS = 100;
+
+  private final World world;
+  private final Consensus consensus;
+  private final SimHost host;
+  private final Loop loop;
+  private final Replica replica;
+  private int leader = Network.NOBODY;
+  private boolean fetching;
+
+  SimLedger(World world, SimHost host) {
+    this.world = world;
+    this.consensus = world.consensus();
+    this.host = host;
+    this.loop = host.loop("ledger");
+    this.replica = new Replica(loop);
+    replica.install(consensus.state());
+    consensus.follow(this);
+    fetch();
+  }
+
+  @Override
+  public int self() {
+    return host.id();
+  }
+
+  @Override
+  public int leader() {
+    return leader;
+  }
+
+  @Override
+  public Replica replica() {
+    return replica;
+  }
+
+  @Override
+  public CompletableFuture<LedgerState> read() {
+    return atLeader(() -> consensus.state().index()).thenApply(_ -> replica.state());
+  }
+
+  @Override
+  public CompletableFuture<Long> propose(Command command) {
+    return atLeader(() -> consensus.commit(command));
+  }
+
+  boolean isAlive() {
+    return host.isAlive();
+  }
+
+  void fetchSoon() {
+    SimNode elected = consensus.leader();
+    boolean current =
+        replica.state().index() == consensus.state().index()
+            && (elected == null || elected.id() == leader);
+    if (!fetching && !current) {
+      fetching = true;
+      boolean lags = world.random().nextInt(LAG_ODDS) == 0;
+      loop.after(world.random().nextInt(lags ? LAG_MILLIS : 2), this::fetch);
+    }
+  }
+
+  private void fetch() {
+    fetching = false;
+    SimNode elected = consensus.leader();
+    if (elected == null || !consensus.serves(host.node())) {
+      return;
+    }
+    leader = elected.id();
+    long last = consensus.state().index();
+    long next = replica.state().index() + 1;
+    for (long i = last - next > SNAPSHOT_AFTER_ENTRIES ? last : next; i <= last; i++) {
+      replica.install(consensus.stateAt(i));
+    }
+  }
+
+  /** Does something at the leader, and completes once this node has applied the index it gave. */
+  private CompletableFuture<Long> atLeader(LongSupplier action) {
+    CompletableFuture<Long> result = new CompletableFuture<>();
+    Loop.Timer timeout =
+        loop.after(
+            PATIENCE_MILLIS,
+            () ->
+                result.completeExceptionally(
+                    new WinnowException(SqlState.UNAVAILABLE, "the ledger has no majority")));
+    result.whenComplete((_, _) -> timeout.cancel());
+    loop.execute(() -> attempt(action, result));
+    return result;
+  }
+
+  /** An attempt or its answer may be lost, and the next attempt then repeats the action. */
+  private void attempt(LongSupplier action, CompletableFuture<Long> result) {
+    if (result.isDone()) {
+      return;
+    }
+    boolean[] answered = {false};
+    loop.after(
+        RETRY_MILLIS,
+        () -> {
+          if (!answered[0]) {
+            attempt(action, result);
+          }
+        });
+    SimNode elected = consensus.leader();
+    if (elected == null) {
+      return;
+    }
+    Runnable arrive =
+        () -> {
+          if (consensus.leader() == elected && consensus.serves(host.node())) {
+            Runnable answer = perform(action, result);
+            world
+                .wires()
+                .carry(
+                    elected,
+                    host.node(),
+                    () -> {
+                      answered[0] = true;
+                      loop.execute(answer);
+                    });
+          }
+        };
+    world.wires().carry(host.node(), elected, () -> world.after(1, arrive));
+  }
+
+  private Runnable perform(LongSupplier action, CompletableFuture<Long> result) {
+    try {
+      long index = action.getAsLong();
+      return () -> onceApplied(index, () -> result.complete(index));
+    } catch (WinnowException rejection) {
+      long index = consensus.state().index();
+      return () -> onceApplied(index, () -> result.completeExceptionally(rejection));
+    }
+  }
+
+  private void onceApplied(long index, Runnable then) {
+    replica.await(state -> state.index() >= index, PATIENCE_MILLIS).thenRun(then);
+  }
+}

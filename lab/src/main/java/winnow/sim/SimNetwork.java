@@ -1,0 +1,220 @@
+package winnow.sim;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import winnow.host.Loop;
+import winnow.host.Message;
+import winnow.host.Network;
+import winnow.host.Request;
+import winnow.net.Handlers;
+import winnow.row.SqlState;
+import winnow.row.WinnowException;
+import winnow.wire.Codec;
+
+/** One simulated process's links. Everything it sends goes through the real codec. */
+public final class SimNetwork implements Network {
+  private static final long PROBE_MILLIS = 250;
+
+  private final World world;
+  private final SimHost host;
+  private final Loop io;
+  private final Handlers handlers = new Handlers();
+  private final Set<Integer> suspects = new HashSet<>();
+
+  /** What the callers of unanswered requests learn if this process ends. */
+  private final Set<Runnable> resets = new LinkedHashSet<>();
+
+  private long messages;
+  private long bytes;
+
+  SimNetwork(World world, SimHost host) {
+    this.world = world;
+    this.host = host;
+    this.io = host.loop("link");
+  }
+
+  /** How many messages this process has sent and received. */
+  public long messages() {
+    return messages;
+  }
+
+  public long bytes() {
+    return bytes;
+  }
+
+  @Override
+  public void send(int node, Message message) {
+    transmit(node, message, () -> {}, null);
+  }
+
+  @Override
+  public <R> CompletableFuture<R> call(int node, Request<R> request, long timeoutMillis) {
+    CompletableFuture<R> answer = new CompletableFuture<>();
+    Runnable broken =
+        () -> {
+          if (!answer.isDone()) {
+            suspect(node);
+            answer.completeExceptionally(
+                new WinnowException(SqlState.UNAVAILABLE, "node " + node + " did not answer"));
+          }
+        };
+    Loop.Timer timeout = io.after(timeoutMillis, broken);
+    answer.whenComplete((_, _) -> timeout.cancel());
+    transmit(node, request, () -> io.execute(broken), answer);
+    return answer;
+  }
+
+  @Override
+  public <R> CompletableFuture<R> call(String address, Request<R> request, long timeoutMillis) {
+    SimNode node =
+        world.nodes().stream().filter(n -> n.address().equals(address)).findFirst().orElseThrow();
+    return call(node.id(), request, timeoutMillis);
+  }
+
+  @Override
+  public <M extends Message> void listen(Class<M> type, Executor on, Listener<M> listener) {
+    handlers.listen(type, on, listener);
+  }
+
+  @Override
+  public <R, Q extends Request<R>> void serve(Class<Q> type, Executor on, Handler<Q, R> handler) {
+    handlers.serve(type, on, handler);
+  }
+
+  @Override
+  public boolean suspects(int node) {
+    return suspects.contains(node);
+  }
+
+  @Override
+  public void identify(long clusterId, int self, Directory directory) {
+    throw new UnsupportedOperationException("the world tells simulated nodes who they are");
+  }
+
+  void reset() {
+    List<Runnable> all = new ArrayList<>(resets);
+    resets.clear();
+    all.forEach(Runnable::run);
+  }
+
+  private <R> void transmit(
+      int node, Message message, Runnable refused, @Nullable CompletableFuture<R> answer) {
+    SimNode target = world.consensus().machineOf(node);
+    if (!host.isAlive() || target == null) {
+      return;
+    }
+    ByteBuf encoded = encode(message.getClass(), message);
+    Runnable refuse =
+        () ->
+            world
+                .wires()
+                .carry(
+                    target,
+                    host.node(),
+                    () -> {
+                      suspect(node);
+                      refused.run();
+                    });
+    world
+        .wires()
+        .carry(
+            host.node(),
+            target,
+            () -> {
+              if (!target.isRunning() || target.id() != node) {
+                refuse.run();
+                return;
+              }
+              SimNetwork peer = target.host().network();
+              if (answer != null) {
+                peer.resets.add(refuse);
+              }
+              peer.io.execute(
+                  () -> {
+                    CompletableFuture<?> outcome =
+                        peer.handlers.deliver(host.id(), peer.decode(message.getClass(), encoded));
+                    if (answer != null) {
+                      outcome.whenComplete(
+                          (value, failure) -> {
+                            peer.resets.remove(refuse);
+                            peer.reply(this, message, value, failure, answer);
+                          });
+                    }
+                  });
+            });
+  }
+
+  @SuppressWarnings("unchecked") // The request's class fixes the answer's.
+  private <R> void reply(
+      SimNetwork caller,
+      Message request,
+      Object value,
+      @Nullable Throwable failure,
+      CompletableFuture<R> answer) {
+    if (!host.isAlive()) {
+      return;
+    }
+    Runnable complete;
+    if (failure == null) {
+      Type type = Handlers.answerType(request.getClass());
+      ByteBuf encoded = encode(type, value);
+      complete = () -> answer.complete((R) caller.decode(type, encoded));
+    } else {
+      WinnowException coded = WinnowException.of(failure);
+      if (coded.state().equals(SqlState.INTERNAL)) {
+        world.after(
+            0,
+            () -> {
+              throw new AssertionError("answering " + request.getClass() + " broke", coded);
+            });
+      }
+      complete = () -> answer.completeExceptionally(coded);
+    }
+    world.wires().carry(host.node(), caller.host.node(), () -> caller.io.execute(complete));
+  }
+
+  private ByteBuf encode(Type type, Object value) {
+    ByteBuf out = Unpooled.buffer();
+    Codec.write(out, type, value);
+    messages++;
+    bytes += out.readableBytes();
+    return out;
+  }
+
+  private Object decode(Type type, ByteBuf encoded) {
+    messages++;
+    bytes += encoded.readableBytes();
+    return Codec.read(encoded.duplicate(), type);
+  }
+
+  private void suspect(int node) {
+    if (node != host.id() && suspects.add(node)) {
+      probe(node);
+    }
+  }
+
+  private void probe(int node) {
+    io.after(
+        PROBE_MILLIS,
+        () -> {
+          SimNode target = world.consensus().machineOf(node);
+          if (target == null || target.id() != node) {
+            return;
+          }
+          if (target.isResponsive() && world.wires().connects(host.node(), target)) {
+            suspects.remove(node);
+          } else {
+            probe(node);
+          }
+        });
+  }
+}

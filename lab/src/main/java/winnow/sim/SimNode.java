@@ -1,0 +1,106 @@
+package winnow.sim;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import winnow.ledger.Ledger;
+import winnow.ledger.Member;
+
+/** A simulated machine: an address and a disk, which outlive the processes that run on it. */
+public final class SimNode {
+  private static final int ZONES = 3;
+
+  private final World world;
+  private final Member.Place place;
+  private SimDisk disk;
+  private int id;
+  private @Nullable SimHost host;
+  private @Nullable SimLedger ledger;
+
+  SimNode(World world, int position) {
+    this.world = world;
+    String name = "n" + position;
+    this.place =
+        new Member.Place(
+            name + ":1", name + ":2", name + ":3", name + ":4", "z" + position % ZONES);
+    this.disk = new SimDisk(world.random().split());
+  }
+
+  /** Its member id, which changes when it is wiped. */
+  public int id() {
+    return id;
+  }
+
+  public SimDisk disk() {
+    return disk;
+  }
+
+  public boolean isRunning() {
+    return host != null && host.isAlive();
+  }
+
+  /** Whether it is running and not paused. */
+  public boolean isResponsive() {
+    return host != null && host.isAlive() && !host.isPaused();
+  }
+
+  /** The host of the current or last process. */
+  public SimHost host() {
+    return Objects.requireNonNull(host);
+  }
+
+  public Ledger ledger() {
+    return Objects.requireNonNull(ledger);
+  }
+
+  public void start() {
+    if (isRunning()) {
+      return;
+    }
+    SimHost started = new SimHost(world, this);
+    SimLedger follower = new SimLedger(world, started);
+    host = started;
+    ledger = follower;
+    started.run(() -> world.startServices(started, follower));
+  }
+
+  /** Ends the process. What it wrote stays, synced or not. */
+  public void kill() {
+    host().end();
+  }
+
+  /** Cuts the power: the process ends, and what was not synced may be lost or torn. */
+  public void crash() {
+    kill();
+    disk.losePower();
+  }
+
+  public void pause(long millis) {
+    host().pause(millis);
+  }
+
+  /** Replaces the machine by an empty one, which joins as a new member when it starts. */
+  public void wipe() {
+    kill();
+    disk = new SimDisk(world.random().split());
+    join();
+  }
+
+  /** Ends the process and puts back a {@link SimDisk#copy} taken from this member. */
+  public void restore(SimDisk older) {
+    kill();
+    disk = older.copy();
+  }
+
+  String address() {
+    return place.link();
+  }
+
+  void join() {
+    id = world.consensus().admit(place);
+  }
+
+  @Override
+  public String toString() {
+    return "node " + id;
+  }
+}

@@ -1,0 +1,83 @@
+package winnow.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.lang.reflect.Type;
+import org.jspecify.annotations.Nullable;
+import winnow.host.Network;
+import winnow.row.SqlState;
+import winnow.row.WinnowException;
+import winnow.wire.Codec;
+
+/**
+ * The header of everything sent between nodes. Big-endian: length of the rest (4 bytes), {@link
+ * #VERSION} (1), kind (1), call (8), tag (4), cluster (8), from (4), to (4), then the body as Codec
+ * writes it.
+ *
+ * @param call pairs an answer with its request
+ * @param tag names the class of a message or request
+ */
+record Frame(Kind kind, long call, int tag, long cluster, int from, int to) {
+  static final byte VERSION = 1;
+
+  enum Kind {
+    MESSAGE,
+    REQUEST,
+    ANSWER,
+    FAILURE,
+    PING,
+    PONG
+  }
+
+  /** The body of a FAILURE. */
+  record Failure(String code, String message, @Nullable String hint) {
+    static Failure of(Throwable cause) {
+      WinnowException coded = WinnowException.of(cause);
+      return new Failure(coded.state().code(), coded.getMessage(), coded.hint());
+    }
+
+    WinnowException toException() {
+      return new WinnowException(new SqlState(code), message, hint);
+    }
+  }
+
+  private static final Kind[] KINDS = Kind.values();
+
+  /** Reads a header that follows the length. */
+  static Frame read(ByteBuf in) {
+    byte version = in.readByte();
+    if (version != VERSION) {
+      throw new WinnowException(
+          SqlState.PROTOCOL_VIOLATION,
+          "the peer speaks link version " + version + ", and this node " + VERSION);
+    }
+    return new Frame(
+        KINDS[in.readByte()],
+        in.readLong(),
+        in.readInt(),
+        in.readLong(),
+        in.readInt(),
+        in.readInt());
+  }
+
+  Frame reply(Kind replyKind) {
+    return new Frame(replyKind, call, tag, cluster, to, from);
+  }
+
+  ByteBuf with(Type bodyType, Object body) {
+    ByteBuf out = ByteBufAllocator.DEFAULT.ioBuffer(512);
+    try {
+      out.writeInt(0).writeByte(VERSION).writeByte(kind.ordinal());
+      out.writeLong(call).writeInt(tag).writeLong(cluster).writeInt(from).writeInt(to);
+      Codec.write(out, bodyType, body);
+      if (out.readableBytes() > Network.MAX_MESSAGE_BYTES) {
+        throw new WinnowException(
+            SqlState.LIMIT_EXCEEDED,
+            "a message of " + out.readableBytes() + " bytes is too large to send between nodes");
+      }
+      return out.setInt(0, out.readableBytes() - Integer.BYTES).retain();
+    } finally {
+      out.release();
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package winnow.net;
+
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import winnow.host.Message;
+import winnow.host.Network;
+import winnow.host.Request;
+import winnow.row.SqlState;
+import winnow.row.WinnowException;
+import winnow.wire.Codec;
+
+/** Who on this node takes which message, whatever carried it here. */
+public final class Handlers {
+  private static final ClassValue<Type> ANSWER_TYPES =
+      new ClassValue<>() {
+        @Override
+        protected Type computeValue(Class<?> request) {
+          Type found = findAnswerType(request);
+          if (found == null) {
+            throw new IllegalArgumentException(request + " does not say what answers it");
+          }
+          return found;
+        }
+      };
+
+  private record Entry(Class<?> type, Network.Handler<Object, ?> handler) {}
+
+  private final Map<Integer, Entry> byTag = new ConcurrentHashMap<>();
+
+  /** The {@code R} of a class that implements {@code Request<R>}. */
+  public static Type answerType(Class<?> request) {
+    return ANSWER_TYPES.get(request);
+  }
+
+  public <M extends Message> void listen(Class<M> type, Executor on, Network.Listener<M> listener) {
+    add(
+        type,
+        (from, message) -> {
+          on.execute(() -> listener.receive(from, type.cast(message)));
+          return CompletableFuture.completedFuture(true);
+        });
+  }
+
+  public <R, Q extends Request<R>> void serve(
+      Class<Q> type, Executor on, Network.Handler<Q, R> handler) {
+    add(
+        type,
+        (from, request) ->
+            CompletableFuture.supplyAsync(() -> handler.answer(from, type.cast(request)), on)
+                .thenCompose(answer -> answer.thenApply(value -> (Object) value)));
+  }
+
+  /** The message class with this tag. Raises UNAVAILABLE if nothing takes it yet. */
+  public Class<?> typeOf(int tag) {
+    return entry(tag).type;
+  }
+
+  /** Hands a message to its taker. For a request, the result is the answer. */
+  public CompletableFuture<?> deliver(int from, Object message) {
+    try {
+      return entry(Codec.tag(message.getClass())).handler.answer(from, message);
+    } catch (RuntimeException refused) {
+      return CompletableFuture.failedFuture(refused);
+    }
+  }
+
+  private Entry entry(int tag) {
+    Entry entry = byTag.get(tag);
+    if (entry == null) {
+      throw new WinnowException(SqlState.UNAVAILABLE, "the node is still starting");
+    }
+    return entry;
+  }
+
+  private void add(Class<?> type, Network.Handler<Object, Object> handler) {
+    if (type.isSealed()) {
+      for (Class<?> subtype : type.getPermittedSubclasses()) {
+        add(subtype, handler);
+      }
+    } else if (byTag.putIfAbsent(Codec.tag(type), new Entry(type, handler)) != null) {
+      throw new IllegalStateException(type + " is taken already");
+    }
+  }
+
+  private static @Nullable Type findAnswerType(Class<?> type) {
+    for (Type parent : type.getGenericInterfaces()) {
+      Type found = null;
+      if (parent instanceof ParameterizedType generic && generic.getRawType() == Request.class) {
+        found = generic.getActualTypeArguments()[0];
+      } else if (parent instanceof Class<?> plain) {
+        found = findAnswerType(plain);
+      }
+      if (found != null) {
+        return found;
+      }
+    }
+    return null;
+  }
+}

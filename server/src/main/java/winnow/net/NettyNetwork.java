@@ -1,0 +1,329 @@
+package winnow.net;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.host.Message;
+import winnow.host.Network;
+import winnow.host.Request;
+import winnow.row.SqlState;
+import winnow.row.WinnowException;
+import winnow.wire.Codec;
+
+/** The real network: TCP connections made on first use, under mutual TLS given credentials. */
+public final class NettyNetwork implements Network, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
+  private static final int CONNECT_TIMEOUT_MILLIS = 1500;
+
+  private record Identity(long cluster, int self, Directory directory) {}
+
+  private record Route(int node, String address, Message.Lane lane) {}
+
+  private final Handlers handlers = new Handlers();
+  private final Map<Route, Link> links = new ConcurrentHashMap<>();
+  private final Set<Integer> suspects = ConcurrentHashMap.newKeySet();
+  private final AtomicLong calls = new AtomicLong();
+  private final EventLoopGroup threads;
+  private final Bootstrap dialer;
+  private final Counter framesOut;
+  private final Counter bytesOut;
+  private final Counter framesIn;
+  private volatile Identity identity = new Identity(0, NOBODY, _ -> Optional.empty());
+
+  /** Starts listening at HOST:PORT. */
+  public NettyNetwork(String address, @Nullable Credentials credentials, MeterRegistry meters) {
+    int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+    threads =
+        new MultiThreadIoEventLoopGroup(
+            count, new DefaultThreadFactory("link", true), NioIoHandler.newFactory());
+    framesOut = meters.counter("winnow.link.sent.messages");
+    bytesOut = meters.counter("winnow.link.sent.bytes");
+    framesIn = meters.counter("winnow.link.received.messages");
+    meters.gauge("winnow.link.connections", links, Map::size);
+    SslContext dialingTls = credentials == null ? null : credentials.forDialingNodes();
+    SslContext acceptingTls = credentials == null ? null : credentials.forAcceptingNodes();
+    dialer =
+        new Bootstrap()
+            .group(threads)
+            .channel(NioSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .handler(pipeline(dialingTls, false));
+    new ServerBootstrap()
+        .group(threads)
+        .channel(NioServerSocketChannel.class)
+        .childOption(ChannelOption.SO_KEEPALIVE, true)
+        .childHandler(pipeline(acceptingTls, true))
+        .bind(Addresses.resolve(address))
+        .syncUninterruptibly();
+    threads.scheduleWithFixedDelay(
+        this::tick, Link.TICK_MILLIS, Link.TICK_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void send(int node, Message message) {
+    Identity me = identity;
+    if (node == me.self) {
+      handlers.deliver(node, message);
+    } else {
+      me.directory
+          .addressOf(node)
+          .ifPresent(
+              address ->
+                  link(node, address, message.lane())
+                      .send(frame(Frame.Kind.MESSAGE, 0, node, message)));
+    }
+  }
+
+  @Override
+  public <R> CompletableFuture<R> call(int node, Request<R> request, long timeoutMillis) {
+    Identity me = identity;
+    if (node == me.self && node != NOBODY) {
+      return callSelf(node, request, timeoutMillis);
+    }
+    return me.directory
+        .addressOf(node)
+        .map(address -> call(node, address, request, timeoutMillis))
+        .orElseGet(() -> CompletableFuture.failedFuture(unavailable(node, "is not a member")));
+  }
+
+  @Override
+  public <R> CompletableFuture<R> call(String address, Request<R> request, long timeoutMillis) {
+    return call(NOBODY, address, request, timeoutMillis);
+  }
+
+  private <R> CompletableFuture<R> call(
+      int node, String address, Request<R> request, long timeoutMillis) {
+    long id = calls.incrementAndGet();
+    try {
+      Link link = link(node, address, request.lane());
+      ByteBuf frame = frame(Frame.Kind.REQUEST, id, node, request);
+      return typed(link.call(id, frame, Handlers.answerType(request.getClass()), timeoutMillis));
+    } catch (WinnowException tooLarge) {
+      return CompletableFuture.failedFuture(tooLarge);
+    }
+  }
+
+  @Override
+  public <M extends Message> void listen(Class<M> type, Executor on, Listener<M> listener) {
+    handlers.listen(type, on, listener);
+  }
+
+  @Override
+  public <R, Q extends Request<R>> void serve(Class<Q> type, Executor on, Handler<Q, R> handler) {
+    handlers.serve(type, on, handler);
+  }
+
+  @Override
+  public boolean suspects(int node) {
+    return suspects.contains(node);
+  }
+
+  @Override
+  public void identify(long clusterId, int self, Directory directory) {
+    identity = new Identity(clusterId, self, directory);
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  private <R> CompletableFuture<R> callSelf(int self, Request<R> request, long timeoutMillis) {
+    CompletableFuture<R> answer = typed(handlers.deliver(self, request));
+    if (!answer.isDone()) {
+      var timeout =
+          threads.schedule(
+              () -> answer.completeExceptionally(unavailable(self, "did not answer in time")),
+              timeoutMillis,
+              TimeUnit.MILLISECONDS);
+      answer.whenComplete((_, _) -> timeout.cancel(false));
+    }
+    return answer;
+  }
+
+  @SuppressWarnings("unchecked") // The request's class fixes the answer's.
+  private static <R> CompletableFuture<R> typed(CompletableFuture<?> answer) {
+    return (CompletableFuture<R>) answer;
+  }
+
+  private ByteBuf frame(Frame.Kind kind, long call, int to, Message body) {
+    Identity me = identity;
+    Frame header = new Frame(kind, call, Codec.tag(body.getClass()), me.cluster, me.self, to);
+    return counted(header.with(body.getClass(), body));
+  }
+
+  private ByteBuf counted(ByteBuf frame) {
+    framesOut.increment();
+    bytesOut.increment(frame.readableBytes());
+    return frame;
+  }
+
+  private Link link(int node, String address, Message.Lane lane) {
+    Route route = new Route(node, address, lane);
+    Link known = links.get(route);
+    return known != null ? known : links.computeIfAbsent(route, this::dial);
+  }
+
+  private Link dial(Route route) {
+    Identity me = identity;
+    var registering = dialer.register();
+    Channel channel = registering.channel();
+    Frame ping = new Frame(Frame.Kind.PING, 0, 0, me.cluster, me.self, route.node);
+    Link link = new Link(channel, route.address, ping, watcher(route));
+    channel
+        .eventLoop()
+        .execute(
+            () -> {
+              channel.pipeline().addLast(link);
+              link.begin(channel.connect(Addresses.resolve(route.address)));
+            });
+    return link;
+  }
+
+  private Link.Watcher watcher(Route route) {
+    return new Link.Watcher() {
+      @Override
+      public void heard() {
+        framesIn.increment();
+        suspects.remove(route.node);
+      }
+
+      @Override
+      public void silent() {
+        if (route.node != NOBODY) {
+          suspects.add(route.node);
+        }
+      }
+
+      @Override
+      public void closed(Link link) {
+        // Through compute, which waits for a dial that has not returned yet.
+        links.compute(route, (_, known) -> known == link ? null : known);
+      }
+    };
+  }
+
+  private void tick() {
+    links.values().forEach(link -> link.channel().eventLoop().execute(link::tick));
+    for (int node : suspects) {
+      identity
+          .directory
+          .addressOf(node)
+          .ifPresent(address -> link(node, address, Message.Lane.CONTROL).ping());
+    }
+  }
+
+  private ChannelHandler pipeline(@Nullable SslContext tls, boolean accepted) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        channel
+            .config()
+            .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(256, 4096, 1 << 19));
+        if (tls != null) {
+          channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+        }
+        channel
+            .pipeline()
+            .addLast(new FlushConsolidationHandler(64, true))
+            .addLast(new LengthFieldBasedFrameDecoder(MAX_MESSAGE_BYTES, 0, 4, 0, 4));
+        if (accepted) {
+          channel.pipeline().addLast(new Accepted());
+        }
+      }
+    };
+  }
+
+  private static WinnowException unavailable(int node, String what) {
+    return new WinnowException(SqlState.UNAVAILABLE, "node " + node + " " + what);
+  }
+
+  /** The receiving end of another node's link. */
+  private final class Accepted extends SimpleChannelInboundHandler<ByteBuf> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
+      Frame frame = Frame.read(in);
+      framesIn.increment();
+      CompletableFuture<?> outcome;
+      Class<?> type = Boolean.class;
+      try {
+        checkAddressee(frame);
+        if (frame.kind() == Frame.Kind.PING) {
+          context.writeAndFlush(counted(frame.reply(Frame.Kind.PONG).with(type, true)));
+          return;
+        }
+        type = handlers.typeOf(frame.tag());
+        outcome = handlers.deliver(frame.from(), Codec.read(in, type));
+      } catch (WinnowException refused) {
+        outcome = CompletableFuture.failedFuture(refused);
+      }
+      if (frame.kind() == Frame.Kind.REQUEST) {
+        reply(context.channel(), frame, type, outcome);
+      }
+    }
+
+    private void checkAddressee(Frame frame) {
+      Identity me = identity;
+      if (frame.cluster() != 0 && me.cluster != 0 && frame.cluster() != me.cluster) {
+        throw new WinnowException(SqlState.UNAVAILABLE, "that node belongs to another cluster");
+      }
+      if (frame.to() != NOBODY && frame.to() != me.self) {
+        throw unavailable(frame.to(), "is not at its address");
+      }
+    }
+
+    private void reply(Channel channel, Frame request, Class<?> type, CompletableFuture<?> answer) {
+      answer
+          .thenApply(
+              value -> request.reply(Frame.Kind.ANSWER).with(Handlers.answerType(type), value))
+          .exceptionally(
+              failure -> {
+                if (WinnowException.of(failure).state().equals(SqlState.INTERNAL)) {
+                  LOG.error("Answering {} failed", type.getSimpleName(), failure);
+                }
+                return request
+                    .reply(Frame.Kind.FAILURE)
+                    .with(Frame.Failure.class, Frame.Failure.of(failure));
+              })
+          .thenAccept(frame -> channel.writeAndFlush(counted(frame)));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      if (!(cause instanceof IOException)) {
+        LOG.warn("Dropped a link from {}: {}", context.channel().remoteAddress(), cause.toString());
+      }
+      context.close();
+    }
+  }
+}
