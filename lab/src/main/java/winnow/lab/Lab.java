@@ -3,6 +3,8 @@ package winnow.lab;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
+import winnow.lab.bench.Bench;
+import winnow.lab.bench.Demo;
 
 /** The commands that measure and test Winnow. */
 @Command(
@@ -10,7 +12,7 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     scope = ScopeType.INHERIT,
-    subcommands = {})
+    subcommands = {Bench.class, Demo.class})
 public final class Lab {
   private Lab() {}
 

@@ -3,6 +3,7 @@ package winnow.lab.cluster;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,14 @@ public final class Client implements AutoCloseable {
           Sql.execute(open, sql);
           return sql;
         });
+  }
+
+  public List<String> rows(String sql) throws SQLException {
+    return retrying(open -> Sql.rows(open, sql));
+  }
+
+  public long number(String sql) throws SQLException {
+    return retrying(open -> Sql.number(open, sql));
   }
 
   public void moveOn() {

@@ -1,0 +1,35 @@
+package winnow.lab.bench;
+
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code winnow bench}. */
+@Command(
+    name = "bench",
+    sortOptions = false,
+    description = "Streams the Larchmere workload, checks every answer, and prints its figures.",
+    footer = {
+      "",
+      "Examples:",
+      "  winnow bench --rows 100M --rate 1.5M --keys venue",
+      "  winnow bench --rate 0 --readers 0 --way binary",
+      "  winnow bench --rows 50M --rate 1M --disturb kill_leader"
+    },
+    subcommands = {ReportsBench.class, LookupsBench.class})
+public final class Bench implements Callable<Integer> {
+  @Mixin WorkloadOptions workload = new WorkloadOptions();
+  @Mixin TrafficOptions traffic = new TrafficOptions();
+  @Mixin ClusterOptions cluster = new ClusterOptions();
+
+  @Override
+  public Integer call() throws Exception {
+    return Target.run(
+        cluster,
+        target -> {
+          Run run = new Run(target, workload.shape(), traffic);
+          run.stream();
+          return run.print();
+        });
+  }
+}

@@ -1,0 +1,156 @@
+package winnow.lab.bench;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.function.LongSupplier;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import winnow.lab.cluster.Folders;
+import winnow.lab.cluster.ProcessCluster;
+
+/** Samples a run's progress, and what the node processes spend on it. */
+final class Monitor {
+  private static final int CURVE_POINTS = 10;
+  private static final long PROGRESS_EVERY_NANOS = 5_000_000_000L;
+
+  private record Sample(
+      long nanos,
+      long rows,
+      long statements,
+      double nodeCpuSeconds,
+      double ownCpuSeconds,
+      long memoryBytes) {}
+
+  private final @Nullable ProcessCluster cluster;
+  private final LongSupplier readableRows;
+  private final Figures figures;
+  private final List<Sample> samples = new ArrayList<>();
+  private final long[] cpuNanos;
+  private long peakResidentBytes;
+  private int printed;
+
+  Monitor(@Nullable ProcessCluster cluster, LongSupplier readableRows, Figures figures) {
+    this.cluster = cluster;
+    this.readableRows = readableRows;
+    this.figures = figures;
+    cpuNanos = new long[cluster == null ? 0 : cluster.nodes()];
+  }
+
+  synchronized void sample() {
+    long memoryBytes = 0;
+    for (int node = 0; cluster != null && node < cpuNanos.length; node++) {
+      ProcessHandle process = cluster.process(node).orElse(null);
+      if (process != null) {
+        cpuNanos[node] = Math.max(cpuNanos[node], cpuNanos(process));
+        memoryBytes = Math.max(memoryBytes, statusBytes(process, "RssAnon:"));
+        peakResidentBytes = Math.max(peakResidentBytes, statusBytes(process, "VmHWM:"));
+      }
+    }
+    Sample now =
+        new Sample(
+            System.nanoTime(),
+            readableRows.getAsLong(),
+            figures.statements.sum(),
+            LongStream.of(cpuNanos).sum() / 1e9,
+            cpuNanos(ProcessHandle.current()) / 1e9,
+            memoryBytes);
+    samples.add(now);
+    Sample before = samples.get(printed);
+    if (now.nanos() - before.nanos() >= PROGRESS_EVERY_NANOS) {
+      printed = samples.size() - 1;
+      System.out.printf(
+          "%5.0f s %,14d rows readable %,12.0f a second%n",
+          (now.nanos() - samples.getFirst().nanos()) / 1e9,
+          now.rows(),
+          (now.rows() - before.rows()) * 1e9 / (now.nanos() - before.nanos()));
+    }
+  }
+
+  private static long cpuNanos(ProcessHandle process) {
+    return process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
+  }
+
+  private static long statusBytes(ProcessHandle process, String field) {
+    try {
+      return Files.readAllLines(Path.of("/proc/" + process.pid(), "status")).stream()
+          .filter(line -> line.startsWith(field))
+          .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
+          .sum();
+    } catch (IOException gone) {
+      return 0;
+    }
+  }
+
+  /** A quantity's value at the moment that this many rows became readable. */
+  private double at(long rows, ToDoubleFunction<Sample> quantity) {
+    Sample before = samples.getFirst();
+    for (Sample after : samples) {
+      if (after.rows() >= rows && after.rows() > before.rows()) {
+        double part = (double) (rows - before.rows()) / (after.rows() - before.rows());
+        return quantity.applyAsDouble(before) * (1 - part) + quantity.applyAsDouble(after) * part;
+      }
+      before = after;
+    }
+    return quantity.applyAsDouble(before);
+  }
+
+  private double between(long from, long to, ToDoubleFunction<Sample> quantity) {
+    return at(to, quantity) - at(from, quantity);
+  }
+
+  synchronized double rowsPerSecond(long from, long to) {
+    return (to - from) * 1e9 / between(from, to, Sample::nanos);
+  }
+
+  synchronized double nodeCpuPerMillionRows(long from, long to) {
+    return between(from, to, Sample::nodeCpuSeconds) * 1e6 / (to - from);
+  }
+
+  /** Prints the costs of the rows from one position to the end. */
+  synchronized void print(long from, long rows) {
+    StringJoiner rates = new StringJoiner(" ");
+    StringJoiner costs = new StringJoiner(" ");
+    StringJoiner memory = new StringJoiner(" ");
+    for (int point = 0; point < CURVE_POINTS; point++) {
+      long start = rows * point / CURVE_POINTS;
+      long end = rows * (point + 1) / CURVE_POINTS;
+      rates.add("%.0f".formatted(rowsPerSecond(start, end) / 1000));
+      costs.add("%.2f".formatted(nodeCpuPerMillionRows(start, end)));
+      memory.add("%.0f".formatted(at(end, Sample::memoryBytes) / 1e6));
+    }
+    Figures.label("rate by tenth of table").printf("%s thousand rows/s%n", rates);
+    if (cluster != null) {
+      // The documented default: the largest minority plus one, and 3 where there are 3 nodes.
+      int copies = Math.max(Math.min(5, (cluster.nodes() + 1) / 2), Math.min(3, cluster.nodes()));
+      long heap = samples.stream().mapToLong(Sample::memoryBytes).max().orElse(0);
+      Figures.label("CPU by tenth of table").printf("%s s per M rows%n", costs);
+      Figures.label("memory by tenth of table").printf("%s MB on the largest node%n", memory);
+      Figures.label("peak memory")
+          .printf(
+              "%d MB on a node; %d MB with mapped files%n",
+              heap / 1_000_000, peakResidentBytes / 1_000_000);
+      Figures.label("disk")
+          .printf(
+              "%.1f bytes per row and copy (%d copies)%n",
+              (double) Folders.bytes(cluster.dir()) / rows / copies, copies);
+      Figures.label("node CPU")
+          .printf(
+              "%.2f s per M rows (%.2f over the whole run)%n",
+              nodeCpuPerMillionRows(from, rows), nodeCpuPerMillionRows(0, rows));
+    }
+    Figures.label("load generator CPU")
+        .printf(
+            "%.2f s per M rows%n",
+            between(from, rows, Sample::ownCpuSeconds) * 1e6 / (rows - from));
+    Figures.label("statements")
+        .printf(
+            "%.0f a second%n",
+            between(from, rows, Sample::statements) * 1e9 / between(from, rows, Sample::nanos));
+  }
+}

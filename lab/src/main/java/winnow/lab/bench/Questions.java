@@ -1,0 +1,178 @@
+package winnow.lab.bench;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.LocalDateTime;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntToLongFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import winnow.lab.cluster.Client;
+import winnow.lab.cluster.Sql;
+import winnow.lab.larchmere.Digest;
+import winnow.lab.larchmere.Oracle;
+import winnow.lab.larchmere.Report;
+import winnow.lab.larchmere.Spelling;
+import winnow.lab.larchmere.Trade;
+import winnow.lab.larchmere.Workload;
+
+/**
+ * Asks R1 to R5 with fresh parameters. A look-up is checked at once. The other answers are kept,
+ * and checked after the run, when that takes no processor time from the cluster.
+ */
+final class Questions {
+  private record Answer(Report report, int argument, long watermark, Digest digest) {}
+
+  private final Workload workload;
+  private final IntToLongFunction readableWinners;
+  private final Figures figures;
+  private final int[] feeds;
+  private final Queue<Answer> answers = new ConcurrentLinkedQueue<>();
+
+  Questions(Workload workload, IntToLongFunction readableWinners, Figures figures) {
+    this.workload = workload;
+    this.readableWinners = readableWinners;
+    this.figures = figures;
+    feeds =
+        IntStream.range(0, workload.shape().feeds())
+            .filter(f -> workload.tableOf(f) == 0)
+            .toArray();
+  }
+
+  /** Any readable winner, each as likely as another. The first feed must have one. */
+  Trade anyWinner(RandomGenerator random) {
+    while (true) {
+      double rest = random.nextDouble();
+      for (int feed : feeds) {
+        rest -= workload.share(feed);
+        long winners = rest < 0 ? readableWinners.applyAsLong(feed) : 0;
+        if (winners > 0) {
+          return workload.winner(feed, random.nextLong(winners), new Trade());
+        }
+      }
+    }
+  }
+
+  /** A day that has begun, or an account: half the time any one, else that of any trade. */
+  int anyArgument(Report report, RandomGenerator random) {
+    if (report.isForOneDay()) {
+      return (int) (random.nextLong(readableWinners.applyAsLong(0)) / workload.winnersPerDay(0));
+    }
+    if (report == Report.R1) {
+      return 0;
+    }
+    return random.nextBoolean() ? random.nextInt(Workload.ACCOUNTS) : anyWinner(random).account();
+  }
+
+  /** Asks a report of {@code trades}, and returns how long that took. */
+  long ask(Connection connection, Report report, RandomGenerator random) throws SQLException {
+    return report == Report.R4
+        ? lookUp(connection, "trades", anyWinner(random))
+        : aggregate(connection, "trades", report, anyArgument(report, random));
+  }
+
+  long lookUp(Connection connection, String table, Trade trade) throws SQLException {
+    List<String> expected = Spelling.values(workload, trade);
+    List<String> values = new ArrayList<>();
+    long start = System.nanoTime();
+    try (PreparedStatement query = connection.prepareStatement(Report.R4.sql(table, false))) {
+      query.setString(1, expected.get(1));
+      try (ResultSet result = query.executeQuery()) {
+        while (result.next()) {
+          for (int i = 1; i <= expected.size(); i++) {
+            values.add(
+                String.valueOf(
+                    i == 3 ? result.getObject(i, LocalDateTime.class) : result.getString(i)));
+          }
+        }
+      }
+    }
+    long nanos = System.nanoTime() - start;
+    if (table.equals("trades")) {
+      figures.check(Report.R4.title(), values, expected);
+    }
+    return nanos;
+  }
+
+  /** Only answers from {@code trades} are checked: the raw rows depend on which resends failed. */
+  long aggregate(Connection connection, String table, Report report, int argument)
+      throws SQLException {
+    long start = System.nanoTime();
+    try (PreparedStatement query = connection.prepareStatement(report.sql(table, true))) {
+      bind(query, report, argument);
+      try (ResultSet result = query.executeQuery()) {
+        long nanos = System.nanoTime() - start;
+        List<String> rows = Sql.rows(result);
+        if (rows.isEmpty()) {
+          figures.wrong(report.title() + " found nothing on day " + argument);
+        } else if (table.equals("trades")) {
+          String first = rows.getFirst();
+          long watermark = Long.parseLong(first.substring(first.lastIndexOf('|') + 1));
+          rows.replaceAll(row -> row.substring(0, row.lastIndexOf('|')));
+          answers.add(new Answer(report, argument, watermark, Digest.of(report, rows)));
+        }
+        return nanos;
+      }
+    }
+  }
+
+  static void bind(PreparedStatement query, Report report, int argument) throws SQLException {
+    if (report.isForOneDay()) {
+      query.setObject(1, Spelling.midnight(argument));
+      query.setObject(2, Spelling.midnight(argument + 1));
+    } else if (report == Report.R5) {
+      query.setString(1, Spelling.account(argument));
+    }
+  }
+
+  /** Checks every kept answer. The cluster is asked only where each watermark cuts each feed. */
+  void checkAnswers(Client client) throws SQLException {
+    Map<Long, long[]> cuts = new HashMap<>();
+    long[] cut = new long[workload.shape().feeds()];
+    long from = 0;
+    for (long to : answers.stream().mapToLong(Answer::watermark).distinct().sorted().toArray()) {
+      long start = from;
+      cut = cut.clone();
+      for (String row : client.retrying(connection -> winnersBetween(connection, start, to))) {
+        String[] feedAndCount = row.split("\\|");
+        cut[Integer.parseInt(feedAndCount[0])] += Long.parseLong(feedAndCount[1]);
+      }
+      cuts.put(to, cut);
+      from = to;
+    }
+    List<Answer> kept = List.copyOf(answers);
+    List<Oracle.Question> questions = new ArrayList<>();
+    for (Answer answer : kept) {
+      long[] seen = cuts.getOrDefault(answer.watermark(), cut);
+      questions.add(new Oracle.Question(answer.report(), answer.argument(), seen));
+    }
+    Map<Oracle.Question, Digest> expected = Oracle.answer(workload, questions);
+    for (int i = 0; i < kept.size(); i++) {
+      Answer answer = kept.get(i);
+      String what =
+          answer.report().title() + " for " + answer.argument() + " at " + answer.watermark();
+      figures.check(what, answer.digest(), Objects.requireNonNull(expected.get(questions.get(i))));
+    }
+  }
+
+  private static List<String> winnersBetween(Connection connection, long from, long to)
+      throws SQLException {
+    try (PreparedStatement query =
+        connection.prepareStatement(
+            "SELECT feed_id, count(*) FROM trades WHERE _seq >= ? AND _seq < ? GROUP BY feed_id")) {
+      query.setLong(1, from);
+      query.setLong(2, to);
+      try (ResultSet result = query.executeQuery()) {
+        return Sql.rows(result);
+      }
+    }
+  }
+}

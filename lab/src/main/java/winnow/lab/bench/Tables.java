@@ -1,0 +1,79 @@
+package winnow.lab.bench;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import winnow.lab.cluster.Client;
+import winnow.lab.cluster.Pause;
+import winnow.lab.larchmere.Shape;
+import winnow.lab.larchmere.Workload;
+
+/**
+ * Makes a run's tables. The table {@code bench_run} records the run's shape. It marks the other
+ * tables as the benchmark's own, and since a key's first row wins, load machines agree through it.
+ */
+final class Tables {
+  private static final String UNDEFINED_TABLE = "42P01";
+
+  private Tables() {}
+
+  /** The shape of the run that the cluster holds, if any. */
+  static Optional<Shape> loaded(Client client) throws SQLException {
+    return rowsIfExists(client, "SELECT setting FROM bench_run WHERE name = 'shape'")
+        .flatMap(rows -> rows.stream().findFirst())
+        .map(Shape::fromText);
+  }
+
+  private static Optional<List<String>> rowsIfExists(Client client, String sql)
+      throws SQLException {
+    try {
+      return Optional.of(client.rows(sql));
+    } catch (SQLException failure) {
+      if (UNDEFINED_TABLE.equals(failure.getSQLState())) {
+        return Optional.empty();
+      }
+      throw failure;
+    }
+  }
+
+  /** Makes empty tables, and returns the shape that all parts of the run agree on. */
+  static Shape create(Client client, Shape wanted, int parts, int part) throws SQLException {
+    // In this order: another part records the shape before it creates the table.
+    boolean exists = rowsIfExists(client, "SELECT 1 FROM trades LIMIT 1").isPresent();
+    Optional<Shape> earlier = loaded(client);
+    if (exists && earlier.isEmpty()) {
+      throw new IllegalArgumentException(
+          "this cluster has a table named trades that no benchmark made");
+    }
+    if (earlier.isPresent() && parts == 1) {
+      for (int table = 0; table < earlier.get().tables(); table++) {
+        client.execute("DROP TABLE IF EXISTS " + Workload.tableName(table));
+      }
+      client.execute("DROP TABLE IF EXISTS " + Disturbance.GIANT_TABLE);
+      client.execute("DROP TABLE IF EXISTS bench_run");
+    }
+    client.execute("CREATE TABLE IF NOT EXISTS bench_run (name text PRIMARY KEY, setting text)");
+    if (count(client, "name = 'part " + part + "'") > 0) {
+      throw new IllegalArgumentException(
+          "drop the tables trades and bench_run of the last run first");
+    }
+    client.execute("INSERT INTO bench_run VALUES ('shape', '" + wanted.toText() + "')");
+    Workload workload = new Workload(loaded(client).orElseThrow());
+    for (int table = 0; table < workload.shape().tables(); table++) {
+      client.execute(workload.createTable(Workload.tableName(table)));
+    }
+    return workload.shape();
+  }
+
+  /** Returns when every part has called this. */
+  static void awaitParts(Client client, int parts, int part) throws SQLException {
+    client.execute("INSERT INTO bench_run VALUES ('part " + part + "', 'ready')");
+    while (count(client, "setting = 'ready'") < parts) {
+      Pause.millis(100);
+    }
+  }
+
+  private static long count(Client client, String condition) throws SQLException {
+    return client.number("SELECT count(*) FROM bench_run WHERE " + condition);
+  }
+}

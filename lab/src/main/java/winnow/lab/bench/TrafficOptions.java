@@ -1,0 +1,71 @@
+package winnow.lab.bench;
+
+import picocli.CommandLine.Option;
+import winnow.lab.larchmere.Way;
+
+/** How a benchmark sends its rows, and what else goes on meanwhile. */
+final class TrafficOptions {
+  @Option(
+      names = "--rate",
+      converter = WorkloadOptions.Count.class,
+      description =
+          "New rows a second, open loop, such as 1.5M. 0 sends as fast as they are taken.")
+  long rate = 300_000;
+
+  @Option(
+      names = "--history",
+      converter = WorkloadOptions.Count.class,
+      description = "Sends this many of the rows first, unpaced and unmeasured.")
+  long history;
+
+  @Option(names = "--way", description = "csv, text or binary (COPY), insert, or prepared.")
+  Way way = Way.CSV;
+
+  @Option(names = "--batch", description = "The most rows in a statement.")
+  int batchRows = 50_000;
+
+  @Option(names = "--linger", description = "Milliseconds that a due row waits for company.")
+  int lingerMillis = 50;
+
+  @Option(names = "--readers", description = "Readers that stay connected.")
+  int readers = 3000;
+
+  @Option(names = "--active", description = "Readers that run reports.")
+  int activeReaders = 300;
+
+  @Option(names = "--think", description = "An active reader's mean pause, in milliseconds.")
+  int thinkMillis = 5000;
+
+  @Option(names = "--poll", description = "Milliseconds between looks at what became readable.")
+  int pollMillis = 20;
+
+  @Option(names = "--timeout", description = "Seconds after which a feed moves to another node.")
+  int timeoutSeconds = 30;
+
+  @Option(
+      names = "--disturb",
+      description = "In the last quarter: kill, kill_leader, burst, replay, hot_key or giant_copy.")
+  Disturbance disturbance = Disturbance.NONE;
+
+  @Option(
+      names = "--disturb-rows",
+      converter = WorkloadOptions.Count.class,
+      description = "The rows of a replay, hot_key or giant_copy.")
+  long disturbanceRows = 5_000_000;
+
+  @Option(names = "--parts", description = "How many load machines share the run, with --url.")
+  int parts = 1;
+
+  @Option(names = "--part", description = "Which of them this is, from 0.")
+  int part;
+
+  /** As fast as possible, with no readers. */
+  static TrafficOptions loadOnly() {
+    TrafficOptions traffic = new TrafficOptions();
+    traffic.rate = 0;
+    traffic.readers = 0;
+    traffic.activeReaders = 0;
+    traffic.pollMillis = 200;
+    return traffic;
+  }
+}

@@ -1,0 +1,35 @@
+package winnow.lab.cluster;
+
+import org.HdrHistogram.ConcurrentHistogram;
+import org.HdrHistogram.Histogram;
+
+/** Waits, from any thread. */
+public final class Latency {
+  private static final long MAX_MICROS = 3_600_000_000L;
+
+  private final Histogram micros = new ConcurrentHistogram(MAX_MICROS, 3);
+
+  public void record(long nanos, long times) {
+    micros.recordValueWithCount(Math.clamp(nanos / 1000, 0, MAX_MICROS), times);
+  }
+
+  public long count() {
+    return micros.getTotalCount();
+  }
+
+  public double millisAt(double percentile) {
+    return micros.getValueAtPercentile(percentile) / 1000.0;
+  }
+
+  public double percentWithin(long millis) {
+    return micros.getPercentileAtOrBelowValue(millis * 1000);
+  }
+
+  @Override
+  public String toString() {
+    return count() == 0
+        ? "none"
+        : "p50 %.1f  p99 %.1f  p99.9 %.1f  max %.1f ms"
+            .formatted(millisAt(50), millisAt(99), millisAt(99.9), millisAt(100));
+  }
+}

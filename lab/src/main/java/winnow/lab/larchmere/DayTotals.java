@@ -1,0 +1,115 @@
+package winnow.lab.larchmere;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+
+/** The running groups of one business day. */
+final class DayTotals {
+  private final Workload workload;
+  private final int day;
+  private final long[] taken;
+  private final long[] bySymbol = new long[3 * Workload.SYMBOLS];
+  private final Map<Report, Digest> answers = new EnumMap<>(Report.class);
+
+  /** An open-addressing table of 1 + account * SYMBOLS + symbol; empty without netting. */
+  private final int[] pairs;
+
+  private final long[] netQuantity;
+  private final long[] netCents;
+
+  DayTotals(Workload workload, int day, boolean netting) {
+    this.workload = workload;
+    this.day = day;
+    taken = new long[workload.shape().feeds()];
+    long rows = Math.min(workload.shape().rows(), Workload.ROWS_PER_DAY);
+    pairs = new int[netting ? (int) (rows * 5 / 4 + taken.length) : 0];
+    netQuantity = new long[pairs.length];
+    netCents = new long[pairs.length];
+  }
+
+  /** Counts a trade in a group of three sums: rows, quantity and amount. */
+  static void add(long[] totals, int group, Trade trade) {
+    totals[3 * group]++;
+    totals[3 * group + 1] += trade.quantity;
+    totals[3 * group + 2] += trade.cents;
+  }
+
+  void advanceTo(long[] cut) {
+    Trade trade = new Trade();
+    for (int feed = 0; feed < taken.length; feed++) {
+      long first = day * workload.winnersPerDay(feed);
+      long wanted = Math.min(cut[feed] - first, workload.winnersPerDay(feed));
+      if (taken[feed] < wanted) {
+        answers.clear();
+      }
+      for (; taken[feed] < wanted; taken[feed]++) {
+        if (workload.winner(feed, first + taken[feed], trade).day == day) {
+          add(bySymbol, trade.symbol, trade);
+          net(trade);
+        }
+      }
+    }
+  }
+
+  private void net(Trade trade) {
+    if (pairs.length > 0) {
+      int pair = 1 + trade.account * Workload.SYMBOLS + trade.symbol;
+      int slot = (int) (((Workload.mix(pair) >>> 32) * pairs.length) >>> 32);
+      while (pairs[slot] != 0 && pairs[slot] != pair) {
+        slot = (slot + 1) % pairs.length;
+      }
+      pairs[slot] = pair;
+      netQuantity[slot] += trade.buy ? trade.quantity : -trade.quantity;
+      netCents[slot] += trade.buy ? trade.cents : -trade.cents;
+    }
+  }
+
+  Digest answer(Report report) {
+    return answers.computeIfAbsent(
+        report, _ -> Digest.of(report, report == Report.R2 ? symbols() : netting()));
+  }
+
+  private List<String> symbols() {
+    List<String> rows = new ArrayList<>();
+    for (int at = 0; at < bySymbol.length; at += 3) {
+      if (bySymbol[at] > 0) {
+        rows.add(row(Spelling.symbol(at / 3), bySymbol[at], bySymbol[at + 1], bySymbol[at + 2]));
+      }
+    }
+    return rows;
+  }
+
+  private List<String> netting() {
+    Comparator<Integer> worstFirst =
+        Comparator.<Integer>comparingLong(slot -> netCents[slot])
+            .thenComparingInt(slot -> -pairs[slot]);
+    PriorityQueue<Integer> top = new PriorityQueue<>(worstFirst);
+    long threshold = Long.MIN_VALUE;
+    for (int slot = 0; slot < pairs.length; slot++) {
+      if (netCents[slot] >= threshold && pairs[slot] != 0) {
+        top.add(slot);
+        if (top.size() > Report.NETTING_LIMIT) {
+          threshold = netCents[top.remove()];
+        }
+      }
+    }
+    return top.stream().sorted(worstFirst.reversed()).map(this::nettingRow).toList();
+  }
+
+  private String nettingRow(int slot) {
+    int pair = pairs[slot] - 1;
+    return row(
+        Spelling.account(pair / Workload.SYMBOLS),
+        Spelling.symbol(pair % Workload.SYMBOLS),
+        netQuantity[slot],
+        netCents[slot]);
+  }
+
+  private static String row(String name, Object second, long quantity, long cents) {
+    return name + "|" + second + "|" + quantity + "|" + Spelling.money(cents);
+  }
+}

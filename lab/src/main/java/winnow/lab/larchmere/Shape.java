@@ -1,0 +1,61 @@
+package winnow.lab.larchmere;
+
+/**
+ * Everything that decides a run's rows.
+ *
+ * @param skew the exponent of the feeds' Zipf law; 0 makes them equal
+ * @param hogShare when above 0, the share of all rows that the first feed sends
+ * @param resendEvery one row in this many repeats a key; 0 for none
+ * @param padBytes when above 0, each row has a further text column of this length
+ */
+public record Shape(
+    long seed,
+    long rows,
+    Keys keys,
+    int feeds,
+    double skew,
+    double hogShare,
+    int resendEvery,
+    int tables,
+    int padBytes) {
+  /** The forms of {@code trade_id}. */
+  public enum Keys {
+    /** Venue, date and a counter: 24 characters. */
+    VENUE,
+    /** 32 hexadecimal digits. */
+    RANDOM,
+    /** A venue key and 48 hexadecimal digits: 73 characters. */
+    LONG
+  }
+
+  public Shape {
+    if (rows < 1 || feeds < tables || tables < 1 || resendEvery == 1 || resendEvery < 0) {
+      throw new IllegalArgumentException(
+          "a run needs rows, a feed for each table, and --resend-every other than 1");
+    }
+  }
+
+  /** Larchmere as it is specified. */
+  public static Shape standard(long seed, long rows, Keys keys) {
+    return new Shape(seed, rows, keys, 200, 1, 0, 200, 1, 0);
+  }
+
+  public String toText() {
+    return "%d %d %s %d %s %s %d %d %d"
+        .formatted(seed, rows, keys, feeds, skew, hogShare, resendEvery, tables, padBytes);
+  }
+
+  public static Shape fromText(String text) {
+    String[] words = text.split(" ");
+    return new Shape(
+        Long.parseLong(words[0]),
+        Long.parseLong(words[1]),
+        Keys.valueOf(words[2]),
+        Integer.parseInt(words[3]),
+        Double.parseDouble(words[4]),
+        Double.parseDouble(words[5]),
+        Integer.parseInt(words[6]),
+        Integer.parseInt(words[7]),
+        Integer.parseInt(words[8]));
+  }
+}

@@ -1,0 +1,28 @@
+package winnow.lab.larchmere;
+
+/** One row, filled in again and again so that the generator makes no garbage. */
+public final class Trade {
+  /** The feed that first sent this key, and how many new keys it had sent before. */
+  int keyFeed;
+
+  long keyOrdinal;
+  int feed;
+
+  /** Days since {@link Spelling#FIRST_DAY}; negative for a late row. */
+  int day;
+
+  int millisOfDay;
+  int account;
+  int symbol;
+  boolean buy;
+  int quantity;
+
+  /** In ten-thousandths. */
+  long price;
+
+  long cents;
+
+  public int account() {
+    return account;
+  }
+}

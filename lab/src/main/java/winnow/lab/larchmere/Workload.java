@@ -1,0 +1,154 @@
+package winnow.lab.larchmere;
+
+import java.util.stream.IntStream;
+
+/**
+ * The Larchmere trades. A winner is a pure function of the seed, its feed and its ordinal (how many
+ * new keys that feed sent before it), so any answer can be recomputed with no memory per row.
+ */
+public final class Workload {
+  public static final int ACCOUNTS = 50_000;
+  public static final int SYMBOLS = 8_000;
+  static final int ROWS_PER_DAY = 5_000_000;
+  static final int MAX_LATE_DAYS = 3650;
+  private static final int MIN_LATE_DAYS = 365;
+  private static final int LATE_EVERY = 1000;
+  private static final int OPENING_MILLIS = 8 * 3_600_000;
+  private static final int TRADING_MILLIS = 9 * 3_600_000;
+  private static final long GOLDEN = 0x9E3779B97F4A7C15L;
+  private static final Zipf ACCOUNT = new Zipf(ACCOUNTS);
+  private static final Zipf SYMBOL = new Zipf(SYMBOLS);
+
+  private final Shape shape;
+  private final long salt;
+  private final double[] shares;
+  private final long[] winnersPerDay;
+
+  public Workload(Shape shape) {
+    this.shape = shape;
+    salt = mix(shape.seed());
+    shares = Zipf.shares(shape.feeds(), shape.skew());
+    if (shape.hogShare() > 0 && shape.feeds() > 1) {
+      double scale = (1 - shape.hogShare()) / (1 - shares[0]);
+      for (int feed = 0; feed < shares.length; feed++) {
+        shares[feed] = feed == 0 ? shape.hogShare() : shares[feed] * scale;
+      }
+    }
+    winnersPerDay =
+        IntStream.range(0, shape.feeds())
+            .mapToLong(feed -> Math.max(1, winnersAmong(feed, rowsBefore(feed, ROWS_PER_DAY))))
+            .toArray();
+  }
+
+  /** A bijection that scatters bits (the finalizer of SplitMix64). */
+  static long mix(long value) {
+    long bits = (value ^ (value >>> 30)) * 0xBF58476D1CE4E5B9L;
+    bits = (bits ^ (bits >>> 27)) * 0x94D049BB133111EBL;
+    return bits ^ (bits >>> 31);
+  }
+
+  public Shape shape() {
+    return shape;
+  }
+
+  public double share(int feed) {
+    return shares[feed];
+  }
+
+  public int tableOf(int feed) {
+    return feed % shape.tables();
+  }
+
+  public static String tableName(int table) {
+    return table == 0 ? "trades" : "trades_" + table;
+  }
+
+  public String createTable(String name) {
+    return "CREATE TABLE IF NOT EXISTS "
+        + name
+        + " (feed_id int, trade_id text PRIMARY KEY, business_time timestamp, account text,"
+        + " symbol text, side text, quantity bigint, price numeric(18,4), amount numeric(18,2)"
+        + (shape.padBytes() > 0 ? ", note text)" : ")");
+  }
+
+  /** How many of the run's first {@code position} rows are this feed's. */
+  public long rowsBefore(int feed, long position) {
+    if (feed > 0) {
+      return (long) (position * shares[feed]);
+    }
+    long rest = position;
+    for (int other = 1; other < shares.length; other++) {
+      rest -= rowsBefore(other, position);
+    }
+    return rest;
+  }
+
+  /** How many of a feed's first {@code rows} rows have a new key. */
+  public long winnersAmong(int feed, long rows) {
+    int every = shape.resendEvery();
+    if (every == 0) {
+      return rows;
+    }
+    long block = rows / every;
+    return rows - block - (resendRow(feed, block) < rows ? 1 : 0);
+  }
+
+  /** Each feed's winners once the whole run is sent. */
+  public long[] finalWinners() {
+    return IntStream.range(0, shape.feeds())
+        .mapToLong(feed -> winnersAmong(feed, rowsBefore(feed, shape.rows())))
+        .toArray();
+  }
+
+  /** The one row of a block that repeats a key. It is never the block's first. */
+  long resendRow(int feed, long block) {
+    int every = shape.resendEvery();
+    return every == 0
+        ? Long.MAX_VALUE
+        : block * every + 1 + (bits(feed, block, 4) >>> 1) % (every - 1);
+  }
+
+  public long winnersPerDay(int feed) {
+    return winnersPerDay[feed];
+  }
+
+  /** Independent random bits for each stream; for one stream, different for every row. */
+  long bits(int feed, long ordinal, int stream) {
+    return mix((((long) feed << 40 | ordinal) ^ salt) * GOLDEN + stream * 0xD1B54A32D192ED03L);
+  }
+
+  /** Fills in a winner. */
+  public Trade winner(int feed, long ordinal, Trade trade) {
+    long terms = bits(feed, ordinal, 0);
+    long perDay = winnersPerDay[feed];
+    trade.keyFeed = feed;
+    trade.keyOrdinal = ordinal;
+    trade.feed = feed;
+    trade.day = (int) (ordinal / perDay);
+    trade.millisOfDay =
+        OPENING_MILLIS + (int) ((double) (ordinal - trade.day * perDay) / perDay * TRADING_MILLIS);
+    if ((int) (terms >>> 40) % LATE_EVERY == 0) {
+      trade.day = -MIN_LATE_DAYS - (int) ((mix(terms) >>> 1) % (MAX_LATE_DAYS - MIN_LATE_DAYS));
+    }
+    trade.account = ACCOUNT.draw(bits(feed, ordinal, 1));
+    trade.symbol = SYMBOL.draw(bits(feed, ordinal, 2));
+    trade.buy = (terms & 1) == 0;
+    trade.quantity = 1 + (int) ((((terms >>> 1) & 0xFFFFF) * 10_000) >>> 20);
+    long usualPrice = 10_000 + (mix(trade.symbol + salt) >>> 41);
+    trade.price = usualPrice + ((usualPrice * ((terms >>> 21) & 0xFFFF)) >>> 21);
+    return priced(trade);
+  }
+
+  /** Turns a winner into another feed's conflicting report of the same trade. */
+  static void contradict(Trade trade, int feed) {
+    trade.feed = feed;
+    trade.quantity += 7;
+    trade.day += (int) (trade.keyOrdinal & 1);
+    priced(trade);
+  }
+
+  private static Trade priced(Trade trade) {
+    trade.cents = (trade.price * trade.quantity + 50) / 100;
+    return trade;
+  }
+}
