@@ -1,0 +1,140 @@
+package winnow.segment;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import winnow.row.BytesColumn;
+import winnow.row.Column;
+import winnow.segment.ColumnIndex.Block;
+
+/** One condition, prepared for one column of a segment. A test of bytes becomes one of codes. */
+final class ColumnSieve {
+  private static final int MAX_FILTER_PROBES = 64;
+  private static final int[] NONE = {};
+  private static final ThreadLocal<int[]> PLACES =
+      ThreadLocal.withInitial(() -> new int[Segment.WINDOW_ROWS]);
+
+  private final ColumnReader column;
+  private final ColumnIndex index;
+  private final Condition condition;
+  private final Condition.OnLongs onPacked;
+  private final boolean filterAllows;
+  private int[] passingOutliers = NONE;
+  private int[] failingOutliers = NONE;
+
+  private ColumnSieve(
+      ColumnReader column, Condition condition, Condition.OnLongs onPacked, long[] hashes) {
+    this.column = column;
+    this.index = column.index();
+    this.condition = condition;
+    this.onPacked = onPacked;
+    this.filterAllows =
+        hashes.length == 0
+            || hashes.length > MAX_FILTER_PROBES
+            || LongStream.of(hashes)
+                .anyMatch(hash -> ValueFilter.mayHold(column.chunks(), index.filter(), hash));
+  }
+
+  static ColumnSieve ofLongs(ColumnReader column, Condition.OnLongs condition) {
+    long[] wanted =
+        switch (condition) {
+          case Condition.AnyLong any -> any.values();
+          case Condition.Between(_, long low, long high) ->
+              low == high ? new long[] {low} : new long[0];
+        };
+    long[] hashes = LongStream.of(wanted).map(ValueFilter::hash).toArray();
+    ColumnSieve sieve = new ColumnSieve(column, condition, condition, hashes);
+    sieve.testOutliers();
+    return sieve;
+  }
+
+  static ColumnSieve ofBytes(ColumnReader column, Condition.AnyBytes condition) {
+    BytesColumn entries = column.dictionary();
+    int[] places = new int[entries.size()];
+    long[] codes =
+        Arrays.stream(places, 0, condition.test(entries, places)).asLongStream().toArray();
+    List<byte[]> wanted = condition.values();
+    return new ColumnSieve(
+        column,
+        condition,
+        new Condition.AnyLong(condition.column(), codes),
+        wanted.stream().mapToLong(value -> ValueFilter.hash(value, 0, value.length)).toArray());
+  }
+
+  boolean mayPass(int window) {
+    int end = window + Segment.WINDOW_ROWS;
+    if (!index.isBytes() && !filterAllows) {
+      return false;
+    }
+    List<Block> blocks = index.blocks();
+    for (int i = index.blockAt(window); i < blocks.size() && blocks.get(i).first() < end; i++) {
+      Block block = blocks.get(i);
+      if (isPacked(i) ? onPacked.passesAny(block.min(), block.max()) : filterAllows) {
+        return true;
+      }
+    }
+    return before(passingOutliers, window) < before(passingOutliers, end);
+  }
+
+  Selection select(Selection rows) {
+    int position = index.blockAt(rows.first());
+    Block block = index.blocks().get(position);
+    if (!isPacked(position) || rows.end() > block.end()) {
+      return keep(rows, condition, column.read(rows));
+    }
+    if (!onPacked.passesAny(block.min(), block.max())) {
+      int[] listed = passingOutliers;
+      return rows.only(listed, before(listed, block.first()), before(listed, block.end()));
+    }
+    if (!block.hasNulls() && onPacked.passesAll(block.min(), block.max())) {
+      int[] listed = failingOutliers;
+      return rows.without(listed, before(listed, block.first()), before(listed, block.end()));
+    }
+    if (index.isBytes()
+        && !block.hasNulls()
+        && rows.isRuns()
+        && onPacked instanceof Condition.AnyLong(_, long[] codes)
+        && codes.length == 1) {
+      int[] found = PLACES.get();
+      int first = block.first();
+      int count =
+          column
+              .load(block)
+              .findCode(codes[0], rows.first() - first, rows.end() - first, first, found);
+      return rows.only(found, 0, count);
+    }
+    return keep(rows, onPacked, column.readLongs(rows));
+  }
+
+  private boolean isPacked(int block) {
+    return !index.isBytes() || block < index.codedBlocks();
+  }
+
+  private void testOutliers() {
+    ByteBuffer listed = column.chunks().borrowBuffer(index.outliers());
+    int count = listed.remaining() / ColumnIndex.OUTLIER_BYTES;
+    int[] passing = new int[count];
+    int[] failing = new int[count];
+    int passed = 0;
+    for (int i = 0; i < count; i++) {
+      int offset = listed.getInt();
+      if (onPacked.passes(listed.getLong())) {
+        passing[passed++] = offset;
+      } else {
+        failing[i - passed] = offset;
+      }
+    }
+    passingOutliers = Arrays.copyOf(passing, passed);
+    failingOutliers = Arrays.copyOf(failing, count - passed);
+  }
+
+  private static int before(int[] offsets, int offset) {
+    return Selection.lowerBound(offsets, 0, offsets.length, offset);
+  }
+
+  private static Selection keep(Selection rows, Condition test, Column values) {
+    int[] places = PLACES.get();
+    return rows.pick(places, test.test(values, places));
+  }
+}

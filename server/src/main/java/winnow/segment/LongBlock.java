@@ -1,0 +1,196 @@
+package winnow.segment;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A view of one block of longs, each stored as {@code base + step * packed}. Values far from the
+ * rest are outliers, kept apart so that they widen neither the packing nor the block's range.
+ *
+ * <pre>
+ * block = width:byte hasNulls:byte outliers:short base:long step:long
+ *         packed null-bits? (row:short value:long)*
+ * </pre>
+ */
+final class LongBlock {
+  static final int HEADER_BYTES = 20;
+  static final int OUTLIER_BYTES = 10;
+
+  private final byte[] bytes;
+  private final int width;
+  private final long mask;
+  private final boolean hasNulls;
+  private final int outliers;
+  private final long base;
+  private final long step;
+  private final int nullsAt;
+  private final int outliersAt;
+
+  LongBlock(byte[] bytes, int rows) {
+    this.bytes = bytes;
+    ByteBuffer header = BitPacking.view(bytes);
+    width = header.get();
+    hasNulls = header.get() != 0;
+    outliers = header.getShort();
+    base = header.getLong();
+    step = header.getLong();
+    mask = BitPacking.mask(width);
+    nullsAt = HEADER_BYTES + BitPacking.bytesFor(rows, width);
+    outliersAt = nullsAt + (hasNulls ? BitPacking.bytesFor(rows, 1) : 0);
+  }
+
+  /** Where the bytes that follow this block start. */
+  int end() {
+    return outliersAt + outliers * OUTLIER_BYTES;
+  }
+
+  boolean isConstant() {
+    return width == 0 && outliers == 0;
+  }
+
+  /** Puts rows {@code [from, to)} into {@code out}, from {@code at} on. */
+  void unpack(int from, int to, long[] out, int at) {
+    int end = at + to - from;
+    if (width == 0) {
+      Arrays.fill(out, at, end, base);
+    } else {
+      unpack(bytes, from * width, width, mask, base, step, out, at, end);
+    }
+    for (int i = firstOutlierFrom(from); i < outliers && outlierRow(i) < to; i++) {
+      out[at + outlierRow(i) - from] = outlierValue(i);
+    }
+  }
+
+  /** The same for dictionary codes, which have no step and no outliers. */
+  void unpack(int from, int to, int[] out, int at) {
+    byte[] packed = bytes;
+    int bits = width;
+    int low = (int) mask;
+    int first = (int) base;
+    for (int i = at, end = at + to - from, bit = from * bits; i < end; i++, bit += bits) {
+      out[i] = first + ((int) BitPacking.bitsAt(packed, HEADER_BYTES, bit) & low);
+    }
+  }
+
+  /** Sets {@code out[i]} to row {@code offsets[i] - first}, for i in {@code [from, to)}. */
+  void gather(int[] offsets, int from, int to, int first, long[] out) {
+    for (int i = from; i < to; i++) {
+      out[i] = base + step * packed(offsets[i] - first);
+    }
+    for (int i = firstOutlierFrom(offsets[from] - first); i < outliers; i++) {
+      int place = Arrays.binarySearch(offsets, from, to, first + outlierRow(i));
+      if (place >= 0) {
+        out[place] = outlierValue(i);
+      } else if (place == -to - 1) {
+        break;
+      }
+    }
+  }
+
+  /** The same for dictionary codes. */
+  void gather(int[] offsets, int from, int to, int first, int[] out) {
+    for (int i = from; i < to; i++) {
+      out[i] = (int) (base + packed(offsets[i] - first));
+    }
+  }
+
+  /**
+   * Marks the NULLs among the selection's places {@code [from, to)}.
+   *
+   * @return {@code nulls}, or a new array if it was null and one is needed
+   */
+  boolean @Nullable [] markNulls(
+      Selection rows, int from, int to, int first, boolean @Nullable [] nulls) {
+    if (!hasNulls) {
+      return nulls;
+    }
+    boolean[] marks = nulls == null ? new boolean[rows.count()] : nulls;
+    int[] offsets = rows.offsets();
+    for (int i = from; i < to; i++) {
+      int row = offsets[i] - first;
+      marks[i] = ((bytes[nullsAt + (row >>> 3)] >>> (row & 7)) & 1) != 0;
+    }
+    return marks;
+  }
+
+  /**
+   * Lists the rows of {@code [from, to)} that hold a dictionary code, without decoding the others.
+   * The block has no NULLs.
+   *
+   * @param found gets {@code first + row} for each
+   * @return how many there are
+   */
+  int findCode(long code, int from, int to, int first, int[] found) {
+    long wanted = code - base;
+    if (width == 0) {
+      int count = wanted == 0 ? to - from : 0;
+      for (int i = 0; i < count; i++) {
+        found[i] = first + from + i;
+      }
+      return count;
+    }
+    if (wanted < 0 || wanted > mask) {
+      return 0;
+    }
+    // Several codes are compared at once: a lane's top bit stays clear only if the lane is zero.
+    int lanes = 56 / width;
+    long ones = BitPacking.mask(lanes * width) / mask;
+    long tops = ones << (width - 1);
+    long lows = tops - ones;
+    long pattern = ones * wanted;
+    int count = 0;
+    for (int row = from; row < to; row += lanes) {
+      long differences = BitPacking.bitsAt(bytes, HEADER_BYTES, row * width) ^ pattern;
+      long equal = ~(((differences & lows) + lows) | differences) & tops;
+      for (; equal != 0; equal &= equal - 1) {
+        int hit = row + Long.numberOfTrailingZeros(equal) / width;
+        if (hit < to) {
+          found[count++] = first + hit;
+        }
+      }
+    }
+    return count;
+  }
+
+  private static void unpack(
+      byte[] bytes,
+      int bit,
+      int width,
+      long mask,
+      long base,
+      long step,
+      long[] out,
+      int at,
+      int end) {
+    int next = bit;
+    for (int i = at; i < end; i++, next += width) {
+      out[i] = base + step * (BitPacking.bitsAt(bytes, HEADER_BYTES, next) & mask);
+    }
+  }
+
+  private long packed(int row) {
+    return BitPacking.bitsAt(bytes, HEADER_BYTES, row * width) & mask;
+  }
+
+  private int outlierRow(int i) {
+    return (int) BitPacking.word(bytes, outliersAt + i * OUTLIER_BYTES) & 0xFFFF;
+  }
+
+  private long outlierValue(int i) {
+    return BitPacking.word(bytes, outliersAt + i * OUTLIER_BYTES + Short.BYTES);
+  }
+
+  private int firstOutlierFrom(int row) {
+    int low = 0;
+    for (int high = outliers; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (outlierRow(middle) < row) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}
