@@ -1,0 +1,115 @@
+package winnow.raft;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.host.Host;
+import winnow.host.Request;
+import winnow.ledger.Cluster;
+import winnow.ledger.Command;
+import winnow.ledger.Member;
+import winnow.ledger.MemberCommand;
+import winnow.row.SqlState;
+import winnow.row.WinnowException;
+
+/** How a node gets its member id, and how one that has moved or lost touch finds the others. */
+final class Admission {
+  /** The cluster id is 0 from a node that has not joined. */
+  record Hello(long clusterId, long identity, Member.Place place) implements Request<Welcome> {}
+
+  /** The caller's member id, and the answering node's {@link Roster}. */
+  record Welcome(int member, long index, Cluster cluster, Map<Integer, String> announced) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
+  private static final long HELLO_MILLIS = Refusals.PATIENCE_MILLIS + 1000;
+  private static final Duration RETRY = Duration.ofMillis(100);
+  private static final long COMPLAINT_MILLIS = 10_000;
+
+  private Admission() {}
+
+  /** Asks the seeds in turn until one admits this node. */
+  static Papers join(Host host, Papers blank, Member.Place place, List<String> seeds) {
+    Hello hello = new Hello(0, blank.identity(), place);
+    long complainAt = host.nowMillis() + COMPLAINT_MILLIS;
+    for (int attempt = 0; ; attempt++) {
+      String seed = seeds.get(attempt % seeds.size());
+      try {
+        Welcome welcome = WinnowException.await(host.network().call(seed, hello, HELLO_MILLIS));
+        return new Papers(
+            blank.identity(), welcome.member(), welcome.index(), welcome.cluster(), blank.tip());
+      } catch (WinnowException failure) {
+        if (failure.state().equals(SqlState.CANCELED)) {
+          throw failure;
+        }
+        if (host.nowMillis() >= complainAt) {
+          complainAt = host.nowMillis() + COMPLAINT_MILLIS;
+          LOG.warn("Still trying to join through {}: {}", seed, failure.getMessage());
+        }
+      }
+      LockSupport.parkNanos(RETRY.toNanos() / seeds.size());
+    }
+  }
+
+  /** Tells the seeds and voters where this member is, and learns where the others are. */
+  static void greet(Host host, Roster roster, Hello hello, List<String> seeds) {
+    Stream<String> voters =
+        roster.cluster().voters().stream().flatMap(id -> roster.addressOf(id).stream());
+    Stream.concat(seeds.stream(), voters)
+        .distinct()
+        .filter(address -> !address.equals(hello.place().link()))
+        .forEach(
+            address ->
+                host.network()
+                    .call(address, hello, HELLO_MILLIS)
+                    .thenAccept(welcome -> learn(roster, welcome)));
+  }
+
+  private static void learn(Roster roster, Welcome welcome) {
+    roster.learn(welcome.index(), welcome.cluster());
+    welcome
+        .announced()
+        .forEach(
+            (member, link) -> {
+              if (member != roster.self()) {
+                roster.announce(member, link);
+              }
+            });
+  }
+
+  static void serve(
+      Host host, Executor on, Roster roster, Function<Command, CompletableFuture<Long>> propose) {
+    host.network().serve(Hello.class, on, (_, hello) -> answer(roster, hello, propose));
+  }
+
+  private static CompletableFuture<Welcome> answer(
+      Roster roster, Hello hello, Function<Command, CompletableFuture<Long>> propose) {
+    if (hello.clusterId() == 0) {
+      return propose
+          .apply(new MemberCommand.Join(hello.identity(), hello.place()))
+          .thenApply(_ -> roster.welcome(find(roster, hello).id()));
+    }
+    if (hello.clusterId() != roster.cluster().id()) {
+      throw new WinnowException(SqlState.WRONG_STATE, "that node belongs to another cluster");
+    }
+    Member member = find(roster, hello);
+    roster.announce(member.id(), hello.place().link());
+    return CompletableFuture.completedFuture(roster.welcome(member.id()));
+  }
+
+  private static Member find(Roster roster, Hello hello) {
+    Optional<Member> found =
+        roster.cluster().members().values().stream()
+            .filter(member -> member.identity() == hello.identity())
+            .findAny();
+    return found.orElseThrow(
+        () -> new WinnowException(SqlState.UNAVAILABLE, "that node does not know this one yet"));
+  }
+}

@@ -1,0 +1,160 @@
+package winnow.raft;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.Comparator;
+import java.util.UUID;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.apache.ratis.statemachine.SnapshotInfo;
+
+/**
+ * The leader's thread for one follower, with one call in flight. Unlike Ratis's own, it never
+ * sleeps through a new entry, and it goes back for a follower that has lost what it acknowledged.
+ */
+final class Appender extends LogAppenderBase {
+  private static final long HEARTBEAT_MILLIS = 100;
+  private static final long RETRY_MILLIS = 50;
+
+  private final LinkRpc rpc;
+  private final LogMachine machine;
+  private final long term;
+  private final Semaphore work = new Semaphore(0);
+
+  Appender(
+      RaftServer.Division server,
+      LeaderState leader,
+      FollowerInfo follower,
+      LinkRpc rpc,
+      LogMachine machine) {
+    super(server, leader, follower);
+    this.rpc = rpc;
+    this.machine = machine;
+    term = server.getInfo().getCurrentTerm();
+  }
+
+  @Override
+  public void run() throws InterruptedException, InterruptedIOException {
+    // Until the follower answers, nothing but heartbeats is read from disk for it.
+    boolean answering = false;
+    while (isRunning()) {
+      work.drainPermits();
+      try {
+        SnapshotInfo snapshot = answering ? shouldInstallSnapshot() : null;
+        if (snapshot == null) {
+          append(!answering || !hasAppendEntries());
+        } else {
+          install(snapshot);
+        }
+        answering = true;
+        if (!hasAppendEntries()) {
+          work.tryAcquire(HEARTBEAT_MILLIS, TimeUnit.MILLISECONDS);
+        }
+      } catch (InterruptedIOException stopped) {
+        throw stopped;
+      } catch (IOException failure) {
+        if (failure instanceof RaftLogIOException && isRunning()) {
+          machine.fail(failure);
+        }
+        answering = false;
+        Thread.sleep(RETRY_MILLIS);
+      }
+    }
+  }
+
+  @Override
+  public void notifyLogAppender() {
+    if (hasAppendEntries()) {
+      work.release();
+    }
+  }
+
+  private void append(boolean heartbeat) throws IOException {
+    FollowerInfo follower = getFollower();
+    AppendEntriesRequestProto request =
+        newAppendEntriesRequest(CallId.getAndIncrement(), heartbeat);
+    if (request == null) {
+      throw new IOException("the log no longer has the follower's next entry");
+    }
+    follower.updateLastRpcSendTime(request.getEntriesCount() == 0);
+    AppendEntriesReplyProto reply = rpc.appendEntries(request, this::askAfterFollower);
+    follower.updateLastRpcResponseTime();
+    long previous = request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1;
+    switch (reply.getResult()) {
+      case SUCCESS -> matched(previous + request.getEntriesCount());
+      case INCONSISTENCY ->
+          follower.setNextIndex(
+              reply.getNextIndex() == follower.getNextIndex()
+                  ? Math.max(0, follower.getNextIndex() - 1)
+                  : Math.min(reply.getNextIndex(), getRaftLog().getNextIndex()));
+      default -> refused(reply.getTerm());
+    }
+  }
+
+  private void matched(long index) {
+    FollowerInfo follower = getFollower();
+    if (index >= follower.getNextIndex()) {
+      follower.setNextIndex(index + 1);
+    }
+    if (follower.updateMatchIndex(index) || getLeaderState().isFollowerBootstrapping(follower)) {
+      getLeaderState().onFollowerSuccessAppendEntries(follower);
+    }
+  }
+
+  /** A follower that waits for its disk still follows, so the leader need not step down. */
+  private void askAfterFollower() {
+    rpc.termOf(getFollowerId())
+        .thenAccept(
+            followerTerm -> {
+              if (followerTerm == term) {
+                getFollower().updateLastRpcResponseTime();
+              }
+            });
+  }
+
+  private void install(SnapshotInfo snapshot) throws IOException {
+    if (machine.snapshots().readIfWhole(new LogEnd(snapshot.getTerm(), snapshot.getIndex()))
+        == null) {
+      throw new RaftLogIOException("the snapshot is damaged");
+    }
+    FollowerInfo follower = getFollower();
+    for (InstallSnapshotRequestProto chunk :
+        newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
+      InstallSnapshotReplyProto reply = rpc.installSnapshot(chunk);
+      follower.updateLastRpcResponseTime();
+      if (reply.getResult() == InstallSnapshotResult.ALREADY_INSTALLED) {
+        break;
+      } else if (reply.getResult() != InstallSnapshotResult.SUCCESS) {
+        refused(reply.getTerm());
+      }
+    }
+    follower.setSnapshotIndex(snapshot.getIndex());
+    follower.setAttemptedToInstallSnapshot();
+  }
+
+  private void refused(long followerTerm) throws IOException {
+    onFollowerTerm(followerTerm);
+    throw new IOException("the follower refused, in term " + followerTerm);
+  }
+
+  @Override
+  public long getCallId() {
+    return CallId.get();
+  }
+
+  @Override
+  public Comparator<Long> getCallIdComparator() {
+    return CallId.getComparator();
+  }
+}

@@ -1,0 +1,28 @@
+package winnow.raft;
+
+import java.io.IOException;
+import java.util.function.Supplier;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+
+/** Every request for a vote passes here, to or from this voter, and is held to its floor. */
+record Ballots(RaftFolder folder, Supplier<Floor> floor) {
+  void beforeAsking(RequestVoteRequestProto request) throws IOException {
+    screen(request);
+    makeVoteDurable(request);
+  }
+
+  void screen(RequestVoteRequestProto request) throws IOException {
+    TermIndexProto last = request.getCandidateLastEntry();
+    if (!floor.get().permits(new LogEnd(last.getTerm(), last.getIndex()))) {
+      throw new IOException("the candidate's log is below this voter's floor");
+    }
+  }
+
+  /** Ratis records a vote by renaming a file, which only a sync of the folder makes durable. */
+  void makeVoteDurable(RequestVoteRequestProto request) {
+    if (!request.getPreVote()) {
+      folder.syncLogFolder();
+    }
+  }
+}

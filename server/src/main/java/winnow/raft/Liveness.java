@@ -1,0 +1,118 @@
+package winnow.raft;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import winnow.ledger.Cluster;
+import winnow.ledger.Member;
+import winnow.ledger.MemberCommand.SetUp;
+
+/**
+ * One leader's view of who is up. Silence alone never marks a member down, since its relay may be
+ * the one that failed: it must also miss a direct ping.
+ */
+final class Liveness {
+  private static final class Watch {
+    long heardAtMillis;
+    long pingedAtMillis = Long.MIN_VALUE / 2;
+    boolean pinging;
+
+    /** What the last evidence says, which the ledger should show. */
+    boolean up;
+  }
+
+  static final long PING_MILLIS = 500;
+  private static final long SILENCE_MILLIS = 3 * Pulse.BEAT_MILLIS;
+  private static final long STALL_MILLIS = 3 * Pulse.BEAT_MILLIS;
+
+  private final int self;
+  private final Map<Integer, Watch> watches = new HashMap<>();
+  private long beatAtMillis;
+  private long awakeSinceMillis;
+
+  Liveness(int self, long nowMillis) {
+    this.self = self;
+    beatAtMillis = nowMillis;
+    awakeSinceMillis = nowMillis;
+  }
+
+  void heard(int member, long nowMillis) {
+    Watch watch = watches.get(member);
+    if (watch != null) {
+      watch.heardAtMillis = nowMillis;
+      watch.up = true;
+    }
+  }
+
+  /** Returns the members to ping now. Each ping must end in {@link #pinged}. */
+  List<Integer> beat(Cluster cluster, int formerLeader, long nowMillis) {
+    noteStall(nowMillis);
+    beatAtMillis = nowMillis;
+    List<Integer> silent = new ArrayList<>();
+    for (Member member : cluster.members().values()) {
+      if (member.phase() == Member.Phase.RETIRED) {
+        watches.remove(member.id());
+        continue;
+      }
+      Watch watch = watches.get(member.id());
+      if (watch == null) {
+        watch = new Watch();
+        watch.up = member.up();
+        watch.heardAtMillis = nowMillis - (member.id() == formerLeader ? SILENCE_MILLIS : 0);
+        watches.put(member.id(), watch);
+      }
+      if (member.id() == self) {
+        heard(self, nowMillis);
+      } else if (!watch.pinging
+          && nowMillis - Math.max(watch.heardAtMillis, watch.pingedAtMillis) >= SILENCE_MILLIS) {
+        watch.pinging = true;
+        watch.pingedAtMillis = nowMillis;
+        silent.add(member.id());
+      }
+    }
+    return silent;
+  }
+
+  void pinged(int member, boolean answered, long nowMillis) {
+    noteStall(nowMillis);
+    Watch watch = watches.get(member);
+    if (watch == null) {
+      return;
+    }
+    watch.pinging = false;
+    if (answered) {
+      heard(member, nowMillis);
+    } else if (watch.heardAtMillis < watch.pingedAtMillis
+        && awakeSinceMillis <= watch.pingedAtMillis) {
+      watch.up = false;
+    }
+  }
+
+  /**
+   * What the ledger should change. A leader that hears no majority may itself be the absent one.
+   */
+  List<SetUp> corrections(Cluster cluster, Voters voters, long nowMillis) {
+    boolean inTouch =
+        voters.hasMajority(
+            voter -> {
+              Watch watch = watches.get(voter);
+              return watch != null && nowMillis - watch.heardAtMillis < SILENCE_MILLIS / 3 * 2;
+            });
+    List<SetUp> changes = new ArrayList<>();
+    for (Member member : cluster.members().values()) {
+      Watch watch = watches.get(member.id());
+      if (watch != null && watch.up != member.up() && (watch.up || inTouch)) {
+        changes.add(new SetUp(member.id(), watch.up));
+      }
+    }
+    return changes;
+  }
+
+  /** A ping that timed out while this node itself stood still proves nothing. */
+  private void noteStall(long nowMillis) {
+    if (nowMillis - beatAtMillis > STALL_MILLIS) {
+      awakeSinceMillis = nowMillis;
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package winnow.raft;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import winnow.host.Host;
+import winnow.host.Loop;
+import winnow.host.Message;
+import winnow.host.Network;
+import winnow.ledger.Command;
+import winnow.row.SqlState;
+import winnow.row.WinnowException;
+import winnow.wire.Codec;
+
+/** Sends proposals up the relay tree, again and again, until their outcome shows in the history. */
+final class Proposer {
+  record Forward(byte[] proposal, int hopsLeft) implements Message {}
+
+  private static final class Pending {
+    final byte[] command;
+    final CompletableFuture<Long> future = new CompletableFuture<>();
+    final long madeAtMillis;
+    long sentAtMillis;
+
+    Pending(byte[] command, long madeAtMillis) {
+      this.command = command;
+      this.madeAtMillis = madeAtMillis;
+    }
+  }
+
+  static final int MAX_COMMAND_BYTES = 4 << 20;
+  private static final long MAX_PENDING_BYTES = 4L * MAX_COMMAND_BYTES;
+  private static final int BYTES_PER_PENDING = 1024;
+  private static final long RESEND_MILLIS = 700;
+  private static final int MAX_HOPS = 4;
+
+  private final Host host;
+  private final Loop loop;
+  private final int self;
+  private final Consumer<byte[]> append;
+  private final long session;
+  private final NavigableMap<Long, Pending> pending = new TreeMap<>();
+  private final AtomicLong pendingBytes = new AtomicLong();
+  private Feed.Route route = Feed.Route.NONE;
+  private Session seen = Session.NEW;
+  private long nextNumber;
+
+  /** The last argument puts a proposal in the log, if this node leads. */
+  Proposer(Host host, Loop loop, int self, Consumer<byte[]> append) {
+    this.host = host;
+    this.loop = loop;
+    this.self = self;
+    this.append = append;
+    session = host.random().nextLong();
+    host.network().listen(Forward.class, loop, (_, forward) -> pass(forward));
+  }
+
+  /** Safe from any thread. The other methods run on the ledger's loop. */
+  CompletableFuture<Long> propose(Command command) {
+    byte[] bytes = Codec.encode(Command.class, command);
+    if (bytes.length > MAX_COMMAND_BYTES) {
+      return CompletableFuture.failedFuture(
+          new WinnowException(
+              SqlState.LIMIT_EXCEEDED,
+              "a ledger entry of " + bytes.length + " bytes is over " + MAX_COMMAND_BYTES));
+    }
+    if (pendingBytes.addAndGet(cost(bytes)) > MAX_PENDING_BYTES) {
+      pendingBytes.addAndGet(-cost(bytes));
+      return CompletableFuture.failedFuture(
+          new WinnowException(
+              SqlState.UNAVAILABLE, "too many changes are waiting for the ledger", "Try again."));
+    }
+    Pending proposal = new Pending(bytes, host.nowMillis());
+    loop.execute(
+        () -> {
+          long number = nextNumber++;
+          pending.put(number, proposal);
+          send(number, proposal);
+        });
+    return proposal.future;
+  }
+
+  /** Sends a proposal once, and does not wait for it. */
+  void suggest(Proposal proposal) {
+    pass(new Forward(proposal.encode(), MAX_HOPS));
+  }
+
+  void reroute(Feed.Route changed) {
+    route = changed;
+    pending.forEach(this::send);
+  }
+
+  void settle(Image image) {
+    Session own = pending.isEmpty() ? seen : image.sessions().getOrDefault(session, seen);
+    if (own == seen) {
+      return;
+    }
+    seen = own;
+    for (Map.Entry<Long, Session.Outcome> outcome :
+        own.outcomes().tailMap(pending.firstKey(), true).entrySet()) {
+      Pending settled = pending.remove(outcome.getKey());
+      if (settled != null) {
+        pendingBytes.addAndGet(-cost(settled.command));
+        Session.Rejection rejection = outcome.getValue().rejection();
+        if (rejection == null) {
+          settled.future.complete(outcome.getValue().index());
+        } else {
+          settled.future.completeExceptionally(rejection.toError());
+        }
+      }
+    }
+  }
+
+  void beat() {
+    long now = host.nowMillis();
+    List<Pending> expired = new ArrayList<>();
+    pending
+        .values()
+        .removeIf(p -> now - p.madeAtMillis >= Refusals.PATIENCE_MILLIS && expired.add(p));
+    for (Pending proposal : expired) {
+      pendingBytes.addAndGet(-cost(proposal.command));
+      proposal.future.completeExceptionally(Refusals.noMajority());
+    }
+    pending.forEach(
+        (number, proposal) -> {
+          if (now - proposal.sentAtMillis >= RESEND_MILLIS) {
+            send(number, proposal);
+          }
+        });
+  }
+
+  private void send(long number, Pending proposal) {
+    proposal.sentAtMillis = host.nowMillis();
+    suggest(new Proposal.Submission(session, number, pending.firstKey(), proposal.command));
+  }
+
+  private void pass(Forward forward) {
+    if (route.parent() == self) {
+      append.accept(forward.proposal());
+    } else if (route.parent() != Network.NOBODY && forward.hopsLeft() > 0) {
+      host.network().send(route.parent(), new Forward(forward.proposal(), forward.hopsLeft() - 1));
+    }
+  }
+
+  private static int cost(byte[] command) {
+    return command.length + BYTES_PER_PENDING;
+  }
+}

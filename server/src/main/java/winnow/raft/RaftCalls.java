@@ -1,0 +1,117 @@
+package winnow.raft;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
+import org.apache.ratis.server.protocol.RaftServerProtocol;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.LifeCycle;
+
+/**
+ * Hands other voters' calls to Ratis. One thread takes each to its end before the next, so a vote
+ * is never weighed against a log that is still being appended to.
+ */
+final class RaftCalls {
+  private static final long STUCK_SECONDS = 60;
+
+  private final RaftServer.Division division;
+  private final RaftServerProtocol ratis;
+  private final RaftFolder folder;
+  private final Ballots ballots;
+  private final LogMachine machine;
+  private long durableTerm = -1;
+
+  /** The leader's term and call id of the latest append. */
+  private LogEnd latestAppend = LogEnd.EMPTY;
+
+  RaftCalls(RaftServer.Division division, Ballots ballots, LogMachine machine) {
+    this.division = division;
+    this.ratis = (RaftServerProtocol) division;
+    this.folder = ballots.folder();
+    this.ballots = ballots;
+    this.machine = machine;
+  }
+
+  byte[] answer(RaftCall call) throws IOException {
+    byte[] request = call.request();
+    MessageLite reply =
+        switch (call.kind()) {
+          case APPEND -> append(AppendEntriesRequestProto.parseFrom(request));
+          case VOTE -> vote(RequestVoteRequestProto.parseFrom(request));
+          case SNAPSHOT -> install(InstallSnapshotRequestProto.parseFrom(request));
+          case TAKE_OVER ->
+              ratis.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(request));
+        };
+    long term = division.getInfo().getCurrentTerm();
+    if (term != durableTerm) {
+      folder.syncLogFolder();
+      durableTerm = term;
+    }
+    return reply.toByteArray();
+  }
+
+  private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
+    // Ratis forgets any configuration after the first entry it is sent, even by a late repeat.
+    LogEnd call = new LogEnd(request.getLeaderTerm(), request.getServerRequest().getCallId());
+    if (call.term() == latestAppend.term() && latestAppend.reaches(call)) {
+      throw new IOException("a later append has overtaken this one");
+    }
+    latestAppend = call.reaches(latestAppend) ? call : latestAppend;
+    try {
+      return ((RaftServerAsynchronousProtocol) division)
+          .appendEntriesAsync(request)
+          .get(STUCK_SECONDS, TimeUnit.SECONDS);
+    } catch (ExecutionException | TimeoutException failure) {
+      machine.fail(failure);
+      throw new IOException(failure);
+    } catch (InterruptedException stopped) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("stopped while appending");
+    }
+  }
+
+  private RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
+    ballots.screen(request);
+    if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING) {
+      wake(request);
+    }
+    RequestVoteReplyProto reply = ratis.requestVote(request);
+    ballots.makeVoteDurable(request);
+    return reply;
+  }
+
+  /**
+   * A server that restarts in the middle of being added will not vote until a leader calls it, yet
+   * there may be no leader without its vote. An empty heartbeat ends that wait, and commits
+   * nothing.
+   */
+  private void wake(RequestVoteRequestProto request) throws IOException {
+    ratis.appendEntries(
+        AppendEntriesRequestProto.newBuilder()
+            .setServerRequest(request.getServerRequest())
+            .setLeaderTerm(division.getInfo().getCurrentTerm())
+            .setLeaderCommit(-1)
+            .build());
+  }
+
+  private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)
+      throws IOException {
+    InstallSnapshotReplyProto reply = ratis.installSnapshot(request);
+    if (request.getSnapshotChunk().getDone()) {
+      folder.syncSnapshotFolder();
+      machine.snapshots().refresh();
+    }
+    return reply;
+  }
+}

@@ -1,0 +1,81 @@
+package winnow.raft;
+
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import winnow.host.Network;
+import winnow.ledger.Cluster;
+import winnow.ledger.Member;
+
+/**
+ * The newest that this node has heard of the members, from its papers, its peers or its history. It
+ * serves to find them, also while the ledger cannot be read. Safe from any thread.
+ */
+final class Roster implements Network.Directory {
+  private final int self;
+
+  /** Addresses that members gave themselves, and that the ledger does not show yet. */
+  private final Map<Integer, String> announced = new ConcurrentHashMap<>();
+
+  private volatile Cluster cluster;
+  private long index;
+
+  Roster(Papers papers, String link) {
+    self = papers.member();
+    cluster = papers.cluster();
+    index = papers.index();
+    announce(self, link);
+  }
+
+  int self() {
+    return self;
+  }
+
+  Cluster cluster() {
+    return cluster;
+  }
+
+  synchronized Admission.Welcome welcome(int member) {
+    return new Admission.Welcome(member, index, cluster, Map.copyOf(announced));
+  }
+
+  synchronized void learn(long atIndex, Cluster seen) {
+    if (atIndex > index && !seen.members().isEmpty()) {
+      index = atIndex;
+      if (seen != cluster) {
+        Cluster before = cluster;
+        cluster = seen;
+        announced.keySet().removeIf(id -> id != self && !link(before, id).equals(link(seen, id)));
+      }
+    }
+  }
+
+  synchronized void announce(int member, String link) {
+    if (link(cluster, member).equals(Optional.of(link))) {
+      announced.remove(member);
+    } else {
+      announced.put(member, link);
+    }
+  }
+
+  /** Every other member that might answer. */
+  NavigableSet<Integer> others() {
+    NavigableSet<Integer> ids = new TreeSet<>(announced.keySet());
+    cluster.members().values().stream()
+        .filter(member -> member.phase() != Member.Phase.RETIRED)
+        .forEach(member -> ids.add(member.id()));
+    ids.remove(self);
+    return ids;
+  }
+
+  @Override
+  public Optional<String> addressOf(int node) {
+    return Optional.ofNullable(announced.get(node)).or(() -> link(cluster, node));
+  }
+
+  private static Optional<String> link(Cluster cluster, int node) {
+    return Optional.ofNullable(cluster.member(node)).map(member -> member.place().link());
+  }
+}

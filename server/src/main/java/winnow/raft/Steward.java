@@ -1,0 +1,156 @@
+package winnow.raft;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.host.Host;
+import winnow.host.Loop;
+import winnow.host.Request;
+import winnow.ledger.Cluster;
+import winnow.ledger.Command;
+import winnow.ledger.LedgerState;
+import winnow.ledger.Member;
+import winnow.ledger.MemberCommand;
+
+/**
+ * One reign's care of the membership: who is up, who votes, and whose drain has ended. Its commands
+ * go only into this leader's own log, so none outlives the reign that had the evidence.
+ */
+final class Steward {
+  /** The leader's link address comes along, for a node whose roster is too old to have it. */
+  record Ping(String link) implements Request<Boolean> {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
+  private static final long REPEAT_MILLIS = 500;
+
+  private final Host host;
+  private final Loop loop;
+  private final RatisServer server;
+  private final Reign reign;
+  private final int self;
+  private final int formerLeader;
+  private final Ping ping;
+  private final Liveness liveness;
+  private final long awayMillis;
+  private final Map<Command, Long> decreedAtMillis = new HashMap<>();
+  private final Map<Integer, Long> failedAtMillis = new HashMap<>();
+  private long drainsCheckedAtMillis;
+  private boolean reconfiguring;
+
+  Steward(Host host, Loop loop, RatisServer server, Reign reign, int formerLeader, Ping ping) {
+    this.host = host;
+    this.loop = loop;
+    this.server = server;
+    this.reign = reign;
+    this.self = server.self();
+    this.formerLeader = formerLeader;
+    this.ping = ping;
+    liveness = new Liveness(self, host.nowMillis());
+    awayMillis = host.settings().getLong("ledger.voter_away_ms", 10_000);
+  }
+
+  Reign reign() {
+    return reign;
+  }
+
+  boolean isInOffice() {
+    return server.leadsIn(reign.term());
+  }
+
+  void append(byte[] proposal) {
+    server.append(Entry.seal(reign, proposal));
+  }
+
+  void heard(int member) {
+    liveness.heard(member, host.nowMillis());
+  }
+
+  void beat(LedgerState state) {
+    long now = host.nowMillis();
+    decreedAtMillis.values().removeIf(at -> now - at >= REPEAT_MILLIS);
+    failedAtMillis.values().removeIf(at -> now - at >= awayMillis);
+    Cluster cluster = state.cluster();
+    if (cluster.members().isEmpty()) {
+      return;
+    }
+    Voters voters = server.voters();
+    liveness.beat(cluster, formerLeader, now).forEach(this::ping);
+    liveness.corrections(cluster, voters, now).forEach(this::decree);
+    if (reconfiguring || !server.isConfigurationSettled()) {
+      return;
+    }
+    if (!cluster.voters().equals(voters.current())) {
+      decree(new MemberCommand.SetVoters(voters.current()));
+    } else if (!adjustVoters(cluster, voters.current())) {
+      retireDrained(state);
+    }
+  }
+
+  private void ping(int member) {
+    host.network()
+        .call(member, ping, Liveness.PING_MILLIS)
+        .whenComplete(
+            (_, failure) ->
+                loop.execute(() -> liveness.pinged(member, failure == null, host.nowMillis())));
+  }
+
+  private boolean adjustVoters(Cluster cluster, List<Integer> voters) {
+    Set<Integer> away = new HashSet<>(server.silentFor(awayMillis));
+    away.addAll(failedAtMillis.keySet());
+    List<Integer> next = new VoterPlan(cluster, self, away).next(voters);
+    if (next.equals(voters)) {
+      return false;
+    }
+    reconfiguring = true;
+    boolean stays = next.contains(self);
+    List<Integer> heirs =
+        voters.stream().filter(id -> id != self && cluster.isUp(id) && !away.contains(id)).toList();
+    if (!stays && !heirs.isEmpty()) {
+      int heir = heirs.stream().filter(next::contains).findFirst().orElse(heirs.getFirst());
+      LOG.info("Handing the lead to member {}", heir);
+      server.handOver(heir).whenComplete((_, _) -> loop.execute(() -> reconfiguring = false));
+      return true;
+    }
+    LOG.info("Changing the voters from {} to {}", voters, next);
+    server
+        .reconfigure(next)
+        .whenComplete(
+            (_, failure) -> loop.execute(() -> reconfigured(voters, next, failure == null)));
+    return true;
+  }
+
+  private void reconfigured(List<Integer> before, List<Integer> tried, boolean done) {
+    reconfiguring = false;
+    if (done) {
+      decree(new MemberCommand.SetVoters(tried));
+      return;
+    }
+    LOG.warn("Could not change the voters to {}", tried);
+    tried.stream()
+        .filter(id -> !before.contains(id))
+        .forEach(id -> failedAtMillis.put(id, host.nowMillis()));
+  }
+
+  private void retireDrained(LedgerState state) {
+    if (host.nowMillis() - drainsCheckedAtMillis < REPEAT_MILLIS) {
+      return;
+    }
+    drainsCheckedAtMillis = host.nowMillis();
+    state.cluster().members().values().stream()
+        .filter(member -> member.phase() == Member.Phase.DRAINING)
+        .map(member -> new MemberCommand.RetireDrained(member.id()))
+        .filter(retire -> retire.isDue(state))
+        .forEach(this::decree);
+  }
+
+  private void decree(Command command) {
+    if (decreedAtMillis.putIfAbsent(command, host.nowMillis()) == null) {
+      LOG.info("{}", command);
+      append(new Proposal.Decree(command).encode());
+    }
+  }
+}

@@ -1,0 +1,180 @@
+package winnow.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static winnow.raft.TestCluster.awaitState;
+import static winnow.raft.TestCluster.nextChange;
+import static winnow.raft.TestCluster.retry;
+import static winnow.raft.TestCluster.version;
+import static winnow.raft.TestCluster.write;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.ledger.Cluster;
+import winnow.ledger.Command;
+import winnow.ledger.KeyMap;
+import winnow.ledger.LedgerState;
+import winnow.ledger.Member;
+import winnow.ledger.MemberCommand;
+import winnow.ledger.ShardCommand;
+import winnow.row.SqlState;
+import winnow.row.WinnowException;
+
+/** Reads, proposals and membership, on real Ratis servers. */
+class RaftLedgerTest {
+  @TempDir Path folder;
+
+  @Test
+  void everyNodeOfARelayTreeSeesEachCommitAndOutlivesItsRelay() {
+    try (TestCluster cluster = new TestCluster(folder, 16, 1, Map.of())) {
+      for (TestNode node : cluster.nodes) {
+        long version = write(node, 1);
+        cluster.nodes.forEach(reader -> assertThat(version(reader)).isEqualTo(version));
+      }
+      TestNode leader = cluster.leader();
+      LedgerState state = leader.ledger().state();
+      assertThat(cluster.nodes.stream().filter(node -> !node.files("raft-meta").isEmpty()))
+          .hasSize(3);
+
+      RelayTree tree = new RelayTree(state.cluster());
+      TestNode leaf =
+          cluster.others(leader).stream()
+              .filter(node -> tree.parentOf(node.id(), leader.id()) != leader.id())
+              .findAny()
+              .orElseThrow();
+      int relay = tree.parentOf(leaf.id(), leader.id());
+      cluster.cut((from, to) -> from == relay || to == relay);
+      long version = write(leader, 1);
+
+      assertThat(version(leaf)).isEqualTo(version);
+      assertThat(awaitState(leaf, s -> !s.cluster().isUp(relay)).cluster().isUp(leaf.id()))
+          .isTrue();
+    }
+  }
+
+  @Test
+  void aRejectedCommandFailsWithItsOwnErrorOnAnyNode() {
+    try (TestCluster cluster = new TestCluster(folder, 2)) {
+      TestNode follower = cluster.node(1);
+      Command change = nextChange(retry(follower.ledger()::read));
+      long index = retry(() -> follower.ledger().propose(change));
+
+      assertThat(follower.ledger().state().keyMap().version()).isEqualTo(index);
+      assertThatThrownBy(() -> retry(() -> follower.ledger().propose(change)))
+          .hasMessage("the key map has changed");
+    }
+  }
+
+  @Test
+  void aLeaderThatIsCutOffRefusesReadsWhileTheOthersGoOn() {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      TestNode old = cluster.leader();
+      write(old, 1);
+      Command change = nextChange(old.ledger().state());
+      cluster.isolate(old);
+      CompletableFuture<?> read = old.ledger().read();
+      CompletableFuture<?> proposal = old.ledger().propose(change);
+      TestNode other = cluster.others(old).getFirst();
+      long version = write(other, 2);
+
+      for (CompletableFuture<?> call : List.of(read, proposal)) {
+        assertThatThrownBy(() -> WinnowException.await(call))
+            .isInstanceOfSatisfying(
+                WinnowException.class,
+                error -> assertThat(error.state()).isEqualTo(SqlState.UNAVAILABLE));
+      }
+      awaitState(other, state -> !state.cluster().isUp(old.id()));
+      cluster.heal();
+      assertThat(version(old)).isEqualTo(version);
+      awaitState(other, state -> state.cluster().active().stream().allMatch(Member::up));
+    }
+  }
+
+  @Test
+  void aNodeThatCannotReachTheLeaderIsServedThroughAnother() {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      TestNode leader = cluster.leader();
+      TestNode far = cluster.others(leader).getFirst();
+      List<Integer> ends = List.of(leader.id(), far.id());
+      cluster.cut((from, to) -> ends.contains(from) && ends.contains(to));
+
+      assertThat(write(far, 3)).isEqualTo(version(leader));
+    }
+  }
+
+  @Test
+  void anEmptyDiskRetiresTheMemberAtItsAddressAndTakesItsVote() {
+    try (TestCluster cluster =
+        new TestCluster(folder, 3, 1, Map.of("ledger.snapshot_entries", "10"))) {
+      TestNode founder = cluster.node(0);
+      long version = write(founder, 40);
+      founder.stop();
+      founder.wipe();
+      founder.start(cluster.links(), null);
+
+      LedgerState state = awaitState(founder, s -> s.cluster().voters().equals(List.of(2, 3, 4)));
+      assertThat(state.cluster().member(1).phase()).isEqualTo(Member.Phase.RETIRED);
+      assertThat(state.cluster().tolerance()).isEqualTo(1);
+      cluster.node(1).stop();
+      assertThat(version(founder)).isEqualTo(version);
+    }
+  }
+
+  @Test
+  void aVoterThatStaysAwayIsReplaced() {
+    try (TestCluster cluster =
+        new TestCluster(folder, 4, 1, Map.of("ledger.voter_away_ms", "1500"))) {
+      TestNode leader = cluster.leader();
+      leader.stop();
+      TestNode other = cluster.others(leader).getFirst();
+
+      Cluster after = awaitState(other, s -> !s.cluster().member(leader.id()).voter()).cluster();
+      assertThat(after.voters()).hasSize(3);
+    }
+  }
+
+  @Test
+  void aDrainedLeaderHandsOverRetiresAndIsToldToExit() {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      TestNode founder = cluster.node(0);
+      TestNode other = cluster.node(1);
+      retry(() -> other.ledger().propose(new MemberCommand.SetPhase(1, Member.Phase.DRAINING)));
+      LedgerState state = awaitState(other, s -> !s.cluster().member(1).voter());
+      assertThat(state.cluster().member(1).phase()).isEqualTo(Member.Phase.DRAINING);
+
+      retry(() -> other.ledger().propose(moveAllKeysTo(other.id(), state)));
+
+      assertThat(founder.ledger().stopped())
+          .succeedsWithin(Duration.ofSeconds(60))
+          .asString()
+          .contains("retired");
+      assertThat(awaitState(other, s -> s.cluster().voters().size() == 1).cluster().active())
+          .hasSize(2);
+    }
+  }
+
+  @Test
+  void aClusterResumesAfterEveryNodeHasMoved() {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      long version = write(cluster.node(0), 3);
+      cluster.nodes.forEach(TestNode::stop);
+      cluster.nodes.forEach(TestNode::move);
+      cluster.nodes.forEach(node -> node.start(cluster.links(), null));
+
+      cluster.nodes.forEach(node -> assertThat(version(node)).isEqualTo(version));
+      assertThat(retry(cluster.node(0).ledger()::read).cluster().active())
+          .extracting(member -> member.place().link())
+          .containsExactlyInAnyOrderElementsOf(cluster.links());
+    }
+  }
+
+  private static Command moveAllKeysTo(int node, LedgerState state) {
+    KeyMap.Range all = new KeyMap.Range(0, KeyMap.HASH_SPACE, List.of(node), List.of());
+    return new ShardCommand.Remap(state.keyMap().version(), List.of(all));
+  }
+}
