@@ -7,7 +7,12 @@ import winnow.row.WinnowException;
 /** Changes to the key map. Rounds already numbered keep the map they had. */
 public sealed interface ShardCommand extends Command {
   /** Replaces the map, if it is still the one the proposer saw. */
-  record Remap(long expectedVersion, List<KeyMap.Range> ranges) implements ShardCommand {
+  record Remap(long expectedVersion, List<KeyMap.Range> ranges, List<KeyMap.Learner> learners)
+      implements ShardCommand {
+    public Remap(long expectedVersion, List<KeyMap.Range> ranges) {
+      this(expectedVersion, ranges, List.of());
+    }
+
     @Override
     public LedgerState apply(LedgerState state) {
       if (state.keyMap().version() != expectedVersion) {
@@ -21,7 +26,7 @@ public sealed interface ShardCommand extends Command {
       if (end != KeyMap.HASH_SPACE) {
         throw new WinnowException(SqlState.WRONG_STATE, "the ranges do not tile the hash space");
       }
-      return state.with(new KeyMap(state.index(), ranges));
+      return state.with(new KeyMap(state.index(), ranges, learners));
     }
   }
 }

@@ -1,0 +1,53 @@
+package winnow.index;
+
+import java.util.List;
+
+/** How an index spends its memory, and how it trades merging against probing. */
+record Budget(long bytes) {
+  private static final int MIN_MEMTABLE_BYTES = 2 << 10;
+  private static final int MAX_MEMTABLE_BYTES = 4 << 20;
+  private static final long MIN_FILTER_BYTES = 64 << 10;
+
+  /** A filter grows when it has fewer bytes a key than this, to {@link #FILTER_GROWTH} times it. */
+  private static final double FILTER_BYTES_PER_KEY = 1.5;
+
+  private static final int FILTER_GROWTH = 4;
+
+  /** Below this, so many new keys pass the filter that fewer runs are worth more merging. */
+  private static final double WEAK_FILTER_BYTES_PER_KEY = 0.75;
+
+  int memtableBytes() {
+    return Math.clamp(bytes / 16, MIN_MEMTABLE_BYTES, MAX_MEMTABLE_BYTES);
+  }
+
+  /**
+   * The size the filter should have, which is the present size unless a new one is worth its build.
+   * A filter goes straight to its limit once near it, so the old one beside it is small.
+   */
+  long filterBytes(long presentBytes, long keys) {
+    long limit = Math.max(Long.BYTES, (bytes - memtableBytes()) * 7 / 8 & -Long.BYTES);
+    boolean crowded = presentBytes < keys * FILTER_BYTES_PER_KEY && presentBytes * 5 / 4 < limit;
+    if (presentBytes > 0 && presentBytes <= limit && !crowded) {
+      return presentBytes;
+    }
+    long roomy = Math.max(MIN_FILTER_BYTES, (long) (keys * FILTER_BYTES_PER_KEY * FILTER_GROWTH));
+    return roomy > limit / 3 ? limit : roomy & -Long.BYTES;
+  }
+
+  /**
+   * Where the runs to merge start, or -1. Runs are oldest first, and a run is merged with all after
+   * it once those together are some times its size.
+   */
+  int firstToMerge(List<Run> runs, long keys) {
+    double times = bytes < keys * WEAK_FILTER_BYTES_PER_KEY ? 0.4 : 2.9;
+    int first = -1;
+    long newer = 0;
+    for (int i = runs.size() - 1; i >= 0; i--) {
+      if (newer >= runs.get(i).count() * times) {
+        first = i;
+      }
+      newer += runs.get(i).count();
+    }
+    return first;
+  }
+}

@@ -1,0 +1,226 @@
+package winnow.index;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import winnow.host.Disk;
+import winnow.host.DiskFile;
+
+/**
+ * An immutable file of sorted entries, laid out as an ordered hash table so that it is searched
+ * with one read and no index in memory.
+ *
+ * <p>The file is blocks of 256 bytes: 31 slots, then a seal, each a little-endian long. A slot is
+ * an {@link Entry} or zero. An entry lies in its home slot, or right after the entry before it if
+ * that is later. The seal is the CRC32C of the slots, xor the run's salt and the block's number in
+ * the high half. The manifest holds the version and the {@link Shape}.
+ */
+final class Run implements AutoCloseable {
+  /**
+   * What the manifest knows of a run.
+   *
+   * @param salt tells its blocks from those of any other run
+   * @param homes the number of home slots
+   */
+  record Shape(int id, long salt, long entries, long homes, long blocks) {}
+
+  private static final int BLOCK_BYTES = 256;
+  private static final int SLOTS = BLOCK_BYTES / Long.BYTES - 1;
+  private static final int SEAL_AT = SLOTS * Long.BYTES;
+  private static final int BUFFER_BLOCKS = 256;
+  private static final double LOAD = 0.9;
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private final String name;
+  private final Shape shape;
+  private final DiskFile file;
+  private final MemorySegment mapped;
+  private final byte[] probed = new byte[BLOCK_BYTES];
+  private final CRC32C probeCrc = new CRC32C();
+  private boolean synced;
+
+  private Run(String name, Shape shape, DiskFile file, boolean synced) {
+    this.name = name;
+    this.shape = shape;
+    this.file = file;
+    this.synced = synced;
+    this.mapped = file.mapForProbes();
+  }
+
+  static Run open(Disk disk, String name, Shape shape) {
+    if (!disk.exists(name)) {
+      throw Damage.in(name, "it is missing");
+    }
+    DiskFile file = disk.open(name);
+    if (file.size() != shape.blocks * BLOCK_BYTES) {
+      file.close();
+      throw Damage.in(name, "it has the wrong length");
+    }
+    return new Run(name, shape, file, true);
+  }
+
+  /** Writes {@code count} entries, and does not sync them. */
+  static Run write(Disk disk, String name, int id, long salt, Entries entries, long count) {
+    DiskFile file = disk.create(name);
+    try {
+      long homes = (long) (count / LOAD) + 1;
+      long blocks = new Writer(file, salt, homes, count).write(entries);
+      return new Run(name, new Shape(id, salt, count, homes, blocks), file, false);
+    } catch (RuntimeException failure) {
+      file.close();
+      throw failure;
+    }
+  }
+
+  String name() {
+    return name;
+  }
+
+  Shape shape() {
+    return shape;
+  }
+
+  long count() {
+    return shape.entries;
+  }
+
+  /** Only a synced run can be named by a checkpoint. */
+  boolean isSynced() {
+    return synced;
+  }
+
+  void sync() {
+    if (!synced) {
+      file.sync();
+      synced = true;
+    }
+  }
+
+  /** Adds the blocks that the fingerprint nominates. One thread at a time may call it. */
+  void nominate(long fingerprint, Pages into) {
+    long home = Entry.home(fingerprint, shape.homes);
+    int slot = (int) (home % SLOTS);
+    for (long block = home / SLOTS; block < shape.blocks; block++, slot = 0) {
+      MemorySegment.copy(
+          mapped, ValueLayout.JAVA_BYTE, block * BLOCK_BYTES, probed, 0, BLOCK_BYTES);
+      check(probeCrc, probed, 0, block);
+      for (; slot < SLOTS; slot++) {
+        long entry = (long) LONGS.get(probed, slot * Long.BYTES);
+        if (entry == Entry.NONE || Entry.fingerprint(entry) > fingerprint) {
+          return;
+        }
+        if (Entry.fingerprint(entry) == fingerprint) {
+          into.add(Entry.page(entry));
+        }
+      }
+    }
+  }
+
+  /** All entries, checked as they are read. Any thread may take such a stream. */
+  Entries entries() {
+    return new Reader();
+  }
+
+  @Override
+  public void close() {
+    file.close();
+  }
+
+  private void check(CRC32C crc, byte[] bytes, int at, long block) {
+    if ((long) LONGS.get(bytes, at + SEAL_AT) != seal(crc, bytes, at, shape.salt, block)) {
+      throw Damage.in(name, "block " + block + " fails its checksum");
+    }
+  }
+
+  private static long seal(CRC32C crc, byte[] bytes, int at, long salt, long block) {
+    crc.reset();
+    crc.update(bytes, at, SEAL_AT);
+    return crc.getValue() ^ salt ^ (block << 32);
+  }
+
+  private final class Reader implements Entries {
+    private final byte[] buffer =
+        new byte[(int) Math.min(BUFFER_BLOCKS, shape.blocks) * BLOCK_BYTES];
+    private final CRC32C crc = new CRC32C();
+    private long block;
+
+    @Override
+    public int next(long[] into) {
+      int count = 0;
+      for (; count + SLOTS <= CHUNK && block < shape.blocks; block++) {
+        int at = (int) (block % BUFFER_BLOCKS) * BLOCK_BYTES;
+        if (at == 0) {
+          int blocks = (int) Math.min(BUFFER_BLOCKS, shape.blocks - block);
+          file.read(block * BLOCK_BYTES, buffer, 0, blocks * BLOCK_BYTES);
+        }
+        check(crc, buffer, at, block);
+        for (int slot = 0; slot < SLOTS; slot++) {
+          long entry = (long) LONGS.get(buffer, at + slot * Long.BYTES);
+          into[count] = entry;
+          count += (int) (-entry >>> 63);
+        }
+      }
+      return count;
+    }
+  }
+
+  private static final class Writer {
+    private final DiskFile file;
+    private final long salt;
+    private final long homes;
+    private final long[] slots;
+    private final byte[] buffer;
+    private final CRC32C crc = new CRC32C();
+    private long writtenBlocks;
+
+    Writer(DiskFile file, long salt, long homes, long count) {
+      this.file = file;
+      this.salt = salt;
+      this.homes = homes;
+      int blocks = (int) Math.min(BUFFER_BLOCKS, count / SLOTS + 1);
+      slots = new long[blocks * SLOTS];
+      buffer = new byte[blocks * BLOCK_BYTES];
+    }
+
+    /** Returns the number of blocks written. */
+    long write(Entries entries) {
+      long[] chunk = new long[Entries.CHUNK];
+      long free = 0;
+      long first = 0;
+      for (int count; (count = entries.next(chunk)) > 0; ) {
+        for (int i = 0; i < count; i++) {
+          long ahead = Entry.home(Entry.fingerprint(chunk[i]), homes) - free;
+          long slot = free + (ahead & ~(ahead >> 63));
+          for (; slot - first >= slots.length; first += slots.length) {
+            drain(slots.length / SLOTS);
+          }
+          slots[(int) (slot - first)] = chunk[i];
+          free = slot + 1;
+        }
+      }
+      long blocks = Math.ceilDiv(Math.max(free, homes), SLOTS);
+      while (writtenBlocks < blocks) {
+        drain((int) Math.min(slots.length / SLOTS, blocks - writtenBlocks));
+      }
+      return blocks;
+    }
+
+    private void drain(int blocks) {
+      for (int block = 0; block < blocks; block++) {
+        int at = block * BLOCK_BYTES;
+        for (int slot = 0; slot < SLOTS; slot++) {
+          LONGS.set(buffer, at + slot * Long.BYTES, slots[block * SLOTS + slot]);
+        }
+        LONGS.set(buffer, at + SEAL_AT, seal(crc, buffer, at, salt, writtenBlocks + block));
+      }
+      file.write(writtenBlocks * BLOCK_BYTES, buffer, 0, blocks * BLOCK_BYTES);
+      writtenBlocks += blocks;
+      Arrays.fill(slots, Entry.NONE);
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package winnow.judge;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import winnow.host.Host;
+import winnow.host.Loop;
+import winnow.host.Network;
+import winnow.ledger.Ledger;
+import winnow.ledger.LedgerState;
+import winnow.order.Reports;
+
+/**
+ * What the parts of one node's judging share.
+ *
+ * @param loop directs the shards, and never waits for the disk
+ */
+record Context(Host host, Ledger ledger, Reports reports, Tuning tuning, Loop loop) {
+  int self() {
+    return ledger.self();
+  }
+
+  Network network() {
+    return host.network();
+  }
+
+  long now() {
+    return host.nowMillis();
+  }
+
+  boolean seemsUp(LedgerState state, int node) {
+    return node == self() || (state.cluster().isUp(node) && !network().suspects(node));
+  }
+
+  /** The nodes in the order in which to ask them: this one first, and those that seem down last. */
+  List<Integer> byPromise(LedgerState state, List<Integer> nodes) {
+    List<Integer> near = new ArrayList<>(nodes.size());
+    List<Integer> far = new ArrayList<>();
+    for (int i = 0; i < nodes.size(); i++) {
+      int node = nodes.get((i + self()) % nodes.size());
+      (seemsUp(state, node) ? near : far).add(node);
+    }
+    near.sort(Comparator.comparing(node -> node != self()));
+    near.addAll(far);
+    return near;
+  }
+}

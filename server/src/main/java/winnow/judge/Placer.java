@@ -1,0 +1,103 @@
+package winnow.judge;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.host.Loop;
+import winnow.index.HashRange;
+import winnow.judge.Messages.Progress;
+import winnow.ledger.KeyMap.Learner;
+import winnow.ledger.LedgerState;
+import winnow.ledger.Member;
+import winnow.ledger.Round;
+import winnow.ledger.ShardCommand.Remap;
+
+/** On the leader, gathers what {@link Placement} needs to know, and proposes its changes. */
+final class Placer {
+  private static final Logger LOG = LoggerFactory.getLogger(Placer.class);
+  private static final long PERIOD_MILLIS = 250;
+  private static final long READY_MILLIS = 1500;
+
+  /** A node that could not keep up is given no shard for this many replacement periods. */
+  private static final int SHUNNED_PERIODS = 20;
+
+  private final Context context;
+  private final Loop loop;
+  private final Map<Learner, Long> readyUntilMillis = new HashMap<>();
+  private final Map<Integer, Long> shunnedUntilMillis = new HashMap<>();
+  private final Map<Integer, Long> downSinceMillis = new HashMap<>();
+
+  /** What the last plan that changed nothing was made from, since planning a large map is slow. */
+  private List<Object> settledInputs = List.of();
+
+  private boolean proposing;
+
+  Placer(Context context, Loop loop) {
+    this.context = context;
+    this.loop = loop;
+  }
+
+  void start() {
+    context.network().listen(Progress.class, loop, this::note);
+    loop.every(PERIOD_MILLIS, this::plan);
+  }
+
+  private void note(int node, Progress progress) {
+    for (HashRange range : progress.learned()) {
+      readyUntilMillis.put(
+          new Learner(node, range.from(), range.to()), context.now() + READY_MILLIS);
+    }
+    if (progress.struggling()) {
+      long millis = SHUNNED_PERIODS * context.tuning().replaceAfterMillis();
+      shunnedUntilMillis.put(node, context.now() + millis);
+    }
+  }
+
+  private void plan() {
+    LedgerState state = context.ledger().state();
+    Set<Integer> unfit = unfit(state);
+    readyUntilMillis.values().removeIf(until -> until < context.now());
+    if (proposing || !context.ledger().leads() || state.keyMap().ranges().isEmpty()) {
+      return;
+    }
+    Set<Learner> ready = new HashSet<>(readyUntilMillis.keySet());
+    List<Round> uncovered = state.order().uncovered();
+    List<Object> inputs =
+        List.of(
+            state.cluster(),
+            state.keyMap().version(),
+            (uncovered.isEmpty() ? state.keyMap() : uncovered.getFirst().keyMap()).version(),
+            Placement.hasNoRows(state),
+            state.watermark() >> 26,
+            ready,
+            unfit);
+    Remap remap = inputs.equals(settledInputs) ? null : Placement.next(state, ready, unfit);
+    if (remap == null) {
+      settledInputs = inputs;
+      return;
+    }
+    LOG.info("key map: {} ranges, {} learners", remap.ranges().size(), remap.learners().size());
+    proposing = true;
+    context.ledger().propose(remap).whenCompleteAsync((_, _) -> proposing = false, loop);
+  }
+
+  /** Every node keeps this up, so that a new leader does not start the clock again. */
+  private Set<Integer> unfit(LedgerState state) {
+    long now = context.now();
+    shunnedUntilMillis.values().removeIf(until -> until < now);
+    Set<Integer> unfit = new HashSet<>(shunnedUntilMillis.keySet());
+    for (Member member : state.cluster().members().values()) {
+      if (member.up()) {
+        downSinceMillis.remove(member.id());
+      } else if (now - downSinceMillis.computeIfAbsent(member.id(), _ -> now)
+          >= context.tuning().replaceAfterMillis()) {
+        unfit.add(member.id());
+      }
+    }
+    return unfit;
+  }
+}

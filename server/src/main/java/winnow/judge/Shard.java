@@ -1,0 +1,273 @@
+package winnow.judge;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.index.HashRange;
+import winnow.index.IndexFiles;
+import winnow.index.KeyHash;
+import winnow.index.KeyIndex;
+import winnow.index.Piece;
+import winnow.index.Stretch;
+import winnow.judge.Inbox.Arrivals;
+import winnow.ledger.KeyMap;
+import winnow.ledger.LedgerState;
+import winnow.ledger.Round;
+import winnow.order.Report;
+
+/**
+ * This node's copy of one range, whose bounds never change. It judges rounds in order once it has
+ * every slice, and catches up over covered rounds that it has no keys for. It lives on the
+ * context's loop.
+ */
+final class Shard {
+  private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
+  private static final int MAX_BATCH_ROUNDS = 256;
+  private static final long MAX_BATCH_BYTES = 1 << 20;
+  private static final long RETRY_MILLIS = 200;
+  private static final long CAUGHT_UP_MILLIS = 500;
+
+  /** After this many overdue times, a covered round is fetched from a sibling instead. */
+  private static final int PATIENCE = 3;
+
+  /** What a shard is for. */
+  enum Role {
+    /** A copy, now or in an uncovered round; or a learner. */
+    SERVING,
+    /** Being filled from the serving shard, to replace it without the keys of dropped tables. */
+    SUCCESSOR,
+    /** No longer needed, but kept a little for others to catch up from. */
+    LINGERING,
+    DISCARDED
+  }
+
+  /** A range, and which of this node's indexes of it. */
+  record Name(HashRange range, int generation) {
+    static @Nullable Name parse(String stem) {
+      String[] parts = stem.split("-");
+      try {
+        return parts.length != 3
+            ? null
+            : new Name(
+                new HashRange(Long.parseLong(parts[0], 16), Long.parseLong(parts[1], 16) + 1),
+                Integer.parseInt(parts[2]));
+      } catch (NumberFormatException _) {
+        return null;
+      }
+    }
+
+    String stem() {
+      return range + "-" + generation;
+    }
+  }
+
+  private record Work(Round round, List<Piece> pieces) {}
+
+  final Name name;
+  final Keeper keeper;
+  private final Context context;
+  private final Inbox inbox;
+  private final HashRange range;
+  private final Chaser chaser;
+  private final CatchUp catchUp;
+  private final Runnable onChange;
+
+  private Role role = Role.LINGERING;
+  private long roleMillis;
+
+  /** The index that {@code next} speaks of. */
+  private @Nullable KeyIndex current;
+
+  /** Every round before this number is answered, being judged, or covered and in the index. */
+  private long next;
+
+  private boolean fetching;
+  private long fetchAfterMillis = Long.MIN_VALUE;
+  private long caughtUpUntilMillis = Long.MIN_VALUE;
+  private long emptiedAtRound;
+
+  Shard(
+      Context context,
+      Inbox inbox,
+      Name name,
+      KeyHash hash,
+      Keeper.Workers workers,
+      Runnable onChange) {
+    this.context = context;
+    this.inbox = inbox;
+    this.name = name;
+    this.range = name.range;
+    this.onChange = onChange;
+    IndexFiles files = new IndexFiles(context.host().disk(), name.stem());
+    this.keeper = new Keeper(context, files, hash, workers, onChange);
+    this.chaser = new Chaser(context, inbox, range, onChange);
+    this.catchUp = new CatchUp(context, range);
+    this.roleMillis = context.now();
+  }
+
+  Role role() {
+    return role;
+  }
+
+  long millisInRole() {
+    return context.now() - roleMillis;
+  }
+
+  void become(Role changed) {
+    if (role != changed) {
+      role = changed;
+      roleMillis = context.now();
+      if (changed == Role.DISCARDED) {
+        keeper.discard();
+      }
+    }
+  }
+
+  long next() {
+    return next;
+  }
+
+  /** Whether it is at the watermark, or was a moment ago. */
+  boolean isCaughtUp(LedgerState state) {
+    return keeper.index() != null
+        && (next >= state.watermark() || context.now() < caughtUpUntilMillis);
+  }
+
+  /** Starts again from nothing, unless it has since it gave the answer. */
+  void outvoted(LedgerState state, long round) {
+    if (round >= emptiedAtRound) {
+      LOG.error("key shard {} was outvoted in round {}, and will be rebuilt", name.stem(), round);
+      emptiedAtRound = state.order().nextRound();
+      keeper.empty();
+    }
+  }
+
+  /** Does whatever can be done now. Returns whether it waits for something that needs a timer. */
+  boolean step(LedgerState state) {
+    keeper.step();
+    KeyIndex index = keeper.index();
+    if (index != current) {
+      current = index;
+      next = 0;
+      caughtUpUntilMillis = Long.MIN_VALUE;
+    }
+    if (index == null || role == Role.LINGERING) {
+      return false;
+    }
+    // An uncovered round is answered even if the index has it: the first answer may have been lost.
+    next = Math.max(next, Math.min(index.judged(), state.watermark()));
+    if (!keeper.isWorking() && !fetching) {
+      advance(state, index);
+    }
+    Arrivals head = inbox.at(next);
+    if (head != null && !fetching) {
+      chaser.chase(state, head, round -> judges(state, round));
+    }
+    return head != null || next < state.watermark();
+  }
+
+  private void advance(LedgerState state, KeyIndex index) {
+    List<Work> batch = new ArrayList<>();
+    long bytes = 0;
+    Arrivals head = inbox.at(next);
+    while (head != null
+        && batch.size() < MAX_BATCH_ROUNDS
+        && bytes < MAX_BATCH_BYTES
+        && judges(state, head.round)
+        && head.isComplete(range)) {
+      List<Piece> pieces = head.take(range);
+      for (Piece piece : pieces) {
+        bytes += piece.sizeBytes();
+      }
+      batch.add(new Work(head.round, pieces));
+      next = head.round.endSeq();
+      head = inbox.at(next);
+    }
+    if (!batch.isEmpty()) {
+      keeper.work(index, open -> batch.forEach(work -> judge(open, work)));
+    } else if (next < state.watermark() && !isExpected(state, head)) {
+      fetch(state, index);
+    }
+  }
+
+  private boolean isExpected(LedgerState state, @Nullable Arrivals covered) {
+    return covered != null
+        && judges(state, covered.round)
+        && context.now() - covered.seenMillis < PATIENCE * Chaser.overdueMillis(context, state);
+  }
+
+  /**
+   * Whether to judge a round from its slices. Besides its own rounds, a shard takes on uncovered
+   * ones from before it was a copy, since the copies of that time may all be gone.
+   */
+  private boolean judges(LedgerState state, Round round) {
+    KeyMap.Range then = round.keyMap().exactly(range.from(), range.to());
+    if (role != Role.SERVING || then == null) {
+      return false;
+    }
+    if (then.copies().contains(context.self())) {
+      return true;
+    }
+    KeyMap.Range now = state.keyMap().exactly(range.from(), range.to());
+    return round.firstSeq() >= state.watermark()
+        && (now == null || now.copies().contains(context.self()));
+  }
+
+  /** Runs on the judging thread. */
+  private void judge(KeyIndex index, Work work) {
+    Round round = work.round;
+    RoaringBitmap losers = new RoaringBitmap();
+    int rows = 0;
+    for (Piece piece : work.pieces) {
+      index.judge(piece, seq -> losers.add((int) (seq - round.firstSeq())));
+      rows += piece.rows();
+    }
+    index.advance(round.endSeq());
+    if (keeper.index() == index) {
+      losers.runOptimize();
+      context
+          .reports()
+          .submit(
+              new Report.Verdict(
+                  context.self(), round.number(), range.from(), range.to(), rows, losers));
+    }
+  }
+
+  private void fetch(LedgerState state, KeyIndex index) {
+    long startMillis = context.now();
+    if (startMillis < fetchAfterMillis) {
+      return;
+    }
+    fetching = true;
+    catchUp
+        .fetch(state, index.judged())
+        .whenComplete(
+            (stretch, failure) ->
+                context
+                    .loop()
+                    .execute(
+                        () -> {
+                          fetching = false;
+                          if (failure != null) {
+                            LOG.debug("key shard {} cannot catch up", name.stem(), failure);
+                            fetchAfterMillis = context.now() + RETRY_MILLIS;
+                          } else if (keeper.index() == index) {
+                            if (stretch.endSeq() >= state.watermark()) {
+                              caughtUpUntilMillis = startMillis + CAUGHT_UP_MILLIS;
+                            }
+                            keeper.work(index, open -> absorb(open, stretch));
+                          }
+                          onChange.run();
+                        }));
+  }
+
+  private static void absorb(KeyIndex index, Stretch stretch) {
+    for (Piece piece : stretch.pieces()) {
+      index.judge(piece, _ -> {});
+    }
+    index.advance(stretch.endSeq());
+  }
+}

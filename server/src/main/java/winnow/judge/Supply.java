@@ -1,0 +1,66 @@
+package winnow.judge;
+
+import java.util.concurrent.CompletableFuture;
+import winnow.host.Loop;
+import winnow.index.KeyIndex;
+import winnow.index.Stretch;
+import winnow.judge.Messages.Donation;
+import winnow.judge.Messages.ReadKeys;
+import winnow.judge.Messages.ReadWinners;
+import winnow.ledger.LedgerState;
+import winnow.row.SqlState;
+import winnow.row.WinnowException;
+
+/** Answers shards that lack keys, from this node's raw rows and from its own shards. */
+final class Supply {
+  private static final long LEDGER_LAG_MILLIS = 1000;
+
+  private final Context context;
+  private final KeyReader reader;
+  private final Shards shards;
+  private final Loop urgent;
+  private final Loop bulk;
+
+  /** Overdue slices are read on {@code urgent}, so that they never wait behind a rebuild. */
+  Supply(Context context, KeyReader reader, Shards shards, Loop urgent) {
+    this.context = context;
+    this.reader = reader;
+    this.shards = shards;
+    this.urgent = urgent;
+    this.bulk = context.host().loop("judge-supply");
+  }
+
+  void start() {
+    context.network().serve(ReadKeys.class, urgent, (_, request) -> readKeys(request));
+    context.network().serve(ReadWinners.class, context.loop(), (_, request) -> donate(request));
+  }
+
+  private CompletableFuture<Stretch> readKeys(ReadKeys request) {
+    return context
+        .ledger()
+        .await(state -> state.index() >= request.ledgerIndex(), LEDGER_LAG_MILLIS)
+        .thenApplyAsync(
+            state -> reader.read(state, request.span(), request.range(), request.maxBytes()),
+            request.maxBytes() == ReadKeys.WHOLE ? urgent : bulk);
+  }
+
+  private CompletableFuture<Donation> donate(ReadWinners request) {
+    KeyIndex index = shards.furthest(request.range());
+    if (index == null || index.judged() <= request.fromSeq()) {
+      return CompletableFuture.failedFuture(
+          new WinnowException(SqlState.UNAVAILABLE, "this node has no later winners of the range"));
+    }
+    return bulk.submit(
+        () -> {
+          LedgerState state = context.ledger().state();
+          Stretch stretch =
+              index.winners(
+                  request.range(),
+                  request.fromSeq(),
+                  request.untilSeq(),
+                  request.maxBytes(),
+                  table -> !Shards.isDropped(state, table));
+          return new Donation(state.catalog().version(), stretch);
+        });
+  }
+}

@@ -1,0 +1,46 @@
+package winnow.judge;
+
+import winnow.host.Host;
+import winnow.host.Settings;
+
+/** The settings of judging, which docs/judging.md describes. */
+record Tuning(
+    long indexBytes,
+    int fingerprintBits,
+    long checkpointMillis,
+    long inboxBytes,
+    long overdueMillis,
+    long replaceAfterMillis,
+    int directNodes,
+    int threads) {
+  private static final int MIN_FINGERPRINT_BITS = 8;
+
+  Tuning {
+    if (fingerprintBits < MIN_FINGERPRINT_BITS || fingerprintBits > Long.SIZE) {
+      throw new IllegalArgumentException("index.fingerprintBits must be from 8 to 64");
+    }
+    if (indexBytes <= 0 || inboxBytes <= 0 || overdueMillis <= 0 || threads <= 0) {
+      throw new IllegalArgumentException(
+          "index.memoryBytes, judge.inboxBytes, judge.overdueMillis and judge.threads must be"
+              + " positive");
+    }
+  }
+
+  static Tuning of(Host host) {
+    Settings settings = host.settings();
+    return new Tuning(
+        settings.getLong("index.memoryBytes", host.memoryBytes() * 15 / 100),
+        settings.getInt("index.fingerprintBits", Long.SIZE),
+        settings.getLong("index.checkpointMillis", 5000),
+        settings.getLong("judge.inboxBytes", host.memoryBytes() * 4 / 100),
+        settings.getLong("judge.overdueMillis", 150),
+        settings.getLong("judge.replaceAfterMillis", 30_000),
+        settings.getInt("judge.directNodes", 32),
+        settings.getInt("judge.threads", Math.min(4, host.cores())));
+  }
+
+  /** How many bytes of keys a copy that is catching up asks for at once. */
+  long stretchBytes() {
+    return Math.clamp(inboxBytes / 16, 4 << 10, 2 << 20);
+  }
+}
