@@ -64,6 +64,14 @@ public sealed interface Expr {
     }
   }
 
+  /** A parameter whose type the client left open. Its use makes it a {@link Parameter}. */
+  record UntypedParameter(int index) implements Expr {
+    @Override
+    public Type type() {
+      return Type.TEXT;
+    }
+  }
+
   /** A column of {@link Bindings#arguments}: $1 has index 0. */
   record Parameter(int index, Type type) implements Expr {}
 
@@ -119,7 +127,7 @@ public sealed interface Expr {
   /** A copy with each direct operand replaced. */
   default Expr mapOperands(UnaryOperator<Expr> change) {
     return switch (this) {
-      case Ref _, Literal _, Untyped _, Parameter _ -> this;
+      case Ref _, Literal _, Untyped _, UntypedParameter _, Parameter _ -> this;
       case Call call -> new Call(call.function(), map(call.arguments(), change), call.type());
       case Cast cast -> new Cast(change.apply(cast.operand()), cast.type());
       case Case choice ->

@@ -192,6 +192,14 @@ public sealed interface Plan {
     }
   }
 
+  /** Rows that are computed once in a run, and replayed wherever the same id occurs. */
+  record Shared(int id, Plan input) implements Plan {
+    @Override
+    public List<Type> types() {
+      return input.types();
+    }
+  }
+
   default List<Plan> children() {
     List<Plan> children = new ArrayList<>();
     mapChildren(
@@ -240,6 +248,7 @@ public sealed interface Plan {
                           new JoinKey(expr.apply(key.left), expr.apply(key.right), key.nullsMatch))
                   .toList(),
               expr.apply(p.residual));
+      case Shared p -> new Shared(p.id, child.apply(p.input));
       case Union p -> new Union(p.inputs.stream().map(child).toList());
       case Window p ->
           new Window(
