@@ -13,7 +13,7 @@ public sealed interface ExtentCommand extends Command {
     @Override
     public LedgerState apply(LedgerState state) {
       List<Integer> key = CatalogCommand.find(state, table).key();
-      require(holders.size() > state.cluster().tolerance(), "too few holders");
+      requireEnough(state, holders);
       Extent extent =
           new Extent(
               state.index(), table, key, writer, holders, false, SeqMap.EMPTY, new RoaringBitmap());
@@ -30,7 +30,10 @@ public sealed interface ExtentCommand extends Command {
     }
   }
 
-  /** Replaces a closed and covered extent by its segment, which is durable on {@code holders}. */
+  /**
+   * Replaces a closed and covered extent by its segment, which is durable on {@code holders}. They
+   * need not be those of the log.
+   */
   record Freeze(long extent, List<Integer> holders, int rows, long losersChecksum, long checksum)
       implements ExtentCommand {
     /** The checksum of an exclusion set's members, whatever its internal form. */
@@ -49,7 +52,7 @@ public sealed interface ExtentCommand extends Command {
         return state;
       }
       require(old.closed() && old.isCovered(state.watermark()), "the extent is not finished");
-      require(old.holders().equals(holders), "the holders have changed");
+      requireEnough(state, holders);
       require(old.rows() == rows, "the segment's row count differs from the ledger's");
       require(checksumOf(old.losers()) == losersChecksum, "the frozen set differs from the live");
       SeqMap seqs = old.seqs();
@@ -78,6 +81,17 @@ public sealed interface ExtentCommand extends Command {
       }
       throw new WinnowException(SqlState.WRONG_STATE, "extent " + extent + " has changed");
     }
+  }
+
+  private static void requireEnough(LedgerState state, List<Integer> holders) {
+    long present =
+        holders.stream()
+            .distinct()
+            .map(state.cluster()::member)
+            .filter(member -> member != null && member.phase() != Member.Phase.RETIRED)
+            .count();
+    require(present == holders.size(), "a holder is not a member");
+    require(present > state.cluster().tolerance(), "too few holders");
   }
 
   private static void require(boolean condition, String reason) {

@@ -1,0 +1,88 @@
+package winnow.freeze;
+
+import java.util.Arrays;
+import winnow.row.BytesColumn;
+import winnow.row.Column;
+import winnow.row.DictColumn;
+import winnow.row.LongColumn;
+import winnow.row.SeqMap;
+import winnow.segment.Segment;
+import winnow.store.Copy;
+
+/** Checks that a segment, read as queries will read it, says exactly what a log says. */
+final class Comparison {
+  private Comparison() {}
+
+  static boolean agree(Copy log, Copy segment) {
+    int rows = log.seqs().rows();
+    SeqMap.Runs expected = log.seqs().toWire();
+    SeqMap.Runs found = segment.seqs().toWire();
+    boolean same =
+        segment.rows().rows() == rows
+            && segment.rows().columnCount() == log.rows().columnCount()
+            && Arrays.equals(expected.ends(), found.ends())
+            && Arrays.equals(expected.firstSeqs(), found.firstSeqs())
+            && Arrays.equals(log.losers().toArray(), segment.losers().toArray());
+    for (int column = 0; same && column < log.rows().columnCount(); column++) {
+      int[] one = {column};
+      for (int from = 0; same && from < rows; from += Segment.WINDOW_ROWS) {
+        int to = Math.min(rows, from + Segment.WINDOW_ROWS);
+        same =
+            agree(
+                log.rows().read(one, from, to).column(0),
+                segment.rows().read(one, from, to).column(0));
+      }
+    }
+    return same;
+  }
+
+  private static boolean agree(Column a, Column b) {
+    if (a.size() != b.size() || a instanceof LongColumn != b instanceof LongColumn) {
+      return false;
+    }
+    if (a instanceof LongColumn left && b instanceof LongColumn right) {
+      return agree(left, right);
+    }
+    return b instanceof DictColumn coded
+        ? agree(DictColumn.plain(a), coded)
+        : agree(DictColumn.plain(a), (BytesColumn) b);
+  }
+
+  private static boolean agree(LongColumn a, LongColumn b) {
+    if (a.nulls() == null && b.nulls() == null) {
+      return Arrays.equals(a.values(), 0, a.size(), b.values(), 0, b.size());
+    }
+    for (int row = 0; row < a.size(); row++) {
+      if (a.isNull(row) != b.isNull(row)
+          || (!a.isNull(row) && a.values()[row] != b.values()[row])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean agree(BytesColumn a, BytesColumn b) {
+    for (int row = 0; row < a.size(); row++) {
+      if (a.isNull(row) != b.isNull(row) || (!a.isNull(row) && !sameValue(a, row, b, row))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean agree(BytesColumn a, DictColumn b) {
+    for (int row = 0; row < a.size(); row++) {
+      if (a.isNull(row) != b.isNull(row)
+          || (!a.isNull(row) && !sameValue(a, row, b.dictionary(), b.codes()[row]))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean sameValue(BytesColumn a, int i, BytesColumn b, int j) {
+    int[] left = a.offsets();
+    int[] right = b.offsets();
+    return Arrays.equals(a.data(), left[i], left[i + 1], b.data(), right[j], right[j + 1]);
+  }
+}

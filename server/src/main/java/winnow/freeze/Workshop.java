@@ -1,0 +1,118 @@
+package winnow.freeze;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import winnow.host.Host;
+import winnow.host.Loop;
+import winnow.ledger.Extent;
+import winnow.ledger.LedgerState;
+import winnow.row.SqlState;
+import winnow.row.WinnowException;
+import winnow.segment.Segment;
+import winnow.segment.SegmentWriter;
+import winnow.store.Copy;
+import winnow.store.Draft;
+import winnow.store.FileId;
+import winnow.store.LocalStore;
+
+/** The heavy work of freezing, on as many threads as its share of memory and cores allows. */
+final class Workshop {
+  private static final long BYTES_PER_WORKER = 20 << 20;
+  private static final int MAX_WORKERS = 4;
+
+  private record Worker(Loop loop, AtomicInteger tasks) {}
+
+  private final LocalStore store;
+  private final List<Worker> workers = new ArrayList<>();
+
+  Workshop(Host host, LocalStore store) {
+    this.store = store;
+    long affordable = Math.min(host.cores() / 2, host.memoryBytes() * 8 / 100 / BYTES_PER_WORKER);
+    for (int i = 0; i < Math.clamp(affordable, 1, MAX_WORKERS); i++) {
+      workers.add(new Worker(host.loop("freeze-" + i), new AtomicInteger()));
+    }
+  }
+
+  int workers() {
+    return workers.size();
+  }
+
+  /** Builds a finished extent's segment from this node's log, and makes it durable. */
+  CompletableFuture<FileId> build(LedgerState state, Extent extent) {
+    return run(
+        () -> {
+          store.health().reserve(0);
+          try (Copy log = store.open(state, extent.table(), extent.id());
+              Draft draft = store.shelf().draft()) {
+            long checksum =
+                SegmentWriter.write(
+                    log.rows(),
+                    extent.rows(),
+                    extent.key(),
+                    log.seqs(),
+                    log.losers(),
+                    draft.file());
+            FileId file = FileId.segment(extent.table(), extent.id(), checksum);
+            store.shelf().install(draft, file);
+            return file;
+          } catch (UncheckedIOException failure) {
+            store.health().failed(failure);
+            throw failure;
+          } catch (WinnowException failure) {
+            findDamage(FileId.log(extent.table(), extent.id()), extent, failure);
+            throw failure;
+          }
+        });
+  }
+
+  /**
+   * Compares a segment with this node's log, and fails if they differ.
+   *
+   * @return false if there is no sound log to compare it with
+   */
+  CompletableFuture<Boolean> check(LedgerState state, FileId file) {
+    return run(
+        () -> {
+          Extent extent = state.extents().unfrozen().get(file.extent());
+          FileId logFile = FileId.log(file.table(), file.extent());
+          if (extent == null || !store.shelf().hasSound(logFile, extent.rows())) {
+            return false;
+          }
+          try (Copy log = store.open(state, file.table(), file.extent());
+              Copy segment = store.open(file)) {
+            if (log.rows() instanceof Segment) {
+              return false;
+            }
+            if (!Comparison.agree(log, segment)) {
+              throw new WinnowException(
+                  SqlState.INTERNAL, file.path() + " differs from the log it was built from");
+            }
+            return true;
+          } catch (WinnowException failure) {
+            findDamage(logFile, extent, failure);
+            findDamage(file, extent, failure);
+            throw failure;
+          }
+        });
+  }
+
+  private void findDamage(FileId file, Extent extent, WinnowException failure) {
+    if (failure.state().equals(SqlState.DATA_CORRUPTED)) {
+      store.shelf().scrub(file, extent.rows());
+    }
+  }
+
+  private <T> CompletableFuture<T> run(Supplier<T> work) {
+    Worker idlest = workers.getFirst();
+    for (Worker worker : workers) {
+      idlest = worker.tasks.get() < idlest.tasks.get() ? worker : idlest;
+    }
+    AtomicInteger tasks = idlest.tasks;
+    tasks.incrementAndGet();
+    return idlest.loop.submit(work).whenComplete((_, _) -> tasks.decrementAndGet());
+  }
+}

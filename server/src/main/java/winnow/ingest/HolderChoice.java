@@ -1,0 +1,83 @@
+package winnow.ingest;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import winnow.host.Host;
+import winnow.ledger.Ledger;
+import winnow.store.Placement;
+
+/** Where this writer puts new extents, given the ledger and its own bad experiences. */
+final class HolderChoice {
+  private static final long SHUN_MILLIS = 10_000;
+  private static final long MAX_SHUN_MILLIS = 160_000;
+
+  private record Shunned(long untilMillis, long forMillis) {}
+
+  private final Host host;
+  private final Ledger ledger;
+  private final Map<Integer, Shunned> shunned = new HashMap<>();
+  private Placement placement;
+
+  HolderChoice(Host host, Ledger ledger) {
+    this.host = host;
+    this.ledger = ledger;
+    this.placement = new Placement(ledger.state().cluster());
+  }
+
+  /** Holders for a new extent, or none if fewer than F + 1 nodes can take rows. */
+  List<Integer> choose() {
+    int least = placement().leastCopies();
+    List<Integer> trusted = placement.forWriter(ledger.self(), this::trusts);
+    List<Integer> holders = placement.fill(trusted, ledger.self(), least, this::reaches);
+    return holders.size() >= least ? holders : List.of();
+  }
+
+  /** Whether rows on these holders may be acknowledged. */
+  boolean suffices(List<Integer> holders) {
+    return holders.size() >= placement().leastCopies()
+        && holders.stream().allMatch(placement::takesCopies);
+  }
+
+  /** Whether a new extent would get more copies than this one has, or in more zones. */
+  boolean couldImprove(List<Integer> holders) {
+    List<Integer> fresh = choose();
+    return fresh.size() == holders.size()
+        ? placement.crowding(fresh) < placement.crowding(holders)
+        : fresh.size() > holders.size();
+  }
+
+  /** Avoids a holder for a while, and for longer if it fails again when it is given a chance. */
+  void shun(int holder) {
+    long now = host.nowMillis();
+    Shunned before = shunned.get(holder);
+    long duration = SHUN_MILLIS;
+    if (before != null && now < before.untilMillis + before.forMillis) {
+      duration = Math.min(MAX_SHUN_MILLIS, before.forMillis * (now < before.untilMillis ? 1 : 2));
+    }
+    shunned.put(holder, new Shunned(now + duration, duration));
+  }
+
+  boolean shuns(int holder) {
+    Shunned entry = shunned.get(holder);
+    return entry != null && host.nowMillis() < entry.untilMillis;
+  }
+
+  /** How many of these holders are shunned or out of reach. */
+  long doubts(List<Integer> holders) {
+    return holders.stream().filter(holder -> !trusts(holder)).count();
+  }
+
+  private boolean trusts(int holder) {
+    return reaches(holder) && !shuns(holder);
+  }
+
+  private boolean reaches(int holder) {
+    return holder == ledger.self() || !host.network().suspects(holder);
+  }
+
+  private Placement placement() {
+    placement = placement.of(ledger.state().cluster());
+    return placement;
+  }
+}

@@ -1,0 +1,229 @@
+package winnow.ingest;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.host.Callbacks;
+import winnow.ledger.Extent;
+import winnow.ledger.ExtentCommand;
+import winnow.ledger.Frozen;
+import winnow.ledger.LedgerState;
+import winnow.order.Report;
+import winnow.store.Append;
+import winnow.store.LogBlock;
+
+/** An extent that this node writes: its pieces from being sent until they are numbered. */
+final class OpenExtent implements Replication.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(OpenExtent.class);
+  private static final int APPEND_BYTES = 1 << 20;
+  private static final long RETRY_MILLIS = 100;
+
+  private record Placed(Piece piece, int endRow) {}
+
+  private final Context context;
+  private final long table;
+  private final long id;
+  private final List<Integer> holders;
+  private final long doubts;
+  private final Runnable onFailure;
+  private final Replication replication;
+  private final Deque<Placed> unnumbered = new ArrayDeque<>();
+  private long firstRowMillis;
+  private long bytes;
+  private int columns;
+  private int rows;
+  private int durableRows;
+  private int rounds;
+  private boolean closing;
+  private boolean ended;
+
+  /**
+   * @param doubts {@link HolderChoice#doubts} when the holders were chosen
+   */
+  OpenExtent(
+      Context context,
+      long table,
+      long id,
+      List<Integer> holders,
+      long doubts,
+      Runnable onFailure) {
+    this.context = context;
+    this.table = table;
+    this.id = id;
+    this.holders = holders;
+    this.doubts = doubts;
+    this.onFailure = onFailure;
+    this.replication = new Replication(context, holders, this);
+  }
+
+  long id() {
+    return id;
+  }
+
+  List<Integer> holders() {
+    return holders;
+  }
+
+  /** Whether its holders are fit, and none has let the writer down since they were chosen. */
+  boolean hasGoodHolders() {
+    return context.holders().suffices(holders) && context.holders().doubts(holders) <= doubts;
+  }
+
+  boolean isIdle() {
+    return unnumbered.isEmpty();
+  }
+
+  /** Whether it is closed or soon will be. */
+  boolean isClosing() {
+    return closing;
+  }
+
+  /** Whether its final length is known, so that what is still unnumbered never will be. */
+  boolean hasEnded() {
+    return ended;
+  }
+
+  /** How near it is to its nearest limit; 1 or more when it is full. */
+  double fullness() {
+    Limits limits = context.limits();
+    double age = rows == 0 ? 0 : context.host().nowMillis() - firstRowMillis;
+    return Math.max(
+        Math.max((double) rows / limits.rows(), (double) bytes / limits.bytes()),
+        Math.max((double) rounds / limits.rounds(), age / limits.ageMillis()));
+  }
+
+  boolean takes(Piece piece) {
+    return !closing && (rows == 0 || (piece.columns() == columns && fullness() < 1));
+  }
+
+  /** Sends pieces from the head of the queue for as long as it takes them. */
+  void send(Deque<Piece> queue) {
+    List<byte[]> blocks = new ArrayList<>();
+    long appendStart = bytes;
+    while (!queue.isEmpty() && takes(queue.getFirst())) {
+      Piece piece = queue.removeFirst();
+      if (rows == 0) {
+        firstRowMillis = context.host().nowMillis();
+        columns = piece.columns();
+      }
+      for (byte[] encoded : piece.blocks()) {
+        LogBlock block = new LogBlock(encoded, 0);
+        block.place(id, rows);
+        blocks.add(encoded);
+        rows += block.rows();
+        bytes += encoded.length;
+        if (bytes - appendStart >= APPEND_BYTES) {
+          replication.send(new Append(table, id, blocks), rows);
+          blocks = new ArrayList<>();
+          appendStart = bytes;
+        }
+      }
+      unnumbered.add(new Placed(piece, rows));
+    }
+    if (!blocks.isEmpty()) {
+      replication.send(new Append(table, id, blocks), rows);
+    }
+  }
+
+  /** Acknowledges what the ledger has numbered, and notes whether it has closed the extent. */
+  void follow(LedgerState state, Consumer<Statement> released) {
+    if (state.index() < id) {
+      return;
+    }
+    Extent extent = state.extents().unfrozen().get(id);
+    if (extent != null) {
+      rounds = extent.seqs().runs();
+      acknowledge(extent.rows(), end -> extent.seqs().seqAt(end - 1) + 1, released);
+    } else {
+      Frozen segment = state.extents().frozenOf(table).get(id);
+      if (segment != null) {
+        // The state that numbered these rows was skipped. The extent's end is a safe bound.
+        acknowledge(segment.rows(), _ -> segment.endSeq(), released);
+      }
+    }
+    if (extent == null || extent.closed()) {
+      closing = true;
+      ended = true;
+      replication.stop();
+    }
+  }
+
+  /** Takes back the pieces that are not numbered, in order. */
+  List<Piece> withdraw() {
+    List<Piece> pieces = unnumbered.stream().map(Placed::piece).toList();
+    unnumbered.clear();
+    return pieces;
+  }
+
+  void check() {
+    if (!isIdle() && !context.holders().suffices(holders)) {
+      close();
+    }
+    replication.blameLaggards();
+  }
+
+  /** Has the ledger close the extent, and insists for as long as pieces depend on the outcome. */
+  void close() {
+    if (!closing) {
+      closing = true;
+      replication.stop();
+      proposeClose();
+    }
+  }
+
+  @Override
+  public void durable(int length) {
+    int[] boundaries =
+        unnumbered.stream().mapToInt(Placed::endRow).takeWhile(end -> end <= length).toArray();
+    if (boundaries.length > 0 && boundaries[boundaries.length - 1] > durableRows) {
+      durableRows = boundaries[boundaries.length - 1];
+      context.reports().submit(new Report.Durable(id, boundaries));
+    }
+  }
+
+  @Override
+  public void failed(int holder, String reason) {
+    LOG.warn("Closing extent {} because of node {}: {}", id, holder, reason);
+    context.host().meters().counter("winnow.ingest.failovers").increment();
+    context.holders().shun(holder);
+    close();
+    context.loop().execute(onFailure);
+  }
+
+  private void proposeClose() {
+    Callbacks.on(
+        context.loop(),
+        context.ledger().propose(new ExtentCommand.Close(id)),
+        _ -> {},
+        _ -> {
+          if (!ended && !isIdle()) {
+            context.loop().after(RETRY_MILLIS, this::proposeClose);
+          }
+        });
+  }
+
+  private void acknowledge(int length, IntToLongFunction seqAfter, Consumer<Statement> released) {
+    if (length > durableRows) {
+      throw new IllegalStateException(
+          "extent " + id + " is numbered to " + length + " but durable to " + durableRows);
+    }
+    while (!unnumbered.isEmpty() && unnumbered.getFirst().endRow <= length) {
+      Placed placed = unnumbered.removeFirst();
+      int end = placed.endRow - placed.piece.rows();
+      for (Statement statement : placed.piece.statements()) {
+        end += statement.rows();
+        released.accept(statement);
+        statement.acknowledgement().complete(seqAfter.applyAsLong(end));
+      }
+    }
+    if (!unnumbered.isEmpty()
+        && unnumbered.getFirst().endRow - unnumbered.getFirst().piece.rows() < length) {
+      throw new IllegalStateException("a round cut a statement of extent " + id);
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package winnow.ingest;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import winnow.host.Callbacks;
+import winnow.store.Append;
+
+/** Carries one extent's blocks to all its holders, without waiting between appends. */
+final class Replication {
+  private static final long CALL_TIMEOUT_MILLIS = 5_000;
+  private static final long RESEND_MILLIS = 10;
+  private static final int MAX_LAG_IN_PATIENCES = 4;
+  private static final int PATIENCE_WITH_LAST_RESORT = 8;
+
+  /** Hears of progress and of trouble. */
+  interface Listener {
+    void durable(int rows);
+
+    void failed(int holder, String reason);
+  }
+
+  private static final class Sent {
+    final Append append;
+    final int endRow;
+    boolean storedSomewhere;
+    long firstStoredMillis;
+
+    Sent(Append append, int endRow) {
+      this.append = append;
+      this.endRow = endRow;
+    }
+  }
+
+  private static final class Link {
+    final int holder;
+    final long patienceMillis;
+    int durableRows;
+    long progressMillis;
+    boolean resending;
+
+    Link(int holder, long patienceMillis, long nowMillis) {
+      this.holder = holder;
+      this.patienceMillis = patienceMillis;
+      this.progressMillis = nowMillis;
+    }
+  }
+
+  private final Context context;
+  private final Listener listener;
+  private final List<Link> links = new ArrayList<>();
+  private final Deque<Sent> pending = new ArrayDeque<>();
+  private boolean stopped;
+
+  Replication(Context context, List<Integer> holders, Listener listener) {
+    this.context = context;
+    this.listener = listener;
+    for (int holder : holders) {
+      // A holder that was chosen although it is shunned has no replacement.
+      int factor = context.holders().shuns(holder) ? PATIENCE_WITH_LAST_RESORT : 1;
+      links.add(new Link(holder, factor * context.limits().slowMillis(), now()));
+    }
+  }
+
+  void send(Append append, int endRow) {
+    Sent sent = new Sent(append, endRow);
+    pending.add(sent);
+    links.forEach(link -> call(link, sent));
+  }
+
+  /** Ignores all further answers. */
+  void stop() {
+    stopped = true;
+    pending.clear();
+  }
+
+  /** Slowness is measured against the fastest holder, so that general overload blames nobody. */
+  void blameLaggards() {
+    Sent oldest = pending.peekFirst();
+    if (oldest == null || !oldest.storedSomewhere) {
+      return;
+    }
+    long lag = now() - oldest.firstStoredMillis;
+    for (Link link : links) {
+      boolean stuck = Math.min(lag, now() - link.progressMillis) > link.patienceMillis;
+      if (link.durableRows < oldest.endRow
+          && (stuck || lag > MAX_LAG_IN_PATIENCES * link.patienceMillis)) {
+        listener.failed(link.holder, "it is " + lag + " ms behind");
+      }
+    }
+  }
+
+  private void call(Link link, Sent sent) {
+    Callbacks.on(
+        context.loop(),
+        context.host().network().call(link.holder, sent.append, CALL_TIMEOUT_MILLIS),
+        stored -> answered(link, sent, stored),
+        failure -> {
+          if (awaits(link, sent)) {
+            listener.failed(link.holder, failure.getMessage());
+          }
+        });
+  }
+
+  private boolean awaits(Link link, Sent sent) {
+    return !stopped && link.durableRows < sent.endRow;
+  }
+
+  private void answered(Link link, Sent sent, Append.Stored stored) {
+    if (!awaits(link, sent)) {
+      return;
+    }
+    if (stored.rows() >= sent.endRow) {
+      advance(link, stored.rows());
+    } else if (!link.resending) {
+      link.resending = true;
+      context.loop().after(RESEND_MILLIS, () -> resend(link));
+    }
+  }
+
+  private void resend(Link link) {
+    link.resending = false;
+    for (Sent sent : pending) {
+      if (sent.endRow > link.durableRows) {
+        call(link, sent);
+      }
+    }
+  }
+
+  private void advance(Link link, int rows) {
+    link.durableRows = rows;
+    link.progressMillis = now();
+    for (Sent sent : pending) {
+      if (sent.endRow <= rows && !sent.storedSomewhere) {
+        sent.storedSomewhere = true;
+        sent.firstStoredMillis = link.progressMillis;
+      }
+    }
+    int everywhere = rows;
+    for (Link other : links) {
+      everywhere = Math.min(everywhere, other.durableRows);
+    }
+    int before = pending.size();
+    while (!pending.isEmpty() && pending.getFirst().endRow <= everywhere) {
+      pending.removeFirst();
+    }
+    if (pending.size() < before) {
+      listener.durable(everywhere);
+    }
+  }
+
+  private long now() {
+    return context.host().nowMillis();
+  }
+}

@@ -1,0 +1,216 @@
+package winnow.repair;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.host.Callbacks;
+import winnow.host.Host;
+import winnow.host.Loop;
+import winnow.ledger.Cluster;
+import winnow.ledger.Holding;
+import winnow.ledger.Ledger;
+import winnow.ledger.LedgerState;
+import winnow.row.WinnowException;
+import winnow.store.FileId;
+import winnow.store.LocalStore;
+
+/**
+ * Keeps this node's files and the ledger in step. Again and again it compares the two, and does its
+ * own part of what is missing, so nobody hands out work and a crash loses none.
+ */
+public final class Repair {
+  private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
+  private static final long SURVEY_MILLIS = 1_000;
+  private static final long RETRY_MILLIS = 2_000;
+  private static final int AT_ONCE = 4;
+
+  private final Host host;
+  private final Ledger ledger;
+  private final LocalStore store;
+  private final Loop loop;
+  private final Janitor janitor;
+  private final Mender mender;
+  private final long downMillis;
+  private final int openSegments;
+  private final Map<Integer, Long> downSinceMillis = new HashMap<>();
+  private final Map<Long, Long> notBeforeMillis = new HashMap<>();
+  private final Deque<Holding> queue = new ArrayDeque<>();
+  private final Set<Long> underWay = new HashSet<>();
+  private final Set<Long> lackedAtStart = new HashSet<>();
+  private volatile int lacking;
+  private boolean surveyed;
+  private Planner planner;
+
+  private Repair(Host host, Ledger ledger, LocalStore store) {
+    this.host = host;
+    this.ledger = ledger;
+    this.store = store;
+    this.loop = host.loop("repair");
+    this.janitor = new Janitor(host, ledger.self(), store);
+    long bytesPerSecond = host.settings().getLong("repair.bytesPerSecond", 128 << 20);
+    this.mender =
+        new Mender(host, ledger, store, loop, janitor, Math.max(1, bytesPerSecond / AT_ONCE));
+    this.downMillis = host.settings().getLong("repair.downMillis", 60_000);
+    this.openSegments = host.settings().getInt("store.openSegments", 2_048);
+    this.planner = new Planner(ledger.state().cluster(), _ -> false);
+  }
+
+  public static Repair start(Host host, Ledger ledger, LocalStore store) {
+    Repair repair = new Repair(host, ledger, store);
+    host.network()
+        .serve(Mender.Vouch.class, repair.loop, (_, request) -> repair.mender.vouch(request));
+    host.meters().gauge("winnow.repair.lacking", repair, Repair::lacking);
+    repair.loop.execute(repair::catchUp);
+    Scrubber.start(host, ledger, store.shelf());
+    return repair;
+  }
+
+  /** How many of the copies that this node should hold are missing or damaged. */
+  public int lacking() {
+    return lacking;
+  }
+
+  /**
+   * The files may be newer than the state that the node starts with, so they wait for a fresh one.
+   */
+  private void catchUp() {
+    Callbacks.on(
+        loop,
+        ledger.read(),
+        _ -> {
+          survey();
+          loop.every(SURVEY_MILLIS, this::survey);
+        },
+        _ -> loop.after(SURVEY_MILLIS, this::catchUp));
+  }
+
+  private void survey() {
+    LedgerState state = ledger.state();
+    janitor.sweep(state);
+    try {
+      store.shelf().findMissing();
+    } catch (UncheckedIOException failure) {
+      store.health().failed(failure);
+    }
+    store.shelf().limitOpen(openSegments);
+    planner = plannerFor(state.cluster());
+    List<Holding> lacked = new ArrayList<>();
+    List<Holding> moves = new ArrayList<>();
+    Holding.forEach(
+        state,
+        holding -> {
+          if (lacks(holding)) {
+            lacked.add(holding);
+          } else if (actsOn(holding)) {
+            moves.add(holding);
+          }
+        });
+    noteLacking(lacked);
+    moves.sort(
+        Comparator.comparingLong(h -> h.holders().stream().filter(state.cluster()::isUp).count()));
+    queue.clear();
+    queue.addAll(lacked);
+    queue.addAll(moves);
+    notBeforeMillis.values().removeIf(time -> time <= host.nowMillis());
+    dispatch();
+  }
+
+  private Planner plannerFor(Cluster cluster) {
+    long now = host.nowMillis();
+    for (int id : cluster.members().keySet()) {
+      if (cluster.isUp(id)) {
+        downSinceMillis.remove(id);
+      } else {
+        downSinceMillis.putIfAbsent(id, now);
+      }
+    }
+    return new Planner(cluster, id -> now - downSinceMillis.getOrDefault(id, now) >= downMillis);
+  }
+
+  /** A node that starts without its rows counts as faulty until it has tried for each of them. */
+  private void noteLacking(List<Holding> lacked) {
+    lacking = lacked.size();
+    Set<Long> extents = new HashSet<>();
+    lacked.forEach(holding -> extents.add(holding.extent()));
+    if (!surveyed && lackedAtStart.addAll(extents)) {
+      LOG.warn("This node lacks {} extents that it should hold, and will fetch them", lacking);
+    }
+    surveyed = true;
+    lackedAtStart.retainAll(extents);
+    store.health().setRestoring(!lackedAtStart.isEmpty());
+  }
+
+  private boolean lacks(Holding holding) {
+    return holding.rows() > 0
+        && holding.holders().contains(ledger.self())
+        && !store.shelf().hasSound(FileId.of(holding), holding.rows());
+  }
+
+  private boolean actsOn(Holding holding) {
+    if (holding.form() == Holding.Form.OPEN_LOG) {
+      return holding.holders().contains(ledger.self()) && planner.isUnsafe(holding.holders());
+    }
+    var step = planner.next(holding.holders());
+    return step.isPresent() && step.get().actor() == ledger.self();
+  }
+
+  private void dispatch() {
+    while (underWay.size() < AT_ONCE && !queue.isEmpty()) {
+      Holding queued = queue.remove();
+      long extent = queued.extent();
+      if (underWay.contains(extent) || notBeforeMillis.containsKey(extent)) {
+        continue;
+      }
+      CompletableFuture<?> work = begin(queued.table(), extent);
+      if (work != null) {
+        underWay.add(extent);
+        Callbacks.on(loop, work, _ -> succeeded(queued), failure -> failed(queued, failure));
+      }
+    }
+  }
+
+  /** Decides afresh, since the survey may be a second old. Null if there is nothing to do. */
+  private @Nullable CompletableFuture<?> begin(long table, long extent) {
+    LedgerState state = ledger.state();
+    Holding holding = Holding.find(state, table, extent);
+    if (holding == null || !(lacks(holding) || actsOn(holding))) {
+      return null;
+    }
+    if (holding.form() == Holding.Form.OPEN_LOG) {
+      return mender.close(holding);
+    }
+    if (lacks(holding)) {
+      return mender.fetch(holding);
+    }
+    Planner.Step step = planner.next(holding.holders()).orElseThrow();
+    return step.adds()
+        ? mender.join(holding, step.holders())
+        : mender.keepOnly(holding, step.holders(), state.index());
+  }
+
+  private void succeeded(Holding holding) {
+    host.meters().counter("winnow.repair.steps").increment();
+    underWay.remove(holding.extent());
+    queue.addFirst(holding);
+    dispatch();
+  }
+
+  private void failed(Holding holding, WinnowException failure) {
+    LOG.warn("Extent {} is not repaired yet: {}", holding.extent(), failure.getMessage());
+    underWay.remove(holding.extent());
+    lackedAtStart.remove(holding.extent());
+    notBeforeMillis.put(holding.extent(), host.nowMillis() + RETRY_MILLIS);
+    dispatch();
+  }
+}

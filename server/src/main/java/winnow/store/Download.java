@@ -1,0 +1,139 @@
+package winnow.store;
+
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import winnow.host.Callbacks;
+import winnow.host.Host;
+import winnow.host.Loop;
+import winnow.row.SqlState;
+import winnow.row.WinnowException;
+import winnow.segment.Segment;
+
+/**
+ * One file on its way to this node. A log goes on from the next source where the last one failed,
+ * so copies that are damaged in different blocks still yield a whole one. A segment starts again.
+ */
+final class Download {
+  private static final long TIMEOUT_MILLIS = 5_000;
+  private static final long SYNC_BYTES = 8 << 20;
+
+  record Order(FileId file, int rows, List<Integer> sources, long bytesPerSecond) {}
+
+  private final Host host;
+  private final Loop loop;
+  private final Shelf shelf;
+  private final DiskHealth health;
+  private final Order order;
+  private final CompletableFuture<Boolean> done = new CompletableFuture<>();
+  private @Nullable Draft draft;
+  private @Nullable ExtentLog log;
+  private long position;
+  private long bytes;
+  private long syncedBytes;
+  private long startMillis;
+  private int source;
+  private int failuresInARow;
+
+  Download(Host host, Loop loop, Shelf shelf, DiskHealth health, Order order) {
+    this.host = host;
+    this.loop = loop;
+    this.shelf = shelf;
+    this.health = health;
+    this.order = order;
+  }
+
+  CompletableFuture<Boolean> start() {
+    startMillis = host.nowMillis();
+    loop.execute(this::pull);
+    return done;
+  }
+
+  private void pull() {
+    Transfers.Pull pull = new Transfers.Pull(order.file, position, order.rows);
+    Callbacks.on(
+        loop,
+        host.network().call(order.sources.get(source), pull, TIMEOUT_MILLIS),
+        this::receive,
+        this::tryNextSource);
+  }
+
+  private void receive(Transfers.Chunk chunk) {
+    try {
+      Draft target = store(chunk.parts());
+      if (position < chunk.end()) {
+        long due = startMillis + (long) (1000.0 * bytes / order.bytesPerSecond);
+        loop.after(Math.max(0, due - host.nowMillis()), this::pull);
+        return;
+      }
+      if (order.file.segment()) {
+        try (Segment segment = SharedFile.openSegment(target.reopen(), order.file)) {
+          segment.verify();
+        }
+      }
+      shelf.install(target, order.file);
+      discard();
+      done.complete(true);
+    } catch (UncheckedIOException failure) {
+      health.failed(failure);
+      fail(WinnowException.of(failure));
+    } catch (WinnowException failure) {
+      tryNextSource(failure);
+    }
+  }
+
+  private Draft store(List<byte[]> parts) {
+    long length = parts.stream().mapToLong(part -> part.length).sum();
+    health.reserve(length);
+    if (draft == null) {
+      draft = shelf.draft();
+      log = order.file.segment() ? null : ExtentLog.create(order.file.extent(), draft.file());
+    }
+    if (log == null) {
+      for (byte[] part : parts) {
+        draft.file().write(position, part, 0, part.length);
+        position += part.length;
+      }
+    } else {
+      log.append(parts);
+      if (log.rows() == position) {
+        throw new WinnowException(SqlState.DATA_CORRUPTED, "the source's log does not go on");
+      }
+      position = log.rows();
+      failuresInARow = 0;
+    }
+    bytes += length;
+    // One large fsync at the end would hold up those that acknowledgements wait for.
+    if (bytes - syncedBytes >= SYNC_BYTES) {
+      draft.file().sync();
+      syncedBytes = bytes;
+    }
+    return draft;
+  }
+
+  private void tryNextSource(WinnowException failure) {
+    if (++failuresInARow >= order.sources.size()) {
+      fail(failure);
+      return;
+    }
+    source = (source + 1) % order.sources.size();
+    if (order.file.segment()) {
+      discard();
+    }
+    pull();
+  }
+
+  private void fail(WinnowException failure) {
+    discard();
+    done.completeExceptionally(failure);
+  }
+
+  private void discard() {
+    if (draft != null) {
+      draft.close();
+    }
+    draft = null;
+    position = 0;
+  }
+}

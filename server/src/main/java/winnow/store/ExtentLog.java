@@ -1,0 +1,211 @@
+package winnow.store;
+
+import java.util.ArrayList;
+import java.util.List;
+import winnow.host.DiskFile;
+import winnow.row.Batch;
+import winnow.row.Column;
+import winnow.row.ColumnDecoder;
+import winnow.row.SqlState;
+import winnow.row.WinnowException;
+import winnow.segment.Rows;
+
+/** One extent's log of {@link LogBlock}s. One thread appends; any may read. */
+final class ExtentLog implements Rows, AutoCloseable {
+  private static final int RECOVERY_WINDOW_BYTES = 32 << 10;
+
+  private final long extent;
+  private final DiskFile file;
+  private volatile LogIndex index;
+  private boolean appendable;
+
+  private ExtentLog(long extent, DiskFile file, LogIndex index, boolean appendable) {
+    this.extent = extent;
+    this.file = file;
+    this.index = index;
+    this.appendable = appendable;
+  }
+
+  static ExtentLog create(long extent, DiskFile empty) {
+    return new ExtentLog(extent, empty, LogIndex.EMPTY, true);
+  }
+
+  /**
+   * Opens a log up to its first torn or damaged header. It takes no more rows: after a crash or a
+   * failed fsync, the file may show bytes that are not on the disk, and only the ledger knows how
+   * many are.
+   */
+  static ExtentLog recover(long extent, DiskFile file) {
+    long fileSize = file.size();
+    LogIndex index = LogIndex.EMPTY;
+    byte[] window = {};
+    long windowStart = 0;
+    while (fileSize - index.size() >= LogBlock.FIXED_BYTES) {
+      long position = index.size();
+      int needed = LogBlock.headerBytes(index.columns());
+      if (position + needed > windowStart + window.length) {
+        windowStart = position;
+        window = readUpTo(file, position, Math.max(needed, RECOVERY_WINDOW_BYTES), fileSize);
+        int claimed = new LogBlock(window, 0).claimedHeaderBytes();
+        if (claimed > window.length) {
+          window = readUpTo(file, position, claimed, fileSize);
+        }
+      }
+      LogBlock block = new LogBlock(window, (int) (position - windowStart));
+      if (!block.hasSoundHeader(extent, window.length)
+          || !index.continuesWith(block)
+          || block.size() > fileSize - position) {
+        break;
+      }
+      index = index.plus(block);
+    }
+    return new ExtentLog(extent, file, index, false);
+  }
+
+  /** Writes the blocks that continue the log, and skips those it has or that lie past a gap. */
+  void append(List<byte[]> blocks) {
+    requireAppendable();
+    for (byte[] bytes : blocks) {
+      LogBlock block = LogBlock.checked(extent, bytes);
+      if (index.continuesWith(block)) {
+        change(() -> file.write(index.size(), bytes, 0, bytes.length));
+        index = index.plus(block);
+      }
+    }
+  }
+
+  void sync() {
+    requireAppendable();
+    change(file::sync);
+  }
+
+  /** Refuses all further rows. */
+  void seal() {
+    appendable = false;
+  }
+
+  /** Checks every byte of the first rows. */
+  void verify(int rows) {
+    LogCursor cursor = new LogCursor(file, extent, index);
+    for (int row = 0; row < rows; ) {
+      row = cursor.seek(row).endRow();
+      for (int column = 0; column < columnCount(); column++) {
+        cursor.load(column);
+      }
+    }
+  }
+
+  /** Checked blocks from the one that holds row {@code from}, until about {@code maxBytes}. */
+  List<byte[]> blocks(int from, int to, int maxBytes) {
+    LogCursor cursor = new LogCursor(file, extent, index);
+    List<byte[]> blocks = new ArrayList<>();
+    long bytes = 0;
+    for (int row = from; row < to && bytes < maxBytes; ) {
+      row = cursor.seek(row).endRow();
+      try {
+        blocks.add(cursor.copy());
+      } catch (WinnowException damage) {
+        if (blocks.isEmpty()) {
+          throw damage;
+        }
+        break;
+      }
+      bytes += blocks.getLast().length;
+    }
+    return blocks;
+  }
+
+  @Override
+  public int rows() {
+    return index.rows();
+  }
+
+  @Override
+  public int columnCount() {
+    return index.columns();
+  }
+
+  @Override
+  public Batch read(int[] columns, int from, int to) {
+    LogCursor cursor = new LogCursor(file, extent, index);
+    ColumnDecoder[] decoders = decoders(columns.length, to - from);
+    // Even a read of no rows visits a block, which shows the columns' forms.
+    int row = from == to ? 0 : from;
+    int end = from == to ? 0 : to;
+    do {
+      LogBlock block = cursor.seek(row);
+      int first = block.firstRow();
+      int stop = Math.min(end, block.endRow());
+      for (int i = 0; i < columns.length; i++) {
+        int start = cursor.load(columns[i]);
+        decoders[i].add(cursor.bytes(), start, block.rows(), row - first, stop - first);
+      }
+      row = stop;
+    } while (row < end);
+    return batch(decoders, to - from);
+  }
+
+  @Override
+  public Batch fetch(int[] columns, int[] offsets, int count) {
+    if (count == 0) {
+      return read(columns, 0, 0);
+    }
+    LogCursor cursor = new LogCursor(file, extent, index);
+    ColumnDecoder[] decoders = decoders(columns.length, count);
+    for (int next = 0; next < count; ) {
+      LogBlock block = cursor.seek(offsets[next]);
+      int stop = next;
+      while (stop < count && offsets[stop] < block.endRow()) {
+        stop++;
+      }
+      for (int i = 0; i < columns.length; i++) {
+        int start = cursor.load(columns[i]);
+        decoders[i].pick(
+            cursor.bytes(), start, block.rows(), offsets, next, stop, block.firstRow());
+      }
+      next = stop;
+    }
+    return batch(decoders, count);
+  }
+
+  @Override
+  public void close() {
+    file.close();
+  }
+
+  /** A write or fsync that throws ends the log for good: a second try could falsely succeed. */
+  private void change(Runnable write) {
+    appendable = false;
+    write.run();
+    appendable = true;
+  }
+
+  private void requireAppendable() {
+    if (!appendable) {
+      throw new WinnowException(
+          SqlState.WRONG_STATE, "the log of extent " + extent + " takes no more rows");
+    }
+  }
+
+  private static byte[] readUpTo(DiskFile file, long position, int length, long fileSize) {
+    byte[] bytes = new byte[(int) Math.min(length, fileSize - position)];
+    file.read(position, bytes, 0, bytes.length);
+    return bytes;
+  }
+
+  private static ColumnDecoder[] decoders(int columns, int rows) {
+    ColumnDecoder[] decoders = new ColumnDecoder[columns];
+    for (int i = 0; i < columns; i++) {
+      decoders[i] = new ColumnDecoder(rows);
+    }
+    return decoders;
+  }
+
+  private static Batch batch(ColumnDecoder[] decoders, int rows) {
+    List<Column> columns = new ArrayList<>(decoders.length);
+    for (ColumnDecoder decoder : decoders) {
+      columns.add(decoder.build());
+    }
+    return new Batch(rows, columns);
+  }
+}

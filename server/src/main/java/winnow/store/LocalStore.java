@@ -1,0 +1,105 @@
+package winnow.store;
+
+import org.roaringbitmap.RoaringBitmap;
+import winnow.host.Host;
+import winnow.ledger.Extent;
+import winnow.ledger.Frozen;
+import winnow.ledger.Holding;
+import winnow.ledger.Ledger;
+import winnow.ledger.LedgerState;
+import winnow.row.SeqMap;
+import winnow.row.SqlState;
+import winnow.row.WinnowException;
+import winnow.segment.Rows;
+import winnow.segment.Segment;
+
+/** This node as a holder: it takes appends, opens copies for readers, and lends them to others. */
+public final class LocalStore implements Store {
+  private record Opened(SharedFile.Lease lease, SeqMap seqs, RoaringBitmap losers) implements Copy {
+    @Override
+    public Rows rows() {
+      return lease.rows();
+    }
+
+    @Override
+    public void close() {
+      lease.close();
+    }
+  }
+
+  private final Ledger ledger;
+  private final Shelf shelf;
+  private final DiskHealth health;
+  private final Transfers transfers;
+
+  private LocalStore(Host host, Ledger ledger) {
+    this.ledger = ledger;
+    this.shelf = new Shelf(host.disk());
+    this.health = DiskHealth.start(host, ledger);
+    this.transfers = Transfers.start(host, shelf, health);
+    Appender.start(host, shelf, health);
+  }
+
+  public static LocalStore start(Host host, Ledger ledger) {
+    return new LocalStore(host, ledger);
+  }
+
+  public Shelf shelf() {
+    return shelf;
+  }
+
+  public DiskHealth health() {
+    return health;
+  }
+
+  public Transfers transfers() {
+    return transfers;
+  }
+
+  @Override
+  public Copy open(LedgerState state, long table, long extent) {
+    Extent unfrozen = state.extents().unfrozen().get(extent);
+    if (unfrozen == null) {
+      return openSegment(state, table, extent);
+    }
+    SharedFile.Lease lease = shelf.tryLease(FileId.log(table, extent));
+    if (lease != null) {
+      if (lease.rows().rows() >= unfrozen.rows()) {
+        return new Opened(lease, unfrozen.seqs(), unfrozen.losers());
+      }
+      lease.close();
+    }
+    return openSegment(ledger.state(), table, extent);
+  }
+
+  @Override
+  public void reportDamage(long table, long extent) {
+    Holding holding = Holding.find(ledger.state(), table, extent);
+    if (holding != null) {
+      shelf.markDamaged(FileId.of(holding), "a read failed");
+    }
+  }
+
+  /** Opens a segment, whether or not the ledger has it yet. */
+  public Copy open(FileId file) {
+    SharedFile.Lease lease = shelf.tryLease(file);
+    if (lease == null) {
+      throw lacks(file.extent());
+    }
+    Segment segment = (Segment) lease.rows();
+    return new Opened(lease, segment.seqs(), segment.losers());
+  }
+
+  private Copy openSegment(LedgerState state, long table, long extent) {
+    Frozen frozen = state.extents().frozenOf(table).get(extent);
+    if (frozen == null) {
+      throw lacks(extent);
+    }
+    return open(FileId.segment(table, extent, frozen.checksum()));
+  }
+
+  private WinnowException lacks(long extent) {
+    return new WinnowException(
+        SqlState.UNAVAILABLE, "node " + ledger.self() + " lacks extent " + extent);
+  }
+}

@@ -1,0 +1,189 @@
+package winnow.store;
+
+import static winnow.row.LittleEndian.getInt;
+import static winnow.row.LittleEndian.putInt;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+import winnow.row.Batch;
+import winnow.row.BytesColumn;
+import winnow.row.Column;
+import winnow.row.ColumnEncoder;
+import winnow.row.DictColumn;
+import winnow.row.SqlState;
+import winnow.row.WinnowException;
+
+/**
+ * The format of a log, which is nothing but blocks, end to end. The writer makes them, and every
+ * holder stores the same bytes.
+ *
+ * <pre>
+ * u32 "WLG" and the version, 1
+ * i32 size of the block, i32 offset of its first row, i32 rows, i32 columns
+ * u32 CRC32C of the rest of the header and the directory, xor a hash of the extent's id
+ * the directory: for each column, i32 its end within the block and u32 its CRC32C
+ * the columns, as LONGS or BYTES of {@link ColumnEncoder}
+ * </pre>
+ *
+ * Numbers are little-endian. A checksum for each column lets a scan read only those it needs.
+ *
+ * @param at where the header starts in {@code bytes}
+ */
+public record LogBlock(byte[] bytes, int at) {
+  /** Blocks stay near this size, since reading one row costs reading its block. */
+  public static final int TARGET_BYTES = 256 << 10;
+
+  public static final int MAX_ROWS = 4096;
+
+  static final int FIXED_BYTES = 24;
+  private static final int MAGIC = 'W' | 'L' << 8 | 'G' << 16 | 1 << 24;
+  private static final int SIZE = 4;
+  private static final int FIRST_ROW = 8;
+  private static final int ROWS = 12;
+  private static final int COLUMNS = 16;
+  private static final int CHECKSUM = 20;
+  private static final int ENTRY_BYTES = 8;
+  private static final int MAX_COLUMNS = 1 << 16;
+
+  /** A table's rows as blocks, which have yet to be {@link #place}d. */
+  public static List<byte[]> encode(Batch batch) {
+    List<Column> columns = new ArrayList<>(batch.columns().size());
+    for (Column column : batch.columns()) {
+      columns.add(column instanceof DictColumn ? DictColumn.plain(column) : column);
+    }
+    List<byte[]> blocks = new ArrayList<>();
+    for (int from = 0; from < batch.rows(); ) {
+      int rows = Math.min(MAX_ROWS, batch.rows() - from);
+      while (rows > 1 && plainBytes(columns, from, from + rows) > TARGET_BYTES * 3L / 2) {
+        rows /= 2;
+      }
+      blocks.add(encode(columns, from, from + rows));
+      from += rows;
+    }
+    return blocks;
+  }
+
+  /** Binds the block to its place, and to no other. */
+  public void place(long extent, int firstRow) {
+    putInt(bytes, at + FIRST_ROW, firstRow);
+    putInt(bytes, at + CHECKSUM, headerChecksum(extent));
+  }
+
+  public int rows() {
+    return getInt(bytes, at + ROWS);
+  }
+
+  int size() {
+    return getInt(bytes, at + SIZE);
+  }
+
+  int firstRow() {
+    return getInt(bytes, at + FIRST_ROW);
+  }
+
+  int endRow() {
+    return firstRow() + rows();
+  }
+
+  int columns() {
+    return getInt(bytes, at + COLUMNS);
+  }
+
+  /** The length that the fixed part claims for the header with its directory, or -1. */
+  int claimedHeaderBytes() {
+    boolean plausible = getInt(bytes, at) == MAGIC && columns() > 0 && columns() <= MAX_COLUMNS;
+    return plausible ? headerBytes(columns()) : -1;
+  }
+
+  static int headerBytes(int columns) {
+    return FIXED_BYTES + ENTRY_BYTES * columns;
+  }
+
+  /** Whether the bytes before {@code limit} hold a sound header. Nothing else is true till then. */
+  boolean hasSoundHeader(long extent, int limit) {
+    return limit - at >= FIXED_BYTES
+        && claimedHeaderBytes() > 0
+        && claimedHeaderBytes() <= limit - at
+        && getInt(bytes, at + CHECKSUM) == headerChecksum(extent);
+  }
+
+  int columnStart(int column) {
+    return column == 0 ? headerBytes(columns()) : columnEnd(column - 1);
+  }
+
+  int columnEnd(int column) {
+    return getInt(bytes, at + FIXED_BYTES + ENTRY_BYTES * column);
+  }
+
+  /** Whether a column's bytes, found at {@code source[start]}, are as they were written. */
+  boolean isSoundColumn(int column, byte[] source, int start) {
+    return checksum(source, start, columnEnd(column) - columnStart(column))
+        == getInt(bytes, at + FIXED_BYTES + ENTRY_BYTES * column + Integer.BYTES);
+  }
+
+  /** Checks a block that has an array to itself. */
+  static LogBlock checked(long extent, byte[] bytes) {
+    LogBlock block = new LogBlock(bytes, 0);
+    boolean sound = block.hasSoundHeader(extent, bytes.length) && block.size() == bytes.length;
+    for (int column = 0; sound && column < block.columns(); column++) {
+      sound = block.isSoundColumn(column, bytes, block.columnStart(column));
+    }
+    if (!sound) {
+      throw damaged(extent);
+    }
+    return block;
+  }
+
+  static WinnowException damaged(long extent) {
+    return new WinnowException(
+        SqlState.DATA_CORRUPTED, "the log of extent " + extent + " is damaged or incomplete");
+  }
+
+  private static long plainBytes(List<Column> columns, int from, int to) {
+    long size = 0;
+    for (Column column : columns) {
+      size +=
+          column instanceof BytesColumn values
+              ? values.offsets()[to] - values.offsets()[from] + (to - from)
+              : (long) Long.BYTES * (to - from);
+    }
+    return size;
+  }
+
+  private static byte[] encode(List<Column> columns, int from, int to) {
+    ColumnEncoder[] encoders = new ColumnEncoder[columns.size()];
+    int start = headerBytes(encoders.length);
+    int size = start;
+    for (int column = 0; column < encoders.length; column++) {
+      encoders[column] = ColumnEncoder.of(columns.get(column), from, to);
+      size += encoders[column].sizeBytes();
+    }
+    byte[] bytes = new byte[size];
+    putInt(bytes, 0, MAGIC);
+    putInt(bytes, SIZE, size);
+    putInt(bytes, ROWS, to - from);
+    putInt(bytes, COLUMNS, encoders.length);
+    for (int column = 0; column < encoders.length; column++) {
+      int end = encoders[column].write(bytes, start);
+      int entry = FIXED_BYTES + ENTRY_BYTES * column;
+      putInt(bytes, entry, end);
+      putInt(bytes, entry + Integer.BYTES, checksum(bytes, start, end - start));
+      start = end;
+    }
+    return bytes;
+  }
+
+  private int headerChecksum(long extent) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, at, CHECKSUM);
+    crc.update(bytes, at + FIXED_BYTES, ENTRY_BYTES * columns());
+    return (int) crc.getValue() ^ Long.hashCode(extent);
+  }
+
+  private static int checksum(byte[] source, int start, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(source, start, length);
+    return (int) crc.getValue();
+  }
+}

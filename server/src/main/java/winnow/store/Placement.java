@@ -1,0 +1,125 @@
+package winnow.store;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import winnow.ledger.Cluster;
+import winnow.ledger.Member;
+
+/**
+ * Chooses holders. The active members form a ring on which zones alternate, and a holder set is a
+ * stretch of it. A large ring is cut into fixed groups, so that there are few distinct sets: fewer
+ * ways to lose all copies of something, and fewer parts to a query.
+ */
+public final class Placement {
+  private static final int MIN_GROUPS = 4;
+
+  private final Cluster cluster;
+  private final int copies;
+  private final int tolerance;
+  private final List<Member> ring;
+
+  public Placement(Cluster cluster) {
+    this.cluster = cluster;
+    this.copies = cluster.copies();
+    this.tolerance = cluster.tolerance();
+    Map<String, Integer> seen = new HashMap<>();
+    Map<Integer, Integer> rankInZone = new HashMap<>();
+    ring = new ArrayList<>(cluster.active());
+    for (Member member : ring) {
+      rankInZone.put(member.id(), seen.merge(member.place().zone(), 1, Integer::sum));
+    }
+    ring.sort(
+        Comparator.comparing((Member member) -> rankInZone.getOrDefault(member.id(), 0))
+            .thenComparing(member -> member.place().zone()));
+  }
+
+  /** This placement, or a new one if the members have changed. */
+  public Placement of(Cluster current) {
+    return current.members() == cluster.members()
+            && current.chosenTolerance() == cluster.chosenTolerance()
+        ? this
+        : new Placement(current);
+  }
+
+  public int copies() {
+    return copies;
+  }
+
+  /** F + 1. */
+  public int leastCopies() {
+    return tolerance + 1;
+  }
+
+  public boolean takesCopies(int id) {
+    Member member = cluster.member(id);
+    return member != null && member.takesCopies();
+  }
+
+  /** Holders for a new extent: the writer if it can be one, and as many more as are usable. */
+  public List<Integer> forWriter(int writer, IntPredicate usable) {
+    boolean holds = takesCopies(writer) && usable.test(writer);
+    return fill(holds ? List.of(writer) : List.of(), writer, copies, usable);
+  }
+
+  /**
+   * The given holders, and usable members near {@code anchor} until there are {@code size}, from
+   * the zones with the fewest. Sorted, so that equal sets are equal lists.
+   */
+  public List<Integer> fill(List<Integer> given, int anchor, int size, IntPredicate usable) {
+    List<Integer> chosen = new ArrayList<>(given);
+    int start = groupStart(anchor);
+    while (chosen.size() < size) {
+      Member best = null;
+      int fewest = Integer.MAX_VALUE;
+      for (int step = 0; step < ring.size() && fewest > 0; step++) {
+        Member member = ring.get((start + step) % ring.size());
+        if (member.takesCopies() && !chosen.contains(member.id()) && usable.test(member.id())) {
+          int neighbours = inZoneOf(member.id(), chosen);
+          if (neighbours < fewest) {
+            best = member;
+            fewest = neighbours;
+          }
+        }
+      }
+      if (best == null) {
+        break;
+      }
+      chosen.add(best.id());
+    }
+    chosen.sort(null);
+    return List.copyOf(chosen);
+  }
+
+  /** How many of the holders share this member's zone. */
+  public int inZoneOf(int id, List<Integer> holders) {
+    int count = 0;
+    for (int holder : holders) {
+      count += zone(holder).equals(zone(id)) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Lower when the holders are spread more evenly over zones. */
+  public int crowding(List<Integer> holders) {
+    return holders.stream().mapToInt(holder -> inZoneOf(holder, holders)).sum();
+  }
+
+  private String zone(int id) {
+    Member member = cluster.member(id);
+    return member == null ? "" : member.place().zone();
+  }
+
+  private int groupStart(int anchor) {
+    int position = ring.isEmpty() ? 0 : anchor % ring.size();
+    for (int i = 0; i < ring.size(); i++) {
+      if (ring.get(i).id() == anchor) {
+        position = i;
+      }
+    }
+    return ring.size() >= MIN_GROUPS * copies ? position - position % copies : position;
+  }
+}
