@@ -102,8 +102,7 @@ public sealed interface MemberCommand extends Command {
     }
 
     private boolean judges(KeyMap map) {
-      return map.ranges().stream()
-          .anyMatch(range -> range.copies().contains(member) || range.learners().contains(member));
+      return map.ranges().stream().anyMatch(range -> range.copies().contains(member));
     }
   }
 

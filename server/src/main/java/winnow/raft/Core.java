@@ -42,6 +42,10 @@ final class Core implements Voter.Sink {
   private volatile Feed.Route route = Feed.Route.NONE;
   private volatile @Nullable Read latestRead;
   private int lastLeader = Network.NOBODY;
+
+  /** The term of the last of Raft's own entries. A leader's first entry is one of those. */
+  private long termBegun = -1;
+
   private boolean closed;
 
   /** Call it on the loop, so that no message is taken before all the parts exist. */
@@ -129,7 +133,8 @@ final class Core implements Voter.Sink {
     Steward office = steward;
     Lineage.Tip tip = history.image().lineage().tip();
     if (office != null && tip.reign() == office.reign().id()) {
-      Claim claim = new Claim(new Mark(server.commitIndex(), tip), server.voters());
+      Mark mark = new Mark(Math.max(server.commitIndex(), tip.index()), tip);
+      Claim claim = new Claim(mark, server.voters());
       if (server.leadsIn(office.reign().term())) {
         return new Answer(office.reign().term(), claim);
       }
@@ -142,8 +147,9 @@ final class Core implements Voter.Sink {
     loop.execute(
         () -> {
           history.offer(entry);
-          if (entry.bytes().length == 0) {
-            takeOffice(entry.term());
+          if (entry.bytes().length == 0 && entry.term() != termBegun) {
+            termBegun = entry.term();
+            beat();
           } else if (route.leader() != roster.self() && reigns()) {
             beat();
           }
@@ -172,16 +178,16 @@ final class Core implements Voter.Sink {
     loop.execute(this::beat);
   }
 
-  /** A leader's first entry is Raft's own. By then the history has all of earlier terms. */
-  private void takeOffice(long term) {
+  /** Not before the term's first entry has arrived, so that the history has all earlier terms. */
+  private void takeOffice() {
+    long term = termBegun;
     RatisServer server = voter.server();
-    if (server == null || !server.leadsIn(term) || (steward != null && steward.isInOffice())) {
+    if (server == null || !server.leadsIn(term) || steward != null) {
       return;
     }
     LOG.info("This node leads the ledger, in term {}", term);
     Reign reign = new Reign(random.nextLong(), term, history.image().lineage().tip());
     steward = new Steward(host, loop, server, reign, lastLeader, new Steward.Ping(link));
-    beat();
   }
 
   /** Whether this node leads, and has applied its reign's first entry. */
@@ -198,6 +204,7 @@ final class Core implements Voter.Sink {
       LOG.info("This node no longer leads the ledger");
       steward = null;
     }
+    takeOffice();
     Steward office = steward;
     if (office != null && reigns()) {
       feed.lead(office.reign().term());

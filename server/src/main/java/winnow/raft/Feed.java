@@ -141,7 +141,8 @@ final class Feed {
   }
 
   private void flush(int node, Child child) {
-    Pulse pulse = upstream.isFed(host.nowMillis()) ? upstream.pulse() : null;
+    boolean useful = upstream.isFed(host.nowMillis()) && !history.isContradicted();
+    Pulse pulse = useful ? upstream.pulse() : null;
     if (child.sent >= history.index() && (pulse == null || pulse.equals(child.told))) {
       return;
     }

@@ -13,6 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.host.Host;
 import winnow.host.Loop;
+import winnow.host.Network;
 import winnow.ledger.Command;
 import winnow.ledger.Ledger;
 import winnow.ledger.LedgerState;
@@ -34,6 +35,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RaftLedger.class);
   private static final int FOUNDER = 1;
   private static final long SAVE_MILLIS = 5000;
+  private static final long GREET_MILLIS = 1000;
   private static final Duration RETRY = Duration.ofMillis(200);
 
   private final Host host;
@@ -102,7 +104,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     return ledger.finish(
         () -> {
           ledger.core.start(true);
-          ledger.persist(() -> ledger.propose(found), () -> {});
+          ledger.persist(() -> ledger.propose(found));
           ledger.savePapersWithSpare();
           ledger.admitOthers();
         });
@@ -141,19 +143,23 @@ public final class RaftLedger implements Ledger, AutoCloseable {
 
   private void resume(List<String> seeds) {
     Admission.Hello hello = new Admission.Hello(papers.cluster().id(), papers.identity(), place);
-    Runnable greet = () -> Admission.greet(host, roster, hello, seeds);
     admitOthers();
     core.start(false);
-    if (hasMoved()) {
-      greet.run();
-    }
-    persist(core::read, greet);
+    loop.after(hasMoved() ? 0 : GREET_MILLIS, () -> greetUntilLed(hello, seeds));
+    persist(core::read);
     core.history().require(papers.tip());
-    persist(this::read, greet);
+    persist(this::read);
     if (hasMoved()) {
-      persist(() -> propose(new MemberCommand.Move(self(), place)), greet);
+      persist(() -> propose(new MemberCommand.Move(self(), place)));
     }
     savePapersWithSpare();
+  }
+
+  private void greetUntilLed(Admission.Hello hello, List<String> seeds) {
+    if (leader() == Network.NOBODY || hasMoved()) {
+      Admission.greet(host, roster, hello, seeds);
+      loop.after(GREET_MILLIS, () -> greetUntilLed(hello, seeds));
+    }
   }
 
   private void admitOthers() {
@@ -166,7 +172,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
   }
 
   /** Tries until it works. Under the alarm that is never, so no service acts on a wrong state. */
-  private void persist(Supplier<CompletableFuture<?>> step, Runnable afterFailure) {
+  private void persist(Supplier<CompletableFuture<?>> step) {
     long complainAt = 0;
     while (true) {
       try {
@@ -180,7 +186,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
           complainAt = host.nowMillis() + 10_000;
           LOG.warn("Waiting to start: {}. {}", failure.getMessage(), failure.hint());
         }
-        afterFailure.run();
+
         LockSupport.parkNanos(RETRY.toNanos());
       }
     }

@@ -1,6 +1,7 @@
 package winnow.raft;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -140,6 +141,14 @@ final class RatisServer {
   boolean isConfigurationSettled() {
     RaftConfiguration now = division.getRaftConf();
     return now.getPreviousPeers().isEmpty() && now.getLogEntryIndex() <= commitIndex();
+  }
+
+  /** The entry that this leader's own disk holds up although most voters have it, or else -1. */
+  long heldUpEntry() {
+    long[] followers = division.getInfo().getFollowerMatchIndices();
+    long next = division.getRaftLog().getFlushIndex() + 1;
+    long ahead = followers == null ? 0 : Arrays.stream(followers).filter(i -> i >= next).count();
+    return 2 * ahead > voters().current().size() ? next : -1;
   }
 
   /** The followers that have not answered this leader for so long. */

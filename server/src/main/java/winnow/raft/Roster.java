@@ -37,6 +37,11 @@ final class Roster implements Network.Directory {
     return cluster;
   }
 
+  /** An index that is known to have been committed. */
+  synchronized long index() {
+    return index;
+  }
+
   synchronized Admission.Welcome welcome(int member) {
     return new Admission.Welcome(member, index, cluster, Map.copyOf(announced));
   }

@@ -26,6 +26,7 @@ final class Steward {
 
   private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
   private static final long REPEAT_MILLIS = 500;
+  private static final long STUCK_MILLIS = 600;
 
   private final Host host;
   private final Loop loop;
@@ -39,6 +40,9 @@ final class Steward {
   private final Map<Command, Long> decreedAtMillis = new HashMap<>();
   private final Map<Integer, Long> failedAtMillis = new HashMap<>();
   private long drainsCheckedAtMillis;
+  private long heldUpEntry = -1;
+  private long heldUpSinceMillis;
+  private int handOvers;
   private boolean reconfiguring;
 
   Steward(Host host, Loop loop, RatisServer server, Reign reign, int formerLeader, Ping ping) {
@@ -83,7 +87,9 @@ final class Steward {
     if (reconfiguring || !server.isConfigurationSettled()) {
       return;
     }
-    if (!cluster.voters().equals(voters.current())) {
+    if (isDiskStuck(now)) {
+      handOver(cluster, voters.current());
+    } else if (!cluster.voters().equals(voters.current())) {
       decree(new MemberCommand.SetVoters(voters.current()));
     } else if (!adjustVoters(cluster, voters.current())) {
       retireDrained(state);
@@ -105,21 +111,44 @@ final class Steward {
     if (next.equals(voters)) {
       return false;
     }
-    reconfiguring = true;
-    boolean stays = next.contains(self);
-    List<Integer> heirs =
-        voters.stream().filter(id -> id != self && cluster.isUp(id) && !away.contains(id)).toList();
-    if (!stays && !heirs.isEmpty()) {
-      int heir = heirs.stream().filter(next::contains).findFirst().orElse(heirs.getFirst());
-      LOG.info("Handing the lead to member {}", heir);
-      server.handOver(heir).whenComplete((_, _) -> loop.execute(() -> reconfiguring = false));
+    if (!next.contains(self)
+        && handOver(cluster, next.stream().filter(voters::contains).toList())) {
       return true;
     }
+    reconfiguring = true;
     LOG.info("Changing the voters from {} to {}", voters, next);
     server
         .reconfigure(next)
         .whenComplete(
             (_, failure) -> loop.execute(() -> reconfigured(voters, next, failure == null)));
+    return true;
+  }
+
+  /** Ratis commits nothing that the leader has not synced, so a stuck disk must not lead. */
+  private boolean isDiskStuck(long now) {
+    long entry = server.heldUpEntry();
+    if (entry != heldUpEntry) {
+      heldUpEntry = entry;
+      heldUpSinceMillis = now;
+    }
+    return entry >= 0 && now - heldUpSinceMillis >= STUCK_MILLIS;
+  }
+
+  private boolean handOver(Cluster cluster, List<Integer> voters) {
+    List<Integer> silent = server.silentFor(REPEAT_MILLIS);
+    List<Integer> heirs =
+        voters.stream()
+            .filter(id -> id != self && cluster.isUp(id) && !silent.contains(id))
+            .toList();
+    if (heirs.isEmpty()) {
+      return false;
+    }
+    int heir = heirs.get(handOvers++ % heirs.size());
+    LOG.info("Handing the lead to member {}", heir);
+    reconfiguring = true;
+    server
+        .handOver(heir)
+        .whenComplete((_, _) -> loop.after(REPEAT_MILLIS, () -> reconfiguring = false));
     return true;
   }
 

@@ -55,15 +55,19 @@ final class Survey {
         .voters();
   }
 
-  Optional<Floor> floor(long nowMillis) {
+  /**
+   * None while it is too early to tell.
+   *
+   * @param committed an index that somebody knows to have been committed
+   */
+  Optional<Floor> floor(long committed, long nowMillis) {
     Voters voters = voters();
     if (!voters.meetsEveryMajority(atLeast(Trust.UNCHECKED))) {
       return Optional.empty();
     }
     graceEndsAtMillis = Math.min(graceEndsAtMillis, nowMillis + graceMillis);
-    if (!voters.meetsEveryMajority(atLeast(Trust.CURRENT))
-        && !answers.keySet().containsAll(asked)
-        && nowMillis < graceEndsAtMillis) {
+    boolean certain = voters.meetsEveryMajority(atLeast(Trust.CURRENT));
+    if (!certain && !answers.keySet().containsAll(asked) && nowMillis < graceEndsAtMillis) {
       return Optional.empty();
     }
     long term = answers.values().stream().mapToLong(Standing::term).max().orElseThrow();
@@ -73,7 +77,9 @@ final class Survey {
             .map(answer -> answer.getValue().end())
             .max(Comparator.naturalOrder())
             .orElse(LogEnd.EMPTY);
-    return Optional.of(new Floor(term, end));
+    return certain || end.index() >= committed
+        ? Optional.of(new Floor(term, end))
+        : Optional.empty();
   }
 
   /** The uncommitted tail of a node that is entering or leaving would be a floor nobody reaches. */

@@ -39,7 +39,10 @@ final class Voter {
     CompletableFuture<LedgerState> read();
   }
 
-  record AskStanding() implements Request<Standing> {}
+  record AskStanding() implements Request<Testimony> {}
+
+  /** A node's standing, and an index that it knows to have been committed. */
+  record Testimony(Standing standing, long committed) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
   private static final long CHECK_MILLIS = 500;
@@ -59,10 +62,12 @@ final class Voter {
   private final RaftFolder folder;
   private final Sink sink;
   private final long graceMillis;
+  private final boolean acceptsDamage;
   private volatile @Nullable RatisServer server;
   private volatile Floor floor = new Floor(0, LogEnd.EMPTY);
   private @Nullable Survey survey;
   private Standing standing = Standing.EMPTY;
+  private long committed = -1;
   private long calledAtMillis;
   private long ledAtMillis;
   private long restUntilMillis;
@@ -79,6 +84,7 @@ final class Voter {
     this.sink = sink;
     loop = host.loop("ledger-voter");
     graceMillis = host.settings().getLong("ledger.grace_ms", 8000);
+    acceptsDamage = host.settings().getLong("ledger.accept_damage", 0) != 0;
   }
 
   void start(boolean founder) {
@@ -135,11 +141,12 @@ final class Voter {
     }
   }
 
-  private CompletableFuture<Standing> tellStanding() {
+  private CompletableFuture<Testimony> tellStanding() {
     if (server == null && survey == null && folder.exists()) {
       standing = salvage();
     }
-    return CompletableFuture.completedFuture(standing());
+    long committed = roster.index();
+    return CompletableFuture.completedFuture(new Testimony(standing(), committed));
   }
 
   private Standing standing() {
@@ -176,8 +183,7 @@ final class Voter {
 
   private Standing salvage() {
     Standing found = Salvage.of(folder);
-    boolean accepted = host.settings().getLong("ledger.accept_damage", 0) != 0;
-    return accepted
+    return acceptsDamage
         ? new Standing(found.term(), found.end(), found.voters(), Trust.UNCHECKED)
         : found;
   }
@@ -185,6 +191,7 @@ final class Voter {
   private void beginSurvey() {
     Survey begun = new Survey(self, standing(), graceMillis);
     survey = begun;
+    committed = Math.max(committed, roster.index());
     complainAtMillis = host.nowMillis() + graceMillis;
     poll(begun);
   }
@@ -201,7 +208,8 @@ final class Voter {
               answer ->
                   loop.execute(
                       () -> {
-                        polled.add(voter, answer);
+                        committed = Math.max(committed, answer.committed());
+                        polled.add(voter, answer.standing());
                         conclude(polled);
                       }));
     }
@@ -213,7 +221,7 @@ final class Voter {
     if (survey != polled || (polled.others().isEmpty() && host.nowMillis() < listenUntilMillis)) {
       return;
     }
-    Optional<Floor> found = polled.floor(host.nowMillis());
+    Optional<Floor> found = polled.floor(acceptsDamage ? -1 : committed, host.nowMillis());
     if (found.isEmpty()) {
       complain(polled);
       return;
@@ -243,7 +251,9 @@ final class Voter {
     if (host.nowMillis() > complainAtMillis) {
       complainAtMillis = host.nowMillis() + 2 * graceMillis;
       LOG.warn(
-          "Waiting for enough of the voters {} to answer with whole logs", polled.voters().all());
+          "Waiting for enough of the voters {} to answer with undamaged logs, one of them up to entry {}. If they never will, restore their disks, or give up what is lost with --set ledger.accept_damage=1",
+          polled.voters().all(),
+          committed);
     }
   }
 

@@ -4,7 +4,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiPredicate;
 import winnow.host.Message;
 import winnow.host.Network;
 import winnow.host.Request;
@@ -14,13 +13,13 @@ import winnow.row.WinnowException;
 /** A real network that silently loses whatever crosses a cut between two members. */
 final class CutNetwork implements Network {
   private final Network real;
-  private final BiPredicate<Integer, Integer> cut;
+  private final TestCluster cluster;
   private volatile int self;
   private volatile boolean unplugged;
 
-  CutNetwork(Network real, BiPredicate<Integer, Integer> cut) {
+  CutNetwork(Network real, TestCluster cluster) {
     this.real = real;
-    this.cut = cut;
+    this.cluster = cluster;
   }
 
   /** From now on nothing leaves, and the others find nobody at this address. */
@@ -31,22 +30,26 @@ final class CutNetwork implements Network {
 
   @Override
   public void send(int node, Message message) {
-    if (!unplugged && !cut.test(self, node)) {
+    if (!loses(node, message)) {
       real.send(node, message);
     }
   }
 
   @Override
   public <R> CompletableFuture<R> call(int node, Request<R> request, long timeoutMillis) {
-    if (unplugged || cut.test(self, node)) {
+    if (loses(node, request)) {
       return silence(timeoutMillis);
     }
     return real.call(node, request, timeoutMillis)
         .thenCompose(
             answer ->
-                cut.test(node, self)
+                cluster.isCut(node, self)
                     ? silence(timeoutMillis)
                     : CompletableFuture.completedFuture(answer));
+  }
+
+  private boolean loses(int to, Message message) {
+    return unplugged || cluster.isCut(self, to) || cluster.isMuted(self, message);
   }
 
   private static <R> CompletableFuture<R> silence(long timeoutMillis) {

@@ -126,6 +126,19 @@ class RaftLedgerTest {
   }
 
   @Test
+  void aLeaderWhoseDiskHangsHandsOver() {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      TestNode stuck = cluster.leader();
+      TestNode other = cluster.others(stuck).getFirst();
+      long before = write(other, 1);
+      stuck.stallDisk();
+
+      assertThat(write(other, 2)).isGreaterThan(before);
+      assertThat(other.ledger().leader()).isNotEqualTo(stuck.id());
+    }
+  }
+
+  @Test
   void aVoterThatStaysAwayIsReplaced() {
     try (TestCluster cluster =
         new TestCluster(folder, 4, 1, Map.of("ledger.voter_away_ms", "1500"))) {
@@ -174,7 +187,7 @@ class RaftLedgerTest {
   }
 
   private static Command moveAllKeysTo(int node, LedgerState state) {
-    KeyMap.Range all = new KeyMap.Range(0, KeyMap.HASH_SPACE, List.of(node), List.of());
-    return new ShardCommand.Remap(state.keyMap().version(), List.of(all));
+    KeyMap.Range all = new KeyMap.Range(0, KeyMap.HASH_SPACE, List.of(node));
+    return new ShardCommand.Remap(state.keyMap().version(), List.of(all), List.of());
   }
 }

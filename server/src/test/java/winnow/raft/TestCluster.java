@@ -13,6 +13,7 @@ import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import winnow.host.Message;
 import winnow.host.Settings;
 import winnow.ledger.Cluster;
 import winnow.ledger.Command;
@@ -29,6 +30,7 @@ final class TestCluster implements AutoCloseable {
   final List<Throwable> broken = new CopyOnWriteArrayList<>();
   final Settings settings;
   private final Path folder;
+  private volatile BiPredicate<Integer, Message> muted = (_, _) -> false;
   private volatile BiPredicate<Integer, Integer> cut = (_, _) -> false;
 
   /** Starts all nodes at once, and waits for their voters. */
@@ -94,13 +96,23 @@ final class TestCluster implements AutoCloseable {
     cut((from, to) -> from == id || to == id);
   }
 
+  /** Loses one kind of message from one member. */
+  void mute(int member, Class<? extends Message> kind) {
+    muted = (from, message) -> from == member && kind.isInstance(message);
+  }
+
+  boolean isMuted(int from, Message message) {
+    return muted.test(from, message);
+  }
+
   void heal() {
+    muted = (_, _) -> false;
     cut((_, _) -> false);
   }
 
   /** A change that is rejected unless it follows the one before, and that shows in the state. */
   static Command nextChange(LedgerState state) {
-    return new ShardCommand.Remap(state.keyMap().version(), state.keyMap().ranges());
+    return new ShardCommand.Remap(state.keyMap().version(), state.keyMap().ranges(), List.of());
   }
 
   /** Commits some changes, and returns the version that every later read must show. */

@@ -35,12 +35,23 @@ final class TestNode {
   private CutNetwork cuts;
   private Machine machine;
   private Thread starter;
+  private volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
   private volatile CompletableFuture<RaftLedger> ledger;
 
   TestNode(TestCluster cluster, Path folder, String zone) {
     this.cluster = cluster;
     this.folder = folder;
     this.zone = zone;
+  }
+
+  /** Holds up every sync of the Raft log until the result is completed. */
+  CompletableFuture<Void> stallDisk() {
+    gate = new CompletableFuture<>();
+    return gate;
+  }
+
+  private void passGate() {
+    gate.join();
   }
 
   String link() {
@@ -55,9 +66,14 @@ final class TestNode {
   void start(List<String> seeds, RaftLedger.Founding founding) {
     SimpleMeterRegistry meters = new SimpleMeterRegistry();
     network = new NettyNetwork(link, null, meters);
-    cuts = new CutNetwork(network, cluster::isCut);
+    cuts = new CutNetwork(network, cluster);
     Machine host =
-        new Machine(new LocalDisk(folder), cuts, cluster.settings, meters, cluster.broken::add);
+        new Machine(
+            new GatedDisk(new LocalDisk(folder), this::passGate),
+            cuts,
+            cluster.settings,
+            meters,
+            cluster.broken::add);
     machine = host;
     Member.Place place = place(link, zone);
     CompletableFuture<RaftLedger> started = new CompletableFuture<>();
@@ -96,10 +112,6 @@ final class TestNode {
     return Papers.load(new LocalDisk(folder)).member();
   }
 
-  double count(String meter) {
-    return machine.meters().counter(meter).count();
-  }
-
   /** The network goes first, so that the others see a crash. */
   void stop() {
     if (ledger == null) {
@@ -107,6 +119,7 @@ final class TestNode {
     }
     CompletableFuture<RaftLedger> stopping = ledger;
     ledger = null;
+    gate.complete(null);
     cuts.unplug();
     starter.interrupt();
     stopping.thenAccept(RaftLedger::close).exceptionally(_ -> null).join();

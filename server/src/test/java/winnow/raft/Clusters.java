@@ -1,0 +1,31 @@
+package winnow.raft;
+
+import winnow.ledger.Cluster;
+import winnow.ledger.LedgerState;
+import winnow.ledger.MemberCommand;
+
+/** Memberships for tests. */
+final class Clusters {
+  private Clusters() {}
+
+  /** Members 1, 2, ..., each in the zone named by one letter. */
+  static LedgerState inZones(String zones) {
+    LedgerState state = LedgerState.EMPTY.at(0);
+    for (int i = 0; i < zones.length(); i++) {
+      var place = TestNode.place("link-" + i, zones.substring(i, i + 1));
+      MemberCommand command =
+          i == 0
+              ? new MemberCommand.Found(7, 7, Cluster.AUTOMATIC, i, place)
+              : new MemberCommand.Join(i, place);
+      state = command.apply(state);
+    }
+    return state;
+  }
+
+  static Cluster after(LedgerState state, MemberCommand... commands) {
+    for (MemberCommand command : commands) {
+      state = command.apply(state);
+    }
+    return state.cluster();
+  }
+}
