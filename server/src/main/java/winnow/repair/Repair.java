@@ -32,8 +32,11 @@ import winnow.store.LocalStore;
 public final class Repair {
   private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
   private static final long SURVEY_MILLIS = 1_000;
-  private static final long RETRY_MILLIS = 2_000;
+  private static final long RETRY_MILLIS = 1_000;
+  private static final long MAX_RETRY_MILLIS = 16_000;
   private static final int AT_ONCE = 4;
+
+  private record Setback(long untilMillis, long forMillis) {}
 
   private final Host host;
   private final Ledger ledger;
@@ -44,7 +47,7 @@ public final class Repair {
   private final long downMillis;
   private final int openSegments;
   private final Map<Integer, Long> downSinceMillis = new HashMap<>();
-  private final Map<Long, Long> notBeforeMillis = new HashMap<>();
+  private final Map<Long, Setback> setbacks = new HashMap<>();
   private final Deque<Holding> queue = new ArrayDeque<>();
   private final Set<Long> underWay = new HashSet<>();
   private final Set<Long> lackedAtStart = new HashSet<>();
@@ -122,7 +125,7 @@ public final class Repair {
     queue.clear();
     queue.addAll(lacked);
     queue.addAll(moves);
-    notBeforeMillis.values().removeIf(time -> time <= host.nowMillis());
+    setbacks.values().removeIf(old -> old.untilMillis + MAX_RETRY_MILLIS < host.nowMillis());
     dispatch();
   }
 
@@ -169,7 +172,9 @@ public final class Repair {
     while (underWay.size() < AT_ONCE && !queue.isEmpty()) {
       Holding queued = queue.remove();
       long extent = queued.extent();
-      if (underWay.contains(extent) || notBeforeMillis.containsKey(extent)) {
+      Setback setback = setbacks.get(extent);
+      if (underWay.contains(extent)
+          || (setback != null && host.nowMillis() < setback.untilMillis)) {
         continue;
       }
       CompletableFuture<?> work = begin(queued.table(), extent);
@@ -210,7 +215,9 @@ public final class Repair {
     LOG.warn("Extent {} is not repaired yet: {}", holding.extent(), failure.getMessage());
     underWay.remove(holding.extent());
     lackedAtStart.remove(holding.extent());
-    notBeforeMillis.put(holding.extent(), host.nowMillis() + RETRY_MILLIS);
+    Setback last = setbacks.get(holding.extent());
+    long pause = last == null ? RETRY_MILLIS : Math.min(MAX_RETRY_MILLIS, 2 * last.forMillis);
+    setbacks.put(holding.extent(), new Setback(host.nowMillis() + pause, pause));
     dispatch();
   }
 }
