@@ -5,6 +5,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 import winnow.lab.bench.Bench;
 import winnow.lab.bench.Demo;
+import winnow.lab.promises.Promises;
 
 /** The commands that measure and test Winnow. */
 @Command(
@@ -12,7 +13,7 @@ import winnow.lab.bench.Demo;
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     scope = ScopeType.INHERIT,
-    subcommands = {Bench.class, Demo.class})
+    subcommands = {Bench.class, Demo.class, Promises.class})
 public final class Lab {
   private Lab() {}
 

@@ -31,7 +31,10 @@ public final class Client implements AutoCloseable {
 
   /** Whether the SQLSTATE says that the same statement may succeed later or elsewhere. */
   public static boolean isRetryable(SQLException failure) {
-    String state = String.valueOf(failure.getSQLState());
+    return isRetryable(String.valueOf(failure.getSQLState()));
+  }
+
+  public static boolean isRetryable(String state) {
     return !state.equals("08P01") && state.matches("(08|40|53|57P|58).*");
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Where a cluster takes SQL.
@@ -39,6 +40,12 @@ public record Endpoints(
         password,
         parts.group(4).isEmpty() ? "winnow" : parts.group(4),
         parts.group(5));
+  }
+
+  public static Endpoints onLoopback(int firstPort, int nodes) {
+    List<String> hosts =
+        IntStream.range(0, nodes).mapToObj(i -> "127.0.0.1:" + (firstPort + i)).toList();
+    return new Endpoints(hosts, "winnow", "", "winnow", "");
   }
 
   public int size() {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -114,9 +115,15 @@ public final class ProcessCluster implements AutoCloseable {
   }
 
   public Endpoints endpoints() {
-    List<String> hosts =
-        IntStream.range(0, nodes).mapToObj(i -> "127.0.0.1:" + (port + i)).toList();
-    return new Endpoints(hosts, "winnow", "", "winnow", "");
+    return Endpoints.onLoopback(port, nodes);
+  }
+
+  public boolean listensForPeers(int node) {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port + PORT_STRIDE + node)) {
+      return socket.isConnected();
+    } catch (IOException refused) {
+      return false;
+    }
   }
 
   public Connection connect(int node) throws SQLException {

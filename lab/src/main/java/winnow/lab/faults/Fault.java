@@ -1,0 +1,50 @@
+package winnow.lab.faults;
+
+/** What can go wrong. Each strikes one node or the largest minority, unless it says otherwise. */
+public enum Fault {
+  KILL,
+  PAUSE,
+  POWER_LOSS,
+  /** Each victim is cut off from all its peers, but not from its clients. */
+  ISOLATE,
+  /** The victims reach each other, and nobody else. */
+  SPLIT,
+  /** The victims hear nothing. */
+  DEAF,
+  /** Nobody hears the victims. */
+  MUTE,
+  /** Each victim is cut off from some of its peers. */
+  PARTIAL,
+  /** Every connection between nodes breaks, again and again. */
+  RESET,
+  WIPE,
+  /** The victims come back with an older copy of their disks. */
+  RESTORE,
+  /** A restored node first meets only the nodes that missed what it forgot. */
+  STALE_VOTE,
+  FLIP_BITS,
+  DELETE_FILES,
+  SLOW_DISK,
+  FULL_DISK,
+  FAILED_SYNC,
+  CLOCK_JUMP,
+  ROLLING_RESTART,
+  /** Two nodes join. */
+  GROW,
+  /** A node is drained and removed. */
+  SHRINK,
+  /** A majority is killed. */
+  NO_MAJORITY,
+  KILL_ALL,
+  POWER_LOSS_ALL;
+
+  /** Whether a majority is left to serve. */
+  public boolean sparesMajority() {
+    return this != NO_MAJORITY && this != KILL_ALL && this != POWER_LOSS_ALL && this != STALE_VOTE;
+  }
+
+  /** Whether a victim may rightly stop by itself. */
+  boolean harmsDisk() {
+    return this == FLIP_BITS || this == DELETE_FILES || this == FULL_DISK || this == FAILED_SYNC;
+  }
+}

@@ -1,0 +1,301 @@
+package winnow.lab.faults;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.random.RandomGenerator;
+import winnow.lab.cluster.Pause;
+import winnow.lab.faults.Episode.Aim;
+import winnow.lab.faults.Shim.Switch;
+
+/** Applies one fault at a time, never more than the promises allow, and then puts things right. */
+public final class Nemesis {
+  private static final long SERVICE_PATIENCE_NANOS = 30_000_000_000L;
+  private static final long FREEZE_PATIENCE_NANOS = 10_000_000_000L;
+  private static final int STALE_MILLIS = 2000;
+  private static final int TEMPTATION_MILLIS = 3500;
+  private static final int SMALLEST_CLUSTER = 3;
+
+  private final Rig rig;
+  private final RandomGenerator random;
+  private final long holdMillis;
+  private final LongPredicate servedSince;
+  private final Consumer<String> log;
+
+  /**
+   * {@code servedSince} says whether rows sent after some moment have been acknowledged and read.
+   */
+  public Nemesis(
+      Rig rig,
+      RandomGenerator random,
+      long holdMillis,
+      LongPredicate servedSince,
+      Consumer<String> log) {
+    this.rig = rig;
+    this.random = random;
+    this.holdMillis = holdMillis;
+    this.servedSince = servedSince;
+    this.log = log;
+  }
+
+  public boolean isPossible(Fault fault) {
+    return switch (fault) {
+      case GROW -> rig.spare() >= 0;
+      case SHRINK -> rig.members().size() > SMALLEST_CLUSTER;
+      case KILL_ALL, POWER_LOSS_ALL, CLOCK_JUMP -> true;
+      default -> rig.tolerance() > 0;
+    };
+  }
+
+  /** Strikes one node, or the largest minority, and returns when the cluster is whole again. */
+  public Episode strike(Fault fault, Aim wanted, boolean minority)
+      throws IOException, SQLException {
+    // These faults strike nodes beside the wiped one, which together could exceed the promise.
+    boolean tooMuch =
+        fault == Fault.STALE_VOTE
+            || fault == Fault.ROLLING_RESTART
+            || fault == Fault.SHRINK
+            || fault == Fault.NO_MAJORITY
+            || rig.tolerance() == 0;
+    Aim aim = wanted == Aim.REPAIR && tooMuch ? Aim.LEADER : wanted;
+    requireAllRunning(List.of());
+    long began = System.nanoTime();
+    List<Integer> victims = choose(fault, aim, minority);
+    if (fault == Fault.RESTORE) {
+      for (int node : victims) {
+        rig.backUp(node);
+      }
+      Pause.millis(STALE_MILLIS);
+    }
+    if (aim == Aim.REPAIR) {
+      rig.wipe(victims.getFirst());
+      rig.start(victims.subList(0, 1));
+      Pause.millis(random.nextInt(500));
+    }
+    int leader = rig.leader();
+    if (aim == Aim.FREEZE) {
+      awaitFreeze(victims.getFirst());
+    }
+    log.accept(fault + " of " + victims + " at " + aim + "; the leader is " + leader);
+    long struck = System.nanoTime();
+    apply(fault, victims);
+    long inForce = System.nanoTime();
+    Pause.millis(holdMillis);
+    while (fault.sparesMajority()
+        && !servedSince.test(inForce)
+        && System.nanoTime() - inForce < SERVICE_PATIENCE_NANOS) {
+      Pause.millis(100);
+    }
+    long lifted = System.nanoTime();
+    log.accept("  lifted");
+    lift(fault, victims);
+    rig.awaitRepair();
+    return new Episode(
+        fault,
+        aim,
+        victims,
+        victims.contains(leader),
+        began,
+        struck,
+        inForce,
+        lifted,
+        System.nanoTime());
+  }
+
+  public void requireAllRunning(List<Integer> excused) {
+    List<Integer> stopped = rig.stopped().stream().filter(node -> !excused.contains(node)).toList();
+    if (!stopped.isEmpty()) {
+      throw new IllegalStateException("nodes " + stopped + " stopped by themselves");
+    }
+  }
+
+  private List<Integer> choose(Fault fault, Aim aim, boolean minority) throws SQLException {
+    List<Integer> nodes = new ArrayList<>(rig.members());
+    Collections.shuffle(nodes, random);
+    Integer leader = rig.leader();
+    if (nodes.remove(/* element */ leader)) {
+      nodes.add(
+          aim == Aim.LEADER
+              ? 0
+              : aim == Aim.FOLLOWER ? nodes.size() : random.nextInt(nodes.size() + 1),
+          leader);
+    }
+    int count =
+        switch (fault) {
+          case KILL_ALL, POWER_LOSS_ALL, ROLLING_RESTART, STALE_VOTE, RESET -> nodes.size();
+          case NO_MAJORITY -> nodes.size() - rig.tolerance();
+          case SHRINK, GROW -> 1;
+          default -> minority ? Math.max(1, rig.tolerance()) : 1;
+        };
+    return List.copyOf(nodes.subList(0, count));
+  }
+
+  private void awaitFreeze(int node) {
+    long start = System.nanoTime();
+    while (System.nanoTime() - start < FREEZE_PATIENCE_NANOS) {
+      String[] drafts = rig.cluster.folder(node).resolve("drafts").toFile().list();
+      if (drafts != null && drafts.length > 0) {
+        return;
+      }
+      Pause.millis(1);
+    }
+    log.accept("  saw no freeze to aim at");
+  }
+
+  private void apply(Fault fault, List<Integer> victims) throws IOException, SQLException {
+    switch (fault) {
+      case KILL, KILL_ALL, NO_MAJORITY -> rig.kill(victims);
+      case PAUSE -> victims.forEach(rig.cluster::pause);
+      case POWER_LOSS, POWER_LOSS_ALL -> losePower(victims);
+      case ISOLATE, SPLIT, DEAF, MUTE, PARTIAL ->
+          victims.forEach(node -> partition(fault, node, victims));
+      case RESET -> {
+        for (int i = 0; i < 10; i++) {
+          rig.network.hangUp();
+          Pause.millis(random.nextInt(400));
+        }
+      }
+      case WIPE, RESTORE -> replaceDisks(fault, victims);
+      case STALE_VOTE -> tempt();
+      case FLIP_BITS, DELETE_FILES -> damage(victims, fault == Fault.DELETE_FILES);
+      case SLOW_DISK -> set(victims, Switch.DISK_DELAY_MILLIS, 50L << random.nextInt(7));
+      case FULL_DISK -> set(victims, Switch.DISK_FULL, 1);
+      case FAILED_SYNC -> set(victims, Switch.SYNC_FAILS, 1);
+      case CLOCK_JUMP ->
+          set(victims, Switch.CLOCK_SHIFT_SECONDS, random.nextLong(-200_000, 200_000));
+      case ROLLING_RESTART -> roll(victims);
+      case GROW -> {
+        for (int i = 0; i < Rig.SPARE_NODES && rig.spare() >= 0; i++) {
+          rig.add(rig.spare());
+        }
+      }
+      case SHRINK -> rig.drain(victims.getFirst());
+    }
+  }
+
+  private void set(List<Integer> nodes, Switch which, long value) {
+    nodes.forEach(node -> rig.shim.set(node, which, value));
+  }
+
+  private void losePower(List<Integer> victims) throws IOException {
+    // A slow disk for the last moment widens the gap between a write and its sync.
+    set(victims, Switch.DISK_DELAY_MILLIS, 60);
+    Pause.millis(300);
+    rig.kill(victims);
+    long lost = 0;
+    for (int node : victims) {
+      lost += rig.shim.dropUnsyncedWrites(node, rig.cluster.folder(node), random);
+    }
+    log.accept("  " + lost + " unsynced bytes are lost");
+  }
+
+  private void partition(Fault fault, int victim, List<Integer> victims) {
+    List<Integer> peers = new ArrayList<>(rig.members());
+    peers.removeIf(peer -> peer == victim || (fault == Fault.SPLIT && victims.contains(peer)));
+    Collections.shuffle(peers, random);
+    List<Integer> lost =
+        fault == Fault.PARTIAL ? peers.subList(0, random.nextInt(1, peers.size())) : peers;
+    log.accept("  " + victim + " loses " + lost);
+    for (int peer : lost) {
+      if (fault != Fault.DEAF) {
+        rig.network.block(victim, peer);
+      }
+      if (fault != Fault.MUTE) {
+        rig.network.block(peer, victim);
+      }
+    }
+  }
+
+  private void replaceDisks(Fault fault, List<Integer> victims) throws IOException {
+    rig.kill(victims);
+    for (int node : victims) {
+      if (fault == Fault.WIPE) {
+        rig.wipe(node);
+      } else {
+        rig.restore(node);
+      }
+    }
+    rig.start(victims);
+  }
+
+  /**
+   * A bare majority commits for a while. One of it is then restored, and for a moment shorter than
+   * the grace period it hears only the minority that fell behind. Together they are a majority that
+   * lacks committed entries.
+   */
+  private void tempt() throws IOException, SQLException {
+    List<Integer> nodes = choose(Fault.STALE_VOTE, Aim.FOLLOWER, true);
+    int restored = nodes.getFirst();
+    List<Integer> behind = nodes.subList(1, 1 + rig.tolerance());
+    List<Integer> current = nodes.subList(1 + rig.tolerance(), nodes.size());
+    log.accept("  restoring " + restored + ", with " + behind + " behind");
+    rig.backUp(restored);
+    behind.forEach(node -> partition(Fault.SPLIT, node, behind));
+    Pause.millis(STALE_MILLIS);
+    rig.restore(restored);
+    current.forEach(node -> rig.network.cut(restored, node));
+    behind.forEach(node -> rig.network.mend(restored, node));
+    rig.network.hangUp();
+    rig.launch(restored);
+    Pause.millis(TEMPTATION_MILLIS);
+    rig.network.heal();
+  }
+
+  /** Damage is tried on the running node, and again on one that has forgotten its caches. */
+  private void damage(List<Integer> victims, boolean delete) throws IOException {
+    for (int node : victims) {
+      log.accept(
+          "  harmed " + Damage.apply(rig.cluster.folder(node), delete, random) + " of " + node);
+    }
+    Pause.millis(holdMillis / 2);
+    rig.kill(victims);
+    for (int node : victims) {
+      try {
+        rig.start(List.of(node));
+      } catch (CompletionException refused) {
+        log.accept("  node " + node + " refuses to start");
+      }
+    }
+  }
+
+  private void roll(List<Integer> nodes) throws IOException, SQLException {
+    for (int node : nodes) {
+      rig.cluster.signal("TERM", node);
+      Pause.millis(500);
+      rig.cluster.kill(node);
+      rig.start(List.of(node));
+      rig.awaitRepair();
+    }
+  }
+
+  private void lift(Fault fault, List<Integer> victims) throws IOException {
+    for (Switch which : Switch.values()) {
+      set(victims, which, 0);
+    }
+    if (fault.sparesMajority()
+        && !fault.harmsDisk()
+        && fault != Fault.KILL
+        && fault != Fault.POWER_LOSS) {
+      requireAllRunning(List.of());
+    }
+    requireAllRunning(victims);
+    rig.network.heal();
+    switch (fault) {
+      case PAUSE -> victims.forEach(rig.cluster::resume);
+      case FAILED_SYNC -> losePower(victims);
+      case FLIP_BITS, DELETE_FILES -> {
+        // Damage that nobody has come across yet would add to the next fault's, past any promise.
+        for (int node : victims) {
+          rig.wipe(node);
+        }
+      }
+      default -> {}
+    }
+    rig.start(rig.stopped());
+  }
+}

@@ -1,0 +1,193 @@
+package winnow.lab.faults;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import winnow.lab.cluster.Client;
+import winnow.lab.cluster.Crew;
+import winnow.lab.cluster.Endpoints;
+import winnow.lab.cluster.Folders;
+import winnow.lab.cluster.Pause;
+import winnow.lab.cluster.ProcessCluster;
+import winnow.lab.cluster.SystemTables;
+
+/** A cluster whose network, disks and clocks can be made to fail, and what an operator can do. */
+public final class Rig implements AutoCloseable {
+  /** How many nodes may be added to the first ones. */
+  static final int SPARE_NODES = 2;
+
+  private static final int MAX_TOLERANCE = 4;
+  private static final long REPAIR_PATIENCE_NANOS = 120_000_000_000L;
+
+  final ProcessCluster cluster;
+  final Shim shim;
+  final Switchboard network;
+  private final Endpoints endpoints;
+  private final List<Integer> members;
+
+  public Rig(Path dir, int nodes, int port, String memory, List<String> settings)
+      throws IOException {
+    shim = new Shim(dir.toRealPath());
+    network = new Switchboard(port);
+    cluster =
+        new ProcessCluster(dir.toRealPath(), nodes, port, shim.environment(port, network.port()));
+    endpoints = Endpoints.onLoopback(port, nodes + SPARE_NODES);
+    members = new ArrayList<>(IntStream.range(0, nodes).boxed().toList());
+    cluster.up(memory, settings);
+  }
+
+  /** Every node that there is or may come to be. */
+  public Endpoints endpoints() {
+    return endpoints;
+  }
+
+  public ProcessCluster cluster() {
+    return cluster;
+  }
+
+  public List<Integer> members() {
+    return List.copyOf(members);
+  }
+
+  /** The largest minority. */
+  int tolerance() {
+    return Math.min(MAX_TOLERANCE, (members.size() - 1) / 2);
+  }
+
+  int leader() throws SQLException {
+    return SystemTables.leader(endpoints);
+  }
+
+  List<Integer> stopped() {
+    return members.stream().filter(node -> cluster.process(node).isEmpty()).toList();
+  }
+
+  void kill(Collection<Integer> nodes) {
+    cluster.kill(nodes.stream().mapToInt(node -> node).toArray());
+  }
+
+  void wipe(int node) throws IOException {
+    cluster.kill(node);
+    Folders.delete(cluster.folder(node));
+    Files.createDirectories(cluster.folder(node));
+  }
+
+  /** Starts the nodes together, since none may serve until a majority is there. */
+  void start(Collection<Integer> nodes) throws IOException {
+    for (int node : nodes) {
+      shim.forgetWrites(node);
+    }
+    try (Crew crew = new Crew()) {
+      crew.await(
+          nodes.stream()
+              .map(node -> crew.start("start node " + node, () -> cluster.start(node)))
+              .toList());
+    }
+  }
+
+  /** Starts a node without waiting for it to serve. Returns once it listens for its peers. */
+  void launch(int node) throws IOException {
+    shim.forgetWrites(node);
+    CompletableFuture<?> started =
+        new Crew().start("start node " + node, () -> cluster.start(node));
+    long start = System.nanoTime();
+    while (!started.isDone()
+        && !cluster.listensForPeers(node)
+        && System.nanoTime() - start < REPAIR_PATIENCE_NANOS) {
+      Pause.millis(20);
+    }
+  }
+
+  void backUp(int node) throws IOException {
+    cluster.pause(node);
+    Folders.delete(backup(node));
+    Folders.copy(cluster.folder(node), backup(node));
+    cluster.resume(node);
+  }
+
+  void restore(int node) throws IOException {
+    cluster.kill(node);
+    Folders.delete(cluster.folder(node));
+    Files.move(backup(node), cluster.folder(node));
+  }
+
+  private Path backup(int node) {
+    return cluster.dir().resolve("backup-" + node);
+  }
+
+  /** A node that is not a member, or -1 if there is no room for one. */
+  int spare() {
+    return IntStream.range(0, endpoints.size())
+        .filter(node -> !members.contains(node))
+        .findFirst()
+        .orElse(-1);
+  }
+
+  void add(int node) throws IOException {
+    members.add(node);
+    start(List.of(node));
+  }
+
+  void drain(int node) throws IOException, SQLException {
+    members.remove(Integer.valueOf(node));
+    String where =
+        " FROM sys.nodes WHERE phase <> 'retired' AND \"sql\" = '"
+            + endpoints.hosts().get(node)
+            + "'";
+    try (Client client = operator()) {
+      client.execute("ALTER CLUSTER DRAIN NODE " + client.number("SELECT id" + where));
+      await(client, "node " + node + " to drain", "SELECT count(*)" + where);
+    }
+    wipe(node);
+  }
+
+  /** Waits until the cluster says that it could again lose its largest minority. */
+  void awaitRepair() throws SQLException {
+    try (Client client = operator()) {
+      await(
+          client,
+          "every node",
+          "SELECT "
+              + members.size()
+              + " - count(*) FROM sys.nodes WHERE up AND writable AND phase = 'active'");
+      await(
+          client,
+          "the voters",
+          "SELECT "
+              + (2 * tolerance() + 1)
+              + " - count(*) FROM sys.nodes WHERE voter AND phase = 'active'");
+      await(client, "missing copies", "SELECT missing_copies FROM sys.coverage");
+    }
+  }
+
+  private Client operator() {
+    return new Client(endpoints, members.getFirst(), 5);
+  }
+
+  private static void await(Client client, String what, String shortfall) throws SQLException {
+    long start = System.nanoTime();
+    while (client.number(shortfall) > 0) {
+      if (System.nanoTime() - start > REPAIR_PATIENCE_NANOS) {
+        throw new IllegalStateException(
+            "waited two minutes for "
+                + what
+                + ": "
+                + client.rows("SELECT * FROM sys.nodes")
+                + client.rows("SELECT * FROM sys.coverage"));
+      }
+      Pause.millis(200);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    cluster.close();
+    network.close();
+  }
+}

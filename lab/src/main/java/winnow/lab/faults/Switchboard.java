@@ -1,0 +1,120 @@
+package winnow.lab.faults;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import winnow.lab.cluster.Pause;
+import winnow.lab.cluster.ProcessCluster;
+
+/**
+ * Carries every connection between nodes, and can hold back each direction between any two. As with
+ * lost packets, nobody is told, and what was held arrives late once the way is open again.
+ */
+final class Switchboard implements AutoCloseable {
+  private static final int BUFFER_BYTES = 64 << 10;
+  private static final int HELD_POLL_MILLIS = 20;
+
+  private record Way(int from, int to) {}
+
+  private final int basePort;
+  private final ServerSocket listener;
+  private final Set<Way> blocked = ConcurrentHashMap.newKeySet();
+  private final Set<Socket> callers = ConcurrentHashMap.newKeySet();
+
+  Switchboard(int basePort) throws IOException {
+    this.basePort = basePort;
+    listener = new ServerSocket(0, 1024, InetAddress.getLoopbackAddress());
+    Thread.ofPlatform().daemon().name("switchboard").start(this::accept);
+  }
+
+  int port() {
+    return listener.getLocalPort();
+  }
+
+  void block(int from, int to) {
+    blocked.add(new Way(from, to));
+  }
+
+  void cut(int one, int other) {
+    block(one, other);
+    block(other, one);
+  }
+
+  void mend(int one, int other) {
+    blocked.remove(new Way(one, other));
+    blocked.remove(new Way(other, one));
+  }
+
+  void heal() {
+    blocked.clear();
+  }
+
+  /** Breaks every connection, and loses what is in flight. */
+  void hangUp() throws IOException {
+    for (Socket caller : callers) {
+      caller.close();
+    }
+  }
+
+  private void accept() {
+    try {
+      while (true) {
+        Socket caller = listener.accept();
+        Thread.ofPlatform().daemon().start(() -> putThrough(caller));
+      }
+    } catch (IOException closed) {
+      // The run is over.
+    }
+  }
+
+  private void putThrough(Socket caller) {
+    byte[] address = caller.getInetAddress().getAddress();
+    int port = (address[2] & 0xFF) << 8 | (address[3] & 0xFF);
+    Way out = new Way(address[1] - 1, (port - basePort) % ProcessCluster.PORT_STRIDE);
+    Way back = new Way(out.to(), out.from());
+    callers.add(caller);
+    awaitOpen(out);
+    awaitOpen(back);
+    try (caller;
+        Socket callee = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      Thread.ofPlatform().daemon().start(() -> carry(callee, caller, back));
+      carry(caller, callee, out);
+    } catch (IOException nobodyThere) {
+      // Closing the caller's socket tells it so.
+    } finally {
+      callers.remove(caller);
+    }
+  }
+
+  private void carry(Socket from, Socket to, Way way) {
+    byte[] buffer = new byte[BUFFER_BYTES];
+    try (to) {
+      to.setTcpNoDelay(true);
+      InputStream in = from.getInputStream();
+      for (int length = in.read(buffer); length >= 0; length = in.read(buffer)) {
+        awaitOpen(way);
+        to.getOutputStream().write(buffer, 0, length);
+      }
+      awaitOpen(way);
+    } catch (IOException hungUp) {
+      // Closing the other side passes that on.
+    }
+  }
+
+  private void awaitOpen(Way way) {
+    while (blocked.contains(way)) {
+      Pause.millis(HELD_POLL_MILLIS);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+    heal();
+    hangUp();
+  }
+}

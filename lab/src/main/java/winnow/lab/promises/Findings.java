@@ -1,0 +1,56 @@
+package winnow.lab.promises;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The promises that a run broke, with the first few cases of each. */
+final class Findings {
+  private static final int CASES_KEPT = 5;
+
+  /** Each is explained in docs/promises.md. */
+  enum Promise {
+    ACKNOWLEDGED_ROWS_SURVIVE,
+    NO_INVENTED_ROWS,
+    REFUSED_WRITES_STORE_NOTHING,
+    STATEMENTS_ARE_ATOMIC,
+    FIRST_ROW_WINS,
+    EARLIER_WRITES_COME_FIRST,
+    SEQUENCE_HAS_NO_GAPS,
+    READS_MATCH_THEIR_WATERMARK,
+    WATERMARKS_NEVER_FALL,
+    PINNED_WATERMARKS_HOLD,
+    OWN_WRITES_ARE_READ,
+    READABLE_WITHIN_FIVE_SECONDS,
+    A_MAJORITY_SERVES,
+    A_MINORITY_REFUSES,
+    ERRORS_SAY_WHETHER_TO_RETRY,
+    THE_CLUSTER_RECOVERS
+  }
+
+  private final Map<Promise, List<String>> cases = new EnumMap<>(Promise.class);
+  private final Map<Promise, Long> counts = new EnumMap<>(Promise.class);
+
+  void broke(Promise promise, String how) {
+    if (counts.merge(promise, 1L, Long::sum) <= CASES_KEPT) {
+      cases.computeIfAbsent(promise, _ -> new ArrayList<>()).add(how);
+    }
+  }
+
+  Set<Promise> broken() {
+    return counts.keySet();
+  }
+
+  @Override
+  public String toString() {
+    StringBuilder text = new StringBuilder();
+    cases.forEach(
+        (promise, kept) -> {
+          text.append("BROKEN %s (%d times)%n".formatted(promise, counts.get(promise)));
+          kept.forEach(how -> text.append("    ").append(how).append('\n'));
+        });
+    return text.isEmpty() ? "No promise was broken.\n" : text.toString();
+  }
+}

@@ -1,0 +1,119 @@
+package winnow.lab.promises;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import winnow.lab.faults.Episode;
+
+/** What clients sent and what they got back. Times are {@link System#nanoTime}'s. */
+final class History {
+  /** One exchange with one node. */
+  interface Call {
+    int node();
+
+    long sent();
+
+    long ended();
+
+    /** The SQLSTATE and message, or empty after a success. */
+    String error();
+
+    default boolean succeeded() {
+      return error().isEmpty();
+    }
+  }
+
+  /** One sending of a write. After a failure it may or may not be stored. */
+  record Attempt(int write, int node, long sent, long ended, String error) implements Call {}
+
+  /**
+   * One query.
+   *
+   * @param watermark the one it reported; for an answer with no rows, a lower bound
+   * @param pinned the watermark that {@code as_of} or its transaction fixed, else -1
+   * @param ownWrite a write that this connection had acknowledged before, else -1
+   */
+  record Read(
+      Query query,
+      int node,
+      long sent,
+      long ended,
+      String error,
+      long watermark,
+      long pinned,
+      int ownWrite,
+      List<String> sample,
+      long digest)
+      implements Call {
+    /** Whether it had to take a fresh watermark. */
+    boolean isLive() {
+      return succeeded() && pinned < 0;
+    }
+  }
+
+  final long start = System.nanoTime();
+  final List<Write> writes = Collections.synchronizedList(new ArrayList<>());
+  final List<Attempt> attempts = Collections.synchronizedList(new ArrayList<>());
+  final List<Read> reads = Collections.synchronizedList(new ArrayList<>());
+  final List<Episode> episodes = new CopyOnWriteArrayList<>();
+
+  Write newWrite(Write.Form form, int[] keys) {
+    synchronized (writes) {
+      writes.add(new Write(writes.size(), form, keys));
+      return writes.getLast();
+    }
+  }
+
+  String when(long nanos) {
+    return "%.3f s".formatted((nanos - start) / 1e9);
+  }
+
+  String describe(Call call) {
+    String what =
+        call instanceof Read read
+            ? read.query().sql("t")
+                + " at "
+                + read.watermark()
+                + (read.pinned() < 0 ? "" : " pinned to " + read.pinned())
+            : "write " + ((Attempt) call).write();
+    return "[%s on node %d, %s to %s%s]"
+        .formatted(
+            what,
+            call.node(),
+            when(call.sent()),
+            when(call.ended()),
+            call.succeeded() ? "" : ": " + call.error());
+  }
+
+  List<Call> calls() {
+    List<Call> calls = new ArrayList<>(attempts);
+    calls.addAll(reads);
+    return calls;
+  }
+
+  /** Writes the record out for a person to read. */
+  void save(Path file) throws IOException {
+    try (PrintWriter out = new PrintWriter(Files.newBufferedWriter(file))) {
+      for (Episode episode : episodes) {
+        out.println(
+            episode
+                + " struck "
+                + when(episode.struck())
+                + ", lifted "
+                + when(episode.lifted())
+                + ", healed "
+                + when(episode.healed()));
+      }
+      calls().stream()
+          .sorted(Comparator.comparingLong(Call::sent))
+          .map(this::describe)
+          .forEach(out::println);
+    }
+  }
+}

@@ -1,0 +1,232 @@
+package winnow.lab.promises;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
+import winnow.lab.cluster.Client;
+import winnow.lab.cluster.Endpoints;
+import winnow.lab.cluster.Folders;
+import winnow.lab.cluster.Pause;
+import winnow.lab.cluster.ProcessCluster;
+import winnow.lab.faults.Episode;
+import winnow.lab.faults.Episode.Aim;
+import winnow.lab.faults.Fault;
+import winnow.lab.faults.Nemesis;
+import winnow.lab.faults.Rig;
+import winnow.lab.promises.Findings.Promise;
+
+/** {@code winnow promises}. */
+@Command(
+    name = "promises",
+    sortOptions = false,
+    description =
+        "Records real clients while nodes fail, and checks the record against every promise.",
+    footer = {
+      "",
+      "Examples:",
+      "  winnow promises --nodes 7 --seconds 1800",
+      "  winnow promises --faults kill,pause --aim leader --victims one",
+      "  winnow promises --url postgresql://winnow@a:5433,b:5433,c:5433/winnow"
+    })
+public final class Promises implements Callable<Integer> {
+  private static final int FINAL_TIMEOUT_SECONDS = 120;
+  private static final int SETTLE_MILLIS = 6000;
+
+  /** How many nodes a fault strikes. */
+  enum Victims {
+    ONE,
+    MINORITY
+  }
+
+  @Option(names = "--url", description = "A running cluster. The check then causes no faults.")
+  @Nullable String url;
+
+  @Option(names = "--nodes", description = "Nodes to start.")
+  int nodes = 5;
+
+  @Option(
+      names = "--seconds",
+      description = "How long to go on. 0 applies each fault once, in order.")
+  int seconds;
+
+  @Option(
+      names = "--faults",
+      split = ",",
+      description = "Any of ${COMPLETION-CANDIDATES}.",
+      showDefaultValue = Visibility.NEVER)
+  List<Fault> faults = List.of(Fault.values());
+
+  @Option(names = "--aim", split = ",", description = "Where and when faults strike.")
+  List<Aim> aims = List.of(Aim.values());
+
+  @Option(names = "--victims", split = ",", description = "How many nodes a fault strikes.")
+  List<Victims> victims = List.of(Victims.values());
+
+  @Option(names = "--hold", description = "Seconds that a fault lasts, at least.")
+  int holdSeconds = 5;
+
+  @Option(names = "--rate", description = "Rows a second, roughly.")
+  long rate = 20_000;
+
+  @Option(names = "--seed", description = "Decides the faults and the rows, but not the timing.")
+  long seed = ThreadLocalRandom.current().nextLong(1_000_000_000);
+
+  @Option(names = "--memory", description = "Each node's memory.")
+  String memory = "1g";
+
+  @Option(names = "--set", description = "A setting for the nodes, as name=value.")
+  List<String> settings = new ArrayList<>();
+
+  @Option(
+      names = "--dir",
+      description = "Where to make the run's folder. It stays after a failure.")
+  Path parent = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Option(names = "--port", description = "The first node's SQL port; 0 finds a free one.")
+  int port;
+
+  @Option(names = "--keep", description = "Keeps the folder, with the history, after a pass too.")
+  boolean keep;
+
+  private final History history = new History();
+  private final Findings findings = new Findings();
+  private final String table = "promises_" + ThreadLocalRandom.current().nextInt(1_000_000_000);
+
+  @Override
+  public Integer call() throws IOException, SQLException {
+    Path dir = Files.createTempDirectory(Files.createDirectories(parent), "winnow-promises-");
+    log("Seed " + seed + ", in " + dir);
+    SplittableRandom random = new SplittableRandom(seed);
+    if (url == null) {
+      underOwnFaults(dir, random);
+    } else {
+      underOutsideFaults(Endpoints.parse(url), random);
+    }
+    System.out.print(findings);
+    if (findings.broken().isEmpty() && !keep) {
+      Folders.delete(dir);
+    } else {
+      history.save(dir.resolve("history.txt"));
+      System.out.println("The history and the nodes' logs are in " + dir);
+    }
+    return findings.broken().isEmpty() ? 0 : 1;
+  }
+
+  private void log(String message) {
+    System.out.println(
+        LocalTime.now(ZoneId.systemDefault()).toString().substring(0, 12)
+            + " "
+            + history.when(System.nanoTime())
+            + "  "
+            + message);
+  }
+
+  private Clients startClients(Endpoints endpoints, int liveNodes, SplittableRandom random)
+      throws SQLException {
+    try (Client client = new Client(endpoints, 0, FINAL_TIMEOUT_SECONDS)) {
+      client.execute(Write.createTable(table));
+    }
+    return new Clients(history, endpoints, liveNodes, table, rate, random.split());
+  }
+
+  private void underOutsideFaults(Endpoints endpoints, SplittableRandom random)
+      throws SQLException {
+    try (Clients _ = startClients(endpoints, endpoints.size(), random)) {
+      log("Recording into " + table);
+      Pause.millis(1000L * (seconds == 0 ? 60 : seconds));
+    }
+    judge(endpoints, false);
+  }
+
+  private void underOwnFaults(Path dir, SplittableRandom random) throws IOException, SQLException {
+    // Small extents keep freezing busy, and short fingerprints make the index compare whole keys.
+    List<String> all =
+        new ArrayList<>(
+            List.of("extent.rows=" + Math.max(1000, rate / 4), "index.fingerprintBits=20"));
+    all.removeIf(
+        usual -> settings.stream().anyMatch(own -> own.startsWith(usual.split("=")[0] + "=")));
+    all.addAll(settings);
+    try (Rig rig =
+        new Rig(dir, nodes, port == 0 ? ProcessCluster.freePort(nodes) : port, memory, all)) {
+      try (Clients clients = startClients(rig.endpoints(), nodes, random)) {
+        torment(
+            new Nemesis(rig, random.split(), holdSeconds * 1000L, clients::servedSince, this::log),
+            random);
+      }
+      judge(rig.endpoints(), true);
+    }
+  }
+
+  private void torment(Nemesis nemesis, SplittableRandom random) {
+    Queue<Fault> due = new ArrayDeque<>(seconds == 0 ? faults : List.of());
+    long began = System.nanoTime();
+    try {
+      Pause.millis(SETTLE_MILLIS);
+      while (seconds == 0
+          ? !due.isEmpty()
+          : System.nanoTime() - history.start < seconds * 1_000_000_000L) {
+        if (due.isEmpty()) {
+          List<Fault> shuffled = new ArrayList<>(faults);
+          Collections.shuffle(shuffled, random);
+          due.addAll(shuffled);
+        }
+        Fault fault = due.remove();
+        began = System.nanoTime();
+        if (nemesis.isPossible(fault)) {
+          Aim aim = aims.get(random.nextInt(aims.size()));
+          history.episodes.add(
+              nemesis.strike(
+                  fault, aim, victims.get(random.nextInt(victims.size())) == Victims.MINORITY));
+        }
+        // Some pauses are long enough to hold the cluster to its five seconds.
+        Pause.millis(random.nextInt(4) == 0 ? SETTLE_MILLIS : 1000);
+      }
+      nemesis.requireAllRunning(List.of());
+    } catch (IOException | SQLException | RuntimeException failure) {
+      log("Stopping: " + failure);
+      findings.broke(Promise.THE_CLUSTER_RECOVERS, failure.toString());
+      history.episodes.add(Episode.neverHealed(began));
+    }
+  }
+
+  private void judge(Endpoints endpoints, boolean own) {
+    long end = System.nanoTime();
+    Service service = new Service(history);
+    System.out.print(
+        service.figures(history.attempts.stream().mapToLong(History.Call::sent).max().orElse(end)));
+    try (Client client = new Client(endpoints, 0, FINAL_TIMEOUT_SECONDS)) {
+      // A connection reads its own writes, so this watermark is past all that were acknowledged.
+      long watermark =
+          client.retrying(
+              connection -> {
+                Write last = history.newWrite(Write.Form.COPY, new int[1]);
+                new Writer(history, table).send(connection, client.node(), last);
+                return new Reader(history, table, connection, client.node()).watermark();
+              });
+      Stored stored = new Stored(history.writes, findings);
+      stored.load(client, table, watermark);
+      Safety safety = new Safety(history, stored.truth(), findings);
+      safety.check(watermark, own);
+      service.check(safety::lastSeq, own, findings);
+      log("Checked %,d stored rows".formatted(stored.truth().size()));
+    } catch (SQLException failure) {
+      findings.broke(
+          Promise.THE_CLUSTER_RECOVERS, "the final read failed: " + Clients.error(failure));
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package winnow.lab.promises;
+
+import java.io.IOException;
+import java.io.StringWriter;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.postgresql.PGConnection;
+import winnow.lab.cluster.Sql;
+import winnow.lab.promises.History.Read;
+import winnow.lab.promises.Query.View;
+
+/** Asks queries on one connection, and records each. A failure is recorded and thrown on. */
+record Reader(History history, String table, Connection connection, int node) {
+  private static final int SAMPLE_ROWS = 3;
+  private static final int SCAN_ROWS = 1500;
+  private static final int KEY_RANGE_IDS = 40;
+  private static final int RECENT_KEYS = 3000;
+
+  /** Recorded as the watermark of an answer whose rows disagree about it. */
+  static final long MIXED_WATERMARKS = -2;
+
+  long watermark() throws SQLException {
+    return ask(new Query.Watermark(), false, 0, -1, -1);
+  }
+
+  /** Reads by any path: live, within a transaction, or as of an earlier watermark. */
+  void askAny(RandomGenerator random, int keys) throws SQLException {
+    int mode = random.nextInt(5);
+    boolean copy = random.nextInt(8) == 0;
+    if (mode == 0) {
+      Sql.execute(connection, "BEGIN");
+    }
+    long now = watermark();
+    if (mode == 0) {
+      Query query = anyQuery(random, now, keys);
+      ask(query, copy, now, now, -1);
+      Sql.execute(connection, "COMMIT");
+    } else if (mode == 1) {
+      long then = Math.max(0, now - random.nextLong(1 + (random.nextBoolean() ? now : 5000)));
+      Sql.execute(connection, "SET winnow.as_of = " + then);
+      ask(anyQuery(random, then, keys), copy, then, then, -1);
+      Sql.execute(connection, "RESET winnow.as_of");
+    } else {
+      ask(anyQuery(random, now, keys), copy, now, -1, -1);
+    }
+  }
+
+  private static Query anyQuery(RandomGenerator random, long watermark, int keys) {
+    View view = View.values()[random.nextInt(5) % 3];
+    boolean recent = random.nextBoolean();
+    int key = recent ? Math.max(0, keys - random.nextInt(RECENT_KEYS)) : random.nextInt(keys + 1);
+    long from = recent ? Math.max(0, watermark - SCAN_ROWS / 2) : random.nextLong(watermark + 1);
+    return switch (random.nextInt(6)) {
+      case 0, 1 -> new Query.Totals(view, random.nextBoolean(), random.nextInt(3) == 0);
+      case 2 -> new Query.Scan(view, from, from + SCAN_ROWS);
+      case 3 -> new Query.KeyRange(key / Write.VENUES, key / Write.VENUES + KEY_RANGE_IDS);
+      default -> new Query.LookUp(key);
+    };
+  }
+
+  /**
+   * Returns the answer's watermark.
+   *
+   * @param atLeast a watermark that this connection has seen, to stand in when there are no rows
+   */
+  long ask(Query query, boolean copy, long atLeast, long pinned, int ownWrite) throws SQLException {
+    long sent = System.nanoTime();
+    List<String> rows;
+    try {
+      rows = copy ? copyOut(query.sql(table)) : Sql.rows(connection, query.sql(table));
+    } catch (SQLException failure) {
+      history.reads.add(
+          new Read(
+              query,
+              node,
+              sent,
+              System.nanoTime(),
+              Clients.error(failure),
+              -1,
+              pinned,
+              -1,
+              List.of(),
+              0));
+      throw failure;
+    }
+    long ended = System.nanoTime();
+    long[] watermarks =
+        rows.stream()
+            .mapToLong(row -> Long.parseLong(row.substring(row.lastIndexOf('|') + 1)))
+            .distinct()
+            .toArray();
+    long watermark =
+        rows.isEmpty() ? atLeast : watermarks.length == 1 ? watermarks[0] : MIXED_WATERMARKS;
+    rows.replaceAll(row -> row.substring(0, row.lastIndexOf('|')));
+    List<String> sample = new ArrayList<>(rows.subList(0, Math.min(SAMPLE_ROWS, rows.size())));
+    if (rows.size() > SAMPLE_ROWS) {
+      sample.add("of " + rows.size());
+    }
+    // With no rows there is no telling which watermark was used, only that it was not lower.
+    long fixed = rows.isEmpty() ? atLeast : pinned;
+    history.reads.add(
+        new Read(
+            query, node, sent, ended, "", watermark, fixed, ownWrite, sample, Query.digest(rows)));
+    return watermark;
+  }
+
+  private List<String> copyOut(String sql) throws SQLException {
+    StringWriter text = new StringWriter();
+    try {
+      connection
+          .unwrap(PGConnection.class)
+          .getCopyAPI()
+          .copyOut("COPY (" + sql + ") TO STDOUT (FORMAT csv)", text);
+    } catch (IOException failure) {
+      throw new SQLException(failure.getMessage(), "08006", failure);
+    }
+    return new ArrayList<>(text.toString().replace(',', '|').lines().toList());
+  }
+}

@@ -1,0 +1,196 @@
+package winnow.lab.promises;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
+import winnow.lab.cluster.Client;
+import winnow.lab.faults.Episode;
+import winnow.lab.faults.Fault;
+import winnow.lab.promises.Findings.Promise;
+import winnow.lab.promises.History.Attempt;
+import winnow.lab.promises.History.Call;
+import winnow.lab.promises.History.Read;
+
+/** Checks a history against the promises about time and availability, and measures each fault. */
+final class Service {
+  private static final long SECOND = 1_000_000_000L;
+  private static final long READABLE_NANOS = 5 * SECOND;
+  private static final long REFUSAL_NANOS = 15 * SECOND;
+  private static final String DAMAGED = "XX001";
+
+  private final History history;
+  private final List<Call> calls;
+  private final List<Read> live;
+  private final List<Attempt> acknowledged;
+
+  Service(History history) {
+    this.history = history;
+    calls = history.calls();
+    live =
+        history.reads.stream()
+            .filter(Read::isLive)
+            .sorted(Comparator.comparingLong(Call::ended))
+            .toList();
+    acknowledged =
+        history.attempts.stream()
+            .filter(
+                attempt ->
+                    attempt.succeeded() && history.writes.get(attempt.write()).form().stores())
+            .toList();
+  }
+
+  /** {@code knowsFaults} is false when faults come from outside, at times that nobody recorded. */
+  void check(IntToLongFunction lastSeq, boolean knowsFaults, Findings findings) {
+    for (Call call : calls) {
+      String state = call.succeeded() ? "" : call.error().split(" ")[0];
+      boolean damage =
+          state.equals(DAMAGED) && (!knowsFaults || !isCalm(call.sent(), call.ended()));
+      if (!call.succeeded() && !Client.isRetryable(state) && !damage) {
+        findings.broke(Promise.ERRORS_SAY_WHETHER_TO_RETRY, history.describe(call));
+      }
+    }
+    if (acknowledged.isEmpty() || live.isEmpty()) {
+      findings.broke(Promise.A_MAJORITY_SERVES, "nothing was ever written and read");
+    }
+    Safety.afterHighest(
+        acknowledged.stream()
+            .filter(write -> knowsFaults && isCalm(write.ended(), write.ended() + READABLE_NANOS))
+            .toList(),
+        write -> lastSeq.applyAsLong(write.write()),
+        READABLE_NANOS,
+        live,
+        (write, read) -> {
+          if (read.watermark() <= lastSeq.applyAsLong(write.write())) {
+            findings.broke(
+                Promise.READABLE_WITHIN_FIVE_SECONDS,
+                history.describe(read) + " misses " + history.describe(write));
+          }
+        });
+    for (Episode episode : history.episodes) {
+      if (episode.fault().sparesMajority()) {
+        checkService(episode, lastSeq, findings);
+      } else if (episode.fault() == Fault.NO_MAJORITY) {
+        checkRefusal(episode, findings);
+      }
+    }
+  }
+
+  private boolean isCalm(long from, long to) {
+    return history.episodes.stream()
+        .noneMatch(fault -> fault.began() < to && from < fault.healed());
+  }
+
+  private static boolean isWithin(Call call, Episode episode) {
+    return call.sent() > episode.inForce() && call.ended() < episode.lifted();
+  }
+
+  private void checkService(Episode episode, IntToLongFunction lastSeq, Findings findings) {
+    long highest =
+        live.stream()
+            .filter(read -> isWithin(read, episode))
+            .mapToLong(Read::watermark)
+            .max()
+            .orElse(-1);
+    if (acknowledged.stream()
+        .noneMatch(
+            write -> isWithin(write, episode) && lastSeq.applyAsLong(write.write()) < highest)) {
+      findings.broke(
+          Promise.A_MAJORITY_SERVES,
+          "nothing was written and read during "
+              + episode
+              + ", from "
+              + history.when(episode.inForce()));
+    }
+  }
+
+  private void checkRefusal(Episode episode, Findings findings) {
+    for (Call call : calls) {
+      boolean needsMajority =
+          call instanceof Read read
+              ? read.pinned() < 0
+              : history.writes.get(((Attempt) call).write()).form().stores();
+      boolean hung =
+          call.sent() < episode.lifted() - REFUSAL_NANOS
+              && call.ended() > Math.max(call.sent(), episode.inForce()) + REFUSAL_NANOS;
+      if (hung || (needsMajority && call.succeeded() && isWithin(call, episode))) {
+        findings.broke(Promise.A_MINORITY_REFUSES, history.describe(call) + " during " + episode);
+      }
+    }
+  }
+
+  /** The longest time within a span for which no client saw the watermark rise. */
+  private double stallSeconds(long from, long to) {
+    long highest = -1;
+    long rose = from;
+    long longest = 0;
+    for (Read read : live) {
+      if (read.watermark() > highest && rose < to) {
+        highest = read.watermark();
+        longest = Math.max(longest, read.ended() - rose);
+        rose = Math.max(rose, read.ended());
+      }
+    }
+    return (double) Math.max(longest, to - rose) / SECOND;
+  }
+
+  /** A table of how each fault was felt on the nodes that it spared. */
+  String figures(long end) {
+    StringBuilder text = new StringBuilder();
+    text.append(
+        "%-44s %8s %7s %7s %7s %7s %7s %7s%n"
+            .formatted("fault", "at", "stall", "after", "failed", "failed", "slowest", "healed"));
+    text.append(
+        "%-44s %8s %7s %7s %7s %7s %7s %7s%n"
+            .formatted("", "s", "s", "s", "reads", "writes", "call s", "in s"));
+    history.episodes.forEach(episode -> text.append(figures(episode)));
+    Map<String, Long> errors =
+        calls.stream()
+            .filter(call -> !call.succeeded())
+            .collect(
+                Collectors.groupingBy(
+                    call -> call.error().split(" ")[0], TreeMap::new, Collectors.counting()));
+    long first = live.isEmpty() ? end : live.getFirst().ended();
+    return text
+        + "%,d acknowledged writes, %,d reads, errors %s, %d of them with no fault; longest stall %.2f s%n"
+            .formatted(
+                acknowledged.size(),
+                history.reads.size(),
+                errors,
+                calls.stream()
+                    .filter(call -> !call.succeeded() && isCalm(call.sent() - SECOND, call.ended()))
+                    .count(),
+                stallSeconds(first, end));
+  }
+
+  private String figures(Episode episode) {
+    List<Call> spared =
+        calls.stream()
+            .filter(call -> !episode.victims().contains(call.node()))
+            .filter(call -> call.ended() > episode.struck() && call.sent() < episode.healed())
+            .toList();
+    long failedReads =
+        spared.stream().filter(call -> call instanceof Read && !call.succeeded()).count();
+    long failedWrites =
+        spared.stream().filter(call -> call instanceof Attempt && !call.succeeded()).count();
+    double stall = stallSeconds(episode.struck(), episode.lifted());
+    boolean hasTarget =
+        episode.victims().size() == 1
+            && (episode.fault() == Fault.KILL || episode.fault() == Fault.PAUSE);
+    boolean missed = hasTarget && (failedReads > 0 || stall > (episode.hitLeader() ? 2 : 1));
+    return "%-44s %8.1f %7.2f %7.2f %7d %7d %7.2f %7.1f%s%n"
+        .formatted(
+            episode,
+            (double) (episode.struck() - history.start) / SECOND,
+            stall,
+            stallSeconds(episode.lifted(), episode.healed()),
+            failedReads,
+            failedWrites,
+            (double) spared.stream().mapToLong(call -> call.ended() - call.sent()).max().orElse(0)
+                / SECOND,
+            (double) (episode.healed() - episode.lifted()) / SECOND,
+            missed ? "  MISSED TARGET" : "");
+  }
+}

@@ -1,0 +1,78 @@
+package winnow.lab.promises;
+
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.util.SplittableRandom;
+
+/**
+ * The rows of one statement. Every row names its statement and line, and its other values follow
+ * from those, so any row that comes back can be traced and checked.
+ *
+ * @param id its place in the history's list
+ * @param keys each line's key, as a number
+ */
+record Write(int id, Form form, int[] keys) {
+  static final int VENUES = 7;
+  static final String COLUMNS = "venue, id, write_id, line, day, amount";
+  static final LocalDate OLD_BEFORE = LocalDate.of(2020, 1, 1);
+  private static final LocalDate TODAY = LocalDate.of(2026, 1, 5);
+
+  /** How the rows are sent. */
+  enum Form {
+    COPY,
+    INSERT,
+    /** Two INSERTs and COMMIT. */
+    TRANSACTION,
+    /** Must store nothing. */
+    ROLLBACK,
+    /** A COPY that ends in a bad row, and must store nothing. */
+    MALFORMED;
+
+    boolean stores() {
+      return this != ROLLBACK && this != MALFORMED;
+    }
+  }
+
+  static String createTable(String table) {
+    return "CREATE TABLE IF NOT EXISTS "
+        + table
+        + " (venue text, id bigint, write_id int, line int, day date, amount numeric(18,2),"
+        + " PRIMARY KEY (venue, id))";
+  }
+
+  static String venue(int key) {
+    return "V" + key % VENUES;
+  }
+
+  private long bits(int line) {
+    return new SplittableRandom((long) id << 32 | line).nextLong() >>> 1;
+  }
+
+  long cents(int line) {
+    return bits(line) % 100_000_000 - 1_000_000;
+  }
+
+  /** One row in 50 has a day years old. */
+  boolean isOld(int line) {
+    return (bits(line) >>> 40) % 50 == 0;
+  }
+
+  /** The row as a query returns it. One in 50 has no day. */
+  String row(int line) {
+    int back = (int) (bits(line) >>> 50);
+    boolean unknown = (bits(line) >>> 40) % 50 == 1;
+    Object day =
+        isOld(line) ? OLD_BEFORE.minusDays(1 + back) : unknown ? "" : TODAY.plusDays(id / 1000);
+    return venue(keys[line])
+        + "|"
+        + keys[line] / VENUES
+        + "|"
+        + id
+        + "|"
+        + line
+        + "|"
+        + day
+        + "|"
+        + BigDecimal.valueOf(cents(line), 2);
+  }
+}

@@ -1,0 +1,118 @@
+package winnow.lab.promises;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Queue;
+import java.util.StringJoiner;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.random.RandomGenerator;
+import winnow.lab.cluster.Sql;
+import winnow.lab.promises.History.Attempt;
+import winnow.lab.promises.Write.Form;
+
+/** Makes up writes that contend for keys, sends them and records each attempt. Shared by feeds. */
+final class Writer {
+  private static final int RACING_KEYS = 200;
+  private static final int MAX_INSERT_ROWS = 300;
+  private static final String INVALID_TEXT = "22P02";
+
+  /** About 1 MB, within which a statement becomes readable all at once. */
+  private static final int MAX_ROWS = 20_000;
+
+  private final History history;
+  private final String table;
+  private final AtomicInteger keys = new AtomicInteger();
+  private final Queue<Write> toResend = new ConcurrentLinkedQueue<>();
+
+  Writer(History history, String table) {
+    this.history = history;
+    this.table = table;
+  }
+
+  /** Keys are numbered from 0, and about this many have been used. */
+  int keys() {
+    return keys.get();
+  }
+
+  /** A write that failed on some node, or that is simply sent twice, or else a new one. */
+  Write next(RandomGenerator random, int meanRows) {
+    Write again = toResend.poll();
+    if (again != null) {
+      return again;
+    }
+    Form form =
+        switch (random.nextInt(40)) {
+          case 0 -> Form.ROLLBACK;
+          case 1 -> Form.MALFORMED;
+          case 2, 3, 4 -> Form.TRANSACTION;
+          case 5, 6, 7, 8, 9, 10 -> Form.INSERT;
+          default -> Form.COPY;
+        };
+    int rows = 1 + (int) (random.nextExponential() * meanRows);
+    int[] chosen = new int[Math.min(rows, form == Form.COPY ? MAX_ROWS : MAX_INSERT_ROWS)];
+    for (int line = 0; line < chosen.length; line++) {
+      chosen[line] =
+          switch (random.nextInt(20)) {
+            case 0 -> random.nextInt(keys.get() + 1);
+            // Keys that another feed is sending right now, or is about to.
+            case 1, 2 -> Math.max(0, keys.get() + random.nextInt(-RACING_KEYS, RACING_KEYS));
+            default -> keys.getAndIncrement();
+          };
+    }
+    Write write = history.newWrite(form, chosen);
+    if (random.nextInt(50) == 0) {
+      toResend.add(write);
+    }
+    return write;
+  }
+
+  /** A failure is recorded and thrown on, and another feed will send the write again. */
+  void send(Connection connection, int node, Write write) throws SQLException {
+    long sent = System.nanoTime();
+    try {
+      execute(connection, write);
+      history.attempts.add(new Attempt(write.id(), node, sent, System.nanoTime(), ""));
+    } catch (SQLException failure) {
+      if (write.form() != Form.MALFORMED || !INVALID_TEXT.equals(failure.getSQLState())) {
+        history.attempts.add(
+            new Attempt(write.id(), node, sent, System.nanoTime(), Clients.error(failure)));
+        toResend.add(write);
+        throw failure;
+      }
+    }
+  }
+
+  private void execute(Connection connection, Write write) throws SQLException {
+    int rows = write.keys().length;
+    switch (write.form()) {
+      case COPY -> Sql.copy(connection, table, csv(write));
+      case MALFORMED -> Sql.copy(connection, table, csv(write) + "V0,1,1,1,,much\n");
+      case INSERT -> insert(connection, write, 0, rows);
+      case TRANSACTION, ROLLBACK -> {
+        Sql.execute(connection, "BEGIN");
+        insert(connection, write, 0, rows / 2);
+        insert(connection, write, rows / 2, rows);
+        Sql.execute(connection, write.form() == Form.ROLLBACK ? "ROLLBACK" : "COMMIT");
+      }
+    }
+  }
+
+  private static String csv(Write write) {
+    StringBuilder csv = new StringBuilder();
+    for (int line = 0; line < write.keys().length; line++) {
+      csv.append(write.row(line).replace('|', ',')).append('\n');
+    }
+    return csv.toString();
+  }
+
+  private void insert(Connection connection, Write write, int from, int to) throws SQLException {
+    StringJoiner sql = new StringJoiner(",", "INSERT INTO " + table + " VALUES ", "");
+    for (int line = from; line < to; line++) {
+      sql.add(("('" + write.row(line).replace("|", "','") + "')").replace("''", "NULL"));
+    }
+    if (from < to) {
+      Sql.execute(connection, sql.toString());
+    }
+  }
+}

@@ -1,0 +1,227 @@
+package winnow.lab.promises;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import winnow.lab.faults.Episode;
+import winnow.lab.faults.Fault;
+import winnow.lab.promises.Findings.Promise;
+import winnow.lab.promises.History.Attempt;
+import winnow.lab.promises.History.Read;
+import winnow.lab.promises.Query.View;
+import winnow.lab.promises.Write.Form;
+
+/** Shows that the checker can fail: each test spoils an honest history in one way. */
+class DoctoredHistoryTest {
+  private static final long SECOND = 1_000_000_000L;
+  private static final String TIMED_OUT = "08006 timed out";
+
+  private final History history = new History();
+  private final List<String> raw = new ArrayList<>();
+  private Write first;
+  private Write second;
+
+  /** Keys 0 and 1 are written by second 2, then keys 1 and 2 by second 4. */
+  @BeforeEach
+  void honestHistory() {
+    first = write(Form.COPY, 1, "", 0, 1);
+    second = write(Form.INSERT, 3, "", 1, 2);
+    store(first, 0, false);
+    store(first, 1, false);
+    store(second, 0, true);
+    store(second, 1, false);
+    read(new Query.LookUp(1), 5, 4, -1, second.id(), first.row(1) + "|1");
+  }
+
+  private Write write(Form form, long second, String error, int... keys) {
+    Write write = history.newWrite(form, keys);
+    history.attempts.add(new Attempt(write.id(), 0, second * SECOND, (second + 1) * SECOND, error));
+    return write;
+  }
+
+  private void store(Write write, int line, boolean excluded) {
+    raw.add(write.row(line) + "|" + raw.size() + (excluded ? "|t|99" : "|f|99"));
+  }
+
+  private void read(
+      Query query, long second, long watermark, long pinned, int own, String... rows) {
+    long sent = second * SECOND + 1;
+    List<String> answer = List.of(rows);
+    history.reads.add(
+        new Read(
+            query, 0, sent, sent + 1, "", watermark, pinned, own, answer, Query.digest(answer)));
+  }
+
+  private void sawWatermark(long second, long watermark) {
+    read(new Query.Watermark(), second, watermark, -1, -1, "1");
+  }
+
+  private void fault(Fault fault, long from, long to) {
+    long start = from * SECOND;
+    history.episodes.add(
+        new Episode(
+            fault,
+            Episode.Aim.LEADER,
+            List.of(1),
+            true,
+            start,
+            start,
+            start,
+            to * SECOND,
+            to * SECOND));
+  }
+
+  private Set<Promise> broken() {
+    return broken(raw.size());
+  }
+
+  private Set<Promise> broken(long finalWatermark) {
+    Findings findings = new Findings();
+    Stored stored = new Stored(history.writes, findings);
+    stored.add(raw);
+    Safety safety = new Safety(history, stored.truth(), findings);
+    safety.check(finalWatermark, true);
+    new Service(history).check(safety::lastSeq, true, findings);
+    return findings.broken();
+  }
+
+  @Test
+  void anHonestHistoryPasses() {
+    write(Form.COPY, 6, TIMED_OUT, 3);
+    store(write(Form.COPY, 6, TIMED_OUT, 4), 0, false);
+    read(new Query.Scan(View.EXCLUDED, 0, 9), 6, 4, -1, -1, second.row(0) + "|2|1|t");
+    read(new Query.KeyRange(0, 1), 7, 2, 2, -1, first.row(0) + "|0", first.row(1) + "|1");
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
+  void aLostRowIsCaught() {
+    write(Form.COPY, 6, "", 3);
+    assertThat(broken()).containsExactly(Promise.ACKNOWLEDGED_ROWS_SURVIVE);
+  }
+
+  @Test
+  void aChangedValueIsCaught() {
+    raw.set(0, raw.getFirst().replace("V0", "V5"));
+    assertThat(broken()).contains(Promise.NO_INVENTED_ROWS);
+  }
+
+  @Test
+  void aRowStoredTwiceIsCaught() {
+    store(first, 0, true);
+    assertThat(broken()).containsExactly(Promise.NO_INVENTED_ROWS);
+  }
+
+  @Test
+  void aRolledBackRowIsCaught() {
+    store(write(Form.ROLLBACK, 6, "", 3), 0, false);
+    assertThat(broken()).containsExactly(Promise.REFUSED_WRITES_STORE_NOTHING);
+  }
+
+  @Test
+  void halfAStatementIsCaught() {
+    store(write(Form.COPY, 6, TIMED_OUT, 3, 4), 0, false);
+    assertThat(broken()).containsExactly(Promise.STATEMENTS_ARE_ATOMIC);
+  }
+
+  @Test
+  void aWatermarkInsideAStatementIsCaught() {
+    sawWatermark(4, 3);
+    assertThat(broken()).containsExactly(Promise.STATEMENTS_ARE_ATOMIC);
+  }
+
+  @Test
+  void aDuplicateThatPassesIsCaught() {
+    store(write(Form.COPY, 6, "", 0), 0, false);
+    assertThat(broken()).containsExactly(Promise.FIRST_ROW_WINS);
+  }
+
+  @Test
+  void anExcludedUniqueRowIsCaught() {
+    store(write(Form.COPY, 6, "", 3), 0, true);
+    assertThat(broken()).containsExactly(Promise.FIRST_ROW_WINS);
+  }
+
+  @Test
+  void aLaterWriteThatOvertakesIsCaught() {
+    Write earlier = write(Form.COPY, 6, "", 3);
+    store(write(Form.COPY, 8, "", 3), 0, false);
+    store(earlier, 0, true);
+    assertThat(broken()).containsExactly(Promise.EARLIER_WRITES_COME_FIRST);
+  }
+
+  @Test
+  void aGapInTheSequenceIsCaught() {
+    assertThat(broken(5)).containsExactly(Promise.SEQUENCE_HAS_NO_GAPS);
+  }
+
+  @Test
+  void aReadThatReturnsALoserIsCaught() {
+    read(new Query.LookUp(1), 6, 4, -1, -1, second.row(0) + "|2");
+    assertThat(broken()).containsExactly(Promise.READS_MATCH_THEIR_WATERMARK);
+  }
+
+  @Test
+  void aReadThatRepeatsARowIsCaught() {
+    read(
+        new Query.Scan(View.WINNERS, 0, 1), 6, 4, -1, -1, first.row(0) + "|0", first.row(0) + "|0");
+    assertThat(broken()).containsExactly(Promise.READS_MATCH_THEIR_WATERMARK);
+  }
+
+  @Test
+  void aWrongTotalIsCaught() {
+    read(new Query.Totals(View.WINNERS, false, false), 6, 4, -1, -1, "3|0.01");
+    assertThat(broken()).containsExactly(Promise.READS_MATCH_THEIR_WATERMARK);
+  }
+
+  @Test
+  void aFallingWatermarkIsCaught() {
+    sawWatermark(6, 2);
+    assertThat(broken()).containsExactly(Promise.WATERMARKS_NEVER_FALL);
+  }
+
+  @Test
+  void aTransactionThatMovesItsWatermarkIsCaught() {
+    read(new Query.Watermark(), 6, 4, 2, -1, "1");
+    assertThat(broken()).containsExactly(Promise.PINNED_WATERMARKS_HOLD);
+  }
+
+  @Test
+  void aConnectionThatMissesItsOwnWriteIsCaught() {
+    read(new Query.Watermark(), 4, 2, -1, second.id(), "1");
+    assertThat(broken()).containsExactly(Promise.OWN_WRITES_ARE_READ);
+  }
+
+  @Test
+  void aSlowWatermarkIsCaughtUnlessAFaultExcusesIt() {
+    store(write(Form.COPY, 6, "", 3), 0, false);
+    sawWatermark(13, 4);
+    assertThat(broken()).containsExactly(Promise.READABLE_WITHIN_FIVE_SECONDS);
+
+    fault(Fault.KILL_ALL, 8, 12);
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
+  void aMajorityThatStopsServingIsCaught() {
+    fault(Fault.KILL, 6, 40);
+    assertThat(broken()).containsExactly(Promise.A_MAJORITY_SERVES);
+  }
+
+  @Test
+  void aMinorityThatAnswersIsCaught() {
+    fault(Fault.NO_MAJORITY, 6, 12);
+    sawWatermark(8, 4);
+    assertThat(broken()).containsExactly(Promise.A_MINORITY_REFUSES);
+  }
+
+  @Test
+  void anInternalErrorIsCaught() {
+    write(Form.COPY, 6, "XX000 null pointer", 3);
+    assertThat(broken()).containsExactly(Promise.ERRORS_SAY_WHETHER_TO_RETRY);
+  }
+}
