@@ -228,7 +228,7 @@ final class TermParser {
   private Term like(Term left, String name) {
     Term match = binary(left, name, Level.PREDICATE);
     if (match instanceof Operator plain && in.accept("escape")) {
-      return Operator.of(name, left, Call.of("like_escape", plain.operands().get(1), operand()));
+      return Operator.of(name, left, plain.operands().get(1), operand());
     }
     return match;
   }

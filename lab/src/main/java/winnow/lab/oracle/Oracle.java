@@ -1,0 +1,120 @@
+package winnow.lab.oracle;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import winnow.lab.cluster.Sql;
+import winnow.lab.oracle.Queries.Case;
+
+/** Asks Winnow and PostgreSQL the same queries on the same winners, and keeps the differences. */
+final class Oracle {
+  /** How one comparison ended. */
+  enum Verdict {
+    SAME_ROWS,
+    SAME_ERROR,
+    /** A value failed in one server only, on a row that SQL lets a server skip. */
+    UNDECIDED,
+    /** Either server said that it does not support the query, or PostgreSQL took too long. */
+    REFUSED,
+    DIFFERENT
+  }
+
+  private static final List<String> ZONES = List.of("UTC", "America/New_York", "Asia/Kolkata");
+  private static final String NOT_SUPPORTED = "0A000";
+  private static final String TIMED_OUT = "57014";
+
+  private final Connection winnow;
+  private final Connection postgres;
+  private final Map<Verdict, Integer> counts = new TreeMap<>();
+  private final List<String> differences = new ArrayList<>();
+
+  Oracle(Connection winnow, Connection postgres) {
+    this.winnow = winnow;
+    this.postgres = postgres;
+  }
+
+  /** The lines of a resource, without blank ones and comments. */
+  static List<String> lines(String resource) {
+    try (InputStream in = Objects.requireNonNull(Oracle.class.getResourceAsStream(resource))) {
+      return new String(in.readAllBytes(), UTF_8)
+          .lines()
+          .filter(line -> !line.isBlank() && !line.startsWith("--"))
+          .toList();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Replaces the tables in both servers. The seed also chooses the time zone. */
+  void load(long seed) throws SQLException {
+    for (Connection server : List.of(winnow, postgres)) {
+      Sql.execute(server, "SET TIME ZONE '" + ZONES.get(Math.floorMod(seed, ZONES.size())) + "'");
+    }
+    Sql.execute(postgres, "SET statement_timeout = '3s'; SET jit = off");
+    Dataset.load(winnow, postgres, seed);
+  }
+
+  /** Compares the queries of {@code queries.sql}, none of which may be refused. */
+  void compareWritten() throws SQLException {
+    for (String sql : lines("queries.sql")) {
+      String difference =
+          Answer.of(winnow, sql).differenceFrom(Answer.of(postgres, sql), sql.endsWith(";"));
+      note(difference.isEmpty() ? Verdict.SAME_ROWS : Verdict.DIFFERENT, sql, difference);
+    }
+  }
+
+  void compareGenerated(long seed, int count) throws SQLException {
+    Queries queries = new Queries(seed);
+    for (int i = 0; i < count; i++) {
+      compare(queries.next());
+    }
+  }
+
+  private void compare(Case query) throws SQLException {
+    Answer expected = Answer.of(postgres, query.sql());
+    if (expected.state().equals(TIMED_OUT) || expected.state().equals(NOT_SUPPORTED)) {
+      note(Verdict.REFUSED, query.sql(), "");
+      return;
+    }
+    Answer actual = Answer.of(winnow, query.sql());
+    String difference = actual.differenceFrom(expected, query.ordered());
+    note(verdict(query, expected, actual, difference), query.sql(), difference);
+  }
+
+  private static Verdict verdict(Case query, Answer expected, Answer actual, String difference) {
+    if (difference.isEmpty()) {
+      return expected.failed() ? Verdict.SAME_ERROR : Verdict.SAME_ROWS;
+    }
+    if (actual.state().equals(NOT_SUPPORTED) && !query.total()) {
+      return Verdict.REFUSED;
+    }
+    boolean both = expected.failedOnData() && actual.failedOnData();
+    boolean one =
+        expected.failed() ? expected.failedOnData() && !actual.failed() : actual.failedOnData();
+    return both || (one && !query.total()) ? Verdict.UNDECIDED : Verdict.DIFFERENT;
+  }
+
+  private void note(Verdict verdict, String sql, String difference) {
+    counts.merge(verdict, 1, Integer::sum);
+    if (verdict == Verdict.DIFFERENT) {
+      differences.add(sql + "\n    " + difference);
+    }
+  }
+
+  Map<Verdict, Integer> counts() {
+    return counts;
+  }
+
+  List<String> differences() {
+    return differences;
+  }
+}

@@ -1,0 +1,51 @@
+package winnow.lab.oracle;
+
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Comparator;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import winnow.lab.cluster.Endpoints;
+
+/** Runs the comparison with PostgreSQL for many seeds. */
+@Command(
+    name = "oracle",
+    description = {
+      "Compares the answers of a running cluster with those of a temporary PostgreSQL.",
+      "It drops and makes the tables t, u, w and nothing, so give it a cluster of its own."
+    })
+public final class OracleCommand implements Callable<Integer> {
+  @Option(names = "--url", required = true, description = "The cluster.")
+  private String url = "";
+
+  @Option(names = "--seed", description = "The first seed.")
+  private long seed = 1;
+
+  @Option(names = "--seeds", description = "How many seeds, each with its own rows.")
+  private int seeds = 10;
+
+  @Option(names = "--queries", description = "Generated queries for each seed.")
+  private int queries = 1000;
+
+  @Override
+  public Integer call() throws IOException, SQLException {
+    try (Postgres reference = Postgres.start("fsync=off");
+        Connection postgres = reference.endpoints().connect(0);
+        Connection winnow = Endpoints.parse(url).connect(0)) {
+      Oracle oracle = new Oracle(winnow, postgres);
+      for (long each = seed; each < seed + seeds; each++) {
+        oracle.load(each);
+        oracle.compareWritten();
+        oracle.compareGenerated(each, queries);
+      }
+      oracle.differences().stream()
+          .distinct()
+          .sorted(Comparator.comparingInt(String::length))
+          .forEach(System.out::println);
+      System.out.println(oracle.counts());
+      return oracle.differences().isEmpty() ? 0 : 1;
+    }
+  }
+}

@@ -1,0 +1,155 @@
+-- One query a line. A closing semicolon says that the order of its rows is decided.
+
+-- Literals, precedence and names of columns
+select 1, 2147483648, 9223372036854775808, -2147483648, 1.50, 1e3, 1.5e-3, .5, 'a', null, true
+select 1 + 2::int * 3, -2 ^ 2, 2 ^ 3 ^ 2, 7 % 4 * 2, 'a' || 1 + 2, 1<-1, 2*-1, - - 3, 6 & 3 | 8, 1 << 2 + 1
+select not 1 = 1 is true, 1 = 1 is null, 1 isnull, 1 notnull, true or false and false, 1 between 0 and 2 = true
+select E'a\nb\x41\101\u00e9\'''', $$it's$$, $x$a$$b$x$, 'a''b', /* a /* nested */ comment */ 1
+select 1::int, '1'::numeric(5,2), cast(1.5 as double precision), 'ab'::char, 'abc'::character varying(2), char 'abc', 1::float(10)
+select date '2024-1-5', timestamp with time zone '2024-01-01 10:00:00+02', timestamp '2024-01-01', interval '1 day 2 hours', interval '3' month
+select id::text, case when b then 1 end, case when b then 1 else k end, (select 1), (select max(k) from w), exists (select 1), coalesce(k, 0), trim(s), id "A b", k value from t
+select value, date, w.date, "date" as year, s user_name, public.w.k from public.w
+select
+select from w
+table w
+values (1, 'a'), (2.5, null), (null, 'c') order by 1 desc;
+select * from (values (1, 'a'), (2, 'b')) v (n) where n > 1
+select s collate "C" from w order by s collate "C";
+select uid, bin, edge, length(bin), uid::text from t where uid > '80000000-0000-0000-0000-000000000000' order by uid, id;
+select bin, count(*), count(distinct uid) from t group by bin order by bin;
+select sum(edge), avg(edge), min(edge), sum(i2), sum(k), avg(k), sum(f4), sum(f8), avg(f8), sum(wide), avg(wide) from t
+select * from t
+select t.*, 1 from t where id in (1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20)
+select * from u where venue = 'a' and id between 3 and 40
+select id from t where k = any('{1,2,NULL}') or s = any(array['a', 'é']) or v like any(array['b%', '%c']) or i2 = any('{}'::int[])
+select s like 'a!_c' escape '!', s not ilike 'A%', overlay(s placing 'X' from 2 for 1), substring(s for 2) from t
+
+-- ORDER BY, LIMIT and DISTINCT
+select k as id, id as k from t order by id, k;
+select id from t order by -k nulls first, 1 desc limit 10 offset 5;
+select id from t order by id offset 5 rows fetch first 3 rows only;
+select id from t order by id limit 1 + 1;
+select id from w order by id limit all offset null;
+select id from w order by id limit 2.5;
+select id from w limit 0
+(select id from w order by id desc limit 4) order by 1
+select * from (select id from t order by id desc limit 9) x order by id limit 3;
+select distinct k + 1 from t order by k + 1;
+select distinct on (k) k, id from t order by k desc, id desc;
+select distinct on (b, k % 2) id from t order by k % 2, b, id;
+
+-- Grouping
+select k + 1, count(*) from t group by k + 1 having sum(amount) > 0 order by count(*) desc, 1;
+select k % 3 as r, max(s) from t group by r
+select id, s, amount, count(*) from t group by id
+select u.s, count(w.id) from u left join w using (k) group by u.venue, u.id
+select count(*), sum(value), max(s), avg(k), bool_or(k > 0), string_agg(s, ',') from nothing
+select 1 from nothing having count(*) = 0
+select 'x', count(*) from w group by 1
+select k from t where false group by k
+select b, k % 2, grouping(b, k % 2), sum(amount) from t group by grouping sets ((b), (k % 2), (b, k % 2), ())
+select k, count(*) from nothing group by rollup (k)
+select b, coalesce(c, 'all'), count(*) from t group by b, rollup (c) having grouping(c) = 1 or count(*) > 20
+select k, string_agg(s, ',' order by id desc), string_agg(distinct s, '|' order by s) from t group by k
+select percentile_cont(0.5) within group (order by f8), percentile_disc(0.9) within group (order by amount desc), mode() within group (order by k) from t
+select stddev(price), var_pop(k), stddev_pop(i2), variance(amount) from t
+select k, sum(sum(amount)) over (order by k), rank() over w from t group by k window w as (order by count(*) desc)
+select id, sum(k) over (a order by id rows 2 preceding), count(*) filter (where b) over a from t window a as (partition by c)
+select id, count(*) over (order by ts range between interval '2 days' preceding and current row) from t
+
+-- Joins
+select * from u join w using (k)
+select * from u full join w using (k, s)
+select k, u.k, w.k from u right join w using (k)
+select * from w natural left join (select id, k from t) x
+select * from w a, w b, w c where a.k = c.k and b.id = c.id + 1
+select count(*) from t, u, w
+select * from w a left join w b on a.k = b.k and a.id < b.id where b.id is null
+select * from w a left join (select k, 1 as one, coalesce(s, 'x') as s from u) b on a.id = b.k + 10
+select * from w a left join w b join u on b.k = u.k on a.id = b.id + 1
+select j.* from (w a cross join (select 1 as one) b) j
+select coalesce(t.id, u.id), t.amount - u.amount from t full join u on t.id = u.id where t.amount is distinct from u.amount
+select t.id from t, u where (t.k = u.k and t.b) or (t.k = u.k and u.id < 9)
+select * from w a join u on a.k = u.k where a.k = 3
+select w.id, x.* from w left join lateral (select id, amount from t where t.k = w.k order by amount desc, id limit 2) x on true
+select w.id, x.* from w, lateral (select w.k * 2 as twice) x, lateral (values (w.id), (twice)) y
+
+-- Subqueries
+select id, (select count(*) from t where t.k = w.k), (select sum(amount) + w.id from t where t.k = w.k + 99) from w
+select id from w where (select count(*) from nothing n where n.k = w.k) = 0
+select id, (select count(*) from t where t.k = w.k having count(*) > 17) from w
+select id, (select s from t where t.id = w.id) from w
+select id, case when false then (select id from t where t.k = w.k) end from w
+select id, (select x.id from (values (-1, 1), (-1, 2), (3, 3)) x (k, id) where x.k = w.k) from w
+select (select id from t)
+select id from w where k not in (select k from u)
+select id from w where k not in (select k from nothing)
+select id, k in (select k from u where k > 3 or k is null), k > all (select k from nothing) from w
+select id from u where (venue, id) not in (select venue, id + 1 from u)
+select id from u where (k, s) not in (select k, s from w)
+select k, (select max(id) from u where u.k = t.k), count(*) in (select id from u) from t group by k
+select sum((select count(*) from u where u.k = w.k)) from w
+select (select max(id) from u where u.k = w.k) as m, count(*) from w group by m
+select id from w where exists (select from u where u.k = w.k and exists (select from t where t.id = u.id and t.k > w.id))
+select id, (select count(*) from (select k from u where u.id < w.id union select k from t where t.id < w.id) x) from w
+select id, (select sum(u.id * w.id) from u left join nothing n on n.k = w.k) from w
+select id from t where amount > (select avg(amount) from t x where x.k = t.k)
+select ((select 1) union (select 1)), 2 in ((select 2)), ((select 1) + 1)
+
+-- WITH and set operations
+with a (x) as (select k from w), b as materialized (select x + 1 as x from a) select * from a join b using (x)
+with w as (select * from w where k > 2) select * from w
+with some_rows as (select id from t limit 50) select count(*) from some_rows a join some_rows b using (id)
+with r as (select id, random() as x from w) select bool_and(a.x = b.x) from r a join r b using (id)
+select k from t union select k from u order by 1;
+select null union all select 1 union all select 2.5
+select k from t except all select k from u intersect all select k from w
+select s from w union select c from t except select 'a'
+
+-- Functions that return rows
+select * from generate_series(1, 10, 3)
+select g, n from generate_series(5::bigint, 1, -2) with ordinality x (g, n)
+select d::date, count(t.id) from generate_series(date '2024-02-01', date '2024-03-01', interval '7 days') d left join t on t.d = d.d group by 1
+select generate_series(1, 3), id from w
+select * from unnest(array[1, 2.5, null]) x
+select * from upper('a')
+
+-- Mistakes
+select nosuch from t
+select * from nosuch
+select x.id from t
+select id from t, u
+select * from t, t
+select nosuch(1)
+select 1 + 'a'
+select 1 + true
+select s + 1 from t
+select 1::nosuch
+select s from t group by k
+select k, count(*) from t
+select (select s) from t group by k
+select id from t where count(*) > 1
+select sum(count(*)) from t
+select id from t where rank() over () = 1
+select rank() from t
+select count(*) from t group by 1
+select id from t where k
+select id from t order by 2
+select id from t order by 'a'
+select distinct k from t order by id
+select distinct on (k) id from t order by id
+select 1 union select 1, 2
+select 1 union select true
+select (select 1, 2)
+select 1 in (select 1, 2)
+select id from t limit -1
+select 1 / 0
+select 2147483647 + 1
+select edge + 1 from t
+select amount::numeric(5,2) from t
+select 1 = 1 = true
+select 1 +
+select 'open
+select 1x
+select * from w x (a, b, c, d, e, f)
+select * from u join w using (venue)

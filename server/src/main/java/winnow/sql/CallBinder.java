@@ -1,0 +1,208 @@
+package winnow.sql;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import winnow.exec.Typing;
+import winnow.plan.AggregateCall;
+import winnow.plan.Expr;
+import winnow.plan.SortKey;
+import winnow.plan.WindowCall;
+import winnow.plan.WindowCall.Edge;
+import winnow.row.SqlState;
+import winnow.row.Type;
+import winnow.row.WinnowException;
+import winnow.sql.rel.Exprs;
+import winnow.sql.rel.Rel;
+import winnow.sql.syntax.Term;
+import winnow.sql.syntax.Tokens;
+
+/** Binds calls of functions, aggregates and window functions. */
+record CallBinder(TermBinder terms) {
+  private static final String IN_AGGREGATE = "aggregate function calls";
+  private static final String IN_WINDOW = "window definitions and window function calls";
+  private static final Set<String> AFTER_WINDOWS = Set.of("SELECT", "ORDER BY", "DISTINCT ON");
+  private static final Set<String> WINDOW_ONLY =
+      Set.of(
+          "row_number",
+          "rank",
+          "dense_rank",
+          "percent_rank",
+          "cume_dist",
+          "ntile",
+          "lag",
+          "lead",
+          "first_value",
+          "last_value",
+          "nth_value");
+  private static final Set<String> ORDERED_SET =
+      Set.of("percentile_cont", "percentile_disc", "mode");
+
+  Expr bind(Term.Call call) {
+    String name = call.name();
+    if (call.over() != null) {
+      return windowed(call, call.over());
+    } else if (WINDOW_ONLY.contains(name)) {
+      throw call.withinGroup()
+          ? Tokens.unsupported(name + " WITHIN GROUP")
+          : Errors.wrongKind("window function " + name + " requires an OVER clause");
+    } else if (Typing.isAggregate(name)) {
+      return aggregate(call);
+    } else if (call.distinct() || call.filter() != null || !call.order().isEmpty()) {
+      // An unknown name is the more useful error.
+      Typing.call(name, arguments(call, terms));
+      throw Errors.wrongKind(name + " is not an aggregate function");
+    } else if (name.equals("grouping")) {
+      requireGroups();
+      return terms.block().wantGrouping(within(IN_AGGREGATE).bindAll(call.arguments()));
+    } else if (RowFunctions.NAMES.contains(name)) {
+      return eachRow(call);
+    }
+    return Typing.call(name, arguments(call, terms));
+  }
+
+  private TermBinder within(String clause) {
+    return new TermBinder(terms.block(), terms.scope(), clause);
+  }
+
+  private static List<Expr> arguments(Term.Call call, TermBinder binder) {
+    boolean star = call.arguments().equals(List.of(new Term.Star(List.of())));
+    if (call.arguments().isEmpty() && call.name().equals("count")) {
+      throw Errors.wrongKind("count(*) must be used to call a parameterless aggregate function");
+    }
+    return star ? List.of() : binder.bindAll(call.arguments());
+  }
+
+  private Expr eachRow(Term.Call call) {
+    if (!terms.clause().equals("SELECT") || terms.block().hasRowFunction()) {
+      throw Tokens.unsupported("a set-returning function other than one in a select list or FROM");
+    }
+    Bound rows = new RowFunctions(terms.block().statement(), terms.scope()).rows(call);
+    Expr value = rows.outputs().getFirst();
+    return terms.block().want(new Block.Each(rows.rel(), value), value.type());
+  }
+
+  private void requireGroups() {
+    String clause = terms.clause();
+    if (!AFTER_WINDOWS.contains(clause) && !clause.equals("HAVING") && !clause.equals(IN_WINDOW)) {
+      throw Errors.grouping("aggregate functions are not allowed in " + clause);
+    }
+  }
+
+  private Expr aggregate(Term.Call call) {
+    if (call.withinGroup() != ORDERED_SET.contains(call.name())) {
+      throw Errors.wrongKind(
+          "WITHIN GROUP is " + (call.withinGroup() ? "not for " : "required for ") + call.name());
+    }
+    TermBinder inner = within(IN_AGGREGATE);
+    List<Expr> arguments = arguments(call, inner);
+    List<SortKey> order = order(call.order(), inner);
+    Expr filter = filter(call, inner);
+    List<Expr> read = new ArrayList<>(Rel.concat(arguments, SortKey.values(order)));
+    read.add(filter);
+    if (terms.block().areOuter(Exprs.reads(read))) {
+      throw Tokens.unsupported("an aggregate of only an outer query's columns");
+    }
+    requireGroups();
+    if (call.distinct() && !Expr.map(arguments, Bound::typed).containsAll(SortKey.values(order))) {
+      throw Errors.badReference(
+          "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+    }
+    AggregateCall bound = Typing.aggregate(call.name(), arguments, call.distinct(), filter, order);
+    bound.arguments().forEach(terms::learn);
+    return terms.block().want(bound);
+  }
+
+  private static Expr filter(Term.Call call, TermBinder binder) {
+    return call.filter() == null ? Expr.Literal.TRUE : binder.condition(call.filter());
+  }
+
+  private static List<SortKey> order(List<Term.Ordering> written, TermBinder binder) {
+    return written.stream()
+        .map(o -> new SortKey(Bound.typed(binder.bind(o.key())), o.descending(), o.nullsFirst()))
+        .toList();
+  }
+
+  private Expr windowed(Term.Call call, Term.Window written) {
+    if (!AFTER_WINDOWS.contains(terms.clause())) {
+      String message = "window functions are not allowed in " + terms.clause();
+      throw terms.clause().equals(IN_AGGREGATE)
+          ? Errors.grouping(message)
+          : Errors.windowing(message);
+    }
+    if (call.distinct() || !call.order().isEmpty()) {
+      throw Tokens.unsupported("DISTINCT or ORDER BY inside a window function's arguments");
+    }
+    Term.Window window = inherited(written, 0);
+    TermBinder inner = within(IN_WINDOW);
+    List<Expr> partition = Expr.map(inner.bindAll(window.partition()), Bound::typed);
+    List<SortKey> order = order(window.order(), inner);
+    WindowCall.Frame frame =
+        window.frame() == null ? WindowCall.Frame.DEFAULT : frame(window.frame(), order);
+    WindowCall bound =
+        Typing.window(call.name(), arguments(call, inner), filter(call, inner), frame);
+    bound.arguments().forEach(terms::learn);
+    return terms.block().want(new Block.Windowed(partition, order, bound));
+  }
+
+  /** The window with what it takes from an entry of the WINDOW clause. */
+  private Term.Window inherited(Term.Window window, int depth) {
+    if (window.base() == null) {
+      return window;
+    }
+    Term.Window named = terms.block().window(window.base());
+    if (named == null || depth > Tokens.MAX_DEPTH) {
+      throw new WinnowException(
+          SqlState.UNDEFINED_OBJECT, "window \"" + window.base() + "\" does not exist");
+    }
+    Term.Window base = inherited(named, depth + 1);
+    boolean adds = !window.order().isEmpty() || window.frame() != null;
+    if (!window.partition().isEmpty()
+        || (!window.order().isEmpty() && !base.order().isEmpty())
+        || (adds && base.frame() != null)) {
+      throw Errors.windowing("cannot override a clause of window \"" + window.base() + "\"");
+    }
+    List<Term.Ordering> order = base.order().isEmpty() ? window.order() : base.order();
+    return new Term.Window(null, base.partition(), order, adds ? window.frame() : base.frame());
+  }
+
+  private WindowCall.Frame frame(Term.Frame frame, List<SortKey> order) {
+    WindowCall.Unit unit = WindowCall.Unit.valueOf(frame.unit().toUpperCase(Locale.ROOT));
+    if (unit == WindowCall.Unit.GROUPS && order.isEmpty()) {
+      throw Errors.windowing("GROUPS mode requires an ORDER BY clause");
+    }
+    return new WindowCall.Frame(
+        unit, edge(frame.start(), unit, order), edge(frame.end(), unit, order));
+  }
+
+  private WindowCall.Bound edge(Term.Edge edge, WindowCall.Unit unit, List<SortKey> order) {
+    boolean before = edge.direction() < 0;
+    if (edge.offset() == null) {
+      Edge unbounded = before ? Edge.UNBOUNDED_PRECEDING : Edge.UNBOUNDED_FOLLOWING;
+      return new WindowCall.Bound(edge.direction() == 0 ? Edge.CURRENT_ROW : unbounded, null);
+    }
+    Expr offset = within("window frames").bind(edge.offset());
+    if (!Exprs.reads(offset).isEmpty()) {
+      throw Errors.badReference("argument of " + unit + " must not contain variables");
+    }
+    Type type = unit == WindowCall.Unit.RANGE ? distanceType(order) : Type.INT8;
+    return new WindowCall.Bound(
+        before ? Edge.PRECEDING : Edge.FOLLOWING, terms.learn(Typing.coerce(offset, type)));
+  }
+
+  private static Type distanceType(List<SortKey> order) {
+    if (order.size() != 1) {
+      throw Errors.windowing(
+          "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column");
+    }
+    Type key = order.getFirst().value().type();
+    return switch (key.kind()) {
+      case INT2, INT4, INT8 -> Type.INT8;
+      case NUMERIC -> Type.NUMERIC;
+      case FLOAT4, FLOAT8 -> Type.FLOAT8;
+      case DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> Type.INTERVAL;
+      default -> throw Tokens.unsupported("RANGE with an offset over " + key.kind().sqlName());
+    };
+  }
+}

@@ -1,0 +1,81 @@
+package winnow.sql;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import winnow.plan.Expr;
+import winnow.plan.Plan;
+import winnow.row.Field;
+import winnow.row.Type;
+import winnow.row.WinnowException;
+import winnow.sql.rel.Lowering;
+import winnow.sql.rel.PushDown;
+import winnow.sql.rel.Rel;
+import winnow.sql.syntax.Query;
+import winnow.sql.syntax.QueryParser;
+import winnow.sql.syntax.Tokens;
+
+/**
+ * Turns the text of a query into a plan: parse it, bind names and types, turn subqueries into
+ * joins, push conditions down, order the joins, and drop unread columns.
+ */
+public final class Planner {
+  private static final Set<String> IDLE_EXPLAIN_OPTIONS =
+      Set.of("verbose", "costs", "buffers", "timing", "summary", "settings", "wal");
+
+  private Planner() {}
+
+  /**
+   * Plans SELECT, VALUES, TABLE, WITH or EXPLAIN.
+   *
+   * @param declared the parameter types that the client gave; null or absent ones are inferred
+   * @throws WinnowException with PostgreSQL's code for the mistake
+   */
+  public static Planned plan(Schemas schemas, String sql, List<@Nullable Type> declared) {
+    Tokens in = new Tokens(sql);
+    Explain explain = explain(in);
+    Query query = new QueryParser(in).statement();
+    Statement statement = new Statement(schemas, declared);
+    Bound bound = new QueryBinder(statement).bind(query, Scope.EMPTY);
+    if (statement.parameters().wereInferred()) {
+      // A parameter has one type, so uses that came before the deciding one are bound again.
+      statement = new Statement(schemas, new ArrayList<>(statement.parameters().types()));
+      bound = new QueryBinder(statement).bind(query, Scope.EMPTY);
+    }
+    List<Expr> outputs = Expr.map(bound.outputs(), Bound::typed);
+    Rel rel = PushDown.rewrite(bound.rel(), statement.variables(), schemas.tableRows());
+    Plan plan = Lowering.plan(rel, outputs);
+    List<Field> fields = new ArrayList<>();
+    for (int i = 0; i < outputs.size(); i++) {
+      fields.add(new Field(bound.names().get(i), outputs.get(i).type(), false));
+    }
+    return new Planned(plan, List.copyOf(fields), statement.parameters().types(), explain);
+  }
+
+  private static Explain explain(Tokens in) {
+    if (!in.accept("explain")) {
+      return Explain.NONE;
+    }
+    boolean analyze;
+    if (in.sees("(") && in.peek(1).isName() && !in.peek(1).is("select")) {
+      analyze = in.inParentheses(() -> in.list(() -> asksToAnalyze(in))).contains(true);
+    } else {
+      analyze = in.accept("analyze") || in.accept("analyse");
+      in.accept("verbose");
+    }
+    return analyze ? Explain.ANALYZE : Explain.PLAN;
+  }
+
+  private static boolean asksToAnalyze(Tokens in) {
+    String option = in.label();
+    String value = in.sees(",") || in.sees(")") ? "true" : in.take().text();
+    if (option.equals("analyze") || option.equals("analyse")) {
+      return !Set.of("false", "off", "0").contains(value);
+    }
+    if (!IDLE_EXPLAIN_OPTIONS.contains(option) && !(option + " " + value).equals("format text")) {
+      throw Tokens.unsupported("EXPLAIN (" + option + " " + value + ")");
+    }
+    return false;
+  }
+}

@@ -1,0 +1,111 @@
+package winnow.sql;
+
+import java.util.List;
+import java.util.Set;
+import winnow.exec.Typing;
+import winnow.plan.Expr;
+import winnow.plan.Expr.Ref;
+import winnow.plan.Plan;
+import winnow.plan.WindowCall;
+import winnow.row.Kind;
+import winnow.row.SqlState;
+import winnow.row.Type;
+import winnow.row.WinnowException;
+import winnow.sql.rel.Exprs;
+import winnow.sql.rel.Rel;
+import winnow.sql.syntax.Query;
+import winnow.sql.syntax.Term;
+import winnow.sql.syntax.Tokens;
+
+/** Binds the functions that return rows. */
+final class RowFunctions {
+  static final Set<String> NAMES = Set.of("generate_series", "unnest");
+
+  private final Statement statement;
+  private final Scope scope;
+
+  RowFunctions(Statement statement, Scope scope) {
+    this.statement = statement;
+    this.scope = scope;
+  }
+
+  /** A function in FROM, with its column under this name. An ordinary function gives one row. */
+  Bound table(Query.Function function, String name) {
+    Bound rows = rows(function.call());
+    if (!function.ordinality()) {
+      return new Bound(rows.rel(), rows.outputs(), List.of(name));
+    }
+    Rel.Def<WindowCall> number =
+        new Rel.Def<>(statement.variables().fresh(Type.INT8), Exprs.rowNumber());
+    return new Bound(
+        new Rel.Window(rows.rel(), List.of(), List.of(), List.of(number)),
+        List.of(rows.outputs().getFirst(), number.variable()),
+        List.of(name, "ordinality"));
+  }
+
+  Bound rows(Term.Call call) {
+    if (call.name().equals("generate_series")) {
+      return series(call);
+    }
+    List<Term> values = List.of(call);
+    if (call.name().equals("unnest")) {
+      values =
+          call.arguments().size() == 1 ? ArrayTerms.elements(call.arguments().getFirst()) : null;
+      if (values == null || values.isEmpty()) {
+        throw Tokens.unsupported("unnest of anything but one array that is written out");
+      }
+    }
+    return new QueryBinder(statement).values(values.stream().map(List::of).toList(), scope);
+  }
+
+  private Bound series(Term.Call call) {
+    List<Expr> arguments =
+        new TermBinder(new Block(statement), scope, "functions in FROM").bindAll(call.arguments());
+    if (arguments.size() < 2 || arguments.size() > 3) {
+      throw noSuchSeries(arguments);
+    }
+    if (!Exprs.reads(arguments).isEmpty()) {
+      throw Tokens.unsupported("generate_series over columns or subqueries");
+    }
+    List<Expr> ends = arguments.subList(0, 2);
+    Kind kind = Typing.commonType(ends).kind();
+    boolean times =
+        kind == Kind.DATE
+            || kind == Kind.TIMESTAMP
+            || kind == Kind.TIMESTAMPTZ
+            || arguments.getLast().type().kind() == Kind.INTERVAL;
+    Type type =
+        times ? Type.of(kind == Kind.TIMESTAMP ? kind : Kind.TIMESTAMPTZ) : numberType(arguments);
+    if (times && arguments.size() < 3) {
+      throw noSuchSeries(arguments);
+    }
+    Expr step = arguments.size() == 3 ? arguments.getLast() : Expr.Literal.of(1, Type.INT4);
+    Plan series =
+        new Plan.Series(
+            coerce(ends.getFirst(), type),
+            coerce(ends.getLast(), type),
+            coerce(step, times ? Type.INTERVAL : type));
+    Ref value = statement.variables().fresh(series.types().getFirst());
+    return new Bound(new Rel.Source(series, List.of(value)), List.of(value), List.of(call.name()));
+  }
+
+  private Expr coerce(Expr value, Type type) {
+    return statement.parameters().learnFrom(Typing.coerce(value, type));
+  }
+
+  private static Type numberType(List<Expr> arguments) {
+    return switch (Typing.commonType(arguments).kind()) {
+      case INT2, INT4 -> Type.INT4;
+      case INT8 -> Type.INT8;
+      case NUMERIC -> Type.NUMERIC;
+      default -> throw noSuchSeries(arguments);
+    };
+  }
+
+  private static WinnowException noSuchSeries(List<Expr> arguments) {
+    String types =
+        String.join(", ", arguments.stream().map(e -> e.type().kind().sqlName()).toList());
+    return new WinnowException(
+        SqlState.UNDEFINED_FUNCTION, "function generate_series(" + types + ") does not exist");
+  }
+}

@@ -1,0 +1,152 @@
+package winnow.sql;
+
+import java.util.ArrayList;
+import java.util.List;
+import winnow.plan.Expr;
+import winnow.plan.SortKey;
+import winnow.plan.WindowCall;
+import winnow.row.Type;
+import winnow.sql.rel.Exprs;
+import winnow.sql.rel.Rel;
+import winnow.sql.rel.Rel.Def;
+import winnow.sql.syntax.Query;
+import winnow.sql.syntax.Term;
+import winnow.sql.syntax.Tokens;
+
+/** Binds one SELECT: FROM, WHERE, grouping, HAVING, windows, DISTINCT and ORDER BY, in turn. */
+final class SelectBinder {
+  private final Statement statement;
+  private final Scope outer;
+
+  SelectBinder(Statement statement, Scope outer) {
+    this.statement = statement;
+    this.outer = outer;
+  }
+
+  Bound bind(Query.Select select, List<Term.Ordering> ordering) {
+    Block block = new Block(statement, select.windows());
+    FromBinder.Rows from = new FromBinder(block, outer).bind(select.from());
+    Scope scope = outer.inner(from.names());
+    Stage stage = new Stage(block, from.rel());
+    if (select.where() != null) {
+      stage.filter(new TermBinder(block, scope, "WHERE").condition(select.where()));
+    }
+    SelectList list = SelectList.bind(select.items(), new TermBinder(block, scope, "SELECT"));
+    Expr having =
+        select.having() == null
+            ? Expr.Literal.TRUE
+            : new TermBinder(block, scope, "HAVING").condition(select.having());
+    List<SortKey> order = list.order(ordering, new TermBinder(block, scope, "ORDER BY"));
+    List<Expr> distinctOn = new ArrayList<>();
+    if (select.distinctOn() != null) {
+      TermBinder terms = new TermBinder(block, scope, "DISTINCT ON");
+      select.distinctOn().forEach(term -> distinctOn.add(list.resolve(term, terms)));
+    }
+    List<List<Expr>> sets = groupingSets(select, list, new TermBinder(block, scope, "GROUP BY"));
+    if (!sets.isEmpty()) {
+      stage = new Grouping(block, from.names()).group(stage, sets);
+      stage.filter(having);
+    }
+    if (block.hasRowFunction() && list.values().stream().anyMatch(block::readsWindow)) {
+      throw Tokens.unsupported("a set-returning function beside a window function");
+    }
+    if (select.distinctOn() != null && distinctOn.isEmpty()) {
+      return distinct(stage, list, order);
+    }
+    return output(stage, list, order, distinctOn);
+  }
+
+  /** Empty if the query is not grouped. */
+  private static List<List<Expr>> groupingSets(
+      Query.Select select, SelectList list, TermBinder terms) {
+    Block block = terms.block();
+    if (select.groupingSets().isEmpty()) {
+      boolean total =
+          select.having() != null || !block.aggregates().isEmpty() || !block.groupings().isEmpty();
+      return total ? List.of(List.of()) : List.of();
+    }
+    return select.groupingSets().stream()
+        .map(set -> set.stream().map(term -> groupKey(term, list, terms)).toList())
+        .toList();
+  }
+
+  /** Unlike in ORDER BY, a name is an input column first and an output only then. */
+  private static Expr groupKey(Term term, SelectList list, TermBinder terms) {
+    boolean input =
+        term instanceof Term.Name name
+            && Names.find(terms.scope().names().columns(), name.column()) != null;
+    Expr key = input ? terms.bind(term) : list.resolve(term, terms);
+    if (terms.block().readsAggregate(key)) {
+      throw Errors.grouping("aggregate functions are not allowed in GROUP BY");
+    }
+    if (terms.block().readsWindow(key)) {
+      throw Errors.windowing("window functions are not allowed in GROUP BY");
+    }
+    return key;
+  }
+
+  private Bound distinct(Stage stage, SelectList list, List<SortKey> order) {
+    List<Expr> written = Expr.map(list.values(), Bound::typed);
+    List<Expr> values = Expr.map(written, stage::take);
+    Bound rows = new QueryBinder(statement).distinct(new Bound(stage.rel(), values, list.names()));
+    List<SortKey> keys =
+        SortKey.map(
+            order,
+            key -> {
+              if (!written.contains(key)) {
+                throw Errors.badReference(
+                    "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+              }
+              return rows.outputs().get(written.indexOf(key));
+            });
+    return new Bound(sorted(rows.rel(), keys), rows.outputs(), rows.names());
+  }
+
+  private Bound output(Stage stage, SelectList list, List<SortKey> order, List<Expr> distinctOn) {
+    List<Expr> values = new ArrayList<>(Expr.map(list.values(), stage::take));
+    List<Def<Expr>> computed = new ArrayList<>();
+    List<SortKey> keys = SortKey.map(order, key -> once(stage.take(key), values, computed));
+    List<Expr> partition = Expr.map(distinctOn, key -> once(stage.take(key), values, computed));
+    Rel rel = computed.isEmpty() ? stage.rel() : new Rel.Extend(stage.rel(), computed);
+    if (!partition.isEmpty()) {
+      rel = firstOfEach(rel, partition, keys);
+    }
+    return new Bound(sorted(rel, keys), values, list.names());
+  }
+
+  /**
+   * A sort key as a variable, which the outputs that equal it share: random() sorts as it shows.
+   */
+  private Expr once(Expr key, List<Expr> outputs, List<Def<Expr>> computed) {
+    if (key instanceof Expr.Ref) {
+      return key;
+    }
+    for (Def<Expr> def : computed) {
+      if (def.value().equals(key)) {
+        return def.variable();
+      }
+    }
+    Def<Expr> def = statement.variables().define(key);
+    computed.add(def);
+    outputs.replaceAll(output -> output.equals(key) ? def.variable() : output);
+    return def.variable();
+  }
+
+  private Rel firstOfEach(Rel rel, List<Expr> partition, List<SortKey> order) {
+    List<Expr> sorted = SortKey.values(order);
+    List<Expr> leading = sorted.stream().takeWhile(partition::contains).toList();
+    if (leading.size() < sorted.size() && !leading.containsAll(partition)) {
+      throw Errors.badReference(
+          "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+    }
+    Def<WindowCall> number = new Def<>(statement.variables().fresh(Type.INT8), Exprs.rowNumber());
+    List<SortKey> within = order.subList(leading.size(), order.size());
+    return new Rel.Filter(
+        new Rel.Window(rel, partition, within, List.of(number)),
+        Exprs.call("=", number.variable(), Exprs.bigint(1)));
+  }
+
+  private static Rel sorted(Rel rel, List<SortKey> keys) {
+    return keys.isEmpty() ? rel : new Rel.Sort(rel, keys);
+  }
+}

@@ -1,0 +1,139 @@
+package winnow.sql;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Set;
+import winnow.exec.Typing;
+import winnow.plan.Expr;
+import winnow.row.SqlState;
+import winnow.row.Type;
+import winnow.row.WinnowException;
+import winnow.sql.rel.Exprs;
+import winnow.sql.syntax.Query;
+import winnow.sql.syntax.Term;
+import winnow.sql.syntax.Tokens;
+
+/**
+ * Gives an expression its columns and types. The rules of each operator are {@link Typing}'s.
+ *
+ * @param clause where the expression stands, in the words of PostgreSQL's messages
+ */
+record TermBinder(Block block, Scope scope, String clause) {
+  private static final int MAX_WHOLE_DIGITS = 131_072;
+  private static final int MAX_FRACTION_DIGITS = 16_383;
+  private static final Set<String> COLLATIONS = Set.of("C", "POSIX", "default", "ucs_basic");
+
+  List<Expr> bindAll(List<Term> terms) {
+    return terms.stream().map(this::bind).toList();
+  }
+
+  Expr condition(Term term) {
+    Expr value = bind(term);
+    if (!Bound.isUntyped(value) && !value.type().equals(Type.BOOL)) {
+      throw new WinnowException(
+          SqlState.DATATYPE_MISMATCH,
+          "argument of %s must be type boolean, not type %s"
+              .formatted(clause, value.type().kind().sqlName()));
+    }
+    return learn(Typing.coerce(value, Type.BOOL));
+  }
+
+  Expr learn(Expr expr) {
+    return block.statement().parameters().learnFrom(expr);
+  }
+
+  Expr bind(Term term) {
+    block.statement().variables().countNodes(1);
+    return switch (term) {
+      case Term.Null _ -> new Expr.Untyped(null);
+      case Term.Truth(boolean value) -> value ? Expr.Literal.TRUE : Expr.Literal.FALSE;
+      case Term.Numeral(String text) -> number(text);
+      case Term.Text(String text) -> new Expr.Untyped(text);
+      case Term.Parameter(int number) ->
+          scope.arguments() == null
+              ? block.statement().parameters().use(number - 1)
+              : block.statement().variables().copy(scope.arguments().get(number - 1));
+      case Term.Name name -> scope.column(name);
+      case Term.Cast cast -> learn(Typing.cast(bind(cast.operand()), Types.resolve(cast.type())));
+      case Term.Collate collate -> collated(collate);
+      case Term.Operator operator -> learn(new Comparisons(this).operator(operator));
+      case Term.In in -> learn(new Comparisons(this).in(in));
+      case Term.Quantified quantified -> learn(new Comparisons(this).quantified(quantified));
+      case Term.Call call -> learn(new CallBinder(this).bind(call));
+      case Term.Case choice -> learn(choice(choice));
+      case Term.Subquery subquery -> block.once(term, scope, () -> scalar(subquery));
+      case Term.Exists(Query query) ->
+          block.once(
+              term, scope, () -> block.want(new Block.Exists(subquery(query).rel()), Type.BOOL));
+      case Term.Star _, Term.Row _, Term.FieldOf _ -> throw Tokens.unsupported("a row as a value");
+      case Term.Array _, Term.ArrayOf _, Term.Subscript _ ->
+          throw Tokens.unsupported("an array outside ANY, ALL and unnest");
+    };
+  }
+
+  Bound subquery(Query query) {
+    return new QueryBinder(block.statement()).bind(query, scope);
+  }
+
+  private Expr scalar(Term.Subquery written) {
+    Bound query = subquery(written.query());
+    if (query.outputs().size() != 1) {
+      throw Errors.syntax("subquery must return only one column");
+    }
+    block.nameColumn(written, query.names().getFirst());
+    Expr value = Bound.typed(query.outputs().getFirst());
+    return block.want(new Block.Scalar(query.rel(), value), value.type());
+  }
+
+  /** The narrowest of integer, bigint and numeric that holds it. */
+  private static Expr number(String text) {
+    BigDecimal value;
+    try {
+      value = text.length() > MAX_WHOLE_DIGITS ? null : new BigDecimal(text);
+    } catch (NumberFormatException hugeExponent) {
+      value = null;
+    }
+    if (value == null
+        || (long) value.precision() - value.scale() > MAX_WHOLE_DIGITS
+        || value.scale() > MAX_FRACTION_DIGITS) {
+      throw new WinnowException(SqlState.OUT_OF_RANGE, "value overflows numeric format");
+    }
+    int bits = value.unscaledValue().bitLength();
+    if (bits >= Long.SIZE || text.chars().anyMatch(c -> c == '.' || c == 'e' || c == 'E')) {
+      return Expr.Literal.of(value);
+    }
+    return Expr.Literal.of(value.longValueExact(), bits < Integer.SIZE ? Type.INT4 : Type.INT8);
+  }
+
+  private Expr collated(Term.Collate collate) {
+    if (!COLLATIONS.contains(collate.collation())) {
+      throw Tokens.unsupported("collation \"" + collate.collation() + "\"");
+    }
+    Expr value = bind(collate.operand());
+    if (!value.type().kind().isText()) {
+      throw new WinnowException(
+          SqlState.DATATYPE_MISMATCH,
+          "collations are not supported by type " + value.type().kind().sqlName());
+    }
+    return value;
+  }
+
+  private Expr choice(Term.Case choice) {
+    List<Expr> conditions;
+    if (choice.subject() == null) {
+      conditions = bindAll(choice.conditions());
+    } else {
+      Expr subject = Bound.typed(bind(choice.subject()));
+      if (Exprs.isVolatile(subject)) {
+        throw Tokens.unsupported("a random value between CASE and WHEN");
+      }
+      conditions =
+          Expr.map(
+              bindAll(choice.conditions()),
+              value -> Exprs.call("=", block.statement().variables().copy(subject), value));
+    }
+    List<Expr> results = bindAll(choice.results());
+    Expr otherwise = bind(choice.otherwise() == null ? new Term.Null() : choice.otherwise());
+    return Typing.caseOf(conditions, results, otherwise);
+  }
+}

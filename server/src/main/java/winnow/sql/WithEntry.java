@@ -1,0 +1,54 @@
+package winnow.sql;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import winnow.plan.Expr;
+import winnow.plan.Expr.Ref;
+import winnow.sql.rel.Rel;
+import winnow.sql.rel.Variables;
+import winnow.sql.syntax.Query;
+import winnow.sql.syntax.Tokens;
+
+/** A query named by WITH. Each use is planned for its own needs, yet all see the same rows. */
+final class WithEntry {
+  private final String name;
+  private @Nullable Bound query;
+  private boolean used;
+
+  WithEntry(String name) {
+    this.name = name;
+  }
+
+  String name() {
+    return name;
+  }
+
+  void define(Query.With written, Bound bound) {
+    List<String> names =
+        Names.of(bound).as(name, written.columns()).columns().stream()
+            .map(Names.Column::name)
+            .toList();
+    query = new Bound(bound.rel(), Expr.map(bound.outputs(), Bound::typed), names);
+  }
+
+  /** The rows, under variables that no other use has. */
+  Bound use(Variables variables) {
+    if (query == null) {
+      throw Tokens.unsupported("a recursive WITH query");
+    }
+    Rel rows;
+    List<Expr> values = query.outputs();
+    if (!used) {
+      query = query.computed(variables);
+      values = query.outputs();
+      rows = query.rel().free().isEmpty() ? variables.rereadable(query.rel(), values) : query.rel();
+      query = new Bound(rows, values, query.names());
+    } else {
+      rows = variables.copy(variables.rereadable(query.rel()));
+    }
+    used = true;
+    List<Ref> renamed = variables.fresh(Expr.types(values));
+    Rel hidden = new Rel.Union(List.of(new Rel.Branch(rows, values)), renamed);
+    return new Bound(hidden, List.copyOf(renamed), query.names());
+  }
+}

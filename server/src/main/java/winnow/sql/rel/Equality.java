@@ -1,0 +1,45 @@
+package winnow.sql.rel;
+
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+import winnow.plan.Expr;
+
+/** A condition that rows can be hashed by: = or IS NOT DISTINCT FROM. */
+record Equality(Expr left, Expr right, boolean nullsMatch) {
+  static @Nullable Equality of(Expr condition) {
+    boolean nullsMatch = Exprs.isCall(condition, "is not distinct from");
+    if (!nullsMatch && !Exprs.isCall(condition, "=")) {
+      return null;
+    }
+    return new Equality(condition.operands().get(0), condition.operands().get(1), nullsMatch);
+  }
+
+  /** The equality, turned so that each side reads its own variables and none of the other's. */
+  static @Nullable Equality between(Expr condition, BitSet lefts, BitSet rights) {
+    Equality equality = of(condition);
+    if (equality == null || Exprs.isVolatile(condition)) {
+      return null;
+    }
+    if (equality.separates(lefts, rights)) {
+      return equality;
+    }
+    return equality.separates(rights, lefts) ? equality.turned() : null;
+  }
+
+  Equality turned() {
+    return new Equality(/* left= */ right, /* right= */ left, nullsMatch);
+  }
+
+  Expr condition() {
+    return nullsMatch ? Exprs.same(left, right) : Exprs.call("=", left, right);
+  }
+
+  private boolean separates(BitSet lefts, BitSet rights) {
+    BitSet first = Exprs.reads(left);
+    BitSet second = Exprs.reads(right);
+    return first.intersects(lefts)
+        && !first.intersects(rights)
+        && second.intersects(rights)
+        && !second.intersects(lefts);
+  }
+}

@@ -1,0 +1,134 @@
+package winnow.sql.rel;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import winnow.exec.Typing;
+import winnow.plan.AggregateCall;
+import winnow.plan.Expr;
+import winnow.plan.Expr.Ref;
+import winnow.plan.WindowCall;
+import winnow.row.Type;
+import winnow.sql.rel.Rel.Def;
+
+/** Builds and inspects expressions over variables. */
+public final class Exprs {
+  private static final Set<String> VOLATILE =
+      Set.of("random", "gen_random_uuid", "clock_timestamp");
+  private static final Set<String> NULL_ON_NULL =
+      Set.of("=", "<>", "<", "<=", ">", ">=", "+", "-", "*", "/", "like", "ilike", "not");
+
+  private Exprs() {}
+
+  public static Expr call(String name, Expr... arguments) {
+    return Typing.call(name, List.of(arguments));
+  }
+
+  public static Expr bigint(long value) {
+    return Expr.Literal.of(value, Type.INT8);
+  }
+
+  public static Expr same(Expr left, Expr right) {
+    return call("is not distinct from", left, right);
+  }
+
+  public static Expr when(Expr condition, Expr result, Expr otherwise) {
+    return Typing.caseOf(List.of(condition), List.of(result), otherwise);
+  }
+
+  public static AggregateCall aggregate(String name, Expr... arguments) {
+    return Typing.aggregate(name, List.of(arguments), false, Expr.Literal.TRUE, List.of());
+  }
+
+  public static WindowCall rowNumber() {
+    return Typing.window("row_number", List.of(), Expr.Literal.TRUE, WindowCall.Frame.DEFAULT);
+  }
+
+  /** Whether the expression calls this function. */
+  public static boolean isCall(Expr expr, String function) {
+    return expr instanceof Expr.Call call && call.function().equals(function);
+  }
+
+  public static BitSet reads(Expr expr) {
+    return reads(List.of(expr));
+  }
+
+  public static BitSet reads(List<? extends Expr> exprs) {
+    BitSet variables = new BitSet();
+    exprs.forEach(expr -> addReads(expr, variables));
+    return variables;
+  }
+
+  private static void addReads(Expr expr, BitSet into) {
+    if (expr instanceof Ref ref) {
+      into.set(ref.index());
+    } else if (!(expr instanceof Expr.Literal)) {
+      expr.operands().forEach(operand -> addReads(operand, into));
+    }
+  }
+
+  public static boolean readsAny(Expr expr, BitSet variables) {
+    return reads(expr).intersects(variables);
+  }
+
+  public static boolean readsOnly(Expr expr, BitSet variables) {
+    BitSet rest = reads(expr);
+    rest.andNot(variables);
+    return rest.isEmpty();
+  }
+
+  /** Replaces the variables that have a value here, and keeps the rest. */
+  public static Expr replace(Expr expr, Map<Integer, Expr> values) {
+    return expr instanceof Ref ref
+        ? values.getOrDefault(ref.index(), ref)
+        : expr.mapOperands(operand -> replace(operand, values));
+  }
+
+  static Map<Integer, Expr> values(List<Def<Expr>> defs) {
+    Map<Integer, Expr> values = new HashMap<>();
+    defs.forEach(def -> values.put(def.variable().index(), def.value()));
+    return values;
+  }
+
+  static Map<Integer, Expr> values(List<Ref> variables, List<? extends Expr> exprs) {
+    Map<Integer, Expr> values = new HashMap<>();
+    for (int i = 0; i < variables.size(); i++) {
+      values.put(variables.get(i).index(), exprs.get(i));
+    }
+    return values;
+  }
+
+  /** Whether it may give another value each time, so that it must be neither moved nor copied. */
+  public static boolean isVolatile(Expr expr) {
+    return (expr instanceof Expr.Call call && VOLATILE.contains(call.function()))
+        || expr.operands().stream().anyMatch(Exprs::isVolatile);
+  }
+
+  static int size(Expr expr) {
+    int size = 1;
+    for (Expr operand : expr.operands()) {
+      size += size(operand);
+    }
+    return size;
+  }
+
+  /** Whether a condition surely fails when all these variables are NULL. */
+  static boolean rejectsNulls(Expr condition, BitSet variables) {
+    return followsNull(
+        isCall(condition, "is not null") ? condition.operands().getFirst() : condition, variables);
+  }
+
+  private static boolean followsNull(Expr expr, BitSet variables) {
+    return switch (expr) {
+      case Ref ref -> variables.get(ref.index());
+      case Expr.Cast cast -> followsNull(cast.operand(), variables);
+      case Expr.In in -> !in.list().isEmpty() && followsNull(in.operand(), variables);
+      case Expr.Call call ->
+          NULL_ON_NULL.contains(call.function())
+              && call.arguments().stream().anyMatch(each -> followsNull(each, variables));
+      default -> false;
+    };
+  }
+}
