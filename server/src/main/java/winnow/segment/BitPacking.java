@@ -40,6 +40,23 @@ final class BitPacking {
     return (long) LONGS.get(bytes, at);
   }
 
+  static void putWord(byte[] bytes, int at, long word) {
+    LONGS.set(bytes, at, word);
+  }
+
+  /** The first bytes, 8 at most, as a word that ends in zeros. It needs no slack. */
+  static long leading(byte[] source, int from, int length) {
+    int bytes = Math.clamp(length, 0, Long.BYTES);
+    if (from + Long.BYTES <= source.length) {
+      return word(source, from) & mask(Byte.SIZE * bytes);
+    }
+    long value = 0;
+    for (int i = bytes - 1; i >= 0; i--) {
+      value = (value << Byte.SIZE) | (source[from + i] & 0xFF);
+    }
+    return value;
+  }
+
   /** The bits from {@code bit} on, counted from the byte {@code start}; at least 56 of them. */
   static long bitsAt(byte[] bytes, int start, int bit) {
     return word(bytes, start + (bit >>> 3)) >>> (bit & 7);

@@ -8,17 +8,16 @@ import winnow.row.BytesColumn;
  * Reads blocks of byte strings into one column.
  *
  * <pre>
- * block  = lengths:{@link LongBlock} (RAW bytes | PLANES longest:byte plane*)
- * plane  = width:byte (width = 8: byte* | alphabet:byte[2^width] packed)
+ * block = lengths:{@link LongBlock} (RAW bytes | WORDS count:byte words*)
+ * words = {@link WordPacking} packed
  * </pre>
  *
- * <p>Plane p holds byte p of every row, as a place in the alphabet of that position. So a shared
- * prefix, a separator or a date costs nothing, a digit or hex digit four bits, and one row is still
- * read without its neighbours.
+ * <p>The n-th {@code words} holds the n-th 8 bytes of every row, each at the same width, so one row
+ * is read without its neighbours.
  */
 final class BytesBlock {
   static final byte RAW = 0;
-  static final byte PLANES = 1;
+  static final byte WORDS = 1;
 
   private final Selection rows;
   private final int[] starts;
@@ -48,7 +47,7 @@ final class BytesBlock {
       copyRaw(
           block, header.end() + 1 + skipped * lengths[skipped], lengths, skipped, first, from, to);
     } else {
-      copyPlanes(block, header.end() + 1, first, blockRows, from, to);
+      copyWords(block, header.end() + 1, first, blockRows, from, to);
     }
   }
 
@@ -71,7 +70,7 @@ final class BytesBlock {
 
   /** Makes room for the first places, and for the rest if they are alike. */
   private void reserve(int places) {
-    int needed = starts[places];
+    int needed = starts[places] + BitPacking.SLACK_BYTES;
     if (needed > data.length) {
       long likely = (long) needed * rows.count() / places;
       data =
@@ -98,31 +97,76 @@ final class BytesBlock {
     }
   }
 
-  private void copyPlanes(byte[] block, int start, int first, int blockRows, int from, int to) {
+  /** Last words first: what one spills into the next rows is then overwritten by their first. */
+  private void copyWords(byte[] block, int start, int first, int blockRows, int from, int to) {
     int[] offsets = rows.offsets();
+    int[] places = starts;
     byte[] out = data;
-    int longest = block[start] & 0xFF;
-    int at = start + 1;
-    for (int position = 0; position < longest; position++) {
-      int width = block[at++];
-      if (width == Byte.SIZE) {
-        for (int i = from; i < to; i++) {
-          if (starts[i] + position < starts[i + 1]) {
-            out[starts[i] + position] = block[at + offsets[i] - first];
-          }
-        }
-      } else {
-        int alphabet = at;
-        int mask = (1 << width) - 1;
-        at += mask + 1;
-        for (int i = from; i < to; i++) {
-          if (starts[i] + position < starts[i + 1]) {
-            int code = (int) BitPacking.bitsAt(block, at, (offsets[i] - first) * width) & mask;
-            out[starts[i] + position] = block[alphabet + code];
-          }
+    int[] words = locateWords(block, start, blockRows);
+    for (int word = words.length - 1; word >= 0; word--) {
+      WordPacking packing = WordPacking.get(block, words[word]);
+      int packed = words[word] + WordPacking.BYTES;
+      int width = packing.width();
+      for (int i = from; i < to; i++) {
+        int at = places[i] + word * Long.BYTES;
+        if (at < places[i + 1]) {
+          long bits = BitPacking.bitsAt(block, packed, (offsets[i] - first) * width);
+          BitPacking.putWord(out, at, packing.unpack(bits));
         }
       }
-      at += BitPacking.bytesFor(blockRows, width);
     }
+  }
+
+  /**
+   * Narrows the rows of a block down to a few that may hold a value, by its most telling word.
+   *
+   * @param found has room for all of them
+   */
+  static Selection candidates(
+      byte[] block, int first, int blockRows, byte[] value, Selection rows, int[] found) {
+    int start = new LongBlock(block, blockRows).end();
+    if (block[start] == RAW) {
+      return rows;
+    }
+    int[] words = locateWords(block, start + 1, blockRows);
+    int bestWidth = 0;
+    int packed = 0;
+    long wanted = 0;
+    long compared = 0;
+    for (int word = 0; word * Long.BYTES < value.length; word++) {
+      if (word == words.length) {
+        return Selection.NONE;
+      }
+      WordPacking packing = WordPacking.get(block, words[word]);
+      int left = Math.min(Long.BYTES, value.length - word * Long.BYTES);
+      long present = BitPacking.mask(Byte.SIZE * left);
+      long bytes = BitPacking.leading(value, word * Long.BYTES, left);
+      if ((packing.unpack(packing.pack(bytes)) & present) != bytes) {
+        return Selection.NONE;
+      }
+      long telling = Long.compress(present, packing.varying());
+      if (Long.bitCount(telling) > Long.bitCount(compared)) {
+        bestWidth = packing.width();
+        packed = words[word] + WordPacking.BYTES;
+        wanted = packing.pack(bytes) & telling;
+        compared = telling;
+      }
+    }
+    int count = 0;
+    for (int row = rows.first() - first, end = rows.end() - first; row < end; row++) {
+      if ((BitPacking.bitsAt(block, packed, row * bestWidth) & compared) == wanted) {
+        found[count++] = first + row;
+      }
+    }
+    return rows.only(found, 0, count);
+  }
+
+  private static int[] locateWords(byte[] block, int start, int blockRows) {
+    int[] words = new int[block[start]];
+    for (int word = 0, at = start + 1; word < words.length; word++) {
+      words[word] = at;
+      at += WordPacking.BYTES + BitPacking.bytesFor(blockRows, WordPacking.get(block, at).width());
+    }
+    return words;
   }
 }

@@ -80,8 +80,18 @@ final class ColumnSieve {
   Selection select(Selection rows) {
     int position = index.blockAt(rows.first());
     Block block = index.blocks().get(position);
-    if (!isPacked(position) || rows.end() > block.end()) {
+    if (rows.end() > block.end()) {
       return keep(rows, condition, column.read(rows));
+    }
+    if (!isPacked(position)) {
+      Selection likely = rows;
+      if (condition instanceof Condition.AnyBytes(_, List<byte[]> values) && values.size() == 1) {
+        byte[] bytes = column.chunks().borrow(block.chunk());
+        likely =
+            BytesBlock.candidates(
+                bytes, block.first(), block.rows(), values.getFirst(), rows, PLACES.get());
+      }
+      return keep(likely, condition, column.read(likely));
     }
     if (!onPacked.passesAny(block.min(), block.max())) {
       int[] listed = passingOutliers;

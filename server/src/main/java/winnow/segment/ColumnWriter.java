@@ -118,7 +118,7 @@ final class ColumnWriter {
       values = normalized(read(Math.min(windowEnd(), written + wanted)));
       for (int from = 0, to; from < values.size(); from = to) {
         int[] offsets = values.offsets();
-        to = from + 1;
+        to = offsets[values.size()] - offsets[from] <= BLOCK_BYTES ? values.size() : from + 1;
         while (to < values.size() && offsets[to + 1] - offsets[from] <= BLOCK_BYTES) {
           to++;
         }

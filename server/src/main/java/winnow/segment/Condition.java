@@ -21,24 +21,32 @@ public sealed interface Condition {
     boolean passesAny(long min, long max);
 
     boolean passesAll(long min, long max);
-
-    @Override
-    default int test(Column values, int[] places) {
-      LongColumn longs = (LongColumn) values;
-      int count = 0;
-      for (int row = 0; row < longs.size(); row++) {
-        places[count] = row;
-        count += passes(longs.values()[row]) ? 1 : 0;
-      }
-      return withoutNulls(longs, places, count);
-    }
   }
 
   /** From {@code low} to {@code high}, both included. None passes if low is the greater. */
   record Between(int column, long low, long high) implements OnLongs {
     @Override
+    public int test(Column tested, int[] places) {
+      long[] values = ((LongColumn) tested).values();
+      long shift = Long.MIN_VALUE - low;
+      long top = high + shift;
+      int count = 0;
+      for (int row = 0, rows = low <= high ? tested.size() : 0; row < rows; row++) {
+        places[count] = row;
+        count += greater(values[row] + shift, top) ^ 1;
+      }
+      return withoutNulls(tested, places, count);
+    }
+
+    /** 1 or 0, with no branch for the processor to guess at. */
+    private static int greater(long a, long b) {
+      long difference = b - a;
+      return (int) ((difference ^ ((b ^ a) & (difference ^ b))) >>> 63);
+    }
+
+    @Override
     public boolean passes(long value) {
-      return low <= high && Long.compareUnsigned(value - low, high - low) <= 0;
+      return low <= value && value <= high;
     }
 
     @Override
@@ -54,6 +62,26 @@ public sealed interface Condition {
 
   /** One of these ascending, distinct longs. */
   record AnyLong(int column, long[] values) implements OnLongs {
+    @Override
+    public int test(Column tested, int[] places) {
+      long[] longs = ((LongColumn) tested).values();
+      long hashes = 0;
+      for (int i = 0; i < values.length && hashes != -1; i++) {
+        hashes |= bitOf(values[i]);
+      }
+      int count = 0;
+      for (int row = 0, rows = tested.size(); row < rows; row++) {
+        if ((hashes & bitOf(longs[row])) != 0 && passes(longs[row])) {
+          places[count++] = row;
+        }
+      }
+      return withoutNulls(tested, places, count);
+    }
+
+    private static long bitOf(long value) {
+      return 1L << ((value * 0x9E3779B97F4A7C15L) >>> 58);
+    }
+
     @Override
     public boolean passes(long value) {
       return Arrays.binarySearch(values, value) >= 0;
@@ -126,10 +154,15 @@ public sealed interface Condition {
   }
 
   private static int withoutNulls(Column values, int[] places, int count) {
+    boolean[] nulls =
+        values instanceof LongColumn longs ? longs.nulls() : ((BytesColumn) values).nulls();
+    if (nulls == null) {
+      return count;
+    }
     int kept = 0;
     for (int i = 0; i < count; i++) {
       places[kept] = places[i];
-      kept += values.isNull(places[i]) ? 0 : 1;
+      kept += nulls[places[i]] ? 0 : 1;
     }
     return kept;
   }

@@ -57,10 +57,11 @@ final class DictionaryBuilder {
   }
 
   private int codeOf(byte[] source, int from, int length) {
-    long head = leading(source, from, Math.min(length, Long.BYTES));
+    long head = BitPacking.leading(source, from, length);
     long tail =
         length <= SHORT_BYTES
-            ? ((long) length << 32) | leading(source, from + Long.BYTES, length - Long.BYTES)
+            ? ((long) length << 32)
+                | BitPacking.leading(source, from + Long.BYTES, length - Long.BYTES)
             : (0xFFL << 32) | (ValueFilter.hash(source, from, length) >>> 32);
     int mask = slots.length - 1;
     int slot = slotOf(head, tail) & mask;
@@ -119,20 +120,5 @@ final class DictionaryBuilder {
 
   private static int slotOf(long head, long tail) {
     return (int) (ValueFilter.hash(head + tail * 0x9E3779B97F4A7C15L) >>> 40) * SLOT_LONGS;
-  }
-
-  /** Up to 8 bytes as a number; 0 for none. */
-  private static long leading(byte[] source, int from, int length) {
-    if (length <= 0) {
-      return 0;
-    }
-    if (from + Long.BYTES <= source.length) {
-      return BitPacking.word(source, from) & BitPacking.mask(Byte.SIZE * length);
-    }
-    long value = 0;
-    for (int i = length - 1; i >= 0; i--) {
-      value = (value << Byte.SIZE) | (source[from + i] & 0xFF);
-    }
-    return value;
   }
 }

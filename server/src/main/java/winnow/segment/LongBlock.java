@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class LongBlock {
   static final int HEADER_BYTES = 20;
   static final int OUTLIER_BYTES = 10;
+  private static final int LOAD_BITS = 56;
 
   private final byte[] bytes;
   private final int width;
@@ -68,7 +69,16 @@ final class LongBlock {
     int bits = width;
     int low = (int) mask;
     int first = (int) base;
-    for (int i = at, end = at + to - from, bit = from * bits; i < end; i++, bit += bits) {
+    int bit = from * bits;
+    int i = at;
+    int end = at + to - from;
+    for (int bulk = 3 * bits <= LOAD_BITS ? end - 2 : i; i < bulk; i += 3, bit += 3 * bits) {
+      long three = BitPacking.bitsAt(packed, HEADER_BYTES, bit);
+      out[i] = first + ((int) three & low);
+      out[i + 1] = first + ((int) (three >>> bits) & low);
+      out[i + 2] = first + ((int) (three >>> (2 * bits)) & low);
+    }
+    for (; i < end; i++, bit += bits) {
       out[i] = first + ((int) BitPacking.bitsAt(packed, HEADER_BYTES, bit) & low);
     }
   }
@@ -134,7 +144,7 @@ final class LongBlock {
       return 0;
     }
     // Several codes are compared at once: a lane's top bit stays clear only if the lane is zero.
-    int lanes = 56 / width;
+    int lanes = LOAD_BITS / width;
     long ones = BitPacking.mask(lanes * width) / mask;
     long tops = ones << (width - 1);
     long lows = tops - ones;
@@ -164,7 +174,13 @@ final class LongBlock {
       int at,
       int end) {
     int next = bit;
-    for (int i = at; i < end; i++, next += width) {
+    int i = at;
+    for (int bulk = 2 * width <= LOAD_BITS ? end - 1 : i; i < bulk; i += 2, next += 2 * width) {
+      long two = BitPacking.bitsAt(bytes, HEADER_BYTES, next);
+      out[i] = base + step * (two & mask);
+      out[i + 1] = base + step * ((two >>> width) & mask);
+    }
+    for (; i < end; i++, next += width) {
       out[i] = base + step * (BitPacking.bitsAt(bytes, HEADER_BYTES, next) & mask);
     }
   }
