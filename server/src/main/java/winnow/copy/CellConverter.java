@@ -1,0 +1,113 @@
+package winnow.copy;
+
+import java.time.ZoneId;
+import java.util.Arrays;
+import winnow.row.Batch;
+import winnow.row.BytesColumn;
+import winnow.row.Column;
+import winnow.row.ColumnBuilder;
+import winnow.row.Field;
+import winnow.row.Type;
+import winnow.row.WinnowException;
+import winnow.value.Bytes;
+import winnow.value.ValueReader;
+
+/** Turns cells into checked rows, a column at a time, which keeps each loop's branches regular. */
+final class CellConverter {
+  private final Target target;
+  private final boolean binary;
+  private final ValueReader[] readers;
+
+  CellConverter(Target target, boolean binary, ZoneId zone) {
+    this.target = target;
+    this.binary = binary;
+    readers = new ValueReader[target.width()];
+    for (int column = 0; column < readers.length; column++) {
+      Type type = target.field(column).type();
+      readers[column] = binary ? ValueReader.binary(type) : ValueReader.text(type, zone);
+    }
+  }
+
+  Batch convert(byte[] bytes, Cells cells) {
+    Column[] columns = new Column[target.table().fields().size()];
+    try {
+      for (int column = 0; column < readers.length; column++) {
+        Type type = target.field(column).type();
+        columns[target.position(column)] =
+            cells.ascii && type.kind().isText() && type.precision() == Type.ANY
+                ? copy(bytes, cells, column)
+                : read(bytes, cells, column);
+      }
+    } catch (WinnowException someError) {
+      throwFirstError(bytes, cells);
+      throw someError;
+    }
+    for (int position = 0; position < columns.length; position++) {
+      if (columns[position] == null) {
+        columns[position] =
+            Column.allNull(target.table().fields().get(position).type(), cells.rows);
+      }
+    }
+    Batch rows = new Batch(cells.rows, Arrays.asList(columns));
+    target.check(rows, 0, row -> cells.lines[row]);
+    return rows;
+  }
+
+  private Column read(byte[] bytes, Cells cells, int column) {
+    ColumnBuilder builder = new ColumnBuilder(target.field(column).type().form(), cells.rows);
+    ValueReader reader = readers[column];
+    int[] starts = cells.starts;
+    int[] ends = cells.ends;
+    int width = cells.width;
+    for (int cell = column, end = cells.rows * width; cell < end; cell += width) {
+      if (starts[cell] == Cells.NULL) {
+        builder.addNull();
+      } else {
+        reader.read(bytes, starts[cell], ends[cell], builder);
+      }
+    }
+    return builder.build();
+  }
+
+  /** Text that needs no check. */
+  private static Column copy(byte[] bytes, Cells cells, int column) {
+    int rows = cells.rows;
+    int width = cells.width;
+    int[] starts = cells.starts;
+    int[] offsets = new int[rows + 1];
+    boolean[] nulls = null;
+    for (int row = 0, cell = column, size = 0; row < rows; row++, cell += width) {
+      if (starts[cell] == Cells.NULL) {
+        nulls = nulls == null ? new boolean[rows] : nulls;
+        nulls[row] = true;
+      } else {
+        size += cells.ends[cell] - starts[cell];
+      }
+      offsets[row + 1] = size;
+    }
+    byte[] data = new byte[offsets[rows]];
+    for (int row = 0, cell = column; row < rows; row++, cell += width) {
+      if (starts[cell] != Cells.NULL) {
+        System.arraycopy(bytes, starts[cell], data, offsets[row], offsets[row + 1] - offsets[row]);
+      }
+    }
+    return new BytesColumn(data, offsets, nulls, rows);
+  }
+
+  private void throwFirstError(byte[] bytes, Cells cells) {
+    for (int cell = 0; cell < cells.rows * cells.width; cell++) {
+      Field field = target.field(cell % cells.width);
+      int from = cells.starts[cell];
+      int to = cells.ends[cell];
+      try {
+        if (from != Cells.NULL) {
+          readers[cell % cells.width].read(
+              bytes, from, to, new ColumnBuilder(field.type().form(), 1));
+        }
+      } catch (WinnowException error) {
+        String value = binary ? "" : ": " + Bytes.quoted(bytes, from, to);
+        throw target.locate(error, cells.lines[cell / cells.width], field.name() + value);
+      }
+    }
+  }
+}

@@ -1,0 +1,309 @@
+package winnow.copy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import winnow.row.WinnowException;
+import winnow.value.Bytes;
+
+/**
+ * Splits CSV and PostgreSQL's text format. A row with nothing to undo is scanned eight bytes at a
+ * time; any other is first measured and then decoded, byte by byte.
+ */
+final class LineSplitter implements Splitter {
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long ONES = 0x0101010101010101L;
+  private static final long HIGH_BITS = 0x8080808080808080L;
+  private static final long LOW_BITS = ~HIGH_BITS;
+  private static final int INCOMPLETE = -1;
+
+  private final List<String> columns;
+  private final boolean csv;
+  private final byte delimiter;
+  private final byte quote;
+  private final byte escape;
+  private final byte[] nullText;
+  private final boolean[] forceNull;
+  private final boolean[] forceNotNull;
+  private final boolean forced;
+  private long line;
+  private boolean ended;
+
+  /** Left by {@link #measure}: the row's values, its lines, and where the next row begins. */
+  private int values;
+
+  private int linesInRow;
+  private int nextRow;
+
+  /** Left by the decoders: where the decoded value ends. */
+  private int decodedEnd;
+
+  LineSplitter(CopyOptions options, List<String> columns, long firstLine) {
+    this.columns = columns;
+    csv = options.format() == CopyOptions.Format.CSV;
+    delimiter = options.delimiter();
+    quote = options.quote();
+    escape = csv ? options.escape() : (byte) '\\';
+    nullText = options.nullText().getBytes(UTF_8);
+    forceNull = CopyOptions.covered(options.forceNull(), columns);
+    forceNotNull = CopyOptions.covered(options.forceNotNull(), columns);
+    forced = !options.forceNull().isEmpty() || !options.forceNotNull().isEmpty();
+    line = firstLine;
+  }
+
+  @Override
+  public long line() {
+    return line;
+  }
+
+  @Override
+  public int split(byte[] bytes, int from, int to, boolean last, Cells cells) {
+    int at = from;
+    while (at < to && cells.makeRoom()) {
+      int next = forced || ended || bytes[at] == '\\' ? INCOMPLETE : plainRow(bytes, at, to, cells);
+      if (next == INCOMPLETE) {
+        next = anyRow(bytes, at, to, last, cells);
+        if (next == INCOMPLETE) {
+          break;
+        }
+      }
+      at = next;
+    }
+    return at;
+  }
+
+  /**
+   * Decodes a line with any number of values into {@code names}.
+   *
+   * @return where the next line begins, or a negative number if this one is not whole yet
+   */
+  int header(byte[] bytes, int from, int to, boolean last, List<String> names) {
+    int end = measure(bytes, from, to, last);
+    if (end == INCOMPLETE) {
+      return INCOMPLETE;
+    }
+    for (int at = from; at <= end; ) {
+      int stop = csv ? decodeCsv(bytes, at, end) : decodeText(bytes, at, end);
+      names.add(new String(bytes, at, decodedEnd - at, UTF_8));
+      at = stop + 1;
+    }
+    line += linesInRow;
+    return nextRow;
+  }
+
+  /** Takes a whole row of the right width whose values are bare or in simple quotes. */
+  private int plainRow(byte[] bytes, int from, int to, Cells cells) {
+    int[] starts = cells.starts;
+    int[] ends = cells.ends;
+    int cell = cells.rows * cells.width;
+    int lastCell = cell + cells.width - 1;
+    long delimiters = ONES * delimiter;
+    long specials = ONES * (csv ? quote : escape);
+    int start = from;
+    int marksInValue = 0;
+    long seen = 0;
+    for (int at = from; at < to; at += Long.BYTES) {
+      long word = (long) WORDS.get(bytes, at);
+      seen |= word;
+      long low = word & LOW_BITS;
+      // Each sum carries into a byte's high bit unless the byte is the one sought, or a control.
+      long ordinary =
+          ((low ^ delimiters) + LOW_BITS)
+              & ((low ^ specials) + LOW_BITS)
+              & (low + ONES * (0x80 - '\r' - 1));
+      for (long found = ~(ordinary | word) & HIGH_BITS; found != 0; found &= found - 1) {
+        int stop = at + (Long.numberOfTrailingZeros(found) >>> 3);
+        byte c = bytes[stop];
+        if (stop >= to) {
+          return INCOMPLETE;
+        }
+        if (c == (byte) specials) {
+          marksInValue++;
+          continue;
+        }
+        int next = stop + 1;
+        if (cell < lastCell) {
+          if (c != delimiter) {
+            return INCOMPLETE;
+          }
+        } else if (c == '\r' && next < to && bytes[next] == '\n') {
+          next++;
+        } else if (c != '\n') {
+          return INCOMPLETE;
+        }
+        starts[cell] = start;
+        ends[cell] = stop;
+        if (stop - start == nullText.length && isNullText(bytes, start, stop)) {
+          if (!csv && stop > start && bytes[stop - 1] == escape) {
+            return INCOMPLETE;
+          }
+          starts[cell] = Cells.NULL;
+        } else if (marksInValue > 0) {
+          if (!csv || marksInValue != 2 || !isSimplyQuoted(bytes, start, stop)) {
+            return INCOMPLETE;
+          }
+          starts[cell]++;
+          ends[cell]--;
+        }
+        if (cell++ == lastCell) {
+          cells.ascii &= (seen & HIGH_BITS) == 0;
+          cells.lines[cells.rows++] = line++;
+          return next;
+        }
+        start = next;
+        marksInValue = 0;
+      }
+    }
+    return INCOMPLETE;
+  }
+
+  private boolean isSimplyQuoted(byte[] bytes, int from, int to) {
+    return escape == quote && bytes[from] == quote && bytes[to - 1] == quote;
+  }
+
+  private int anyRow(byte[] bytes, int from, int to, boolean last, Cells cells) {
+    // With rows before it, a row that is not whole, or is malformed, is left for the next call.
+    int end = measure(bytes, from, to, last && cells.rows == 0);
+    if (end == INCOMPLETE) {
+      return INCOMPLETE;
+    }
+    if (ended ? end == from : end - from == 2 && bytes[from] == '\\' && bytes[from + 1] == '.') {
+      ended = true;
+      line++;
+      return nextRow;
+    }
+    if (ended || values != cells.width) {
+      if (cells.rows > 0) {
+        return INCOMPLETE;
+      }
+      throw malformed(bytes, from, end);
+    }
+    int cell = cells.rows * cells.width;
+    for (int column = 0, at = from; column < cells.width; column++, cell++) {
+      boolean bareNull = isBareNull(bytes, at, end);
+      int stop = csv ? decodeCsv(bytes, at, end) : decodeText(bytes, at, end);
+      boolean isNull =
+          bareNull ? !forceNotNull[column] : forceNull[column] && isNullText(bytes, at, decodedEnd);
+      cells.starts[cell] = isNull ? Cells.NULL : at;
+      cells.ends[cell] = decodedEnd;
+      at = stop + 1;
+    }
+    cells.ascii = false;
+    cells.lines[cells.rows++] = line;
+    line += linesInRow;
+    return nextRow;
+  }
+
+  private WinnowException malformed(byte[] bytes, int from, int to) {
+    String problem =
+        ended
+            ? "data after the end-of-data marker \\."
+            : values > columns.size()
+                ? "extra data after last expected column"
+                : "missing data for column \"" + columns.get(values) + "\"";
+    String hint =
+        from == to
+            ? "The line is empty."
+            : values == 1 && !ended ? "Check the FORMAT and the DELIMITER." : null;
+    return new WinnowException(BAD_FORMAT, problem + ": " + Bytes.quoted(bytes, from, to), hint);
+  }
+
+  /** Where the row that begins at {@code from} ends, before its line end. */
+  private int measure(byte[] bytes, int from, int to, boolean last) {
+    values = 1;
+    linesInRow = 1;
+    boolean quoted = false;
+    for (int at = from; at < to; at++) {
+      byte c = bytes[at];
+      if (csv ? quoted && escapes(bytes, at, to) : c == escape) {
+        at++;
+      } else if (csv && c == quote) {
+        quoted = !quoted;
+      } else if (quoted) {
+        linesInRow += c == '\n' ? 1 : 0;
+      } else if (c == delimiter) {
+        values++;
+      } else if (CopyOptions.isLineEnd(c)) {
+        if (c == '\r' && at + 1 == to && !last) {
+          return INCOMPLETE;
+        }
+        nextRow = c == '\r' && at + 1 < to && bytes[at + 1] == '\n' ? at + 2 : at + 1;
+        return at;
+      }
+    }
+    if (last && quoted) {
+      throw new WinnowException(
+          BAD_FORMAT, "unterminated CSV quoted field: " + Bytes.quoted(bytes, from, to));
+    }
+    nextRow = to;
+    return last ? to : INCOMPLETE;
+  }
+
+  private boolean escapes(byte[] bytes, int at, int to) {
+    return bytes[at] == escape
+        && at + 1 < to
+        && (bytes[at + 1] == quote || bytes[at + 1] == escape);
+  }
+
+  /** Decodes one value in place, and returns the position of the delimiter or row end after it. */
+  private int decodeCsv(byte[] bytes, int from, int rowEnd) {
+    int out = from;
+    int at = from;
+    for (boolean quoted = false; at < rowEnd && (quoted || bytes[at] != delimiter); at++) {
+      if (quoted && escapes(bytes, at, rowEnd)) {
+        bytes[out++] = bytes[++at];
+      } else if (bytes[at] == quote) {
+        quoted = !quoted;
+      } else {
+        bytes[out++] = bytes[at];
+      }
+    }
+    decodedEnd = out;
+    return at;
+  }
+
+  /** As {@link #decodeCsv}. */
+  private int decodeText(byte[] bytes, int from, int rowEnd) {
+    int out = from;
+    int at = from;
+    while (at < rowEnd && bytes[at] != delimiter) {
+      int c = bytes[at++];
+      if (c == escape && at < rowEnd) {
+        c = bytes[at++];
+        if (c >= '0' && c <= '7') {
+          c -= '0';
+          for (int more = 2; more > 0 && at < rowEnd && (bytes[at] & ~7) == '0'; more--) {
+            c = c * 8 + bytes[at++] - '0';
+          }
+        } else if (c == 'x' && at < rowEnd && HexFormat.isHexDigit(bytes[at])) {
+          c = HexFormat.fromHexDigit(bytes[at++]);
+          if (at < rowEnd && HexFormat.isHexDigit(bytes[at])) {
+            c = c * 16 + HexFormat.fromHexDigit(bytes[at++]);
+          }
+        } else if (CopyWriter.CONTROL_LETTERS.indexOf(c) >= 0) {
+          c = '\b' + CopyWriter.CONTROL_LETTERS.indexOf(c);
+        }
+      }
+      bytes[out++] = (byte) c;
+    }
+    decodedEnd = out;
+    return at;
+  }
+
+  private boolean isBareNull(byte[] bytes, int from, int rowEnd) {
+    int end = from + nullText.length;
+    return end <= rowEnd
+        && (end == rowEnd || bytes[end] == delimiter)
+        && isNullText(bytes, from, end);
+  }
+
+  private boolean isNullText(byte[] bytes, int from, int to) {
+    return Arrays.equals(bytes, from, to, nullText, 0, nullText.length);
+  }
+}

@@ -1,0 +1,21 @@
+package winnow.copy;
+
+import winnow.row.Batch;
+import winnow.value.ByteSink;
+import winnow.value.ValueWriter;
+
+/** Writes rows as the protocol's DataRow and binary COPY both hold them. */
+public record RowWriter(ValueWriter[] writers) {
+  /** Writes the number of values, and each value behind its length, which is -1 for NULL. */
+  public void write(Batch batch, int row, ByteSink out) {
+    out.putShort(writers.length);
+    for (int column = 0; column < writers.length; column++) {
+      out.putInt(-1);
+      if (!batch.column(column).isNull(row)) {
+        int start = out.size();
+        writers[column].write(batch.column(column), row, out);
+        out.setInt(start - Integer.BYTES, out.size() - start);
+      }
+    }
+  }
+}

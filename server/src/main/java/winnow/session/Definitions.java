@@ -1,0 +1,220 @@
+package winnow.session;
+
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import winnow.ledger.Catalog;
+import winnow.ledger.CatalogCommand;
+import winnow.ledger.Cluster;
+import winnow.ledger.LedgerState;
+import winnow.ledger.Member;
+import winnow.ledger.MemberCommand;
+import winnow.row.SqlState;
+import winnow.row.Table;
+import winnow.row.WinnowException;
+import winnow.session.Roles.Right;
+import winnow.session.Roles.Role;
+import winnow.session.syntax.Statement;
+
+/** Checks one statement that changes tables, roles or the cluster, and makes its commands. */
+final class Definitions {
+  private static final int MAX_COLUMNS = 1600;
+
+  private final Sessions node;
+  private final Session session;
+  private final Changes changes;
+  private final LedgerState state;
+
+  Definitions(Sessions node, Session session) {
+    this.node = node;
+    this.session = session;
+    changes = session.transaction().changes();
+    state = WinnowException.await(node.ledger().read());
+  }
+
+  /** Returns the statement's tag. */
+  String run(Statement.Definition statement) {
+    if (!(statement instanceof Statement.SetPassword own && own.name().equals(session.user()))) {
+      session.requireWriter(Right.ADMIN, "change tables, roles or the cluster");
+    }
+    return switch (statement) {
+      case Statement.CreateTable create -> createTable(create);
+      case Statement.DropTables drop -> dropTables(drop);
+      case Statement.AddColumns add -> addColumns(add);
+      case Statement.CreateRole create -> createRole(create);
+      case Statement.SetPassword set -> {
+        changeRole(set.name(), role -> new Role(role.rights(), verifier(set.password())));
+        yield "ALTER ROLE";
+      }
+      case Statement.DropRoles drop -> dropRoles(drop);
+      case Statement.Grant grant -> grant(grant);
+      case Statement.RemoveNode remove -> alterCluster(removal(remove));
+      case Statement.Tolerate set -> alterCluster(new MemberCommand.SetTolerance(set.nodes()));
+    };
+  }
+
+  private Catalog catalog() {
+    return changes.over(state).catalog();
+  }
+
+  /** Reports something missing or present: a notice under IF [NOT] EXISTS, else an error. */
+  private void skipOrFail(boolean skip, SqlState code, String message) {
+    if (!skip) {
+      throw new WinnowException(code, message);
+    }
+    session.notify(Notice.note(message + ", skipping"));
+  }
+
+  private String createTable(Statement.CreateTable create) {
+    String name = create.name();
+    SqlState exists = SqlState.DUPLICATE_TABLE;
+    if (catalog().tables().containsKey(name)) {
+      skipOrFail(create.ifNotExists(), exists, "relation \"" + name + "\" already exists");
+    } else {
+      checkWidth(create.fields().size());
+      changes.add(
+          new CatalogCommand.CreateTable(name, create.fields(), create.key()),
+          name,
+          create.ifNotExists() ? exists : null);
+    }
+    return "CREATE TABLE";
+  }
+
+  private String dropTables(Statement.DropTables drop) {
+    for (String name : drop.names()) {
+      Table table = table(name, drop.ifExists());
+      if (table != null) {
+        changes.add(new CatalogCommand.DropTable(table.id()), name, SqlState.UNDEFINED_TABLE);
+      }
+    }
+    return "DROP TABLE";
+  }
+
+  private String addColumns(Statement.AddColumns add) {
+    SqlState exists = SqlState.DUPLICATE_COLUMN;
+    for (Statement.NewColumn column : add.columns()) {
+      Table table = table(add.table(), add.ifExists());
+      if (table == null) {
+        break;
+      }
+      String name = column.field().name();
+      if (table.indexOf(name) >= 0) {
+        skipOrFail(
+            column.ifNotExists(),
+            exists,
+            "column \"" + name + "\" of relation \"" + table.name() + "\" already exists");
+      } else {
+        checkWidth(table.fields().size() + 1);
+        changes.add(
+            new CatalogCommand.AddColumn(table.id(), column.field()),
+            table.name(),
+            column.ifNotExists() ? exists : null);
+      }
+    }
+    return "ALTER TABLE";
+  }
+
+  private @Nullable Table table(String name, boolean ifExists) {
+    Table table = catalog().tables().get(name);
+    if (table == null) {
+      skipOrFail(ifExists, SqlState.UNDEFINED_TABLE, "table \"" + name + "\" does not exist");
+    }
+    return table;
+  }
+
+  private static void checkWidth(int columns) {
+    if (columns > MAX_COLUMNS) {
+      throw new WinnowException(
+          new SqlState("54011"), "tables can have at most " + MAX_COLUMNS + " columns");
+    }
+  }
+
+  private String createRole(Statement.CreateRole create) {
+    String name = create.name();
+    if (Roles.find(catalog(), name) != null
+        || EnumSet.allOf(Right.class).stream().anyMatch(right -> right.word().equals(name))) {
+      throw new WinnowException(SqlState.DUPLICATE_OBJECT, "role \"" + name + "\" already exists");
+    }
+    storeRole(name, new Role(Roles.rights(create.rights()), verifier(create.password())));
+    return "CREATE ROLE";
+  }
+
+  private String dropRoles(Statement.DropRoles drop) {
+    for (String name : drop.names()) {
+      if (role(name, drop.ifExists()) != null) {
+        storeRole(name, null);
+      }
+    }
+    return "DROP ROLE";
+  }
+
+  private String grant(Statement.Grant grant) {
+    Set<Right> named = Roles.rights(grant.rights());
+    for (String name : grant.roles()) {
+      changeRole(
+          name,
+          role -> {
+            Set<Right> rights = EnumSet.noneOf(Right.class);
+            rights.addAll(role.rights());
+            if (grant.granted()) {
+              rights.addAll(named);
+            } else {
+              rights.removeAll(named);
+            }
+            return new Role(rights, role.verifier());
+          });
+    }
+    return grant.granted() ? "GRANT ROLE" : "REVOKE ROLE";
+  }
+
+  private @Nullable Role role(String name, boolean ifExists) {
+    Role role = Roles.find(catalog(), name);
+    if (role == null) {
+      skipOrFail(ifExists, SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist");
+    }
+    return role;
+  }
+
+  private void changeRole(String name, UnaryOperator<Role> change) {
+    Role role = role(name, false);
+    if (role != null) {
+      storeRole(name, change.apply(role));
+    }
+  }
+
+  private void storeRole(String name, @Nullable Role role) {
+    boolean keepsAccess = role != null && role.may(Right.ADMIN) && role.verifier() != null;
+    if (name.equals(session.user()) && session.may(Right.ADMIN) && !keepsAccess) {
+      throw new WinnowException(
+          new SqlState("55006"),
+          "an admin cannot remove its own role, rights or password",
+          "Another admin can.");
+    }
+    changes.add(Roles.store(name, role), name, null);
+  }
+
+  private static @Nullable Verifier verifier(@Nullable String password) {
+    return password == null ? null : Verifier.of(password);
+  }
+
+  private MemberCommand removal(Statement.RemoveNode remove) {
+    Cluster cluster = state.cluster();
+    int id = remove.node();
+    if (remove.retire() && cluster.isUp(id)) {
+      throw new WinnowException(
+          SqlState.WRONG_STATE, "node " + id + " is up", "Use ALTER CLUSTER DRAIN NODE.");
+    }
+    if (cluster.active().stream().allMatch(member -> member.id() == id)) {
+      throw new WinnowException(SqlState.WRONG_STATE, "node " + id + " is the last active node");
+    }
+    return new MemberCommand.SetPhase(
+        id, remove.retire() ? Member.Phase.RETIRED : Member.Phase.DRAINING);
+  }
+
+  private String alterCluster(MemberCommand command) {
+    session.transaction().refuseBlock("ALTER CLUSTER");
+    WinnowException.await(node.ledger().propose(command));
+    return "ALTER CLUSTER";
+  }
+}

@@ -1,0 +1,90 @@
+package winnow.session;
+
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import winnow.row.Batch;
+import winnow.row.Batches;
+import winnow.row.Field;
+
+/** A statement with its arguments, and how far its rows have been read. A cursor is one too. */
+public final class Portal implements AutoCloseable {
+  private final @Nullable List<Field> fields;
+  private final boolean[] formats;
+  private final Supplier<Result> start;
+  private @Nullable Result result;
+  private @Nullable Batches batches;
+  private @Nullable Batch current;
+  private int offset;
+
+  Portal(@Nullable List<Field> fields, boolean[] formats, Supplier<Result> start) {
+    this.fields = fields;
+    this.formats = formats;
+    this.start = start;
+  }
+
+  /** The columns of its rows, or null if it returns none. */
+  public @Nullable List<Field> fields() {
+    return fields;
+  }
+
+  /** Whether each column is sent in binary. None means all as text, and one stands for all. */
+  public boolean[] formats() {
+    return formats;
+  }
+
+  public boolean started() {
+    return result != null;
+  }
+
+  /** Starts the statement, the first time. */
+  public Result result() {
+    if (result == null) {
+      result = start.get();
+      if (result instanceof Result.Rows rows) {
+        batches = rows.batches();
+      } else if (result instanceof Result.CopyOut copy) {
+        batches = copy.batches();
+      }
+    }
+    return result;
+  }
+
+  /** From 1 to {@code most} rows, or null when there are no more or none are asked for. */
+  public @Nullable Batch next(long most) {
+    while (most > 0 && batches != null) {
+      Cancellation.check();
+      if (current != null && offset < current.rows()) {
+        int from = offset;
+        offset += (int) Math.min(most, current.rows() - from);
+        return current.slice(from, offset);
+      }
+      current = batches.next();
+      offset = 0;
+      if (current == null) {
+        close();
+      }
+    }
+    return null;
+  }
+
+  /** The next rows, as FETCH takes them. Closing them leaves the portal open. */
+  Batches take(long count) {
+    long[] left = {count};
+    return () -> {
+      Batch batch = next(left[0]);
+      left[0] -= batch == null ? 0 : batch.rows();
+      return batch;
+    };
+  }
+
+  @Override
+  public void close() {
+    Batches open = batches;
+    batches = null;
+    current = null;
+    if (open != null) {
+      open.close();
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package winnow.session;
+
+import static com.ongres.scram.common.ScramMechanism.SCRAM_SHA_256;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.ongres.scram.common.ScramFunctions;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import winnow.ledger.Catalog;
+import winnow.ledger.CatalogCommand.SetProperty;
+import winnow.ledger.LedgerState;
+import winnow.row.SqlState;
+import winnow.row.WinnowException;
+
+/**
+ * Who may log in, and do what. A role is the catalog property {@code role/NAME}, holding {@code
+ * 1;RIGHT,...;VERIFIER}: the form's version, its rights, and its {@link Verifier} if it has one.
+ */
+public final class Roles {
+  public static final String FIRST_ADMIN = "winnow";
+  private static final String PREFIX = "role/";
+  private static final String VERSION = "1";
+
+  /** An admin also has the other two. */
+  public enum Right {
+    FEED,
+    READER,
+    ADMIN;
+
+    String word() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  record Role(Set<Right> rights, @Nullable Verifier verifier) {
+    boolean may(Right right) {
+      return rights.contains(right) || rights.contains(Right.ADMIN);
+    }
+  }
+
+  private Roles() {}
+
+  /** The command that gives a new cluster its admin, {@link #FIRST_ADMIN}. */
+  public static SetProperty firstAdmin(String password) {
+    return store(FIRST_ADMIN, new Role(EnumSet.of(Right.ADMIN), Verifier.of(password)));
+  }
+
+  /** A user's verifier; for one who cannot log in, a steady decoy that no password matches. */
+  static Verifier verifier(LedgerState state, String user) {
+    Role role = find(state.catalog(), user);
+    if (role != null && role.verifier() != null) {
+      return role.verifier();
+    }
+    byte[] seed = (state.cluster().hashSeed() + user).getBytes(UTF_8);
+    byte[] salt = Arrays.copyOf(ScramFunctions.hash(SCRAM_SHA_256, seed), Verifier.SALT_BYTES);
+    return new Verifier(Verifier.ITERATIONS, salt, new byte[32], new byte[32]);
+  }
+
+  static @Nullable Role find(Catalog catalog, String name) {
+    String text = catalog.properties().get(PREFIX + name);
+    if (text == null) {
+      return null;
+    }
+    String[] parts = text.split(";", -1);
+    if (parts.length != 3 || !parts[0].equals(VERSION)) {
+      throw new WinnowException(SqlState.DATA_CORRUPTED, "role \"" + name + "\" is unreadable");
+    }
+    return new Role(
+        rights(parts[1].isEmpty() ? List.of() : List.of(parts[1].split(","))),
+        Verifier.parse(parts[2]));
+  }
+
+  /** The command that stores a role, or with null removes it. */
+  static SetProperty store(String name, @Nullable Role role) {
+    if (role == null) {
+      return new SetProperty(PREFIX + name, null);
+    }
+    String rights = role.rights().stream().map(Right::word).collect(Collectors.joining(","));
+    String verifier = role.verifier() == null ? "" : role.verifier().text();
+    return new SetProperty(PREFIX + name, String.join(";", VERSION, rights, verifier));
+  }
+
+  static Set<Right> rights(List<String> words) {
+    Set<Right> rights = EnumSet.noneOf(Right.class);
+    for (String word : words) {
+      rights.add(
+          Arrays.stream(Right.values())
+              .filter(right -> right.word().equals(word))
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      new WinnowException(
+                          SqlState.UNDEFINED_OBJECT,
+                          "role \"" + word + "\" cannot be granted",
+                          "The roles to grant are feed, reader and admin.")));
+    }
+    return rights;
+  }
+}

@@ -1,0 +1,125 @@
+package winnow.session;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import winnow.copy.MemoryPool;
+import winnow.row.Batch;
+import winnow.row.SqlState;
+import winnow.row.Table;
+import winnow.row.WinnowException;
+import winnow.session.PendingRows.Chunk;
+
+/** Hands a transaction's rows to the cluster: each table's as one write, or as pipelined pieces. */
+final class RowCommit {
+  /** Rows up to this size become readable all at once. */
+  static final long ATOMIC_BYTES = 16 << 20;
+
+  /** A statement's first chunk may begin with the rows of smaller statements before it. */
+  private static final long UNDIVIDED_BYTES = ATOMIC_BYTES + (1 << 20);
+
+  private static final long PIECE_BYTES = 2 << 20;
+  private static final int PIECES_IN_FLIGHT = 8;
+
+  private final Sessions node;
+  private final long feed;
+  private final PendingRows pending;
+  private final ArrayDeque<CompletableFuture<Long>> inFlight = new ArrayDeque<>();
+  private int writes;
+  private long acknowledged;
+
+  RowCommit(Sessions node, long feed, PendingRows pending) {
+    this.node = node;
+    this.feed = feed;
+    this.pending = pending;
+  }
+
+  /** Starts writing a table's chunks, and takes them out of the list. */
+  void write(Table table, List<Chunk> chunks) {
+    try {
+      boolean whole = bytes(chunks) <= ATOMIC_BYTES;
+      while (!chunks.isEmpty()) {
+        send(table, chunks.subList(0, whole ? chunks.size() : pieceLength(chunks)));
+      }
+    } catch (RuntimeException failure) {
+      throw writes == 0 ? failure : unknown(WinnowException.of(failure));
+    }
+  }
+
+  /** Waits for every write, and returns one more than the highest sequence number given. */
+  long finish() {
+    try {
+      awaitAllBut(0);
+      return acknowledged;
+    } catch (WinnowException failure) {
+      throw writes == 1 && !failure.state().equals(SqlState.CANCELED) ? failure : unknown(failure);
+    }
+  }
+
+  private static WinnowException unknown(WinnowException cause) {
+    return new WinnowException(
+        SqlState.OUTCOME_UNKNOWN,
+        "some or all of the rows may have been stored: " + cause.getMessage(),
+        "It is safe to send them again.");
+  }
+
+  /** How many chunks make the next piece, which never ends inside a small statement. */
+  private static int pieceLength(List<Chunk> chunks) {
+    int length = 0;
+    for (long bytes = 0; length < chunks.size() && bytes < PIECE_BYTES; ) {
+      // A list that begins inside a statement begins inside a large one.
+      int end = chunks.get(length).continues() ? length + 1 : undividedEnd(chunks, length);
+      bytes += bytes(chunks.subList(length, end));
+      length = end;
+    }
+    return length;
+  }
+
+  private static int undividedEnd(List<Chunk> chunks, int start) {
+    long bytes = chunks.get(start).bytes();
+    int end = start + 1;
+    for (; end < chunks.size() && chunks.get(end).continues(); end++) {
+      bytes += chunks.get(end).bytes();
+      if (bytes > UNDIVIDED_BYTES) {
+        return start + 1;
+      }
+    }
+    return end;
+  }
+
+  private static long bytes(List<Chunk> chunks) {
+    long bytes = 0;
+    for (Chunk chunk : chunks) {
+      bytes += chunk.bytes();
+    }
+    return bytes;
+  }
+
+  private void send(Table table, List<Chunk> piece) {
+    awaitAllBut(PIECES_IN_FLIGHT - 1);
+    Cancellation.check();
+    long spooledBytes = 0;
+    for (Chunk chunk : piece) {
+      spooledBytes += chunk.held() == null ? chunk.bytes() : 0;
+    }
+    MemoryPool.Claim memory = node.memory().writing().claim(0);
+    try {
+      memory.resize(spooledBytes);
+      Batch rows = Joining.join(table, piece.stream().map(pending::load).toList());
+      piece.clear();
+      CompletableFuture<Long> write = node.ingest().write(feed, table, rows);
+      write.whenComplete((seq, failure) -> memory.close());
+      inFlight.add(write);
+      writes++;
+    } catch (RuntimeException failure) {
+      memory.close();
+      throw failure;
+    }
+  }
+
+  private void awaitAllBut(int count) {
+    while (inFlight.size() > count) {
+      acknowledged = Math.max(acknowledged, WinnowException.await(inFlight.remove()));
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package winnow.session;
+
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.CRC32C;
+import winnow.host.Disk;
+import winnow.host.DiskFile;
+import winnow.row.SqlState;
+import winnow.row.WinnowException;
+
+/**
+ * A nameless file for client data that has no room in memory. It never outlives the process, so
+ * each piece's place and checksum stay in memory.
+ */
+public final class Spool implements AutoCloseable {
+  private static final String FOLDER = "spool";
+  private static final long RESERVED_BYTES = 1L << 30;
+  private static final long FREE_CHECK_BYTES = 32 << 20;
+  private static final AtomicLong NAMES = new AtomicLong();
+
+  private final Disk disk;
+  private final DiskFile file;
+  private long size;
+  private long checkedUpTo = FREE_CHECK_BYTES;
+
+  public record Piece(long position, int length, int checksum) {}
+
+  Spool(Disk disk) {
+    this.disk = disk;
+    String name = FOLDER + "/" + NAMES.incrementAndGet();
+    file = disk.create(name);
+    disk.delete(name);
+  }
+
+  /** Deletes what a crash left between creating a file and removing its name. */
+  static void clear(Disk disk) {
+    for (String name : disk.list(FOLDER)) {
+      disk.delete(FOLDER + "/" + name);
+    }
+  }
+
+  public Piece write(byte[] bytes, int length) {
+    if (size + length > checkedUpTo) {
+      checkedUpTo = size + length + FREE_CHECK_BYTES;
+      if (disk.freeBytes() < RESERVED_BYTES) {
+        throw new WinnowException(
+            new SqlState("53100"),
+            "this node's disk has no room to hold the statement's rows",
+            "Send smaller statements, or use another node.");
+      }
+    }
+    Piece piece = new Piece(size, length, checksum(bytes, 0, length));
+    file.write(size, bytes, 0, length);
+    size += length;
+    return piece;
+  }
+
+  public void read(Piece piece, byte[] into, int at) {
+    file.read(piece.position(), into, at, piece.length());
+    if (checksum(into, at, piece.length()) != piece.checksum()) {
+      throw new WinnowException(SqlState.DATA_CORRUPTED, "data spooled to disk was damaged");
+    }
+  }
+
+  private static int checksum(byte[] bytes, int from, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, from, length);
+    return (int) checksum.getValue();
+  }
+
+  @Override
+  public void close() {
+    file.close();
+  }
+}

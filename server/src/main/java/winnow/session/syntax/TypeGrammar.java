@@ -1,0 +1,85 @@
+package winnow.session.syntax;
+
+import org.jspecify.annotations.Nullable;
+import winnow.row.Kind;
+import winnow.row.SqlState;
+import winnow.row.Type;
+import winnow.row.WinnowException;
+
+/** The names of the types that a column may have. */
+final class TypeGrammar {
+  private static final int MAX_LENGTH = 1 << 20;
+  private static final int TIME_DIGITS = 6;
+
+  private TypeGrammar() {}
+
+  /** Takes a type. If none is next it returns null, perhaps having taken some tokens. */
+  static @Nullable Type type(Tokens in) {
+    if (in.lexer.token() != Lexer.Token.WORD) {
+      return null;
+    }
+    String name = in.value();
+    if (name.equals("pg_catalog") && in.take('.')) {
+      name = in.name();
+    }
+    return switch (name) {
+      case "boolean", "bool" -> Type.BOOL;
+      case "smallint", "int2" -> Type.INT2;
+      case "integer", "int", "int4" -> Type.INT4;
+      case "bigint", "int8" -> Type.INT8;
+      case "real", "float4" -> Type.FLOAT4;
+      case "float8" -> Type.FLOAT8;
+      case "double" -> in.take("precision") ? Type.FLOAT8 : null;
+      case "float" -> modifier(in, 53) <= 24 ? Type.FLOAT4 : Type.FLOAT8;
+      case "numeric", "decimal", "dec" -> numeric(in);
+      case "text" -> Type.TEXT;
+      case "varchar" -> text(in, Kind.VARCHAR);
+      case "character", "char" -> text(in, in.take("varying") ? Kind.VARCHAR : Kind.CHAR);
+      case "uuid" -> Type.UUID;
+      case "bytea" -> Type.BYTEA;
+      case "date" -> Type.DATE;
+      case "timestamp", "timestamptz" -> timestamp(in, name.endsWith("tz"));
+      default -> null;
+    };
+  }
+
+  private static int modifier(Tokens in, int fallback) {
+    if (!in.take('(')) {
+      return fallback;
+    }
+    int value = in.integer();
+    in.expect(')');
+    return value;
+  }
+
+  private static @Nullable Type numeric(Tokens in) {
+    if (!in.take('(')) {
+      return Type.NUMERIC;
+    }
+    int precision = in.integer();
+    int scale = in.take(',') ? in.integer() : 0;
+    in.expect(')');
+    return precision < 1 || scale > precision ? null : Type.numeric(precision, scale);
+  }
+
+  private static Type text(Tokens in, Kind kind) {
+    int length = modifier(in, kind == Kind.CHAR ? 1 : Type.ANY);
+    if (length == 0 || length > MAX_LENGTH) {
+      throw new WinnowException(
+          SqlState.INVALID_PARAMETER,
+          "length for type " + kind.sqlName() + " must be from 1 to " + MAX_LENGTH);
+    }
+    return new Type(kind, length, Type.ANY);
+  }
+
+  private static @Nullable Type timestamp(Tokens in, boolean zoned) {
+    if (modifier(in, TIME_DIGITS) < TIME_DIGITS) {
+      return null;
+    }
+    if (zoned || in.takeAll("with", "time", "zone")) {
+      return Type.TIMESTAMPTZ;
+    }
+    in.takeAll("without", "time", "zone");
+    return Type.TIMESTAMP;
+  }
+}
