@@ -24,7 +24,13 @@ record Budget(long bytes) {
    * The size the filter should have, which is the present size unless a new one is worth its build.
    * A filter goes straight to its limit once near it, so the old one beside it is small.
    */
-  long filterBytes(long presentBytes, long keys) {
+  Filter.Size filterSize(Filter.Size present, long keys) {
+    long wanted = filterBytes(present.bytes(), keys);
+    boolean fits = Filter.Size.tuned(wanted, keys).probes() >= present.probes();
+    return wanted == present.bytes() && fits ? present : Filter.Size.tuned(wanted, keys * 3 / 2);
+  }
+
+  private long filterBytes(long presentBytes, long keys) {
     long limit = Math.max(Long.BYTES, (bytes - memtableBytes()) * 7 / 8 & -Long.BYTES);
     boolean crowded = presentBytes < keys * FILTER_BYTES_PER_KEY && presentBytes * 5 / 4 < limit;
     if (presentBytes > 0 && presentBytes <= limit && !crowded) {

@@ -9,17 +9,29 @@ final class Filter {
   private static final int MAX_PROBES = 6;
   private static final int BITS_PER_PROBE = 6;
 
+  /** How large a filter is, and how many bits of a word each fingerprint sets. */
+  record Size(long bytes, int probes) {
+    static final Size NONE = new Size(0, 0);
+
+    /** With the number of probes that lets the fewest new keys pass when it holds this many. */
+    static Size tuned(long bytes, long keys) {
+      double bitsPerKey = (double) bytes * Byte.SIZE / Math.max(1, keys);
+      return new Size(bytes, Math.clamp(Math.round(0.55 * bitsPerKey), 1, MAX_PROBES));
+    }
+  }
+
+  private final Size size;
   private final long[] words;
   private final int probes;
 
-  /** Sized in bytes, and tuned for when it holds {@code keys}. */
-  Filter(long bytes, long keys) {
-    words = new long[(int) Math.clamp(bytes / Long.BYTES, 1, 1 << 30)];
-    probes = Math.clamp(Math.round(0.5 * bytes * Byte.SIZE / Math.max(1, keys)), 1, MAX_PROBES);
+  Filter(Size size) {
+    this.size = size;
+    this.words = new long[(int) Math.clamp(size.bytes / Long.BYTES, 1, 1 << 30)];
+    this.probes = size.probes;
   }
 
-  long bytes() {
-    return (long) words.length * Long.BYTES;
+  Size size() {
+    return size;
   }
 
   /** Reads the fingerprint's word, so that many cache misses can overlap. */

@@ -50,9 +50,6 @@ public final class KeyIndex implements AutoCloseable {
   /** Whether the judge's cursor is on the winner of the key that it judged last. */
   private boolean following;
 
-  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping reads that warm the cache.
-  private long touched;
-
   private KeyIndex(
       IndexFiles files, KeyHash hash, int bits, long salt, KeyLog log, long memoryBytes) {
     this.files = files;
@@ -264,7 +261,7 @@ public final class KeyIndex implements AutoCloseable {
   }
 
   private void judgeChunk(Piece piece, int first, int count, LongConsumer losers) {
-    touched = runs.screen(fingerprints, count, maybeKnown);
+    runs.screen(fingerprints, count, maybeKnown);
     long judgedBefore = judged;
     long added = 0;
     for (int i = 0; i < count; i++) {
@@ -300,16 +297,22 @@ public final class KeyIndex implements AutoCloseable {
     return search(at, fingerprint, table, wanted, row);
   }
 
-  /** A fingerprint only nominates blocks: the table and the full key bytes decide. */
   private boolean search(
       KeyLog.Cursor at, long fingerprint, long table, BytesColumn wanted, int row) {
-    for (int source = 0; source < runs.sources(); source++) {
-      runs.nominate(source, fingerprint, nominated);
-      for (int i = 0; i < nominated.count(); i++) {
-        at.load(nominated.get(i));
-        if (at.find(table, wanted.data(), wanted.offsets()[row], wanted.offsets()[row + 1])) {
-          return true;
-        }
+    runs.nominateRecent(fingerprint, nominated);
+    if (confirm(at, table, wanted, row)) {
+      return true;
+    }
+    runs.nominateOld(fingerprint, nominated);
+    return confirm(at, table, wanted, row);
+  }
+
+  /** A fingerprint only nominates blocks: the table and the full key bytes decide. */
+  private boolean confirm(KeyLog.Cursor at, long table, BytesColumn wanted, int row) {
+    for (int i = 0; i < nominated.count(); i++) {
+      at.load(nominated.get(i));
+      if (at.find(table, wanted.data(), wanted.offsets()[row], wanted.offsets()[row + 1])) {
+        return true;
       }
     }
     return false;
@@ -350,12 +353,12 @@ public final class KeyIndex implements AutoCloseable {
   }
 
   private void resizeFilter() {
-    long present = lockedGet(runs::filterBytes);
-    long wanted = budget.filterBytes(present, keys());
-    if (wanted == present) {
+    Filter.Size present = lockedGet(runs::filterSize);
+    Filter.Size wanted = budget.filterSize(present, keys());
+    if (wanted.equals(present)) {
       return;
     }
-    Filter filter = new Filter(wanted, keys() * 2);
+    Filter filter = new Filter(wanted);
     int included = 0;
     // The second pass takes the runs written during the first, so little is left for the lock.
     for (int pass = 0; pass < 2; pass++) {

@@ -14,7 +14,7 @@ import winnow.host.DiskFile;
  * An immutable file of sorted entries, laid out as an ordered hash table so that it is searched
  * with one read and no index in memory.
  *
- * <p>The file is blocks of 256 bytes: 31 slots, then a seal, each a little-endian long. A slot is
+ * <p>The file is blocks of 128 bytes: 15 slots, then a seal, each a little-endian long. A slot is
  * an {@link Entry} or zero. An entry lies in its home slot, or right after the entry before it if
  * that is later. The seal is the CRC32C of the slots, xor the run's salt and the block's number in
  * the high half. The manifest holds the version and the {@link Shape}.
@@ -28,10 +28,10 @@ final class Run implements AutoCloseable {
    */
   record Shape(int id, long salt, long entries, long homes, long blocks) {}
 
-  private static final int BLOCK_BYTES = 256;
+  private static final int BLOCK_BYTES = 128;
   private static final int SLOTS = BLOCK_BYTES / Long.BYTES - 1;
   private static final int SEAL_AT = SLOTS * Long.BYTES;
-  private static final int BUFFER_BLOCKS = 256;
+  private static final int BUFFER_BLOCKS = 1024;
   private static final double LOAD = 0.9;
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -99,6 +99,12 @@ final class Run implements AutoCloseable {
       file.sync();
       synced = true;
     }
+  }
+
+  /** Reads both ends of the fingerprint's home block, so that many cache misses can overlap. */
+  long touch(long fingerprint) {
+    long at = Entry.home(fingerprint, shape.homes) / SLOTS * BLOCK_BYTES;
+    return mapped.get(ValueLayout.JAVA_BYTE, at) ^ mapped.get(ValueLayout.JAVA_BYTE, at + SEAL_AT);
   }
 
   /** Adds the blocks that the fingerprint nominates. One thread at a time may call it. */

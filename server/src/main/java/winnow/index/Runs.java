@@ -18,6 +18,9 @@ final class Runs implements AutoCloseable {
   /** Null from a restart until it is built again. Every key is then looked for in the runs. */
   private @Nullable Filter filter;
 
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping reads that warm the cache.
+  private long touched;
+
   Runs(IndexFiles files, long salt, Budget budget) {
     this.files = files;
     this.salt = salt;
@@ -36,23 +39,20 @@ final class Runs implements AutoCloseable {
     return runs;
   }
 
-  long filterBytes() {
-    return filter == null ? 0 : filter.bytes();
+  Filter.Size filterSize() {
+    return filter == null ? Filter.Size.NONE : filter.size();
   }
 
   long memoryBytes() {
-    return filterBytes() + memtable.bytes();
+    return filterSize().bytes() + memtable.bytes();
   }
 
   /**
    * Adds fingerprints to the filter, and notes which may have been there. The caller must then
    * {@link #add} each one that it does not find.
-   *
-   * @return a number of no meaning, which the caller keeps so that the early reads are not dropped
    */
-  long screen(long[] fingerprints, int count, boolean[] maybeKnown) {
+  void screen(long[] fingerprints, int count, boolean[] maybeKnown) {
     Filter screen = filter;
-    long touched = 0;
     for (int i = 0; i < count; i++) {
       touched += memtable.touch(fingerprints[i]);
       touched += screen == null ? 0 : screen.touch(fingerprints[i]);
@@ -60,25 +60,26 @@ final class Runs implements AutoCloseable {
     for (int i = 0; i < count; i++) {
       maybeKnown[i] = screen == null || screen.add(fingerprints[i]);
     }
-    return touched;
   }
 
   boolean mayContain(long fingerprint) {
     return filter == null || filter.mayContain(fingerprint);
   }
 
-  /** How many places {@link #nominate} can look in. */
-  int sources() {
-    return runs.size() + 1;
+  /** Sets {@code into} to the blocks that the memtable nominates. */
+  void nominateRecent(long fingerprint, Pages into) {
+    into.clear();
+    memtable.nominate(fingerprint, into);
   }
 
-  /** Sets {@code into} to the blocks that one source nominates. Newer sources come first. */
-  void nominate(int source, long fingerprint, Pages into) {
+  /** Sets {@code into} to the blocks that the runs nominate. */
+  void nominateOld(long fingerprint, Pages into) {
     into.clear();
-    if (source == 0) {
-      memtable.nominate(fingerprint, into);
-    } else {
-      runs.get(runs.size() - source).nominate(fingerprint, into);
+    for (int i = 0; i < runs.size(); i++) {
+      touched += runs.get(i).touch(fingerprint);
+    }
+    for (int i = 0; i < runs.size(); i++) {
+      runs.get(i).nominate(fingerprint, into);
     }
   }
 

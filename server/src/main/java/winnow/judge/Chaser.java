@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import winnow.host.Callbacks;
 import winnow.index.HashRange;
 import winnow.judge.Inbox.Arrivals;
 import winnow.judge.Messages.ReadKeys;
@@ -83,20 +84,20 @@ final class Chaser {
     inFlight++;
     chased.increment();
     ReadKeys request = new ReadKeys(state.index(), source.span(), range, ReadKeys.WHOLE);
-    context
-        .network()
-        .call(holder, request, TIMEOUT_MILLIS)
-        .whenCompleteAsync(
-            (stretch, failure) -> {
-              inFlight--;
-              if (failure == null) {
-                arrivals.put(range.from(), slice.extent(), stretch.pieces());
-                onArrival.run();
-              } else if (attempt == chase.attempts && attempt < holders.size()) {
-                chase.againMillis = Math.min(chase.againMillis, context.now() + RETRY_MILLIS);
-              }
-            },
-            context.loop());
+    Callbacks.on(
+        context.loop(),
+        context.network().call(holder, request, TIMEOUT_MILLIS),
+        stretch -> {
+          inFlight--;
+          arrivals.put(range.from(), slice.extent(), stretch.pieces());
+          onArrival.run();
+        },
+        _ -> {
+          inFlight--;
+          if (attempt == chase.attempts && attempt < holders.size()) {
+            chase.againMillis = Math.min(chase.againMillis, context.now() + RETRY_MILLIS);
+          }
+        });
   }
 
   /** The holder that should have sent the slice comes last. */

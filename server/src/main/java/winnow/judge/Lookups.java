@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import winnow.host.Callbacks;
 import winnow.host.Loop;
 import winnow.index.HashRange;
 import winnow.index.KeyHash;
@@ -177,20 +178,19 @@ final class Lookups implements KeyLookup {
       }
       asked.add(node);
       timer = loop.after(HEDGE_MILLIS + request.keys().size() / 16, this::askNext);
-      context
-          .network()
-          .call(node, request, CALL_TIMEOUT_MILLIS)
-          .whenCompleteAsync(
-              (found, failure) -> {
-                asked.remove(/* element */ node);
-                if (failure == null) {
-                  cancelTimer();
-                  result.complete(found);
-                } else if (!result.isDone()) {
-                  failed(WinnowException.of(failure));
-                }
-              },
-              loop);
+      Callbacks.on(
+          loop,
+          context.network().call(node, request, CALL_TIMEOUT_MILLIS),
+          found -> {
+            cancelTimer();
+            result.complete(found);
+          },
+          failure -> {
+            asked.remove(/* element */ node);
+            if (!result.isDone()) {
+              failed(failure);
+            }
+          });
     }
 
     private void failed(WinnowException failure) {

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import winnow.host.Callbacks;
 import winnow.index.HashRange;
 import winnow.index.IndexFiles;
 import winnow.index.KeyHash;
@@ -242,26 +243,24 @@ final class Shard {
       return;
     }
     fetching = true;
-    catchUp
-        .fetch(state, index.judged())
-        .whenComplete(
-            (stretch, failure) ->
-                context
-                    .loop()
-                    .execute(
-                        () -> {
-                          fetching = false;
-                          if (failure != null) {
-                            LOG.debug("key shard {} cannot catch up", name.stem(), failure);
-                            fetchAfterMillis = context.now() + RETRY_MILLIS;
-                          } else if (keeper.index() == index) {
-                            if (stretch.endSeq() >= state.watermark()) {
-                              caughtUpUntilMillis = startMillis + CAUGHT_UP_MILLIS;
-                            }
-                            keeper.work(index, open -> absorb(open, stretch));
-                          }
-                          onChange.run();
-                        }));
+    Callbacks.on(
+        context.loop(),
+        catchUp.fetch(state, index.judged()),
+        stretch -> {
+          fetching = false;
+          if (keeper.index() == index) {
+            if (stretch.endSeq() >= state.watermark()) {
+              caughtUpUntilMillis = startMillis + CAUGHT_UP_MILLIS;
+            }
+            keeper.work(index, open -> absorb(open, stretch));
+          }
+          onChange.run();
+        },
+        failure -> {
+          LOG.debug("key shard {} cannot catch up: {}", name.stem(), failure.getMessage());
+          fetching = false;
+          fetchAfterMillis = context.now() + RETRY_MILLIS;
+        });
   }
 
   private static void absorb(KeyIndex index, Stretch stretch) {

@@ -20,16 +20,7 @@ public record KeyMap(long version, List<Range> ranges, List<Learner> learners) {
    *
    * @param copies the nodes that judge it, by which intake is paced
    */
-  public record Range(long from, long to, List<Integer> copies) {
-    /** The old form, until its callers have moved to {@link KeyMap#learners}. */
-    public Range(long from, long to, List<Integer> copies, List<Integer> learners) {
-      this(from, to, copies);
-    }
-
-    public List<Integer> learners() {
-      return List.of();
-    }
-  }
+  public record Range(long from, long to, List<Integer> copies) {}
 
   /** A node that is catching up to become a copy of a range, or of half of one that will split. */
   public record Learner(int node, long from, long to) {}

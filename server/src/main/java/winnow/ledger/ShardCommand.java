@@ -9,10 +9,6 @@ public sealed interface ShardCommand extends Command {
   /** Replaces the map, if it is still the one the proposer saw. */
   record Remap(long expectedVersion, List<KeyMap.Range> ranges, List<KeyMap.Learner> learners)
       implements ShardCommand {
-    public Remap(long expectedVersion, List<KeyMap.Range> ranges) {
-      this(expectedVersion, ranges, List.of());
-    }
-
     @Override
     public LedgerState apply(LedgerState state) {
       if (state.keyMap().version() != expectedVersion) {

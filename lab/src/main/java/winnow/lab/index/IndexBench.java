@@ -1,0 +1,146 @@
+package winnow.lab.index;
+
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import winnow.lab.bench.WorkloadOptions.Count;
+import winnow.lab.cluster.Folders;
+import winnow.lab.index.KeyStream.Traffic;
+import winnow.lab.larchmere.Shape;
+
+/** {@code winnow bench index}. */
+@Command(
+    name = "index",
+    sortOptions = false,
+    description = "Runs the key index alone beside RocksDB, on the same keys and memory.",
+    footer = {"", "Example:", "  winnow bench index --rows 100M --keys venue --bytes-per-key 2"})
+public final class IndexBench implements Callable<Integer> {
+  private static final int TENTHS = 10;
+
+  /** What can be measured. */
+  enum Store {
+    WINNOW,
+    ROCKSDB
+  }
+
+  /** Rows judged, the time that took, and the process's CPU without the making of keys. */
+  private record Cost(long rows, long wallNanos, long cpuNanos) {
+    Cost plus(Cost more) {
+      return new Cost(rows + more.rows, wallNanos + more.wallNanos, cpuNanos + more.cpuNanos);
+    }
+
+    void print(String phase) {
+      System.out.printf(
+          "  %-12s %,13.0f keys/s %,13.0f keys/CPU-s%n",
+          phase, rows * 1e9 / wallNanos, rows * 1e9 / cpuNanos);
+    }
+  }
+
+  @Option(names = "--rows", converter = Count.class, description = "Rows to judge, such as 100M.")
+  long rows = 20_000_000;
+
+  @Option(names = "--keys", description = "The key's shape: venue, random or long.")
+  Shape.Keys keys = Shape.Keys.RANDOM;
+
+  @Option(names = "--bytes-per-key", description = "Memory for each of the rows.")
+  double bytesPerKey = 2;
+
+  @Option(names = "--stores", split = ",", description = "Which to run: winnow, rocksdb.")
+  List<Store> stores = List.of(Store.values());
+
+  @Option(names = "--seed", description = "Repeats a run's keys. New for each run.")
+  long seed = ThreadLocalRandom.current().nextLong(1_000_000_000);
+
+  @Option(names = "--dir", description = "Where to make a folder for the run's files.")
+  Path parent = Path.of(System.getProperty("java.io.tmpdir"));
+
+  private boolean allRight = true;
+
+  public static void main(String[] arguments) {
+    System.exit(
+        new CommandLine(new IndexBench())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws Exception {
+    long memoryBytes = (long) (rows * bytesPerKey);
+    System.out.printf(
+        "%,d %s keys, %,d bytes of memory, seed %d%n", rows, name(keys), memoryBytes, seed);
+    for (Store store : stores) {
+      System.out.println(name(store));
+      Path folder = Files.createTempDirectory(Files.createDirectories(parent), "winnow-index");
+      try (Contender contender = open(store, folder, memoryBytes)) {
+        measure(contender, folder);
+      } finally {
+        Folders.delete(folder);
+      }
+    }
+    System.out.println(allRight ? "every verdict was right" : "WRONG verdicts");
+    return allRight ? 0 : 1;
+  }
+
+  private Contender open(Store store, Path folder, long memoryBytes) throws Exception {
+    return switch (store) {
+      case WINNOW -> new IndexContender(folder, memoryBytes, seed);
+      case ROCKSDB -> new RocksContender(folder, memoryBytes);
+    };
+  }
+
+  private void measure(Contender contender, Path folder) throws Exception {
+    KeyStream stream = new KeyStream(keys, seed);
+    Cost all = new Cost(0, 0, 0);
+    for (int tenth = 1; tenth <= TENTHS; tenth++) {
+      Cost cost = run(contender, stream, Traffic.FRESH, rows / TENTHS, tenth == TENTHS);
+      all = all.plus(cost);
+      if (tenth <= 2 || tenth >= TENTHS - 1) {
+        cost.print("tenth " + tenth);
+      }
+    }
+    all.print("whole run");
+    System.out.printf(
+        "  %-12s %13.1f bytes a key%n", "disk", (double) Folders.bytes(folder) / stream.keys());
+    run(contender, stream, Traffic.REPLAY, rows / TENTHS, false).print("replay");
+    run(contender, stream, Traffic.SCATTERED, rows / 50, false).print("scattered");
+    run(contender, stream, Traffic.HOT, rows / TENTHS, false).print("one hot key");
+  }
+
+  private Cost run(
+      Contender contender, KeyStream stream, Traffic traffic, long count, boolean settle)
+      throws Exception {
+    var threads = ManagementFactory.getThreadMXBean();
+    long wallNanos = -System.nanoTime();
+    long cpuNanos = -processCpuNanos();
+    long done = 0;
+    for (; done < count; done += KeyStream.PIECE_ROWS) {
+      long makingNanos = -threads.getCurrentThreadCpuTime();
+      KeyStream.Batch batch = stream.next(traffic);
+      makingNanos += threads.getCurrentThreadCpuTime();
+      wallNanos -= makingNanos;
+      cpuNanos -= makingNanos;
+      long[] loserSum = {0};
+      contender.judge(batch.piece(), seq -> loserSum[0] += seq + 1);
+      allRight &= loserSum[0] == batch.loserSum();
+    }
+    if (settle) {
+      contender.settle();
+    }
+    return new Cost(done, wallNanos + System.nanoTime(), cpuNanos + processCpuNanos());
+  }
+
+  private static long processCpuNanos() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+  }
+
+  private static String name(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
+  }
+}
