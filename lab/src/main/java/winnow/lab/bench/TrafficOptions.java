@@ -1,20 +1,21 @@
 package winnow.lab.bench;
 
 import picocli.CommandLine.Option;
+import winnow.lab.cluster.Count;
 import winnow.lab.larchmere.Way;
 
 /** How a benchmark sends its rows, and what else goes on meanwhile. */
 final class TrafficOptions {
   @Option(
       names = "--rate",
-      converter = WorkloadOptions.Count.class,
+      converter = Count.class,
       description =
           "New rows a second, open loop, such as 1.5M. 0 sends as fast as they are taken.")
   long rate = 300_000;
 
   @Option(
       names = "--history",
-      converter = WorkloadOptions.Count.class,
+      converter = Count.class,
       description = "Sends this many of the rows first, unpaced and unmeasured.")
   long history;
 
@@ -49,7 +50,7 @@ final class TrafficOptions {
 
   @Option(
       names = "--disturb-rows",
-      converter = WorkloadOptions.Count.class,
+      converter = Count.class,
       description = "The rows of a replay, hot_key or giant_copy.")
   long disturbanceRows = 5_000_000;
 

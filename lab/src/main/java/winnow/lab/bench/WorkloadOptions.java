@@ -1,24 +1,12 @@
 package winnow.lab.bench;
 
-import java.math.BigDecimal;
-import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;
-import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
+import winnow.lab.cluster.Count;
 import winnow.lab.larchmere.Shape;
 
 /** Which rows a benchmark sends. */
-public final class WorkloadOptions {
-  /** Reads 400M, 1.5m, 20k or plain digits. */
-  public static final class Count implements ITypeConverter<Long> {
-    @Override
-    public Long convert(String text) {
-      String lower = text.toLowerCase(Locale.ROOT);
-      return new BigDecimal(lower.replace("k", "e3").replace("m", "e6").replace("g", "e9"))
-          .longValueExact();
-    }
-  }
-
+final class WorkloadOptions {
   @Option(names = "--rows", converter = Count.class, description = "Rows to send, such as 400M.")
   long rows = 20_000_000;
 
@@ -46,7 +34,7 @@ public final class WorkloadOptions {
   @Option(names = "--pad", description = "Widens each row by a text column of this many bytes.")
   int padBytes;
 
-  public Shape shape() {
+  Shape shape() {
     return new Shape(seed, rows, keys, feeds, skew, hogShare, resendEvery, tables, padBytes);
   }
 }

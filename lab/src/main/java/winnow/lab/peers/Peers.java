@@ -1,0 +1,109 @@
+package winnow.lab.peers;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import winnow.lab.cluster.Count;
+import winnow.lab.cluster.Folders;
+import winnow.lab.larchmere.Shape;
+import winnow.lab.larchmere.Workload;
+
+/** {@code winnow bench peers}. */
+@Command(
+    name = "peers",
+    sortOptions = false,
+    description = "Loads the same CSV files into each system in turn, and times the same reports.")
+public final class Peers implements Callable<Integer> {
+  private static final Path DEBIAN_POSTGRESQL = Path.of("/usr/lib/postgresql");
+
+  enum Name {
+    WINNOW,
+    CLICKHOUSE,
+    POSTGRESQL
+  }
+
+  @Option(names = "--systems", split = ",", description = "In order; name one twice to repeat it.")
+  List<Name> systems = List.of(Name.values());
+
+  @Option(names = "--rows", converter = Count.class, description = "Rows to load, such as 100M.")
+  long rows = 20_000_000;
+
+  @Option(names = "--keys", description = "The key's shape: venue, random or long.")
+  Shape.Keys keys = Shape.Keys.RANDOM;
+
+  @Option(names = "--batch", description = "Rows in a file, and so in a statement.")
+  int batchRows = 100_000;
+
+  @Option(names = "--sessions", description = "Statements in progress at once.")
+  int sessions = Math.min(16, Runtime.getRuntime().availableProcessors());
+
+  @Option(names = "--repeats", description = "Timed runs of each report, after as many untimed.")
+  int repeats = 7;
+
+  @Option(names = "--nodes", description = "Winnow's nodes. The peers have one.")
+  int nodes = 1;
+
+  @Option(names = "--memory", description = "Each Winnow node's memory.")
+  String memory = "4g";
+
+  @Option(names = "--set", description = "A setting for Winnow's nodes, as name=value.")
+  List<String> settings = new ArrayList<>();
+
+  @Option(
+      names = "--postgresql",
+      description = "The folder with initdb and pg_ctl, if not Debian's.")
+  @Nullable Path postgresql;
+
+  @Option(names = "--dir", description = "Where to keep the files and the data meanwhile.")
+  Path parent = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Override
+  public Integer call() throws Exception {
+    Path dir =
+        Files.createTempDirectory(Files.createDirectories(parent), "winnow-peers-")
+            .toAbsolutePath();
+    Workload workload =
+        new Workload(
+            Shape.standard(ThreadLocalRandom.current().nextLong(1_000_000_000), rows, keys));
+    try {
+      System.out.println("Writing " + workload.shape());
+      Contest contest = new Contest(workload, dir.resolve("input"), batchRows, repeats);
+      for (Name system : systems) {
+        String name = system.name().toLowerCase(Locale.ROOT);
+        System.out.println("Running " + name);
+        try (Contender contender =
+            start(system, Files.createDirectory(dir.resolve(name)), workload)) {
+          contest.enter(name, contender, sessions);
+        }
+        Folders.delete(dir.resolve(name));
+      }
+      return contest.print() ? 0 : 1;
+    } finally {
+      Folders.delete(dir);
+    }
+  }
+
+  private Contender start(Name system, Path dir, Workload workload) throws Exception {
+    return switch (system) {
+      case WINNOW -> new Winnow(dir, workload, nodes, memory, settings);
+      case CLICKHOUSE -> new ClickHouse(dir);
+      case POSTGRESQL ->
+          new PostgreSql(dir, workload, postgresql == null ? debianPrograms() : postgresql);
+    };
+  }
+
+  private static Path debianPrograms() {
+    return Folders.files(DEBIAN_POSTGRESQL).stream()
+        .filter(file -> file.endsWith("initdb"))
+        .reduce((_, newer) -> newer)
+        .map(initdb -> initdb.resolveSibling(""))
+        .orElseThrow(() -> new IllegalStateException("install postgresql, or give --postgresql"));
+  }
+}
