@@ -1,0 +1,127 @@
+package winnow.query;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.micrometer.core.instrument.Counter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+import winnow.host.Host;
+import winnow.plan.Plan;
+import winnow.read.Fragment;
+import winnow.read.Pushdown;
+import winnow.row.Batch;
+import winnow.row.Batches;
+
+/**
+ * Remembers partial aggregates. What a fragment makes of the rows below a watermark never changes,
+ * so a repeat at a later watermark reads only the rows in between, and no entry is ever stale.
+ */
+final class AggregateCache {
+  private static final long MAX_UNMERGED_BYTES = 6 << 20;
+  private static final int ENTRY_BYTES = 2048;
+
+  /** Keeping a version this much older serves queries that took their watermark a moment ago. */
+  private static final long VERSION_MILLIS = 250;
+
+  /** Their results depend on more than their arguments and the time zone. */
+  private static final Set<String> UNREPEATABLE =
+      Set.of("random", "clock_timestamp", "gen_random_uuid", "current_setting", "age", "pg_sleep");
+
+  private record Key(Plan plan, String zone) {}
+
+  private record Version(long watermark, List<Batch> states, long madeMillis) {
+    long sizeBytes() {
+      return states.stream().mapToLong(Batch::sizeBytes).sum();
+    }
+  }
+
+  /** The newer has the higher watermark, if they differ. */
+  private record Entry(Version newer, Version older) {
+    @Nullable Version usableAt(long watermark) {
+      if (newer.watermark <= watermark) {
+        return newer;
+      }
+      return older.watermark <= watermark ? older : null;
+    }
+
+    Entry with(Version made) {
+      if (made.watermark < newer.watermark) {
+        return made.watermark < older.watermark ? new Entry(newer, made) : this;
+      }
+      return made.madeMillis - newer.madeMillis < VERSION_MILLIS ? this : new Entry(made, newer);
+    }
+
+    /** Arrays are often twice as long as their contents. */
+    int weight() {
+      return (int) (ENTRY_BYTES + 2 * (newer.sizeBytes() + older.sizeBytes()));
+    }
+  }
+
+  private final Host host;
+  private final Cache<Key, Entry> entries;
+  private final Counter hits;
+  private final Counter misses;
+
+  AggregateCache(Host host, long budgetBytes) {
+    this.host = host;
+    entries =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(budgetBytes)
+            .<Key, Entry>weigher((_, entry) -> entry.weight())
+            .build();
+    hits = host.meters().counter("winnow.query.cache", "result", "hit");
+    misses = host.meters().counter("winnow.query.cache", "result", "miss");
+  }
+
+  /**
+   * What a fragment makes of all rows below the query's watermark.
+   *
+   * @param readFrom runs it over the rows from a sequence number on
+   */
+  Batches rows(Query query, Fragment fragment, LongFunction<Batches> readFrom) {
+    if (!(fragment.plan() instanceof Plan.Aggregate partial)
+        || !query.usesCache()
+        || !isWorthKeeping(fragment)) {
+      return readFrom.apply(0);
+    }
+    Key key = new Key(partial, fragment.bindings().zone());
+    Entry entry = entries.getIfPresent(key);
+    Version known = entry == null ? null : entry.usableAt(query.watermark());
+    (known == null ? misses : hits).increment();
+    List<Batch> states = new ArrayList<>(known == null ? List.of() : known.states);
+    Pulled added =
+        new Pulled(
+            readFrom.apply(known == null ? 0 : known.watermark),
+            Long.MAX_VALUE,
+            MAX_UNMERGED_BYTES);
+    if (!added.isWhole()) {
+      Batches first = Batches.of(states);
+      return () -> {
+        Batch batch = first.next();
+        return batch != null ? batch : added.next();
+      };
+    }
+    states.addAll(added.batches());
+    Plan merge = partial.as(Plan.Phase.MERGE, new Plan.Input(0, partial.types()));
+    List<Batch> merged =
+        added.rows() == 0
+            ? states
+            : Pulled.all(query.execution().run(merge, _ -> Batches.of(states)));
+    Version made = new Version(query.watermark(), merged, host.nowMillis());
+    if (made.sizeBytes() <= MAX_UNMERGED_BYTES) {
+      entries.asMap().merge(key, new Entry(made, made), (old, _) -> old.with(made));
+    }
+    return Batches.of(merged);
+  }
+
+  /** A reader that follows {@code _seq} never repeats a query. */
+  private static boolean isWorthKeeping(Fragment fragment) {
+    return fragment.inputs().isEmpty()
+        && Pushdown.of(fragment.scan()).firstSeq() == 0
+        && !Plans.calls(fragment.plan(), UNREPEATABLE::contains);
+  }
+}

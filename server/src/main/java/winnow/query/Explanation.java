@@ -1,0 +1,92 @@
+package winnow.query;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import winnow.plan.Plan;
+import winnow.read.Read;
+import winnow.read.ReadPlan;
+import winnow.read.ScanStats;
+import winnow.row.Batch;
+import winnow.row.Batches;
+import winnow.row.BytesColumn;
+import winnow.sql.PlanText;
+
+/** The lines of EXPLAIN: the coordinator's plan, and then where each of its inputs comes from. */
+final class Explanation {
+  private Explanation() {}
+
+  static Batches ofPlan(Query query, Plan plan) {
+    return asRows(describe(query, new Splitter(query, false).split(query.execution().bind(plan))));
+  }
+
+  static Batches ofRun(Query query, Plan plan) {
+    long startNanos = System.nanoTime();
+    Plan local = new Splitter(query, true).split(query.execution().bind(plan));
+    long rows = 0;
+    try (Batches result = query.run(local)) {
+      for (Batch batch = result.next(); batch != null; batch = result.next()) {
+        rows += batch.rows();
+      }
+    }
+    double millis = (System.nanoTime() - startNanos) / 1e6;
+    List<String> lines = describe(query, local);
+    lines.add("Watermark: " + query.watermark());
+    lines.add("Rows: " + rows);
+    lines.add(String.format(Locale.ROOT, "Execution Time: %.3f ms", millis));
+    return asRows(lines);
+  }
+
+  private static List<String> describe(Query query, Plan local) {
+    List<String> lines = new ArrayList<>(PlanText.lines(local));
+    for (int id = 0; id < query.inputs().size(); id++) {
+      String input = "Input " + id + ": ";
+      switch (query.inputs().get(id)) {
+        case RemoteRows remote -> {
+          BytesColumn keys = remote.keys();
+          lines.add(
+              input
+                  + "on holders"
+                  + (keys == null ? "" : ", through the key index (keys: " + keys.size() + ")"));
+          PlanText.lines(remote.fragment().plan()).forEach(line -> lines.add("  " + line));
+          addCosts(remote, lines);
+        }
+        case ExcludedRows _ -> lines.add(input + "input " + (id - 1) + ", with each row's winner");
+        case Pulled side ->
+            lines.add(
+                input
+                    + "a join's smaller side (rows: "
+                    + (side.isWhole() ? "" : "over ")
+                    + side.rows()
+                    + ")");
+        default -> lines.add(input + "computed across nodes");
+      }
+    }
+    return lines;
+  }
+
+  private static void addCosts(RemoteRows remote, List<String> lines) {
+    ReadPlan plan = remote.plan();
+    Read.Progress progress = remote.progress();
+    if (plan == null || progress == null) {
+      return;
+    }
+    ScanStats scanned = progress.scanned();
+    if (plan.firstSeq() > 0) {
+      lines.add("  Read from sequence number " + plan.firstSeq());
+    }
+    lines.add("  Segments: %d, pruned: %d".formatted(plan.parts().size(), scanned.extentsPruned()));
+    lines.add(
+        "  Rows skipped: %d, examined: %d, excluded: %d, passed: %d"
+            .formatted(
+                scanned.rowsSkipped(),
+                scanned.rowsExamined(),
+                scanned.rowsExcluded(),
+                scanned.rowsPassed()));
+    lines.add("  Pages: %d, retries: %d".formatted(progress.pages(), progress.retries()));
+  }
+
+  private static Batches asRows(List<String> lines) {
+    return Batches.of(List.of(Batch.of(BytesColumn.of(lines.toArray(String[]::new)))));
+  }
+}

@@ -1,0 +1,73 @@
+package winnow.query;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import winnow.plan.Plan;
+import winnow.read.Pushdown;
+import winnow.row.Batch;
+import winnow.row.BytesColumn;
+import winnow.row.Column;
+import winnow.row.ColumnBuilder;
+import winnow.row.KeyEncoding;
+import winnow.row.LongColumn;
+import winnow.row.Type;
+import winnow.segment.Condition;
+
+/** Recognises scans that the key index can answer. */
+final class KeySearch {
+  private static final int MAX_KEYS = 1 << 16;
+
+  private KeySearch() {}
+
+  /** The encoded keys that a scan of winners is limited to, or null if it is not. */
+  static @Nullable BytesColumn keysOf(Plan.Scan scan) {
+    if (scan.mode() != Plan.Mode.WINNERS) {
+      return null;
+    }
+    List<Condition> conditions = Pushdown.of(scan).conditions();
+    List<Column> choices = new ArrayList<>();
+    long keys = 1;
+    for (int column : scan.table().key()) {
+      Column fewest = null;
+      for (Condition condition : conditions) {
+        Column values = condition.column() == column ? valuesOf(condition) : null;
+        if (values != null && (fewest == null || values.size() < fewest.size())) {
+          fewest = values;
+        }
+      }
+      if (fewest == null || keys * fewest.size() > MAX_KEYS) {
+        return null;
+      }
+      keys *= fewest.size();
+      choices.add(fewest);
+    }
+    return KeyEncoding.encode(combinations(choices, (int) keys));
+  }
+
+  private static @Nullable Column valuesOf(Condition condition) {
+    return switch (condition) {
+      case Condition.Between(_, long low, long high) -> low == high ? LongColumn.of(low) : null;
+      case Condition.AnyLong(_, long[] values) -> LongColumn.of(values);
+      case Condition.AnyBytes(_, List<byte[]> values) -> {
+        ColumnBuilder builder = new ColumnBuilder(Type.Form.BYTES, values.size());
+        values.forEach(value -> builder.addBytes(value, 0, value.length));
+        yield builder.build();
+      }
+    };
+  }
+
+  private static Batch combinations(List<Column> choices, int count) {
+    List<Column> columns = new ArrayList<>();
+    int[] picked = new int[count];
+    int stride = 1;
+    for (Column values : choices) {
+      for (int key = 0; key < count; key++) {
+        picked[key] = key / stride % values.size();
+      }
+      columns.add(values.gather(picked, count));
+      stride *= values.size();
+    }
+    return new Batch(count, columns);
+  }
+}

@@ -1,0 +1,79 @@
+package winnow.query;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import winnow.ledger.Extent;
+import winnow.ledger.Frozen;
+import winnow.ledger.LedgerState;
+import winnow.plan.Datum;
+import winnow.plan.Expr;
+import winnow.plan.Plan;
+
+/** Questions about whole plans. */
+final class Plans {
+  private static final double SELECTIVITY = 0.1;
+  private static final double SMALL_ROWS = 100;
+
+  private Plans() {}
+
+  static boolean hasScan(Plan plan) {
+    return has(plan, Plan.Scan.class);
+  }
+
+  static boolean has(Plan plan, Class<? extends Plan> operator) {
+    return operator.isInstance(plan)
+        || plan.children().stream().anyMatch(child -> has(child, operator));
+  }
+
+  static boolean calls(Plan plan, Predicate<String> function) {
+    List<Expr> own = new ArrayList<>();
+    plan.map(
+        child -> child,
+        expr -> {
+          own.add(expr);
+          return expr;
+        });
+    return own.stream().anyMatch(expr -> calls(expr, function))
+        || plan.children().stream().anyMatch(child -> calls(child, function));
+  }
+
+  /** A guess, good enough to tell a large side of a join from a small one. */
+  static double estimateRows(Plan plan, LedgerState state) {
+    double[] inputs =
+        plan.children().stream().mapToDouble(child -> estimateRows(child, state)).toArray();
+    return switch (plan) {
+      case Plan.Scan scan -> {
+        if (KeySearch.keysOf(scan) != null) {
+          yield 1;
+        }
+        double share = scan.mode() == Plan.Mode.EXCLUDED ? SELECTIVITY * SELECTIVITY : 1;
+        yield tableRows(scan.table().id(), state) * share * selectivity(scan.filter());
+      }
+      case Plan.Filter filter -> inputs[0] * selectivity(filter.condition());
+      case Plan.Aggregate aggregate -> aggregate.keys().isEmpty() ? 1 : inputs[0] * SELECTIVITY;
+      case Plan.Limit(_, Expr.Literal(Datum.Word(long count), _), _) ->
+          Math.min(inputs[0], (double) count);
+      case Plan.Join join -> join.kind().yieldsRight() ? Math.max(inputs[0], inputs[1]) : inputs[0];
+      default -> inputs.length == 0 ? SMALL_ROWS : Arrays.stream(inputs).sum();
+    };
+  }
+
+  private static double selectivity(Expr condition) {
+    return Math.pow(SELECTIVITY, condition.columns().cardinality());
+  }
+
+  private static double tableRows(long table, LedgerState state) {
+    return state.extents().frozenOf(table).values().stream().mapToDouble(Frozen::rows).sum()
+        + state.extents().unfrozen().values().stream()
+            .filter(extent -> extent.table() == table)
+            .mapToDouble(Extent::rows)
+            .sum();
+  }
+
+  private static boolean calls(Expr expr, Predicate<String> function) {
+    return (expr instanceof Expr.Call call && function.test(call.function()))
+        || expr.operands().stream().anyMatch(operand -> calls(operand, function));
+  }
+}

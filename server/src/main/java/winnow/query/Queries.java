@@ -1,0 +1,122 @@
+package winnow.query;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import winnow.exec.Workspace;
+import winnow.host.Host;
+import winnow.judge.KeyLookup;
+import winnow.ledger.Catalog;
+import winnow.ledger.Ledger;
+import winnow.plan.Plan;
+import winnow.read.Reads;
+import winnow.row.Batch;
+import winnow.row.Batches;
+import winnow.row.Field;
+import winnow.row.Type;
+import winnow.sql.Planned;
+import winnow.sql.Planner;
+import winnow.sql.Schemas;
+import winnow.store.Store;
+
+/** The query engine of one node. */
+public final class Queries implements QueryEngine {
+  private static final int PLAN_CACHE_PERCENT = 1;
+  private static final int AGGREGATE_CACHE_PERCENT = 5;
+  private static final int PLAN_BYTES = 2048;
+  private static final int PLAN_BYTES_PER_CHARACTER = 32;
+
+  /** What all of a node's queries use. System tables are named {@code schema.name}. */
+  record Shared(
+      Workspace workspace,
+      Reads reads,
+      KeyLookup keys,
+      AggregateCache aggregates,
+      Map<String, SystemTable> systemTables) {}
+
+  private record Text(long catalogVersion, String sql, List<@Nullable Type> parameters) {}
+
+  private record Statement(Planned planned, long catalogVersion, boolean needsWatermark)
+      implements Prepared {
+    @Override
+    public List<Type> parameters() {
+      return planned.parameters();
+    }
+
+    @Override
+    public List<Field> fields() {
+      return planned.fields();
+    }
+  }
+
+  private final Shared shared;
+  private final Cache<Text, Statement> plans;
+
+  private Queries(Shared shared, long planCacheBytes) {
+    this.shared = shared;
+    this.plans =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(planCacheBytes)
+            .<Text, Statement>weigher(
+                (text, _) ->
+                    PLAN_BYTES + PLAN_BYTES_PER_CHARACTER * Math.min(text.sql.length(), 1 << 24))
+            .build();
+  }
+
+  /** Also starts serving this node's copies to the queries of other nodes. */
+  public static QueryEngine start(
+      Host host, Ledger ledger, Store store, KeyLookup keys, List<SystemTable> systemTables) {
+    Workspace workspace = new Workspace(host);
+    long percent = host.memoryBytes() / 100;
+    long cacheBytes =
+        host.settings().getLong("query.cache_bytes", AGGREGATE_CACHE_PERCENT * percent);
+    Shared shared =
+        new Shared(
+            workspace,
+            Reads.start(host, ledger, store, workspace),
+            keys,
+            new AggregateCache(host, cacheBytes),
+            systemTables.stream()
+                .collect(
+                    Collectors.toMap(
+                        table -> table.schema() + "." + table.name(), table -> table)));
+    return new Queries(shared, PLAN_CACHE_PERCENT * percent);
+  }
+
+  @Override
+  public Prepared prepare(Catalog catalog, String sql, List<@Nullable Type> parameters) {
+    Text text = new Text(catalog.version(), sql, new ArrayList<>(parameters));
+    Statement statement = plans.getIfPresent(text);
+    if (statement == null) {
+      Planned planned = Planner.plan(new Schemas(catalog, this::systemFields), sql, parameters);
+      Plan plan = planned.plan();
+      boolean covered = Plans.hasScan(plan) || Plans.calls(plan, "watermark"::equals);
+      statement = new Statement(planned, catalog.version(), covered);
+      plans.put(text, statement);
+    }
+    return statement;
+  }
+
+  @Override
+  public Batches execute(Prepared query, Batch arguments, Context context) {
+    Planned planned = ((Statement) query).planned();
+    Query run = new Query(shared, context, arguments);
+    return run.yielding(
+        () ->
+            switch (planned.explain()) {
+              case NONE -> run.rows(planned.plan());
+              case PLAN -> Explanation.ofPlan(run, planned.plan());
+              case ANALYZE -> Explanation.ofRun(run, planned.plan());
+            });
+  }
+
+  private @Nullable List<Field> systemFields(String schema, String name) {
+    SystemTable table = shared.systemTables().get(schema + "." + name);
+    return table == null ? null : table.fields();
+  }
+}

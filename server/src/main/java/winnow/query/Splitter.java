@@ -1,0 +1,154 @@
+package winnow.query;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import winnow.plan.Datum;
+import winnow.plan.Expr;
+import winnow.plan.Plan;
+import winnow.row.Batch;
+import winnow.row.Batches;
+import winnow.row.Type;
+
+/**
+ * Splits a bound plan into fragments for the holders and the rest for the coordinator.
+ *
+ * <p>It works upward from each scan. A plan that still has its scan is open: it gives the same rows
+ * when run separately on parts of the table, so the next operator may join it. Sealing replaces it
+ * by an input.
+ */
+final class Splitter {
+  private static final int MAX_PUSHED_LIMIT = 1 << 16;
+  private static final int MAX_SMALL_ROWS = 1 << 16;
+  private static final long MAX_SMALL_BYTES = 4 << 20;
+
+  private final Query query;
+  private final boolean mayRun;
+  private final Map<Integer, List<Batch>> smallSides = new HashMap<>();
+  private final Map<Integer, Plan> sharedPlans = new HashMap<>();
+
+  /** If it may run parts of the plan, it runs the smaller side of each join to learn its size. */
+  Splitter(Query query, boolean mayRun) {
+    this.query = query;
+    this.mayRun = mayRun;
+  }
+
+  Plan split(Plan plan) {
+    return seal(place(plan));
+  }
+
+  private Plan place(Plan plan) {
+    return switch (plan) {
+      case Plan.Scan scan when ExcludedRows.isNeededFor(scan) -> ExcludedRows.plan(query, scan);
+      case Plan.Filter _, Plan.Project _ -> plan.mapChildren(this::place);
+      case Plan.Aggregate aggregate -> placeAggregate(aggregate);
+      case Plan.Limit limit -> placeLimit(limit);
+      case Plan.Join join when mayRun && Plans.hasScan(join) -> placeJoin(join);
+      case Plan.Shared shared -> {
+        if (!sharedPlans.containsKey(shared.id())) {
+          sharedPlans.put(shared.id(), shared.mapChildren(this::split));
+        }
+        yield Objects.requireNonNull(sharedPlans.get(shared.id()));
+      }
+      default -> plan.mapChildren(this::split);
+    };
+  }
+
+  private Plan placeAggregate(Plan.Aggregate aggregate) {
+    Plan input = place(aggregate.input());
+    if (!Plans.hasScan(input)) {
+      return aggregate.as(aggregate.phase(), input);
+    }
+    return aggregate.as(Plan.Phase.FINAL, seal(aggregate.as(Plan.Phase.PARTIAL, input)));
+  }
+
+  /** Each holder needs to send no more than the limit and the offset together. */
+  private Plan placeLimit(Plan.Limit limit) {
+    if (limit.input() instanceof Plan.Project project) {
+      Plan below = new Plan.Limit(project.input(), limit.count(), limit.offset());
+      return new Plan.Project(place(below), project.outputs());
+    }
+    long count = smallConstant(limit.count());
+    long offset = limit.offset() == null ? 0 : smallConstant(limit.offset());
+    if (count < 0 || offset < 0) {
+      return limit.mapChildren(this::split);
+    }
+    Expr most = Expr.Literal.of(count + offset, Type.INT8);
+    Plan.Sort sort = limit.input() instanceof Plan.Sort sorted ? sorted : null;
+    Plan rows = place(sort == null ? limit.input() : sort.input());
+    if (Plans.hasScan(rows)) {
+      rows =
+          seal(new Plan.Limit(sort == null ? rows : new Plan.Sort(rows, sort.keys()), most, null));
+    }
+    return new Plan.Limit(
+        sort == null ? rows : new Plan.Sort(rows, sort.keys()), limit.count(), limit.offset());
+  }
+
+  private static long smallConstant(@Nullable Expr value) {
+    return value instanceof Expr.Literal(Datum.Word(long number), _) && number <= MAX_PUSHED_LIMIT
+        ? number
+        : -1;
+  }
+
+  /**
+   * Runs the side that looks smaller. If it is small, its keys narrow the other side's scan, and it
+   * is sent to the holders.
+   */
+  private Plan placeJoin(Plan.Join join) {
+    boolean leftIsSmaller =
+        2 * Plans.estimateRows(join.left(), query.state())
+            < Plans.estimateRows(join.right(), query.state());
+    if (leftIsSmaller && join.kind().yieldsRight()) {
+      Plan.Project swapped = Joins.swapSides(join);
+      return new Plan.Project(placeJoin((Plan.Join) swapped.input(), false), swapped.outputs());
+    }
+    return placeJoin(join, leftIsSmaller);
+  }
+
+  private Plan placeJoin(Plan.Join join, boolean leftIsSmaller) {
+    Plan smaller = leftIsSmaller ? join.left() : join.right();
+    Plan larger = leftIsSmaller ? join.right() : join.left();
+    if (Plans.has(smaller, Plan.Shared.class)) {
+      // Its rows are replayed only within one run of the executor.
+      return join.mapChildren(this::split);
+    }
+    Pulled rows = new Pulled(query.run(split(smaller)), MAX_SMALL_ROWS, MAX_SMALL_BYTES);
+    List<Batch> batches = rows.batches();
+    Plan.Input small = query.input(smaller.types(), rows);
+    boolean broadcast = false;
+    if (rows.isWhole() && !join.keys().isEmpty()) {
+      smallSides.put(small.id(), batches);
+      Plan.Aggregate counted = Joins.countKeys(join, leftIsSmaller, small);
+      List<Batch> keys = Pulled.all(query.execution().run(counted, _ -> Batches.of(batches)));
+      broadcast = !leftIsSmaller && Joins.mayBroadcast(join, keys);
+      larger = Joins.narrow(join, leftIsSmaller, larger, keys, broadcast);
+    }
+    Plan large = broadcast ? place(larger) : split(larger);
+    return new Plan.Join(
+        join.kind(),
+        leftIsSmaller ? small : large,
+        leftIsSmaller ? large : small,
+        join.keys(),
+        join.residual());
+  }
+
+  private Plan seal(Plan plan) {
+    if (!Plans.hasScan(plan)) {
+      return plan;
+    }
+    List<List<Batch>> broadcast = new ArrayList<>();
+    Plan remote = renumber(plan, broadcast);
+    return query.input(plan.types(), new RemoteRows(query, query.fragment(remote, broadcast)));
+  }
+
+  private Plan renumber(Plan plan, List<List<Batch>> broadcast) {
+    if (plan instanceof Plan.Input input) {
+      broadcast.add(Objects.requireNonNull(smallSides.get(input.id())));
+      return new Plan.Input(broadcast.size() - 1, input.types());
+    }
+    return plan.mapChildren(child -> renumber(child, broadcast));
+  }
+}

@@ -1,0 +1,192 @@
+package winnow.read;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.ledger.LedgerState;
+import winnow.plan.Plan;
+import winnow.row.Batch;
+import winnow.row.Column;
+import winnow.row.LongColumn;
+import winnow.row.SqlState;
+import winnow.row.WinnowException;
+import winnow.segment.Condition;
+import winnow.segment.Segment;
+import winnow.segment.Selection;
+import winnow.segment.Sieve;
+import winnow.store.Copy;
+import winnow.store.Store;
+
+/** One piece of a request, which the workers of a turn take in morsels. Safe from any thread. */
+final class ExtentScan implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ExtentScan.class);
+  private static final int MORSEL_WINDOWS = 16;
+  private static final int LONG_MORSEL_WINDOWS = 64;
+  private static final int ROWS_WORTH_SUMMARIES = 64;
+
+  /** This node's copy cannot be read, so another holder has to. */
+  static final class Unreadable extends RuntimeException {
+    private static final long serialVersionUID = 1;
+    private final transient Page.Lack lack;
+
+    Unreadable(Page.Lack lack) {
+      super(lack.reason(), null, false, false);
+      this.lack = lack;
+    }
+
+    Page.Lack lack() {
+      return lack;
+    }
+  }
+
+  /** The open copy, and the offsets {@code [from, to)} whose numbers the read includes. */
+  record Source(Copy copy, Sieve sieve, int from, int to) {}
+
+  private final Store store;
+  private final LedgerState state;
+  private final ScanRequest request;
+  private final Pipeline pipeline;
+  private final Piece piece;
+  private final long table;
+  private @Nullable Copy copy;
+  private @Nullable Source source;
+  private volatile int next;
+
+  ExtentScan(Store store, LedgerState state, ScanRequest request, Pipeline pipeline, Piece piece) {
+    this.store = store;
+    this.state = state;
+    this.request = request;
+    this.pipeline = pipeline;
+    this.piece = piece;
+    this.table = pipeline.scan().table().id();
+    this.next = piece.start();
+  }
+
+  /** At most how many rows no morsel has taken. */
+  int rowsLeft() {
+    return piece.end() - next;
+  }
+
+  /** The next run of windows that may hold wanted rows, with those before it that cannot. */
+  synchronized @Nullable Morsel nextMorsel(BooleanSupplier pageIsFull) {
+    int start = next;
+    if (start >= piece.end()) {
+      return null;
+    }
+    source = source == null ? guarded(this::open) : source;
+    int from = Math.max(start, source.from);
+    int limit = Math.min(piece.end(), source.to);
+    while (from < limit && !source.sieve.mayPass(windowOf(from))) {
+      from = windowOf(from) + Segment.WINDOW_ROWS;
+    }
+    int to = from;
+    int windows = pipeline.hasSetUp() ? LONG_MORSEL_WINDOWS : MORSEL_WINDOWS;
+    boolean sparse = piece.ranges().length > 2;
+    for (; to < limit && windows > 0; to = windowOf(to) + Segment.WINDOW_ROWS) {
+      windows -= !sparse && source.sieve.mayPass(windowOf(to)) ? 1 : 0;
+    }
+    int end = to >= limit ? piece.end() : to;
+    next = end;
+    boolean pruned = start == piece.start() && from >= limit;
+    return new Morsel(
+        this,
+        source,
+        pipeline,
+        piece.within(start, end),
+        from,
+        Math.min(to, limit),
+        pruned,
+        pageIsFull);
+  }
+
+  /** The scan's columns at these places of its list, hidden ones and later additions included. */
+  Batch read(Source open, int[] places, Selection rows) {
+    List<Integer> columns = pipeline.scan().columns();
+    int held = open.copy.rows().columnCount();
+    int[] stored =
+        Arrays.stream(places).map(columns::get).filter(c -> c >= 0 && c < held).toArray();
+    Batch values = guarded(() -> open.sieve.read(stored, rows));
+    if (stored.length == places.length) {
+      return values;
+    }
+    List<Column> all = new ArrayList<>(places.length);
+    int taken = 0;
+    for (int place : places) {
+      int column = columns.get(place);
+      all.add(
+          column >= 0 && column < held ? values.column(taken++) : derive(open.copy, column, rows));
+    }
+    return new Batch(rows.count(), all);
+  }
+
+  /** Runs a step that touches the copy. Whatever goes wrong in it is this node's fault. */
+  <T> T guarded(Supplier<T> step) {
+    try {
+      return step.get();
+    } catch (RuntimeException error) {
+      next = piece.end();
+      WinnowException cause = WinnowException.of(error);
+      boolean damaged = cause.state().equals(SqlState.DATA_CORRUPTED);
+      if (damaged && copy != null) {
+        store.reportDamage(table, piece.extent());
+      } else if (cause.state().equals(SqlState.INTERNAL)) {
+        LOG.error("Reading extent {} failed", piece.extent(), error);
+      }
+      throw new Unreadable(new Page.Lack(piece.extent(), damaged, cause.getMessage()));
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    if (copy != null) {
+      copy.close();
+    }
+  }
+
+  static int windowOf(int offset) {
+    return offset - offset % Segment.WINDOW_ROWS;
+  }
+
+  private Source open() {
+    Copy opened = store.open(state, table, piece.extent());
+    copy = opened;
+    if (piece.end() > Math.min(opened.seqs().rows(), opened.rows().rows())) {
+      throw new WinnowException(SqlState.UNAVAILABLE, "the copy ends before row " + piece.end());
+    }
+    Pushdown pushdown = pipeline.pushdown();
+    int from = opened.seqs().rowsBelow(Math.max(request.firstSeq(), pushdown.firstSeq()));
+    int to = opened.seqs().rowsBelow(Math.min(request.watermark(), pushdown.endSeq()));
+    List<Condition> conditions = pushdown.conditions();
+    if (conditions.stream().anyMatch(each -> each.column() >= opened.rows().columnCount())) {
+      // The column was added later, so it is NULL here and no row passes.
+      return new Source(opened, Sieve.plain(opened.rows(), List.of()), from, from);
+    }
+    Sieve sieve =
+        piece.rows() < ROWS_WORTH_SUMMARIES
+            ? Sieve.plain(opened.rows(), conditions)
+            : Sieve.of(opened.rows(), conditions);
+    return new Source(opened, sieve, from, to);
+  }
+
+  private Column derive(Copy open, int column, Selection rows) {
+    if (column >= 0) {
+      return Column.allNull(Plan.Scan.typeOf(pipeline.scan().table(), column), rows.count());
+    }
+    int[] offsets = rows.offsets();
+    long[] values = new long[rows.count()];
+    if (column == Plan.Scan.EXCLUDED) {
+      Arrays.setAll(values, i -> open.losers().contains(offsets[i]) ? 1 : 0);
+    } else if (rows.end() - rows.first() <= 2 * rows.count()) {
+      long[] seqs = open.seqs().seqs(rows.first(), rows.end());
+      Arrays.setAll(values, i -> seqs[offsets[i] - offsets[0]]);
+    } else {
+      Arrays.setAll(values, i -> open.seqs().seqAt(offsets[i]));
+    }
+    return LongColumn.of(values);
+  }
+}

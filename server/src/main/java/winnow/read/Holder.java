@@ -1,0 +1,48 @@
+package winnow.read;
+
+import java.util.concurrent.CompletableFuture;
+import winnow.exec.Workspace;
+import winnow.host.Host;
+import winnow.ledger.Ledger;
+import winnow.store.Store;
+
+/** Serves pages of this node's copies. Look-ups have their own threads, and wait for no scan. */
+final class Holder {
+  /** A holder further behind than this is passed over for another. */
+  private static final long CATCH_UP_MILLIS = 500;
+
+  private static final int MAX_DEFAULT_THREADS = 16;
+
+  /** What all of a holder's turns use. */
+  record Shared(Host host, Store store, Workspace workspace) {}
+
+  private final Shared shared;
+  private final Ledger ledger;
+  private final Scheduler scans;
+  private final Scheduler lookups;
+
+  private Holder(Host host, Ledger ledger, Store store, Workspace workspace) {
+    this.shared = new Shared(host, store, workspace);
+    this.ledger = ledger;
+    int threads =
+        host.settings()
+            .getInt("read.threads", Math.clamp(host.cores() / 2, 1, MAX_DEFAULT_THREADS));
+    scans = new Scheduler(host, "scan", Math.max(1, threads));
+    lookups = new Scheduler(host, "lookup", Math.max(1, threads / 2));
+  }
+
+  static void start(Host host, Ledger ledger, Store store, Workspace workspace) {
+    Holder holder = new Holder(host, ledger, store, workspace);
+    host.network().serve(ScanRequest.class, Runnable::run, (_, request) -> holder.answer(request));
+    host.network()
+        .serve(Probe.class, Runnable::run, (_, _) -> CompletableFuture.completedFuture(true));
+  }
+
+  /** With an older state, the live sets would lack losers that the watermark covers. */
+  private CompletableFuture<Page> answer(ScanRequest request) {
+    Scheduler scheduler = request.isLookup() ? lookups : scans;
+    return ledger
+        .await(state -> state.index() >= request.ledgerIndex(), CATCH_UP_MILLIS)
+        .thenCompose(state -> new Turn(shared, scheduler, state, request).start());
+  }
+}

@@ -1,0 +1,222 @@
+package winnow.read;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.PeekableIntIterator;
+import winnow.exec.RowFilter;
+import winnow.plan.Expr;
+import winnow.plan.Plan;
+import winnow.row.Batch;
+import winnow.row.Batches;
+import winnow.row.Column;
+import winnow.row.LongColumn;
+import winnow.row.Type;
+import winnow.segment.Segment;
+import winnow.segment.Selection;
+
+/**
+ * The rows that one worker scans in one step. In each window it drops the losers, tests the pushed
+ * conditions, then the rest of the filter, and only then decodes what the query reads. So an
+ * excluded row can raise no error.
+ */
+final class Morsel implements Batches {
+  /** Windows that leave fewer rows than this are gathered into one batch. */
+  private static final int FEW_ROWS = Segment.WINDOW_ROWS / 8;
+
+  private static final int BATCH_BYTES = 1 << 20;
+  private static final int WIDE_ROW_BYTES = BATCH_BYTES / Segment.WINDOW_ROWS;
+  private static final int FIRST_WIDE_ROWS = 16;
+  private static final Column UNREAD = LongColumn.of();
+
+  private final ExtentScan extent;
+  private final ExtentScan.Source source;
+  private final Pipeline pipeline;
+  private final Piece piece;
+  private final int to;
+  private final boolean pruned;
+  private final BooleanSupplier pageIsFull;
+  private final int[] tested;
+  private @Nullable RowFilter residual;
+  private @Nullable PeekableIntIterator losers;
+  private int[] windowLosers = {};
+  private Selection pending = Selection.NONE;
+  private Selection held = Selection.NONE;
+  private int position;
+  private int batchRows = Segment.WINDOW_ROWS;
+  private boolean begun;
+  private long examined;
+  private long excluded;
+  private long passed;
+
+  /** Of the piece, only rows {@code [from, to)} can be wanted. */
+  Morsel(
+      ExtentScan extent,
+      ExtentScan.Source source,
+      Pipeline pipeline,
+      Piece piece,
+      int from,
+      int to,
+      boolean pruned,
+      BooleanSupplier pageIsFull) {
+    this.extent = extent;
+    this.source = source;
+    this.pipeline = pipeline;
+    this.piece = piece;
+    this.position = from;
+    this.to = to;
+    this.pruned = pruned;
+    this.pageIsFull = pageIsFull;
+    this.tested = pipeline.pushdown().residual().columns().stream().toArray();
+    if (mayBeWide()) {
+      batchRows = FIRST_WIDE_ROWS;
+    }
+  }
+
+  boolean mayYield() {
+    return position < to;
+  }
+
+  /** The rows that were yielded or ruled out: not all, if the page filled up or a LIMIT was met. */
+  Piece covered() {
+    Selection unread = pending.count() > 0 ? pending : held;
+    if (unread.count() > 0) {
+      return piece.within(0, unread.first());
+    }
+    return position < to ? piece.within(0, position) : piece;
+  }
+
+  ScanStats stats() {
+    long skipped = Math.max(0, covered().rows() - examined);
+    return new ScanStats(pruned ? 1 : 0, skipped, examined, excluded, passed);
+  }
+
+  @Override
+  public @Nullable Batch next() {
+    while (!begun || !pageIsFull.getAsBoolean()) {
+      begun = true;
+      pending = pending.count() > 0 ? pending : extent.guarded(this::selectMore);
+      if (pending.count() == 0) {
+        break;
+      }
+      Selection rows = pending.slice(0, Math.min(batchRows, pending.count()));
+      pending = pending.slice(rows.count(), pending.count());
+      boolean pushed = pipeline.pushdown().residual().equals(Expr.Literal.TRUE);
+      Batch batch = pushed ? read(pipeline.yielded(), rows) : readFiltered(rows);
+      if (batch != null) {
+        passed += batch.rows();
+        return batch;
+      }
+    }
+    return null;
+  }
+
+  /** A log's widths are unknown until some rows are read. */
+  private boolean mayBeWide() {
+    boolean narrow =
+        source.copy().rows() instanceof Segment segment
+            && segment.sizeBytes() / segment.rows() < WIDE_ROW_BYTES;
+    return !narrow && pipeline.scan().types().stream().anyMatch(t -> t.form() == Type.Form.BYTES);
+  }
+
+  private Selection selectMore() {
+    if (held.count() > 0) {
+      Selection rows = held;
+      held = Selection.NONE;
+      return rows;
+    }
+    int[] gathered = {};
+    int count = 0;
+    while (position < to && count < Segment.WINDOW_ROWS - FEW_ROWS) {
+      Selection rows = selectWindow();
+      if (rows.count() >= FEW_ROWS) {
+        if (count == 0) {
+          return rows;
+        }
+        held = rows;
+        break;
+      }
+      if (count + rows.count() > gathered.length) {
+        gathered = Arrays.copyOf(gathered, 2 * count + rows.count());
+      }
+      System.arraycopy(rows.offsets(), 0, gathered, count, rows.count());
+      count += rows.count();
+    }
+    return Selection.of(gathered, count);
+  }
+
+  private Selection selectWindow() {
+    int from = position;
+    position = Math.min(to, ExtentScan.windowOf(from) + Segment.WINDOW_ROWS);
+    if (!source.sieve().mayPass(ExtentScan.windowOf(from))) {
+      return Selection.NONE;
+    }
+    Selection rows = Selection.within(piece.ranges(), from, position);
+    examined += rows.count();
+    Plan.Mode mode = pipeline.scan().mode();
+    if (mode != Plan.Mode.RAW && rows.count() > 0) {
+      int count = listLosers(rows.first(), rows.end());
+      if (mode == Plan.Mode.EXCLUDED) {
+        rows = rows.only(windowLosers, 0, count);
+      } else {
+        excluded += rows.count();
+        rows = rows.without(windowLosers, 0, count);
+        excluded -= rows.count();
+      }
+    }
+    return source.sieve().select(rows);
+  }
+
+  private int listLosers(int from, int end) {
+    losers = losers == null ? source.copy().losers().getIntIterator() : losers;
+    losers.advanceIfNeeded(from);
+    int count = 0;
+    while (losers.hasNext() && losers.peekNext() < end) {
+      if (count == windowLosers.length) {
+        windowLosers = Arrays.copyOf(windowLosers, Math.max(16, 2 * count));
+      }
+      windowLosers[count++] = losers.next();
+    }
+    return count;
+  }
+
+  private @Nullable Batch readFiltered(Selection rows) {
+    residual =
+        residual == null ? pipeline.execution().filter(pipeline.pushdown().residual()) : residual;
+    List<Column> all =
+        new ArrayList<>(Collections.nCopies(pipeline.scan().columns().size(), UNREAD));
+    Batch values = read(tested, rows);
+    for (int i = 0; i < tested.length; i++) {
+      all.set(tested[i], values.column(i));
+    }
+    int[] places = new int[rows.count()];
+    int count = residual.select(new Batch(rows.count(), all), null, rows.count(), places);
+    if (count == 0) {
+      return null;
+    }
+    int[] rest = Arrays.stream(pipeline.yielded()).filter(i -> all.get(i) == UNREAD).toArray();
+    Batch others = read(rest, rows.pick(places, count));
+    List<Column> columns = new ArrayList<>();
+    int taken = 0;
+    for (int place : pipeline.yielded()) {
+      Column column = all.get(place);
+      if (column == UNREAD) {
+        columns.add(others.column(taken++));
+      } else {
+        columns.add(count == rows.count() ? column : column.gather(places, count));
+      }
+    }
+    return new Batch(count, columns);
+  }
+
+  /** Also sizes the next batch by the widths in this one. */
+  private Batch read(int[] places, Selection rows) {
+    Batch batch = extent.read(source, places, rows);
+    long fitting = (long) BATCH_BYTES * rows.count() / Math.max(1, batch.sizeBytes());
+    batchRows = Math.clamp(fitting, 1, Segment.WINDOW_ROWS);
+    return batch;
+  }
+}

@@ -1,0 +1,326 @@
+package winnow.read;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import winnow.host.Loop;
+import winnow.host.Network;
+import winnow.ledger.LedgerState;
+import winnow.read.Placement.Need;
+import winnow.row.Batch;
+import winnow.row.SqlState;
+import winnow.row.WinnowException;
+
+/**
+ * A read in progress, on its coordinator. It asks holders for pages while its one consumer keeps
+ * up, and turns to other holders when one fails or falls silent. Its state lives on one loop.
+ */
+public final class Read implements AutoCloseable {
+  private static final int MAX_ATTEMPTS_AT_ONCE = 64;
+  private static final long PROBE_AFTER_MILLIS = 100;
+  private static final long PROBE_TIMEOUT_MILLIS = 400;
+  private static final long HEDGE_LOOKUP_MILLIS = 100;
+  private static final long HEDGE_SCAN_MILLIS = 3000;
+  private static final long CALL_TIMEOUT_MILLIS = 20_000;
+  private static final long RETRY_PAUSE_MILLIS = 100;
+
+  /** How long a read goes on with no holder for some rows, before it is refused. */
+  private static final long PATIENCE_MILLIS = 4000;
+
+  /** What a read has done so far. */
+  public record Progress(ScanStats scanned, int pages, int retries) {}
+
+  /** A request to one holder. Whatever is in {@code needs} is asked of nobody else. */
+  private static final class Attempt {
+    final int node;
+    final int turn;
+    List<Need> needs;
+    long sentMillis;
+    long hedgeMillis;
+    Loop.@Nullable Timer timer;
+
+    Attempt(int node, int turn, List<Need> needs) {
+      this.node = node;
+      this.turn = turn;
+      this.needs = needs;
+    }
+  }
+
+  private final Reads.Shared shared;
+  private final Loop loop;
+  private final ReadPlan plan;
+  private final Fragment fragment;
+  private final Tiling tiling;
+  private final ArrayDeque<Attempt> unsent = new ArrayDeque<>();
+  private final Set<Attempt> awaited = new LinkedHashSet<>();
+  private final ArrayDeque<Page> pages = new ArrayDeque<>();
+  private @Nullable CompletableFuture<Optional<List<Batch>>> consumer;
+  private @Nullable WinnowException failure;
+  private @Nullable WinnowException damage;
+  private String lastReason = "";
+  private long stuckSinceMillis = Long.MAX_VALUE;
+  private int pulls;
+  private volatile Progress progress = new Progress(ScanStats.ZERO, 0, 0);
+
+  Read(Reads.Shared shared, ReadPlan plan, Fragment fragment) {
+    this.shared = shared;
+    this.loop = shared.loop();
+    this.plan = plan;
+    this.fragment = fragment;
+    this.tiling = new Tiling(plan);
+  }
+
+  /**
+   * The next rows, or empty once every planned row has been covered exactly once. The first call
+   * starts the read, and each waits for the one before.
+   */
+  public CompletableFuture<Optional<List<Batch>>> next() {
+    CompletableFuture<Optional<List<Batch>>> result = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          consumer = result;
+          if (pulls++ == 0) {
+            place(plan.parts().stream().map(Need::new).toList());
+          }
+          advance();
+        });
+    return result;
+  }
+
+  public Progress progress() {
+    return progress;
+  }
+
+  /** Asks for nothing more. Holders stop by themselves at the end of their turn. */
+  @Override
+  public void close() {
+    loop.execute(() -> fail(new WinnowException(SqlState.CANCELED, "the read was closed")));
+  }
+
+  private void advance() {
+    CompletableFuture<Optional<List<Batch>>> waiting = consumer;
+    if (waiting != null && (failure != null || !pages.isEmpty() || tiling.isComplete())) {
+      consumer = null;
+      if (failure != null) {
+        waiting.completeExceptionally(failure);
+      } else if (pages.isEmpty()) {
+        waiting.complete(Optional.empty());
+      } else {
+        shared.buffers().release(pages.getFirst().sizeBytes());
+        waiting.complete(Optional.of(pages.removeFirst().batches()));
+      }
+    }
+    while (failure == null && !unsent.isEmpty() && maySend()) {
+      send(unsent.removeFirst());
+    }
+  }
+
+  /** A consumer that has pulled only once may want no more, as under a LIMIT. */
+  private boolean maySend() {
+    if (consumer != null && awaited.isEmpty()) {
+      return true;
+    }
+    return (consumer != null || pulls > 1)
+        && awaited.size() + pages.size() < MAX_ATTEMPTS_AT_ONCE
+        && pages.size() <= 1
+        && (shared.buffers().hasRoom() || (consumer != null && fragment.aggregates()));
+  }
+
+  private void place(List<Need> needs) {
+    List<Need> missing = needs.stream().filter(need -> tiling.lacks(need.extent)).toList();
+    Placement.place(missing, shared.ledger(), shared.network())
+        .forEach(
+            (node, placed) -> {
+              if (node == Network.NOBODY) {
+                stuckSinceMillis = Math.min(stuckSinceMillis, shared.host().nowMillis());
+                loop.after(RETRY_PAUSE_MILLIS, () -> tryAllAgain(placed));
+              } else {
+                unsent.addLast(new Attempt(node, 0, placed));
+              }
+            });
+  }
+
+  /** The extents may have moved, or their holders come back. */
+  private void tryAllAgain(List<Need> needs) {
+    Need stuck = needs.stream().filter(need -> tiling.lacks(need.extent)).findFirst().orElse(null);
+    if (failure != null || stuck == null) {
+      return;
+    }
+    LedgerState state = shared.ledger().state();
+    if (state.catalog().table(plan.table()) == null) {
+      fail(new WinnowException(SqlState.UNDEFINED_TABLE, "the table has been dropped"));
+    } else if (shared.host().nowMillis() - stuckSinceMillis >= PATIENCE_MILLIS) {
+      fail(damage != null ? damage : unavailable(stuck));
+    } else {
+      for (Need need : needs) {
+        need.holders = ReadPlan.holdersOf(state, plan.table(), need.extent);
+        need.failedOn.clear();
+      }
+      place(needs);
+      advance();
+    }
+  }
+
+  private WinnowException unavailable(Need need) {
+    return new WinnowException(
+        SqlState.UNAVAILABLE,
+        "none of the nodes %s that hold extent %d can read it: %s"
+            .formatted(need.holders, need.extent, lastReason),
+        "Try again. winnow status shows which nodes are down.");
+  }
+
+  private void send(Attempt attempt) {
+    List<Piece> pieces =
+        attempt.needs.stream()
+            .map(need -> tiling.missingOf(need.extent))
+            .filter(piece -> !piece.isEmpty())
+            .toList();
+    if (pieces.isEmpty()) {
+      return;
+    }
+    int pageBytes = shared.buffers().pageBytes(attempt.turn, fragment.aggregates());
+    ScanRequest request =
+        new ScanRequest(
+            plan.ledgerIndex(),
+            plan.firstSeq(),
+            plan.watermark(),
+            fragment,
+            pieces,
+            pageBytes,
+            attempt.turn);
+    attempt.sentMillis = shared.host().nowMillis();
+    attempt.hedgeMillis = request.isLookup() ? HEDGE_LOOKUP_MILLIS : HEDGE_SCAN_MILLIS;
+    attempt.timer = loop.after(PROBE_AFTER_MILLIS, () -> watch(attempt));
+    awaited.add(attempt);
+    shared.buffers().reserve(Buffers.FIRST_PAGE_BYTES);
+    shared
+        .network()
+        .call(attempt.node, request, CALL_TIMEOUT_MILLIS)
+        .whenCompleteAsync((page, error) -> answered(attempt, page, error), loop);
+  }
+
+  private void watch(Attempt attempt) {
+    if (!awaited.contains(attempt)) {
+      return;
+    }
+    if (shared.host().nowMillis() - attempt.sentMillis >= attempt.hedgeMillis) {
+      List<Need> kept = new ArrayList<>();
+      List<Need> moved = new ArrayList<>();
+      attempt.needs.forEach(need -> (need.hasHolderBesides(attempt.node) ? moved : kept).add(need));
+      attempt.needs = kept;
+      if (kept.isEmpty()) {
+        stopAwaiting(attempt);
+      }
+      retry(moved, attempt.node);
+      advance();
+    }
+    shared
+        .network()
+        .call(attempt.node, new Probe(), PROBE_TIMEOUT_MILLIS)
+        .whenCompleteAsync((_, error) -> probed(attempt, error), loop);
+  }
+
+  private void probed(Attempt attempt, @Nullable Throwable error) {
+    if (!awaited.contains(attempt)) {
+      return;
+    }
+    if (error == null) {
+      attempt.timer = loop.after(PROBE_AFTER_MILLIS, () -> watch(attempt));
+    } else {
+      lastReason = "node " + attempt.node + " does not answer";
+      retry(stopAwaiting(attempt), attempt.node);
+      advance();
+    }
+  }
+
+  /** A page that comes after its rows were asked of another holder still counts, if it is first. */
+  private void answered(Attempt attempt, @Nullable Page page, @Nullable Throwable error) {
+    List<Need> needs = stopAwaiting(attempt);
+    if (failure != null) {
+      return;
+    }
+    if (page != null) {
+      accept(page);
+      List<Need> rest = new ArrayList<>();
+      List<Need> lacking = new ArrayList<>();
+      for (Need need : needs) {
+        if (page.lacking().stream().anyMatch(lack -> lack.extent() == need.extent)) {
+          lacking.add(need);
+        } else if (tiling.lacks(need.extent)) {
+          rest.add(need);
+        }
+      }
+      if (!rest.isEmpty()) {
+        unsent.addLast(new Attempt(attempt.node, attempt.turn + 1, rest));
+      }
+      retry(lacking, attempt.node);
+    } else if (error != null) {
+      WinnowException cause = WinnowException.of(error);
+      if (cause.state().equals(SqlState.UNAVAILABLE)) {
+        lastReason = cause.getMessage();
+        retry(needs, attempt.node);
+      } else {
+        fail(cause);
+      }
+    }
+    advance();
+  }
+
+  private void accept(Page page) {
+    for (Page.Lack lack : page.lacking()) {
+      lastReason = lack.reason();
+      if (lack.damaged()) {
+        damage =
+            new WinnowException(
+                SqlState.DATA_CORRUPTED,
+                "no undamaged copy of extent " + lack.extent() + " can be read: " + lack.reason(),
+                "winnow status shows the nodes that are down, and the repairs under way.");
+      }
+    }
+    if (page.covered().isEmpty() || !tiling.claim(page.covered())) {
+      return;
+    }
+    stuckSinceMillis = Long.MAX_VALUE;
+    progress =
+        new Progress(progress.scanned.plus(page.stats()), progress.pages + 1, progress.retries);
+    if (!page.batches().isEmpty()) {
+      shared.buffers().reserve(page.sizeBytes());
+      pages.addLast(page);
+    }
+  }
+
+  private void retry(List<Need> needs, int failedOn) {
+    if (!needs.isEmpty()) {
+      needs.forEach(need -> need.failedOn.add(failedOn));
+      progress = new Progress(progress.scanned, progress.pages, progress.retries + 1);
+      shared.retries().increment();
+      place(needs);
+    }
+  }
+
+  /** Returns what was still asked of it alone. */
+  private List<Need> stopAwaiting(Attempt attempt) {
+    if (awaited.remove(attempt)) {
+      shared.buffers().release(Buffers.FIRST_PAGE_BYTES);
+    }
+    if (attempt.timer != null) {
+      attempt.timer.cancel();
+    }
+    List<Need> needs = attempt.needs;
+    attempt.needs = List.of();
+    return needs;
+  }
+
+  private void fail(WinnowException cause) {
+    failure = failure == null ? cause : failure;
+    List.copyOf(awaited).forEach(this::stopAwaiting);
+    pages.forEach(page -> shared.buffers().release(page.sizeBytes()));
+    pages.clear();
+    advance();
+  }
+}

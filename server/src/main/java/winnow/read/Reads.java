@@ -1,0 +1,64 @@
+package winnow.read;
+
+import io.micrometer.core.instrument.Counter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import winnow.exec.Workspace;
+import winnow.host.Host;
+import winnow.host.Loop;
+import winnow.host.Network;
+import winnow.ledger.Ledger;
+import winnow.ledger.LedgerState;
+import winnow.plan.Bindings;
+import winnow.plan.Plan;
+import winnow.row.Batch;
+import winnow.store.Store;
+
+/** A node's part in reading: it coordinates its own reads, and serves pages to anyone's. */
+public final class Reads {
+  private static final int BUFFER_PERCENT = 6;
+
+  /** What all of a node's reads use. */
+  record Shared(Host host, Ledger ledger, Loop loop, Buffers buffers, Counter retries) {
+    Network network() {
+      return host.network();
+    }
+  }
+
+  private final Shared shared;
+
+  private Reads(Shared shared) {
+    this.shared = shared;
+  }
+
+  public static Reads start(Host host, Ledger ledger, Store store, Workspace workspace) {
+    Holder.start(host, ledger, store, workspace);
+    Buffers buffers = new Buffers(host.memoryBytes() * BUFFER_PERCENT / 100);
+    Counter retries = host.meters().counter("winnow.read.retries");
+    return new Reads(new Shared(host, ledger, host.loop("read"), buffers, retries));
+  }
+
+  /** A read of the planned rows, which the caller closes. It starts at its first pull. */
+  public Read open(ReadPlan plan, Fragment fragment) {
+    return new Read(shared, plan, fragment);
+  }
+
+  /** All rows of a small scan at a watermark, in no particular order. It never blocks. */
+  public CompletableFuture<List<Batch>> readAll(LedgerState state, long watermark, Plan.Scan scan) {
+    return shared
+        .loop
+        .submit(
+            () -> open(ReadPlan.of(state, 0, watermark, scan), Fragment.of(scan, Bindings.NONE)))
+        .thenCompose(read -> collect(read, new ArrayList<>()).whenComplete((_, _) -> read.close()));
+  }
+
+  private static CompletableFuture<List<Batch>> collect(Read read, List<Batch> rows) {
+    return read.next()
+        .thenCompose(
+            page -> {
+              page.ifPresent(rows::addAll);
+              return page.isEmpty() ? CompletableFuture.completedFuture(rows) : collect(read, rows);
+            });
+  }
+}

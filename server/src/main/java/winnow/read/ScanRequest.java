@@ -1,0 +1,35 @@
+package winnow.read;
+
+import java.util.List;
+import winnow.host.Request;
+
+/**
+ * Asks a holder to run a fragment over as much of some pieces as fits one page and one turn. The
+ * holder keeps nothing afterwards: the coordinator asks again for the rest when it wants more.
+ *
+ * @param ledgerIndex an entry at which the watermark was reached, which the holder applies first
+ * @param firstSeq rows numbered below it are not wanted
+ * @param turn how many pages this read has had from the holder; long reads yield to short ones
+ */
+record ScanRequest(
+    long ledgerIndex,
+    long firstSeq,
+    long watermark,
+    Fragment fragment,
+    List<Piece> pieces,
+    int pageBytes,
+    int turn)
+    implements Request<Page> {
+  private static final int LOOKUP_ROWS = 16;
+
+  /** So few rows that the request need not queue with scans. */
+  boolean isLookup() {
+    return pieces.size() <= LOOKUP_ROWS
+        && pieces.stream().mapToLong(Piece::rows).sum() <= LOOKUP_ROWS;
+  }
+
+  @Override
+  public Lane lane() {
+    return Lane.BULK;
+  }
+}
