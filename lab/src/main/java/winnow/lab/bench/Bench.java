@@ -3,6 +3,7 @@ package winnow.lab.bench;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import winnow.lab.index.IndexBench;
 import winnow.lab.peers.Peers;
 
 /** {@code winnow bench}. */
@@ -17,7 +18,7 @@ import winnow.lab.peers.Peers;
       "  winnow bench --rate 0 --readers 0 --way binary",
       "  winnow bench --rows 50M --rate 1M --disturb kill_leader"
     },
-    subcommands = {ReportsBench.class, LookupsBench.class, Peers.class})
+    subcommands = {ReportsBench.class, LookupsBench.class, Peers.class, IndexBench.class})
 public final class Bench implements Callable<Integer> {
   @Mixin WorkloadOptions workload = new WorkloadOptions();
   @Mixin TrafficOptions traffic = new TrafficOptions();

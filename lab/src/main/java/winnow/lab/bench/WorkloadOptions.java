@@ -2,11 +2,13 @@ package winnow.lab.bench;
 
 import java.util.concurrent.ThreadLocalRandom;
 import picocli.CommandLine.Option;
-import winnow.lab.cluster.Count;
 import winnow.lab.larchmere.Shape;
 
 /** Which rows a benchmark sends. */
-final class WorkloadOptions {
+public final class WorkloadOptions {
+  /** The former name of the converter. */
+  public static final class Count extends winnow.lab.cluster.Count {}
+
   @Option(names = "--rows", converter = Count.class, description = "Rows to send, such as 400M.")
   long rows = 20_000_000;
 
