@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import winnow.ledger.Cluster;
@@ -32,6 +33,8 @@ public final class Consensus {
   private LedgerState state = LedgerState.EMPTY;
   private @Nullable SimNode leader;
   private int leaderlessWatches;
+  private @Nullable Cluster votersOf;
+  private List<SimNode> voters = List.of();
 
   Consensus(World world) {
     this.world = world;
@@ -109,20 +112,22 @@ public final class Consensus {
     if (!candidate.isResponsive()) {
       return false;
     }
-    List<SimNode> voters = voters();
     int votes = 0;
-    for (SimNode voter : voters) {
+    for (SimNode voter : voters()) {
       votes += voter.isResponsive() && world.wires().connects(candidate, voter) ? 1 : 0;
     }
     return 2 * votes > voters.size();
   }
 
   private List<SimNode> voters() {
-    List<SimNode> voters = new ArrayList<>();
-    for (Member member : state.cluster().members().values()) {
-      if (member.phase() != Member.Phase.RETIRED && voters.size() < MAX_VOTERS) {
-        voters.add(machines.get(member.id()));
-      }
+    if (votersOf != state.cluster()) {
+      votersOf = state.cluster();
+      voters =
+          votersOf.members().values().stream()
+              .filter(member -> member.phase() != Member.Phase.RETIRED)
+              .limit(MAX_VOTERS)
+              .map(member -> Objects.requireNonNull(machines.get(member.id())))
+              .toList();
     }
     return voters;
   }

@@ -84,6 +84,10 @@ public final class SimDisk {
     failingSyncs = failing;
   }
 
+  boolean isFailing() {
+    return full || failingSyncs;
+  }
+
   /** Flips a random bit of a file, durably. */
   public void flipBit(String name) {
     Content content = find(name);

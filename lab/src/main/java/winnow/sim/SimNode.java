@@ -1,5 +1,6 @@
 package winnow.sim;
 
+import java.io.UncheckedIOException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import winnow.ledger.Ledger;
@@ -60,7 +61,14 @@ public final class SimNode {
     SimLedger follower = new SimLedger(world, started);
     host = started;
     ledger = follower;
-    started.run(() -> world.startServices(started, follower));
+    try {
+      started.run(() -> world.startServices(started, follower));
+    } catch (UncheckedIOException unusableDisk) {
+      if (!disk.isFailing()) {
+        throw unusableDisk;
+      }
+      kill();
+    }
   }
 
   /** Ends the process. What it wrote stays, synced or not. */

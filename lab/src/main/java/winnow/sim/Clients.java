@@ -1,0 +1,235 @@
+package winnow.sim;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import winnow.ledger.CatalogCommand;
+import winnow.ledger.Extent;
+import winnow.ledger.Frozen;
+import winnow.ledger.LedgerState;
+import winnow.plan.Expr;
+import winnow.plan.Plan;
+import winnow.row.Batch;
+import winnow.row.BytesColumn;
+import winnow.row.Column;
+import winnow.row.DictColumn;
+import winnow.row.Field;
+import winnow.row.KeyEncoding;
+import winnow.row.LongColumn;
+import winnow.row.SqlState;
+import winnow.row.Table;
+import winnow.row.Type;
+import winnow.row.WinnowException;
+
+/** Feeds that resend and readers, on one table of a key and a serial number. */
+final class Clients {
+  private static final int MAX_ROWS = 30;
+  private static final int RESEND_ODDS = 3;
+  private static final int FEEDS = 4;
+
+  private final World world;
+  private final Map<SimHost, Services> services;
+  private final SplittableRandom random;
+  private final Table table;
+  private final Truth truth = new Truth();
+  private final Map<String, Integer> outcomes;
+  private long nextKey;
+  private long highestWatermark;
+
+  /** Creates the table. What became of each request is counted in {@code outcomes}. */
+  Clients(
+      World world, Map<SimHost, Services> services, Type keyType, Map<String, Integer> outcomes) {
+    this.world = world;
+    this.services = services;
+    this.random = world.random().split();
+    this.outcomes = outcomes;
+    List<Field> fields =
+        List.of(new Field("key", keyType, true), new Field("serial", Type.INT8, true));
+    long id =
+        world
+            .consensus()
+            .commit(new CatalogCommand.CreateTable(keyType.toString(), fields, List.of(0)));
+    this.table = Objects.requireNonNull(world.consensus().state().catalog().table(id));
+  }
+
+  CompletableFuture<Long> write(SimNode node) {
+    long[] keys = new long[1 + random.nextInt(MAX_ROWS)];
+    for (int i = 0; i < keys.length; i++) {
+      keys[i] = random.nextInt(RESEND_ODDS) == 0 ? knownKey() : nextKey++;
+    }
+    int first = truth.sent(keys);
+    Batch rows =
+        Batch.of(
+            keyColumn(keys), LongColumn.of(LongStream.range(first, first + keys.length).toArray()));
+    Services data = on(node);
+    long feed = random.nextInt(FEEDS);
+    CompletableFuture<Long> acknowledgement =
+        node.ledger()
+            .await(state -> state.index() >= table.id(), 1_000)
+            .thenCompose(_ -> data.ingest().write(feed, table, rows));
+    acknowledgement.whenComplete(
+        (_, failure) -> {
+          if (failure != null && WinnowException.of(failure).state().equals(SqlState.UNAVAILABLE)) {
+            truth.refused(first);
+          }
+        });
+    return observe(
+        "write",
+        node,
+        acknowledgement,
+        end -> {
+          if (node.ledger().state().extents().frozenOf(table.id()).values().stream()
+              .anyMatch(segment -> segment.endSeq() == end)) {
+            truth.acknowledgedBelow(first, keys.length, end);
+          } else {
+            truth.acknowledged(first, keys.length, end);
+          }
+        });
+  }
+
+  /** One of the ways to read, at the current watermark or an earlier one. */
+  void read(SimNode node) {
+    boolean live = random.nextBoolean();
+    switch (random.nextInt(3)) {
+      case 0 -> scan(node, Plan.Mode.RAW, live);
+      case 1 -> scan(node, Plan.Mode.WINNERS, live);
+      default -> lookUp(node, live);
+    }
+  }
+
+  CompletableFuture<?> scan(SimNode node, Plan.Mode mode, boolean live) {
+    boolean raw = mode == Plan.Mode.RAW;
+    List<Integer> columns =
+        raw ? List.of(Plan.Scan.SEQ, 0, 1, Plan.Scan.EXCLUDED) : List.of(Plan.Scan.SEQ, 0, 1);
+    Plan.Scan scan = new Plan.Scan(table, mode, columns, Expr.Literal.TRUE);
+    Services data = on(node);
+    return snapshot(node)
+        .thenCompose(
+            state -> {
+              long watermark = live ? state.watermark() : random.nextLong(state.watermark() + 1);
+              return observe(
+                  "scan",
+                  node,
+                  data.reads().readAll(state, watermark, scan),
+                  batches -> {
+                    if (raw) {
+                      truth.sawRaw(watermark, rowsOf(batches));
+                    } else {
+                      truth.sawWinners(watermark, rowsOf(batches));
+                    }
+                  });
+            });
+  }
+
+  CompletableFuture<?> lookUp(SimNode node, boolean live) {
+    long[] keys = LongStream.generate(this::knownKey).limit(8).toArray();
+    BytesColumn encoded = KeyEncoding.encode(Batch.of(keyColumn(keys)));
+    Services data = on(node);
+    return snapshot(node)
+        .thenCompose(
+            state -> {
+              long watermark = live ? state.watermark() : random.nextLong(state.watermark() + 1);
+              return observe(
+                  "lookup",
+                  node,
+                  data.lookup().find(state, watermark, table.id(), encoded),
+                  found -> {
+                    for (int i = 0; i < keys.length; i++) {
+                      truth.sawLookup(watermark, keys[i], found.seqs()[i]);
+                    }
+                  });
+            });
+  }
+
+  void review() {
+    LedgerState state = world.consensus().state();
+    truth.review(
+        state.extents().frozenOf(table.id()).values().stream().mapToLong(Frozen::rows).sum()
+            + state.extents().unfrozen().values().stream()
+                .filter(extent -> extent.table() == table.id())
+                .mapToLong(Extent::rows)
+                .sum());
+  }
+
+  private CompletableFuture<LedgerState> snapshot(SimNode node) {
+    long floor = highestWatermark;
+    return observe(
+        "watermark",
+        node,
+        node.ledger().read(),
+        state -> {
+          Invariant.WATERMARK_NEVER_FALLS.check(state.watermark() >= floor, () -> "below " + floor);
+          highestWatermark = Math.max(highestWatermark, state.watermark());
+        });
+  }
+
+  /** Checks run as events of their own, since a future would swallow their failure. */
+  private <T> CompletableFuture<T> observe(
+      String what, SimNode node, CompletableFuture<T> answer, Consumer<T> check) {
+    SimHost process = node.host();
+    answer.whenComplete(
+        (value, failure) -> {
+          if (!process.isAlive()) {
+            return;
+          }
+          world.after(
+              0,
+              () -> {
+                if (failure == null) {
+                  outcomes.merge(what + " answered", 1, Integer::sum);
+                  check.accept(value);
+                } else {
+                  WinnowException error = WinnowException.of(failure);
+                  outcomes.merge(what + " " + error.state().code(), 1, Integer::sum);
+                  if (error.state().equals(SqlState.INTERNAL)) {
+                    throw new AssertionError(Invariant.ERRORS_ARE_CODED + ": " + what, error);
+                  }
+                }
+              });
+        });
+    return answer;
+  }
+
+  private Services on(SimNode node) {
+    return Objects.requireNonNull(services.get(node.host()));
+  }
+
+  /** A recent key, or any. */
+  private long knownKey() {
+    return nextKey - random.nextLong(1 + (random.nextBoolean() ? Math.min(nextKey, 40) : nextKey));
+  }
+
+  private Column keyColumn(long[] keys) {
+    return table.fields().getFirst().type().equals(Type.INT8)
+        ? LongColumn.of(keys)
+        : BytesColumn.of(LongStream.of(keys).mapToObj(Long::toString).toArray(String[]::new));
+  }
+
+  private static List<Truth.Row> rowsOf(List<Batch> batches) {
+    List<Truth.Row> rows = new ArrayList<>();
+    for (Batch batch : batches) {
+      List<long[]> columns = batch.columns().stream().map(Clients::numbers).toList();
+      for (int row = 0; row < batch.rows(); row++) {
+        boolean excluded = columns.size() > 3 && columns.get(3)[row] != 0;
+        rows.add(
+            new Truth.Row(columns.get(0)[row], columns.get(1)[row], columns.get(2)[row], excluded));
+      }
+    }
+    return rows;
+  }
+
+  private static long[] numbers(Column column) {
+    if (column instanceof LongColumn longs) {
+      return longs.values();
+    }
+    BytesColumn texts = DictColumn.plain(column);
+    return LongStream.range(0, texts.size())
+        .map(i -> Long.parseLong(texts.string((int) i)))
+        .toArray();
+  }
+}

@@ -1,0 +1,37 @@
+package winnow.sim;
+
+import java.util.function.Supplier;
+
+/** What every simulation must keep true, by name. */
+enum Invariant {
+  /**
+   * A read holds every row acknowledged below its watermark, and as many as the ledger numbered.
+   */
+  READ_IS_COMPLETE,
+  /** No row, and no key, comes twice in a read of winners. */
+  NO_DUPLICATE,
+  /** A row is excluded exactly if an earlier row has its key. */
+  LOWEST_NUMBER_WINS,
+  /** A sequence number always stands for the same row, which some client sent. */
+  ROWS_NEVER_CHANGE,
+  /** A statement's rows are stored once, together and in order, or not at all. */
+  STATEMENT_IS_ATOMIC,
+  /** A statement that was refused as unavailable is never stored. */
+  REFUSED_STORES_NOTHING,
+  /** A read's watermark is at least that of any read that ended before it began. */
+  WATERMARK_NEVER_FALLS,
+  /** A look-up finds the winner that a scan finds. */
+  LOOKUP_AGREES,
+  /** No committed verdict is ever outvoted. */
+  NO_ALARM,
+  /** Clients see only errors that say what to do. */
+  ERRORS_ARE_CODED,
+  /** Once faults end, writes succeed, everything is readable, and all copies are restored. */
+  CLUSTER_RECOVERS;
+
+  void check(boolean holds, Supplier<String> detail) {
+    if (!holds) {
+      throw new AssertionError(name() + ": " + detail.get());
+    }
+  }
+}

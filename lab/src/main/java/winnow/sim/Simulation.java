@@ -1,0 +1,152 @@
+package winnow.sim;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import winnow.host.Settings;
+import winnow.judge.Placement;
+import winnow.ledger.Extent;
+import winnow.ledger.LedgerState;
+import winnow.plan.Plan;
+import winnow.repair.Redundancy;
+import winnow.row.Type;
+
+/** One seed's run: clients and faults for a while, then calm, in which the cluster must recover. */
+final class Simulation {
+  private static final long STORM_MILLIS = 6_000;
+  private static final long LAST_FAULT_ENDS_MILLIS = 6_000;
+  private static final long RECOVERY_MILLIS = 120_000;
+
+  private final Map<SimHost, Services> services = new HashMap<>();
+  private final Map<String, Integer> outcomes = new TreeMap<>();
+  private final SplittableRandom random;
+  private final World world;
+  private final List<Clients> tables;
+  private boolean storming = true;
+
+  Simulation(long seed) {
+    random = new SplittableRandom(seed);
+    world =
+        new World(
+            random.nextLong(),
+            settings(),
+            (host, ledger) -> services.put(host, Services.start(host, ledger)));
+    world.addNodes(oneOf(1, 2, 3, 3, 3, 4, 5, 5, 5, 7));
+    world.consensus().observe((_, state) -> checkNoAlarm(state));
+    tables =
+        List.of(
+            new Clients(world, services, Type.TEXT, outcomes),
+            new Clients(world, services, Type.INT8, outcomes));
+  }
+
+  /** Throws AssertionError if an invariant breaks. Otherwise counts what happened. */
+  Map<String, Integer> run() {
+    Nemesis nemesis = new Nemesis(world, outcomes);
+    repeat(oneOf(20, 60), node -> anyTable().write(node));
+    repeat(200, node -> anyTable().read(node));
+    repeat(oneOf(300, 1_000, 2_000), _ -> nemesis.strike());
+    world.runFor(STORM_MILLIS);
+    storming = false;
+    world.runFor(LAST_FAULT_ENDS_MILLIS);
+    nemesis.relent();
+    recover();
+    tables.forEach(Clients::review);
+    outcomes.put("events", (int) world.events());
+    return outcomes;
+  }
+
+  private void recover() {
+    awaitRecovery();
+    for (SimNode node : world.nodes()) {
+      succeed("a write through " + node, anyTable().write(node));
+    }
+    awaitRecovery();
+    for (Clients table : tables) {
+      SimNode node = world.nodes().get(random.nextInt(world.nodes().size()));
+      succeed("a raw read", table.scan(node, Plan.Mode.RAW, true));
+      succeed("a read of winners", table.scan(node, Plan.Mode.WINNERS, true));
+      succeed("a look-up", table.lookUp(node, true));
+    }
+  }
+
+  private void awaitRecovery() {
+    long deadline = world.nowMillis() + RECOVERY_MILLIS;
+    while (!shortfall().isEmpty()) {
+      Invariant.CLUSTER_RECOVERS.check(world.nowMillis() < deadline, this::shortfall);
+      world.runFor(100);
+    }
+  }
+
+  private String shortfall() {
+    LedgerState state = world.consensus().state();
+    Redundancy copies = Redundancy.of(state);
+    if (state.watermark() != state.order().numbered()) {
+      return "the watermark is stuck at " + state.order().uncovered().getFirst();
+    } else if (copies.underReplicated() + copies.repairing() > 0) {
+      return "rows lack copies: " + copies;
+    } else if (!Placement.isSettled(state)) {
+      return "key shards are out of place: " + state.keyMap();
+    } else if (state.cluster().active().stream().anyMatch(member -> !member.takesCopies())) {
+      return "a node takes no copies: " + state.cluster().active();
+    }
+    return state.extents().unfrozen().values().stream()
+        .filter(Extent::closed)
+        .map(extent -> "never frozen: " + extent)
+        .findFirst()
+        .orElse("");
+  }
+
+  private void succeed(String what, CompletableFuture<?> request) {
+    world.runUntil(request::isDone, RECOVERY_MILLIS);
+    Invariant.CLUSTER_RECOVERS.check(
+        !request.isCompletedExceptionally(), () -> what + " failed: " + request.exceptionNow());
+    world.runFor(1);
+  }
+
+  private void repeat(int longestGapMillis, Consumer<SimNode> action) {
+    world.after(
+        random.nextInt(longestGapMillis),
+        () -> {
+          if (storming) {
+            SimNode node = world.nodes().get(random.nextInt(world.nodes().size()));
+            if (node.isResponsive()) {
+              action.accept(node);
+            }
+            repeat(longestGapMillis, action);
+          }
+        });
+  }
+
+  private Settings settings() {
+    Map<String, Integer> values =
+        Map.of(
+            "extent.rows", oneOf(40, 200, 5_000),
+            "index.fingerprintBits", oneOf(8, 12, 64),
+            "index.memoryBytes", oneOf(64 << 10, 1 << 20),
+            "index.checkpointMillis", oneOf(200, 5_000),
+            "judge.replaceAfterMillis", oneOf(500, 30_000),
+            "judge.directNodes", oneOf(2, 32),
+            "order.windowRows", oneOf(20, 200_000),
+            "repair.downMillis", oneOf(500, 60_000),
+            "scrub.pauseMillis", oneOf(1_000, 20_000));
+    Map<String, String> texts = new TreeMap<>();
+    values.forEach((name, value) -> texts.put(name, value.toString()));
+    return new Settings(texts);
+  }
+
+  private static void checkNoAlarm(LedgerState state) {
+    Invariant.NO_ALARM.check(state.order().doubted().isEmpty(), state.order().doubted()::toString);
+  }
+
+  private Clients anyTable() {
+    return tables.get(random.nextInt(tables.size()));
+  }
+
+  private int oneOf(int... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+}

@@ -1,0 +1,127 @@
+package winnow.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
+import winnow.host.Settings;
+import winnow.ledger.CatalogCommand;
+import winnow.ledger.Extent;
+import winnow.ledger.ExtentCommand;
+import winnow.ledger.KeyMap;
+import winnow.ledger.LedgerState;
+import winnow.ledger.ShardCommand;
+import winnow.order.Outvoted;
+import winnow.order.Report;
+import winnow.order.Reports;
+import winnow.order.Sequencer;
+import winnow.row.Field;
+import winnow.row.Type;
+
+/** The leader's side of rounds, with the reports of writers and key shards written out. */
+class SequencerTest {
+  private static final long HALF = KeyMap.HASH_SPACE / 2;
+  private static final List<Integer> ALL = List.of(1, 2, 3);
+
+  private final Map<Integer, Reports> reports = new HashMap<>();
+  private final List<Integer> outvoted = new ArrayList<>();
+  private final World world =
+      new World(
+          1,
+          new Settings(Map.of("order.windowRows", "100")),
+          (host, ledger) -> {
+            reports.put(host.id(), Sequencer.start(host, ledger));
+            host.network().listen(Outvoted.class, Runnable::run, (_, _) -> outvoted.add(host.id()));
+          });
+  private final long table;
+  private final long extent;
+
+  SequencerTest() {
+    world.addNodes(3);
+    Consensus ledger = world.consensus();
+    table =
+        ledger.commit(
+            new CatalogCommand.CreateTable(
+                "t", List.of(new Field("k", Type.INT8, true)), List.of(0)));
+    ledger.commit(
+        new ShardCommand.Remap(
+            state().keyMap().version(),
+            List.of(new KeyMap.Range(0, HALF, ALL), new KeyMap.Range(HALF, 2 * HALF, ALL)),
+            List.of()));
+    extent = ledger.commit(new ExtentCommand.Open(table, 2, ALL));
+  }
+
+  @Test
+  void aRoundIsCoveredOnlyWhenItsRangesAreTiledAndItsRowsAddUp() {
+    submit(2, new Report.Durable(extent, new int[] {10}));
+    answer(1, 0, 6, 3);
+    assertThat(state().watermark()).isZero();
+    answer(2, HALF, 3);
+    assertThat(state().watermark()).isZero();
+    answer(2, HALF, 4, 7);
+    assertThat(state().watermark()).isEqualTo(10);
+    assertThat(extent(extent).losers().toArray()).containsExactly(3, 7);
+  }
+
+  @Test
+  void aLateReportForAClosedExtentNumbersNothing() {
+    submit(2, new Report.Durable(extent, new int[] {10}));
+    world.consensus().commit(new ExtentCommand.Close(extent));
+    submit(2, new Report.Durable(extent, new int[] {20}));
+    assertThat(state().order().numbered()).isEqualTo(10);
+  }
+
+  @Test
+  void aHeavyWriterIsCutAtAStatementAndALightOneGetsThrough() {
+    long light = world.consensus().commit(new ExtentCommand.Open(table, 2, ALL));
+    reports.get(2).submit(new Report.Durable(extent, IntStream.of(30, 60, 90, 120, 150).toArray()));
+    submit(2, new Report.Durable(light, new int[] {10}));
+    assertThat(extent(light).rows()).isEqualTo(10);
+    assertThat(extent(extent).rows()).isEqualTo(90);
+  }
+
+  @Test
+  void reportsReachTheNextLeader() {
+    world.member(1).kill();
+    submit(2, new Report.Durable(extent, new int[] {10}));
+    world.runFor(1_500);
+    assertThat(state().order().numbered()).isEqualTo(10);
+  }
+
+  @Test
+  void anOutvotedCommittedAnswerRaisesTheAlarm() {
+    submit(2, new Report.Durable(extent, new int[] {10}));
+    answer(1, 0, 6);
+    answer(1, HALF, 4);
+    answer(2, 0, 6, 5);
+    assertThat(state().order().doubted()).isEmpty();
+    answer(3, 0, 6, 5);
+    assertThat(outvoted).containsExactly(1);
+    assertThat(state().order().doubted()).containsEntry(table, 0L);
+  }
+
+  private void answer(int node, long hashFrom, int rows, int... losers) {
+    submit(
+        node,
+        new Report.Verdict(
+            node, 0, hashFrom, hashFrom + HALF, rows, RoaringBitmap.bitmapOf(losers)));
+  }
+
+  private void submit(int node, Report report) {
+    reports.get(node).submit(report);
+    world.runFor(300);
+  }
+
+  private Extent extent(long id) {
+    return state().extents().unfrozen().get(id);
+  }
+
+  private LedgerState state() {
+    return world.consensus().state();
+  }
+}

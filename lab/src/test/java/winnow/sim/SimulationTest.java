@@ -1,0 +1,30 @@
+package winnow.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+  private static final int SEEDS = 300;
+
+  @Test
+  void everyInvariantHoldsUnderEveryKindOfFault() {
+    Map<String, Long> totals = new ConcurrentSkipListMap<>();
+    assertThat(Simulate.run(0, SEEDS, Runtime.getRuntime().availableProcessors(), totals))
+        .isEmpty();
+    for (Nemesis.Fault fault : Nemesis.Fault.values()) {
+      assertThat(totals).containsKey("fault " + fault);
+    }
+    assertThat(totals.get("write answered")).isGreaterThan(50L * SEEDS);
+    assertThat(totals.get("scan answered")).isGreaterThan(10L * SEEDS);
+  }
+
+  @Test
+  void aSeedRepeatsExactly() {
+    for (long seed = 0; seed < 5; seed++) {
+      assertThat(new Simulation(seed).run()).isEqualTo(new Simulation(seed).run());
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package winnow.cli;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import winnow.row.SqlState;
+import winnow.row.WinnowException;
+
+/** One process of a local cluster, known by its folder and its pid file. */
+record LocalNode(Path clusterFolder, int position) {
+  private static final int LOG_LINES_SHOWN = 8;
+
+  /** The process, if the recorded id still belongs to this node. */
+  Optional<ProcessHandle> process() throws IOException {
+    String pid;
+    try {
+      pid = Files.readString(file(".pid")).strip();
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
+    return ProcessHandle.of(Long.parseLong(pid))
+        .filter(p -> List.of(p.info().arguments().orElse(new String[0])).contains(marker()));
+  }
+
+  Process launch(List<String> jvm, List<String> options) throws IOException {
+    List<String> words = new ArrayList<>(jvm);
+    // Early in the command, since the JDK sees only the first 4 KB of another process's.
+    words.add(1, marker());
+    words.addAll(List.of("node", "--dir=" + file("")));
+    words.addAll(options);
+    ProcessBuilder builder =
+        new ProcessBuilder(words)
+            .redirectInput(new File("/dev/null"))
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(file(".log").toFile()));
+    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+    Process process = builder.start();
+    Files.writeString(file(".pid"), process.pid() + "\n");
+    return process;
+  }
+
+  void forgetProcess() throws IOException {
+    Files.deleteIfExists(file(".pid"));
+  }
+
+  /** An error that shows the end of the node's log. */
+  WinnowException failure(String what) throws IOException {
+    List<String> lines = Files.readAllLines(file(".log"));
+    return new WinnowException(
+        SqlState.UNAVAILABLE,
+        "node " + position + " " + what + ". " + file(".log") + " ends:",
+        String.join(
+            "\n", lines.subList(Math.max(0, lines.size() - LOG_LINES_SHOWN), lines.size())));
+  }
+
+  private String marker() {
+    return "-Dwinnow.node=" + file("");
+  }
+
+  private Path file(String suffix) {
+    return clusterFolder.resolve("node-" + position + suffix);
+  }
+}

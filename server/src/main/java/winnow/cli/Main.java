@@ -1,0 +1,67 @@
+package winnow.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.sql.SQLException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+import winnow.row.WinnowException;
+
+/** The {@code winnow} command. */
+@Command(
+    name = "winnow",
+    description = "Duplicate-free SQL over append-only tables.",
+    subcommands = {
+      ClusterCommand.class,
+      NodeCommand.class,
+      SecretsCommand.class,
+      StatusCommand.class,
+      VerifyCommand.class
+    },
+    footer = {
+      "  demo      Streams trades into five nodes, kills one, and audits the result.",
+      "  bench     Runs the benchmarks.",
+      "  promises  Checks the five promises while nodes fail under load.",
+      "  simulate  Runs seeded simulations of a whole cluster.",
+      "%nExamples:",
+      "  winnow cluster up --nodes 5 --dir data",
+      "  winnow load trades trades.csv",
+      "  psql postgresql://winnow@127.0.0.1:5433/winnow"
+    })
+public final class Main {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Shows this help.")
+  boolean help;
+
+  public static void main(String[] arguments) {
+    System.exit(commandLine().execute(arguments));
+  }
+
+  /** Expected failures are printed as one message, and anything else with its stack. */
+  public static CommandLine commandLine() {
+    return new CommandLine(new Main())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setExecutionExceptionHandler(
+            (failure, command, _) -> {
+              command.getErr().println("winnow: " + describe(failure));
+              return 1;
+            });
+  }
+
+  private static String describe(Exception failure) throws Exception {
+    return switch (failure) {
+      case WinnowException coded ->
+          coded.getMessage() + (coded.hint() == null ? "" : "\n" + coded.hint());
+      case SQLException refused -> String.valueOf(refused.getMessage());
+      case IOException io -> io.getClass().getSimpleName() + ": " + io.getMessage();
+      case UncheckedIOException io when io.getCause() != null -> describe(io.getCause());
+      default -> throw failure;
+    };
+  }
+}

@@ -1,0 +1,69 @@
+package winnow.node;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import winnow.ledger.LedgerState;
+import winnow.query.QueryEngine.SystemTable;
+import winnow.row.Batch;
+import winnow.row.BytesColumn;
+import winnow.row.Column;
+import winnow.row.Field;
+import winnow.row.LongColumn;
+import winnow.row.Type;
+
+/** A table of the sys schema, declared column by column, with one row for each item. */
+final class Listing<T> implements SystemTable {
+  private final String name;
+  private final Function<LedgerState, List<T>> items;
+  private final List<Field> fields = new ArrayList<>();
+  private final List<Function<List<T>, Column>> columns = new ArrayList<>();
+
+  Listing(String name, Function<LedgerState, List<T>> items) {
+    this.name = name;
+    this.items = items;
+  }
+
+  Listing<T> number(String column, ToLongFunction<T> value) {
+    return longs(column, Type.INT8, value);
+  }
+
+  Listing<T> flag(String column, Predicate<T> value) {
+    return longs(column, Type.BOOL, item -> value.test(item) ? 1 : 0);
+  }
+
+  Listing<T> text(String column, Function<T, String> value) {
+    fields.add(new Field(column, Type.TEXT, true));
+    columns.add(all -> BytesColumn.of(all.stream().map(value).toArray(String[]::new)));
+    return this;
+  }
+
+  private Listing<T> longs(String column, Type type, ToLongFunction<T> value) {
+    fields.add(new Field(column, type, true));
+    columns.add(all -> LongColumn.of(all.stream().mapToLong(value).toArray()));
+    return this;
+  }
+
+  @Override
+  public String schema() {
+    return "sys";
+  }
+
+  @Override
+  public String name() {
+    return name;
+  }
+
+  @Override
+  public List<Field> fields() {
+    return fields;
+  }
+
+  @Override
+  public Batch rows(LedgerState state) {
+    List<T> all = items.apply(state);
+    return new Batch(all.size(), columns.stream().map(column -> column.apply(all)).toList());
+  }
+}

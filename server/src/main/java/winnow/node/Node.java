@@ -1,0 +1,101 @@
+package winnow.node;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.security.GeneralSecurityException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.host.Disk;
+import winnow.host.Host;
+import winnow.host.LocalDisk;
+import winnow.host.Machine;
+import winnow.ledger.Ledger;
+import winnow.net.Addresses;
+import winnow.net.Credentials;
+import winnow.net.NettyNetwork;
+import winnow.net.Secrets;
+import winnow.order.Lag;
+import winnow.pgwire.PgServer;
+import winnow.query.Queries;
+import winnow.query.QueryEngine;
+import winnow.raft.RaftLedger;
+import winnow.row.SqlState;
+import winnow.row.WinnowException;
+import winnow.session.Roles;
+import winnow.session.Sessions;
+
+/**
+ * One node's process. It has no orderly shutdown: whatever was acknowledged is on disk, so being
+ * killed is the normal way to stop, and recovery is exercised at every start.
+ */
+public final class Node {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final int EXIT_BROKEN = 70;
+
+  private Node() {}
+
+  /** Serves until the node is retired or must not go on, and returns the exit code. */
+  public static int run(NodeConfig config) throws IOException, GeneralSecurityException {
+    Disk disk = new LocalDisk(config.folder());
+    try (FileChannel lock = FileChannel.open(config.folder().resolve("lock"), CREATE, WRITE)) {
+      if (lock.tryLock() == null) {
+        throw new WinnowException(
+            SqlState.WRONG_STATE, "another node is running in " + config.folder());
+      }
+      Secrets secrets = config.secrets();
+      Credentials credentials =
+          secrets == null
+              ? null
+              : secrets.issue(List.of(config.advertisedHost(), "localhost", "127.0.0.1"));
+      PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+      NettyNetwork network =
+          new NettyNetwork(config.listenAt(NodeConfig.LINK_PORT_OFFSET), credentials, meters);
+      Host host = new Machine(disk, network, config.settings(), meters, Node::halt);
+      RaftLedger ledger =
+          RaftLedger.start(
+              host,
+              config.folder(),
+              config.place(),
+              config.seedLinks(),
+              config.founding().isPresent()
+                  ? new RaftLedger.Founding(config.founding().getAsInt())
+                  : null);
+      if (secrets != null) {
+        WinnowException.await(ledger.propose(Roles.firstAdmin(secrets.firstPassword())));
+      }
+      serve(config, host, ledger, credentials);
+      LOG.info("Node {} serves SQL at {}", ledger.self(), config.place().sql());
+      LOG.warn("Stopping: {}", ledger.stopped().join());
+      return 0;
+    }
+  }
+
+  private static void serve(
+      NodeConfig config, Host host, Ledger ledger, @Nullable Credentials credentials) {
+    DataPath data = DataPath.start(host, ledger);
+    Lag lag = new Lag(host, ledger);
+    QueryEngine engine =
+        Queries.start(
+            host,
+            ledger,
+            data.store(),
+            data.lookup(),
+            SysTables.all(ledger, new Health(host, ledger, lag)));
+    Sessions sessions = Sessions.start(host, ledger, lag, data.ingest(), engine);
+    SslContext tls = credentials == null ? null : credentials.forAcceptingClients();
+    PgServer.start(host, sessions, Addresses.resolve(config.listen()), tls);
+  }
+
+  private static void halt(Throwable broken) {
+    LOG.error("An invariant is broken, so this node stops rather than answer", broken);
+    Runtime.getRuntime().halt(EXIT_BROKEN);
+  }
+}

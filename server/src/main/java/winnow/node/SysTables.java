@@ -1,0 +1,161 @@
+package winnow.node;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import winnow.ledger.Extent;
+import winnow.ledger.Frozen;
+import winnow.ledger.KeyMap;
+import winnow.ledger.Ledger;
+import winnow.ledger.LedgerState;
+import winnow.ledger.Member;
+import winnow.query.QueryEngine.SystemTable;
+import winnow.row.Table;
+
+/** The sys schema: the ledger's state as this node has it, which needs no majority. */
+final class SysTables {
+  private record ExtentRow(
+      long id,
+      String table,
+      String state,
+      long rows,
+      long covered,
+      long excluded,
+      List<Integer> holders) {}
+
+  private record TableRow(Table table, long watermark, List<ExtentRow> extents) {
+    long covered() {
+      return extents.stream().mapToLong(ExtentRow::covered).sum();
+    }
+
+    long excluded() {
+      return extents.stream().mapToLong(ExtentRow::excluded).sum();
+    }
+  }
+
+  private record NodeRow(Member member, long extents, long rows, long keyRanges) {}
+
+  private SysTables() {}
+
+  static List<SystemTable> all(Ledger ledger, Health health) {
+    return List.of(
+        new Listing<>("nodes", SysTables::nodes)
+            .number("id", n -> n.member.id())
+            .text("sql", n -> n.member.place().sql())
+            .text("http", n -> n.member.place().http())
+            .text("zone", n -> n.member.place().zone())
+            .text("phase", n -> n.member.phase().name().toLowerCase(Locale.ROOT))
+            .flag("up", n -> n.member.up())
+            .flag("writable", n -> n.member.writable())
+            .flag("voter", n -> n.member.voter())
+            .flag("leader", n -> n.member.id() == ledger.leader())
+            .flag("self", n -> n.member.id() == ledger.self())
+            .number("extents", NodeRow::extents)
+            .number("rows_held", NodeRow::rows)
+            .number("key_ranges", NodeRow::keyRanges),
+        new Listing<LedgerState>("coverage", List::of)
+            .number("watermark", LedgerState::watermark)
+            .number("numbered", s -> s.order().numbered())
+            .number("age_ms", _ -> health.watermarkAgeMillis())
+            .number("winners", s -> s.watermark() - s.order().excluded())
+            .number("excluded", s -> s.order().excluded())
+            .number("ledger_index", LedgerState::index)
+            .number("tolerance", s -> s.cluster().tolerance())
+            .number("copies", s -> s.cluster().copies())
+            .number("missing_copies", Health::missingCopies)
+            .flag("settled", Health::isSettled)
+            .text("held_back_by", health::heldBackBy)
+            .text("alarms", Health::alarms),
+        new Listing<>("tables", SysTables::tables)
+            .text("name", t -> t.table.name())
+            .text(
+                "key_columns",
+                t ->
+                    t.table.key().stream()
+                        .map(i -> quote(t.table.fields().get(i).name()))
+                        .collect(joining(", ")))
+            .number("watermark", TableRow::watermark)
+            .number("raw_rows", TableRow::covered)
+            .number("winners", t -> t.covered() - t.excluded())
+            .number("excluded", TableRow::excluded)
+            .number("extents", t -> t.extents.size()),
+        new Listing<>("extents", SysTables::extents)
+            .number("id", ExtentRow::id)
+            .text("table_name", ExtentRow::table)
+            .text("state", ExtentRow::state)
+            .number("raw_rows", ExtentRow::rows)
+            .number("excluded", ExtentRow::excluded)
+            .text("holders", e -> list(e.holders)),
+        new Listing<KeyMap.Range>("key_ranges", s -> s.keyMap().ranges())
+            .number("hash_from", KeyMap.Range::from)
+            .number("hash_to", KeyMap.Range::to)
+            .text("copies", r -> list(r.copies())));
+  }
+
+  private static List<NodeRow> nodes(LedgerState state) {
+    Map<Integer, long[]> held = new HashMap<>();
+    for (ExtentRow extent : extents(state)) {
+      for (int holder : extent.holders) {
+        long[] totals = held.computeIfAbsent(holder, _ -> new long[3]);
+        totals[0]++;
+        totals[1] += extent.rows;
+      }
+    }
+    for (KeyMap.Range range : state.keyMap().ranges()) {
+      range.copies().forEach(node -> held.computeIfAbsent(node, _ -> new long[3])[2]++);
+    }
+    List<NodeRow> rows = new ArrayList<>();
+    for (Member member : state.cluster().members().values()) {
+      long[] totals = held.getOrDefault(member.id(), new long[3]);
+      if (member.phase() != Member.Phase.RETIRED) {
+        rows.add(new NodeRow(member, totals[0], totals[1], totals[2]));
+      }
+    }
+    return rows;
+  }
+
+  private static List<TableRow> tables(LedgerState state) {
+    return state.catalog().tables().values().stream()
+        .map(table -> new TableRow(table, state.watermark(), extentsOf(state, table)))
+        .toList();
+  }
+
+  private static List<ExtentRow> extents(LedgerState state) {
+    return tables(state).stream().flatMap(table -> table.extents.stream()).toList();
+  }
+
+  private static List<ExtentRow> extentsOf(LedgerState state, Table table) {
+    List<ExtentRow> rows = new ArrayList<>();
+    for (Frozen f : state.extents().frozenOf(table.id()).values()) {
+      rows.add(
+          new ExtentRow(
+              f.id(), table.name(), "frozen", f.rows(), f.rows(), f.losers(), f.holders()));
+    }
+    for (Extent e : state.extents().unfrozen().values()) {
+      if (e.table() == table.id()) {
+        rows.add(
+            new ExtentRow(
+                e.id(),
+                table.name(),
+                e.closed() ? "closed" : "open",
+                e.rows(),
+                e.seqs().rowsBelow(state.watermark()),
+                e.losers().getCardinality(),
+                e.holders()));
+      }
+    }
+    return rows;
+  }
+
+  private static String list(List<Integer> members) {
+    return members.stream().map(String::valueOf).collect(joining(","));
+  }
+
+  private static String quote(String name) {
+    return '"' + name.replace("\"", "\"\"") + '"';
+  }
+}
