@@ -1,12 +1,11 @@
 package winnow.raft;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -30,7 +29,7 @@ final class Admission {
 
   private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
   private static final long HELLO_MILLIS = Refusals.PATIENCE_MILLIS + 1000;
-  private static final Duration RETRY = Duration.ofMillis(100);
+  private static final long RETRY_MILLIS = 100;
   private static final long COMPLAINT_MILLIS = 10_000;
 
   private Admission() {}
@@ -54,8 +53,14 @@ final class Admission {
           LOG.warn("Still trying to join through {}: {}", seed, failure.getMessage());
         }
       }
-      LockSupport.parkNanos(RETRY.toNanos() / seeds.size());
+      pause(RETRY_MILLIS / seeds.size() + 1);
     }
+  }
+
+  /** For the thread that starts the node. An interrupt cancels the start. */
+  static void pause(long millis) {
+    WinnowException.await(
+        new CompletableFuture<>().completeOnTimeout(true, millis, TimeUnit.MILLISECONDS));
   }
 
   /** Tells the seeds and voters where this member is, and learns where the others are. */

@@ -2,10 +2,8 @@ package winnow.raft;
 
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +34,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
   private static final int FOUNDER = 1;
   private static final long SAVE_MILLIS = 5000;
   private static final long GREET_MILLIS = 1000;
-  private static final Duration RETRY = Duration.ofMillis(200);
+  private static final long RETRY_MILLIS = 200;
 
   private final Host host;
   private final Member.Place place;
@@ -187,7 +185,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
           LOG.warn("Waiting to start: {}. {}", failure.getMessage(), failure.hint());
         }
 
-        LockSupport.parkNanos(RETRY.toNanos());
+        Admission.pause(RETRY_MILLIS);
       }
     }
     if (isRetired(state())) {
