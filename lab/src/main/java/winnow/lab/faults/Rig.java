@@ -150,6 +150,8 @@ public final class Rig implements AutoCloseable {
   /** Waits until the cluster says that it could again lose its largest minority. */
   void awaitRepair() throws SQLException {
     try (Client client = operator()) {
+      // The sys tables show what one node knows. This brings it up to date first.
+      client.number("SELECT watermark()");
       await(
           client,
           "every node",
@@ -162,7 +164,10 @@ public final class Rig implements AutoCloseable {
           "SELECT "
               + (2 * tolerance() + 1)
               + " - count(*) FROM sys.nodes WHERE voter AND phase = 'active'");
-      await(client, "missing copies", "SELECT missing_copies FROM sys.coverage");
+      await(
+          client,
+          "missing copies",
+          "SELECT count(*) FROM sys.coverage WHERE missing_copies > 0 OR NOT settled");
     }
   }
 

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import winnow.lab.cluster.Count;
@@ -21,7 +20,6 @@ import winnow.lab.larchmere.Workload;
     sortOptions = false,
     description = "Loads the same CSV files into each system in turn, and times the same reports.")
 public final class Peers implements Callable<Integer> {
-  private static final Path DEBIAN_POSTGRESQL = Path.of("/usr/lib/postgresql");
 
   enum Name {
     WINNOW,
@@ -56,11 +54,6 @@ public final class Peers implements Callable<Integer> {
   @Option(names = "--set", description = "A setting for Winnow's nodes, as name=value.")
   List<String> settings = new ArrayList<>();
 
-  @Option(
-      names = "--postgresql",
-      description = "The folder with initdb and pg_ctl, if not Debian's.")
-  @Nullable Path postgresql;
-
   @Option(names = "--dir", description = "Where to keep the files and the data meanwhile.")
   Path parent = Path.of(System.getProperty("java.io.tmpdir"));
 
@@ -94,16 +87,7 @@ public final class Peers implements Callable<Integer> {
     return switch (system) {
       case WINNOW -> new Winnow(dir, workload, nodes, memory, settings);
       case CLICKHOUSE -> new ClickHouse(dir);
-      case POSTGRESQL ->
-          new PostgreSql(dir, workload, postgresql == null ? debianPrograms() : postgresql);
+      case POSTGRESQL -> new PostgreSql(workload);
     };
-  }
-
-  private static Path debianPrograms() {
-    return Folders.files(DEBIAN_POSTGRESQL).stream()
-        .filter(file -> file.endsWith("initdb"))
-        .reduce((_, newer) -> newer)
-        .map(initdb -> initdb.resolveSibling(""))
-        .orElseThrow(() -> new IllegalStateException("install postgresql, or give --postgresql"));
   }
 }
