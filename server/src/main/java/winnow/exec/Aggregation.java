@@ -14,6 +14,9 @@ public interface Aggregation extends AutoCloseable {
    */
   void add(Batch batch, int @Nullable [] rows, int count);
 
+  /** About how much heap or disk its groups take so far. */
+  long sizeBytes();
+
   /** The groups. Nothing may be added afterwards. Closing them closes this. */
   Batches finish();
 

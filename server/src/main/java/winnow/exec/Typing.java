@@ -1,62 +1,108 @@
 package winnow.exec;
 
 import java.util.List;
+import winnow.exec.aggregate.Aggregates;
+import winnow.exec.function.Calls;
+import winnow.exec.function.Casts;
+import winnow.exec.function.Coercions;
+import winnow.exec.function.SessionFunctions;
+import winnow.exec.vector.Decimals;
+import winnow.exec.window.WindowFunctions;
 import winnow.plan.AggregateCall;
 import winnow.plan.Expr;
 import winnow.plan.Plan;
 import winnow.plan.SortKey;
 import winnow.plan.WindowCall;
+import winnow.row.Kind;
+import winnow.row.SqlState;
 import winnow.row.Type;
+import winnow.row.WinnowException;
 
 /** PostgreSQL's type rules. Each method inserts implicit casts, or fails as PostgreSQL would. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Typing {
   private Typing() {}
 
   /** A function or operator, by its lower-case PostgreSQL name. */
   public static Expr call(String name, List<Expr> arguments) {
-    throw new UnsupportedOperationException();
+    return Calls.of(name, arguments);
   }
 
   /** An explicit cast. */
   public static Expr cast(Expr value, Type type) {
-    throw new UnsupportedOperationException();
+    return Casts.explicit(value, type);
   }
 
-  /** An implicit cast, as of a WHERE clause to boolean or a LIMIT to bigint. */
+  /**
+   * An implicit cast to exactly this type, as of a WHERE clause to boolean or a LIMIT to bigint.
+   */
   public static Expr coerce(Expr value, Type type) {
-    throw new UnsupportedOperationException();
+    Kind from = value.type().kind();
+    boolean numbers =
+        Coercions.isImplicit(from, Kind.FLOAT8) && Coercions.isImplicit(type.kind(), Kind.FLOAT8);
+    if (!Coercions.isUntyped(value) && !numbers && !Coercions.isImplicit(from, type.kind())) {
+      throw new WinnowException(
+          SqlState.DATATYPE_MISMATCH,
+          "argument must be type %s, not type %s".formatted(type.kind().sqlName(), from.sqlName()));
+    }
+    return Coercions.toType(value, type);
   }
 
   /** The type that CASE, COALESCE, VALUES and UNION give to these alternatives. */
   public static Type commonType(List<Expr> values) {
-    throw new UnsupportedOperationException();
+    return Coercions.commonType(values, "types");
   }
 
   public static Expr caseOf(List<Expr> conditions, List<Expr> results, Expr otherwise) {
-    throw new UnsupportedOperationException();
+    return Calls.caseOf(conditions, results, otherwise);
   }
 
   public static Expr in(Expr operand, List<Expr> list) {
-    throw new UnsupportedOperationException();
+    return Calls.in(operand, list);
   }
 
+  /** Both sides get one type, in which equal values have equal bits wherever that is possible. */
   public static Plan.JoinKey joinKey(Expr left, Expr right, boolean nullsMatch) {
-    throw new UnsupportedOperationException();
+    List<Expr> sides = Calls.of("=", left, right).operands();
+    Type a = sides.get(0).type();
+    Type b = sides.get(1).type();
+    Type type =
+        a.equals(b)
+            ? a
+            : a.kind() == Kind.NUMERIC
+                ? widerNumeric(a, b)
+                : Type.of(a.kind() == Kind.VARCHAR ? Kind.TEXT : a.kind());
+    return new Plan.JoinKey(
+        Coercions.toType(sides.get(0), type), Coercions.toType(sides.get(1), type), nullsMatch);
+  }
+
+  private static Type widerNumeric(Type a, Type b) {
+    if (a.scale() == Type.ANY || b.scale() == Type.ANY) {
+      return Type.NUMERIC;
+    }
+    int scale = Math.max(a.scale(), b.scale());
+    int digits = Math.max(a.precision() - a.scale(), b.precision() - b.scale()) + scale;
+    return a.precision() == Type.ANY || b.precision() == Type.ANY
+        ? Decimals.type(scale)
+        : Type.numeric(digits, scale);
   }
 
   public static boolean isAggregate(String name) {
-    throw new UnsupportedOperationException();
+    return Aggregates.exists(name);
   }
 
   /** An aggregate. {@code count(*)} has no arguments. */
   public static AggregateCall aggregate(
       String name, List<Expr> arguments, boolean distinct, Expr filter, List<SortKey> order) {
-    throw new UnsupportedOperationException();
+    return Aggregates.resolve(name, arguments, distinct, filter, order);
   }
 
   public static WindowCall window(
       String name, List<Expr> arguments, Expr filter, WindowCall.Frame frame) {
-    throw new UnsupportedOperationException();
+    return WindowFunctions.resolve(name, arguments, filter, frame);
+  }
+
+  /** Whether computing the expression twice may give two results. */
+  public static boolean isVolatile(Expr expr) {
+    return SessionFunctions.isVolatile(expr);
   }
 }

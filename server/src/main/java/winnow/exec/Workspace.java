@@ -1,15 +1,30 @@
 package winnow.exec;
 
+import winnow.exec.memory.MemoryPool;
+import winnow.exec.memory.Scratch;
+import winnow.exec.memory.SpillFolder;
 import winnow.host.Host;
+import winnow.host.Settings;
 import winnow.plan.Bindings;
 
 /** A node's memory and scratch disk for queries. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Workspace {
-  public Workspace(Host host) {}
+  private final MemoryPool pool;
+  private final SpillFolder folder;
+  private final long spillBytes;
+
+  public Workspace(Host host) {
+    Settings settings = host.settings();
+    this.pool = new MemoryPool(settings.getLong("exec.memoryBytes", host.memoryBytes() / 5));
+    this.folder =
+        new SpillFolder(host.disk(), settings.getLong("exec.keepFreeDiskBytes", 2L << 30));
+    this.spillBytes = settings.getLong("exec.spillBytes", pool.capacity() * 3 / 4);
+    host.meters().gauge("winnow.exec.memory.bytes", pool, MemoryPool::used);
+    host.meters().gauge("winnow.exec.spilled.bytes", folder, SpillFolder::writtenBytes);
+  }
 
   /** Starts one query's work on this node. It never blocks. */
   public Execution open(Bindings bindings) {
-    throw new UnsupportedOperationException();
+    return new Execution(bindings, new Scratch(pool, folder, spillBytes));
   }
 }

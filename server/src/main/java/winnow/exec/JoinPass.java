@@ -1,0 +1,188 @@
+package winnow.exec;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import winnow.exec.function.Compiler;
+import winnow.exec.function.Conjunction;
+import winnow.exec.vector.Vectors;
+import winnow.plan.Expr;
+import winnow.plan.Plan;
+import winnow.row.Batch;
+import winnow.row.Batches;
+import winnow.row.Column;
+import winnow.row.Type;
+
+/** Streams the left rows of a join past one table of right rows. */
+final class JoinPass {
+  private final Plan.Join plan;
+  private final List<Type> leftTypes;
+  private final List<Type> rightTypes;
+  private final JoinTable table;
+  private final @Nullable Conjunction residual;
+  private final BitSet residualColumns;
+  private final BitSet matchedRight = new BitSet();
+
+  /** Which left rows matched in earlier passes, if there is more than one. */
+  private final @Nullable BitSet matchedLeft;
+
+  private final boolean last;
+  private int leftRows;
+
+  /** Only the last pass knows which left rows have no match. */
+  JoinPass(
+      Plan.Join plan,
+      JoinTable table,
+      Compiler compiler,
+      @Nullable BitSet matchedLeft,
+      boolean last) {
+    this.plan = plan;
+    this.leftTypes = plan.left().types();
+    this.rightTypes = plan.right().types();
+    this.table = table;
+    this.residual =
+        plan.residual().equals(Expr.Literal.TRUE)
+            ? null
+            : new Conjunction(plan.residual(), compiler);
+    this.residualColumns = plan.residual().columns();
+    this.matchedLeft = matchedLeft;
+    this.last = last;
+  }
+
+  /** The left batches start with their keys. */
+  Batches run(Batches left) {
+    return Streams.concat(
+        2, step -> step == 0 ? Streams.flatMap(left, Probe::new) : unmatchedRight());
+  }
+
+  private boolean keepsRight() {
+    return plan.kind() == Plan.JoinKind.RIGHT || plan.kind() == Plan.JoinKind.FULL;
+  }
+
+  private Batches unmatchedRight() {
+    int[] rows =
+        IntStream.range(0, keepsRight() ? table.rows().rows() : 0)
+            .filter(row -> !matchedRight.get(row))
+            .toArray();
+    return Streams.map(
+        Streams.gather(table.rows(), rows),
+        right -> Vectors.beside(Vectors.allNull(leftTypes, right.rows()), right));
+  }
+
+  /** The pairs of one left batch, a batch at a time, and then what its lone rows give. */
+  private final class Probe implements Batches {
+    private final Batch left;
+    private final int[] cursors;
+    private final boolean[] matched;
+    private int row;
+    private boolean finished;
+
+    Probe(Batch keyed) {
+      this.left = Vectors.columns(keyed, plan.keys().size(), keyed.columns().size());
+      this.cursors = table.find(keyed);
+      this.matched = new boolean[left.rows()];
+    }
+
+    @Override
+    public @Nullable Batch next() {
+      while (row < cursors.length) {
+        Vectors.checkCanceled();
+        Batch pairs = nextPairs();
+        if (pairs != null) {
+          return pairs;
+        }
+      }
+      Batch lone = finished ? null : lone();
+      finished = true;
+      return lone;
+    }
+
+    private @Nullable Batch nextPairs() {
+      boolean pairs = plan.kind().yieldsRight();
+      int[] lefts = new int[Vectors.BATCH_ROWS];
+      int[] rights = new int[Vectors.BATCH_ROWS];
+      int count = 0;
+      while (row < cursors.length && count < lefts.length) {
+        int right = cursors[row];
+        if (right == JoinTable.NONE || (!pairs && matched[row])) {
+          row++;
+        } else {
+          lefts[count] = row;
+          rights[count++] = right;
+          cursors[row] = pairs || residual != null ? table.next(right) : JoinTable.NONE;
+        }
+      }
+      if (residual != null && count > 0) {
+        count = test(residual, lefts, rights, count);
+      }
+      boolean inPlace = count == left.rows();
+      for (int i = 0; i < count; i++) {
+        matched[lefts[i]] = true;
+        inPlace &= lefts[i] == i;
+      }
+      for (int i = 0; keepsRight() && i < count; i++) {
+        matchedRight.set(rights[i]);
+      }
+      return pairs && count > 0
+          ? Vectors.beside(inPlace ? left : left.gather(lefts, count), rightRows(rights, count))
+          : null;
+    }
+
+    /** A small table's text goes on as codes, so that later operators work once for each value. */
+    private Batch rightRows(int[] rows, int count) {
+      Batch right = table.rows();
+      return right.rows() > 1 << 16
+          ? right.gather(rows, count)
+          : new Batch(
+              count,
+              right.columns().stream().map(column -> Vectors.view(column, rows, count)).toList());
+    }
+
+    private int test(Conjunction condition, int[] lefts, int[] rights, int count) {
+      int width = leftTypes.size();
+      List<Column> columns = new ArrayList<>();
+      for (int i = 0; i < residualColumns.length(); i++) {
+        columns.add(
+            !residualColumns.get(i)
+                ? Vectors.UNREAD
+                : i < width
+                    ? left.column(i).gather(lefts, count)
+                    : table.rows().column(i - width).gather(rights, count));
+      }
+      int[] passed = new int[count];
+      int kept = condition.select(new Batch(count, columns), null, count, passed);
+      for (int i = 0; i < kept; i++) {
+        lefts[i] = lefts[passed[i]];
+        rights[i] = rights[passed[i]];
+      }
+      return kept;
+    }
+
+    private @Nullable Batch lone() {
+      for (int i = 0; matchedLeft != null && i < matched.length; i++) {
+        matched[i] |= matchedLeft.get(leftRows);
+        matchedLeft.set(leftRows, matched[i]);
+        leftRows = Math.incrementExact(leftRows);
+      }
+      if (!last || plan.kind() == Plan.JoinKind.INNER || plan.kind() == Plan.JoinKind.RIGHT) {
+        return null;
+      }
+      boolean wanted = plan.kind() == Plan.JoinKind.SEMI;
+      int[] rows = new int[matched.length];
+      int count = 0;
+      for (int i = 0; i < matched.length; i++) {
+        rows[count] = i;
+        count += matched[i] == wanted ? 1 : 0;
+      }
+      if (count == 0) {
+        return null;
+      }
+      Batch kept = count == left.rows() ? left : left.gather(rows, count);
+      return plan.kind().yieldsRight()
+          ? Vectors.beside(kept, Vectors.allNull(rightTypes, count))
+          : kept;
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package winnow.exec;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import winnow.exec.vector.KeyTable;
+import winnow.exec.vector.Vectors;
+import winnow.plan.Plan;
+import winnow.row.Batch;
+import winnow.row.Column;
+
+/** The right rows of a join, chained by key. Once built it is only read, but by one thread. */
+final class JoinTable {
+  static final int NONE = -1;
+
+  private final Batch rows;
+  private final KeyTable keys;
+  private final int keyCount;
+  private final int[] first;
+  private final int[] next;
+
+  /** The batch starts with the keys. */
+  JoinTable(Batch batch, List<Plan.JoinKey> joinKeys) {
+    this.keyCount = joinKeys.size();
+    this.rows = Vectors.columns(batch, keyCount, batch.columns().size());
+    this.keys = new KeyTable(joinKeys.stream().map(key -> key.right().type()).toList());
+    this.first = new int[Math.max(1, batch.rows())];
+    this.next = new int[batch.rows()];
+    Arrays.fill(first, NONE);
+    Column[] strict =
+        IntStream.range(0, keyCount)
+            .filter(k -> !joinKeys.get(k).nullsMatch())
+            .mapToObj(batch::column)
+            .toArray(Column[]::new);
+    boolean[] unmatchable = Vectors.anyNull(batch.rows(), strict);
+    Batch values = keys.prepare(batch);
+    int[] chunk = new int[Math.min(batch.rows(), Vectors.BATCH_ROWS)];
+    int[] ids = new int[chunk.length];
+    for (int row = batch.rows() - 1; row >= 0; ) {
+      Vectors.checkCanceled();
+      int count = 0;
+      for (; row >= 0 && count < chunk.length; row--) {
+        if (unmatchable == null || !unmatchable[row]) {
+          chunk[count++] = row;
+        }
+      }
+      if (keyCount > 0) {
+        keys.addPrepared(values, chunk, count, ids);
+      }
+      for (int i = 0; i < count; i++) {
+        next[chunk[i]] = first[ids[i]];
+        first[ids[i]] = chunk[i];
+      }
+    }
+  }
+
+  /** The right rows, without their keys. */
+  Batch rows() {
+    return rows;
+  }
+
+  /** The first right row with each row's key, or NONE. The batch starts with the keys. */
+  int[] find(Batch batch) {
+    int[] found = new int[batch.rows()];
+    if (keyCount > 0) {
+      keys.find(batch, Vectors.ascending(found.length), found.length, found);
+    }
+    for (int row = 0; row < found.length; row++) {
+      found[row] = found[row] == KeyTable.ABSENT ? NONE : first[found[row]];
+    }
+    return found;
+  }
+
+  /** The next right row with the same key, or NONE. */
+  int next(int row) {
+    return next[row];
+  }
+}

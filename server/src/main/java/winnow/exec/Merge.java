@@ -1,0 +1,79 @@
+package winnow.exec;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import winnow.exec.vector.Appender;
+import winnow.exec.vector.Order;
+import winnow.exec.vector.Vectors;
+import winnow.row.Batch;
+import winnow.row.Batches;
+import winnow.row.Type;
+
+/** Merges sorted streams. */
+final class Merge implements Batches {
+  private final List<Batches> inputs;
+  private final List<Type> types;
+  private final UnaryOperator<Batch> keysOf;
+  private final PriorityQueue<Cursor> cursors;
+  private boolean started;
+
+  private static final class Cursor {
+    final Batches source;
+    final Batch batch;
+    final Batch keys;
+    int row;
+
+    Cursor(Batches source, Batch batch, Batch keys) {
+      this.source = source;
+      this.batch = batch;
+      this.keys = keys;
+    }
+  }
+
+  Merge(List<Batches> inputs, List<Type> types, Order order, UnaryOperator<Batch> keysOf) {
+    this.inputs = inputs;
+    this.types = types;
+    this.keysOf = keysOf;
+    this.cursors = new PriorityQueue<>((a, b) -> order.compare(a.keys, a.row, b.keys, b.row));
+  }
+
+  private void advance(Batches source) {
+    for (Batch batch; (batch = source.next()) != null; ) {
+      if (batch.rows() > 0) {
+        cursors.add(new Cursor(source, batch, keysOf.apply(batch)));
+        return;
+      }
+    }
+  }
+
+  @Override
+  public @Nullable Batch next() {
+    if (!started) {
+      started = true;
+      inputs.forEach(this::advance);
+    }
+    Appender[] out =
+        types.stream().map(type -> new Appender(type, Vectors.BATCH_ROWS)).toArray(Appender[]::new);
+    int rows = 0;
+    for (; rows < Vectors.BATCH_ROWS && !cursors.isEmpty(); rows++) {
+      Cursor least = cursors.remove();
+      for (int column = 0; column < out.length; column++) {
+        out[column].add(least.batch.column(column), least.row);
+      }
+      if (++least.row < least.batch.rows()) {
+        cursors.add(least);
+      } else {
+        advance(least.source);
+      }
+    }
+    return rows == 0 ? null : new Batch(rows, Arrays.stream(out).map(Appender::build).toList());
+  }
+
+  @Override
+  public void close() {
+    inputs.forEach(Batches::close);
+  }
+}

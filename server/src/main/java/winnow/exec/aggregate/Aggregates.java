@@ -1,0 +1,217 @@
+package winnow.exec.aggregate;
+
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import winnow.exec.function.Calls;
+import winnow.exec.function.Coercions;
+import winnow.exec.function.Errors;
+import winnow.exec.function.SessionFunctions;
+import winnow.exec.function.Signature;
+import winnow.exec.vector.Decimals;
+import winnow.plan.AggregateCall;
+import winnow.plan.Expr;
+import winnow.plan.SortKey;
+import winnow.row.Kind;
+import winnow.row.Type;
+
+/** The aggregate functions' names and type rules. */
+public final class Aggregates {
+  /**
+   * The sum of a CASE whose results differ in scale, as in {@code THEN amount ELSE 0}. Its
+   * arguments are the values at the widest scale, which can be longs, and each value's own scale.
+   */
+  static final String MIXED_SUM = "sum of mixed scales";
+
+  private static final Set<String> ORDERED_SETS =
+      Set.of("percentile_cont", "percentile_disc", "mode");
+  private static final Set<String> OF_ANY_TYPE = Set.of("count", "any_value");
+  private static final Map<String, List<Signature>> SIGNATURES = signatures();
+
+  private Aggregates() {}
+
+  private static Map<String, List<Signature>> signatures() {
+    List<String> all =
+        new ArrayList<>(
+            List.of(
+                "sum(int2) int8",
+                "sum(int4) int8",
+                "sum(int8) numeric",
+                "sum(numeric) numeric",
+                "sum(float4) float4",
+                "sum(float8) float8",
+                "sum(interval) interval",
+                "avg(interval) interval",
+                "bool_and(bool) bool",
+                "bool_or(bool) bool",
+                "every(bool) bool",
+                "string_agg(text,text) text",
+                "string_agg(bytea,bytea) bytea"));
+    for (String name : Stream.concat(Stream.of("avg"), Recipe.SPREADS.stream()).toList()) {
+      Stream.of(
+              "(int2) numeric",
+              "(int4) numeric",
+              "(int8) numeric",
+              "(numeric) numeric",
+              "(float8) float8")
+          .forEach(rest -> all.add(name + rest));
+    }
+    Recipe.REGRESSIONS.forEach(name -> all.add(name + "(float8,float8) float8"));
+    for (Kind kind : Kind.values()) {
+      // PostgreSQL 15 has no min or max of these types.
+      if (!EnumSet.of(Kind.BOOL, Kind.UUID, Kind.BYTEA, Kind.VARCHAR).contains(kind)) {
+        Stream.of("min", "max").forEach(name -> all.add("%s(%s) %<s".formatted(name, kind)));
+      }
+      if (kind.isInteger()) {
+        Stream.of("bit_and", "bit_or").forEach(name -> all.add("%s(%s) %<s".formatted(name, kind)));
+      }
+    }
+    return all.stream().map(Signature::parse).collect(Collectors.groupingBy(Signature::name));
+  }
+
+  public static boolean exists(String name) {
+    return SIGNATURES.containsKey(name)
+        || OF_ANY_TYPE.contains(name)
+        || ORDERED_SETS.contains(name);
+  }
+
+  public static AggregateCall resolve(
+      String name, List<Expr> arguments, boolean distinct, Expr filter, List<SortKey> order) {
+    Expr condition = Calls.truth(filter, "FILTER");
+    if (ORDERED_SETS.contains(name)) {
+      return orderedSet(name, arguments, condition, order);
+    }
+    if (OF_ANY_TYPE.contains(name)
+        && (arguments.size() == 1 || (arguments.isEmpty() && name.equals("count")))) {
+      return call(
+          name,
+          Expr.map(arguments, Coercions::typed),
+          distinct,
+          condition,
+          List.of(),
+          name.equals("count") ? Type.INT8 : arguments.getFirst().type());
+    }
+    Signature chosen = Signature.choose(name, SIGNATURES.getOrDefault(name, List.of()), arguments);
+    List<Expr> values = chosen.coerce(arguments);
+    Type input = values.getFirst().type();
+    Type type = Type.of(chosen.result());
+    if (name.equals("min") || name.equals("max")) {
+      return call(
+          name,
+          values,
+          false,
+          condition,
+          List.of(),
+          input.kind() == Kind.VARCHAR ? Type.TEXT : input);
+    }
+    if (name.equals("sum") && type.kind() == Kind.NUMERIC) {
+      List<Expr> split = distinct ? List.of() : splitScales(values.getFirst());
+      if (!split.isEmpty()) {
+        return call(MIXED_SUM, split, false, condition, List.of(), type);
+      }
+      type = Decimals.type(input.kind() == Kind.NUMERIC ? input.scale() : 0);
+    }
+    // PostgreSQL finds distinct values by sorting, and string_agg shows that order.
+    List<SortKey> keys =
+        distinct && order.isEmpty() ? List.of(SortKey.ascending(values.getFirst())) : order;
+    return call(
+        name, values, distinct, condition, name.equals("string_agg") ? keys : List.of(), type);
+  }
+
+  private static AggregateCall orderedSet(
+      String name, List<Expr> arguments, Expr filter, List<SortKey> order) {
+    if (order.size() != 1) {
+      throw Errors.coded(
+          "42809", "WITHIN GROUP with one sort key is required for ordered-set aggregate " + name);
+    }
+    Kind kind = order.getFirst().value().type().kind();
+    if (arguments.size() != (name.equals("mode") ? 0 : 1)
+        || arguments.stream()
+            .anyMatch(
+                value ->
+                    !Coercions.isUntyped(value)
+                        && !Coercions.isImplicit(value.type().kind(), Kind.FLOAT8))
+        || (name.equals("percentile_cont") && !Coercions.isImplicit(kind, Kind.FLOAT8))) {
+      throw Errors.noSuchFunction(
+          name, Stream.concat(arguments.stream(), SortKey.values(order).stream()).toList());
+    }
+    List<SortKey> keys =
+        SortKey.map(
+            order,
+            value -> Coercions.toKind(value, name.equals("percentile_cont") ? Kind.FLOAT8 : kind));
+    return call(
+        name,
+        Expr.map(arguments, value -> Coercions.toKind(value, Kind.FLOAT8)),
+        false,
+        filter,
+        keys,
+        keys.getFirst().value().type());
+  }
+
+  private static AggregateCall call(
+      String name,
+      List<Expr> arguments,
+      boolean distinct,
+      Expr filter,
+      List<SortKey> order,
+      Type type) {
+    List<Type> state =
+        Recipe.of(name, arguments, filter, order, type).parts().stream().map(Part::state).toList();
+    return new AggregateCall(name, arguments, distinct, filter, order, type, state);
+  }
+
+  /** The arguments of {@link #MIXED_SUM}, or none if the value is not such a choice. */
+  private static List<Expr> splitScales(Expr value) {
+    List<Expr> conditions;
+    List<Expr> results;
+    if (value instanceof Expr.Case choice) {
+      conditions = choice.conditions();
+      results = Stream.concat(choice.results().stream(), Stream.of(choice.otherwise())).toList();
+    } else if (value instanceof Expr.Call call
+        && call.function().equals("coalesce")
+        && call.arguments().size() > 1) {
+      results = call.arguments();
+      conditions =
+          Expr.map(
+              results.subList(0, results.size() - 1),
+              result -> Calls.of("is not null", uncast(result)));
+    } else {
+      return List.of();
+    }
+    List<Expr> fixed = Expr.map(results, Aggregates::uncast);
+    if (!value.type().equals(Type.NUMERIC)
+        || SessionFunctions.isVolatile(value)
+        || fixed.stream().anyMatch(result -> result.type().scale() == Type.ANY)) {
+      return List.of();
+    }
+    Type widest =
+        Decimals.type(fixed.stream().mapToInt(result -> result.type().scale()).max().orElse(0));
+    List<Expr> scales =
+        Expr.map(
+            fixed,
+            result ->
+                Calls.caseOf(
+                    List.of(Calls.of("is null", result)),
+                    List.of(Expr.Literal.of(0, Type.INT4)),
+                    Expr.Literal.of(result.type().scale(), Type.INT4)));
+    return Stream.of(Expr.map(fixed, result -> Coercions.toType(result, widest)), scales)
+        .map(
+            branches ->
+                Calls.caseOf(
+                    conditions, branches.subList(0, conditions.size()), branches.getLast()))
+        .toList();
+  }
+
+  /** A numeric as it was before its scale was made to vary. */
+  private static Expr uncast(Expr result) {
+    return result instanceof Expr.Cast cast
+            && Coercions.isImplicit(cast.operand().type().kind(), Kind.NUMERIC)
+            && cast.type().equals(Type.NUMERIC)
+        ? Coercions.toKind(cast.operand(), Kind.NUMERIC)
+        : result;
+  }
+}

@@ -1,0 +1,125 @@
+package winnow.exec.aggregate;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import winnow.plan.AggregateCall;
+import winnow.plan.Expr;
+import winnow.plan.Plan;
+
+/**
+ * Rewrites DISTINCT calls as plain aggregates, which can be spilled and spread over nodes.
+ *
+ * <p>Calls on the same distinct values become an aggregate over a GROUP BY of those values. If
+ * there are other calls too, each kind gets its own branch, and a last aggregate puts each group's
+ * results side by side.
+ */
+public final class Distincts {
+  private Distincts() {}
+
+  public static Plan rewrite(Plan.Aggregate aggregate) {
+    if (aggregate.calls().stream().noneMatch(AggregateCall::distinct)) {
+      return aggregate;
+    }
+    Map<List<Expr>, List<AggregateCall>> kinds =
+        aggregate.calls().stream()
+            .distinct()
+            .collect(
+                Collectors.groupingBy(
+                    Distincts::distinctValues, LinkedHashMap::new, Collectors.toList()));
+    int keys = aggregate.keys().size();
+    List<Plan> branches = new ArrayList<>();
+    kinds.forEach(
+        (values, calls) -> {
+          Plan branch = branch(aggregate, values, calls);
+          List<Expr> columns = Expr.refs(branch.types());
+          List<Expr> outputs = new ArrayList<>(columns.subList(0, keys));
+          aggregate
+              .calls()
+              .forEach(
+                  call ->
+                      outputs.add(
+                          calls.contains(call)
+                              ? columns.get(keys + calls.indexOf(call))
+                              : Expr.Literal.ofNull(call.type())));
+          branches.add(new Plan.Project(branch, List.copyOf(outputs)));
+        });
+    if (branches.size() == 1) {
+      return branches.getFirst();
+    }
+    List<Expr> columns = Expr.refs(aggregate.types());
+    List<AggregateCall> picks =
+        columns.stream()
+            .skip(keys)
+            .map(
+                column ->
+                    Aggregates.resolve(
+                        "any_value", List.of(column), false, Expr.Literal.TRUE, List.of()))
+            .toList();
+    return new Plan.Aggregate(
+        new Plan.Union(List.copyOf(branches)),
+        List.copyOf(columns.subList(0, keys)),
+        picks,
+        Plan.Phase.COMPLETE);
+  }
+
+  /** What a call takes each combination of once; nothing for a plain call. */
+  private static List<Expr> distinctValues(AggregateCall call) {
+    if (!call.distinct()) {
+      return List.of();
+    }
+    List<Expr> values = new ArrayList<>();
+    call.mapExprs(
+        expr -> {
+          if (!expr.equals(Expr.Literal.TRUE) || call.arguments().contains(expr)) {
+            values.add(guarded(call, expr));
+          }
+          return expr;
+        });
+    return values.stream().distinct().toList();
+  }
+
+  /** An argument must raise no error for the rows that its FILTER rejects. */
+  private static Expr guarded(AggregateCall call, Expr expr) {
+    return call.filter().equals(Expr.Literal.TRUE) || expr.equals(call.filter())
+        ? expr
+        : new Expr.Case(
+            List.of(call.filter()), List.of(expr), Expr.Literal.ofNull(expr.type()), expr.type());
+  }
+
+  private static Plan branch(
+      Plan.Aggregate aggregate, List<Expr> values, List<AggregateCall> calls) {
+    if (values.isEmpty()) {
+      return new Plan.Aggregate(aggregate.input(), aggregate.keys(), calls, Plan.Phase.COMPLETE);
+    }
+    List<Expr> inner = Stream.concat(aggregate.keys().stream(), values.stream()).toList();
+    List<Expr> columns = Expr.refs(Expr.types(inner));
+    List<AggregateCall> plain = new ArrayList<>();
+    for (AggregateCall call : calls) {
+      AggregateCall moved =
+          call.mapExprs(
+              expr ->
+                  expr.equals(Expr.Literal.TRUE)
+                      ? expr
+                      : columns.get(inner.indexOf(guarded(call, expr))));
+      plain.add(
+          new AggregateCall(
+              call.function(),
+              moved.arguments(),
+              false,
+              moved.filter(),
+              moved.order(),
+              call.type(),
+              call.state()));
+    }
+    Plan unique = new Plan.Aggregate(aggregate.input(), inner, List.of(), Plan.Phase.COMPLETE);
+    return new Plan.Aggregate(
+        unique,
+        List.copyOf(columns.subList(0, aggregate.keys().size())),
+        List.copyOf(plain),
+        Plan.Phase.COMPLETE);
+  }
+}

@@ -1,0 +1,74 @@
+package winnow.exec.aggregate;
+
+import java.util.List;
+import java.util.Set;
+import winnow.exec.vector.Decimals;
+import winnow.plan.Expr;
+import winnow.plan.SortKey;
+import winnow.row.Kind;
+import winnow.row.Type;
+
+/**
+ * One accumulator's share of an aggregate, with one column of state. Calls share equal parts, as
+ * sum and avg of one column do.
+ *
+ * @param kind an aggregate's name, or "moments"
+ */
+record Part(String kind, List<Expr> inputs, Expr filter, List<SortKey> order) {
+  private static final Set<String> COLLECTING =
+      Set.of("string_agg", "percentile_cont", "percentile_disc", "mode");
+
+  boolean collects() {
+    return COLLECTING.contains(kind);
+  }
+
+  Type state() {
+    return collects() ? Type.BYTEA : result();
+  }
+
+  Type result() {
+    return switch (kind) {
+      case "count" -> Type.INT8;
+      case "moments" -> Type.BYTEA;
+      case "sum" -> input().kind() == Kind.NUMERIC ? Decimals.type(input().scale()) : input();
+      default -> input();
+    };
+  }
+
+  private Type input() {
+    return inputs.getFirst().type();
+  }
+
+  Accumulator start() {
+    if (collects()) {
+      return new Collect(kind, Expr.types(inputs), order);
+    }
+    return switch (kind) {
+      case "count" -> new Count();
+      case "moments" -> new Moments();
+      case "bit_and" -> new LongFold(LongFold.Step.AND, input());
+      case "bit_or" -> new LongFold(LongFold.Step.OR, input());
+      case "sum" ->
+          switch (input().kind()) {
+            case NUMERIC -> new ExactSum(input().scale());
+            case INTERVAL -> new ValueFold(ValueFold.Step.INTERVAL_SUM, input());
+            default -> new LongFold(LongFold.Step.FLOAT_SUM, input());
+          };
+      case "min" ->
+          fold(
+              ValueFold.Step.MIN,
+              input().kind().isFloat() ? LongFold.Step.FLOAT_MIN : LongFold.Step.MIN);
+      case "max" ->
+          fold(
+              ValueFold.Step.MAX,
+              input().kind().isFloat() ? LongFold.Step.FLOAT_MAX : LongFold.Step.MAX);
+      default -> fold(ValueFold.Step.FIRST, LongFold.Step.FIRST);
+    };
+  }
+
+  private Accumulator fold(ValueFold.Step ofValues, LongFold.Step ofLongs) {
+    return input().form() == Type.Form.LONG
+        ? new LongFold(ofLongs, input())
+        : new ValueFold(ofValues, input());
+  }
+}

@@ -1,0 +1,176 @@
+package winnow.exec.aggregate;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import winnow.exec.function.Calls;
+import winnow.exec.function.Coercions;
+import winnow.exec.function.Compiler;
+import winnow.exec.function.DecimalArithmetic;
+import winnow.exec.function.DecimalMath;
+import winnow.exec.function.Evaluator;
+import winnow.exec.function.Row;
+import winnow.plan.Expr;
+import winnow.plan.SortKey;
+import winnow.row.Column;
+import winnow.row.Kind;
+import winnow.row.Type;
+
+/**
+ * How an aggregate is computed: its parts, and a function of their results. This depends only on
+ * the types of the arguments, so every node derives the same layout of state.
+ */
+record Recipe(List<Part> parts, Function<Compiler, Evaluator> finish) {
+  static final Set<String> SPREADS =
+      Set.of("stddev", "stddev_samp", "stddev_pop", "variance", "var_samp", "var_pop");
+  static final Set<String> REGRESSIONS =
+      Set.of("corr", "covar_pop", "covar_samp", "regr_slope", "regr_intercept");
+
+  static Recipe of(
+      String function, List<Expr> arguments, Expr filter, List<SortKey> order, Type type) {
+    BiFunction<String, List<Expr>, Part> part =
+        (kind, inputs) -> new Part(kind, inputs, filter, List.of());
+    if (SPREADS.contains(function)) {
+      return spread(function, arguments.getFirst(), part);
+    }
+    if (REGRESSIONS.contains(function)) {
+      Expr both = Expr.and(List.of(filter, Calls.of("is not null", arguments.get(1))));
+      return byRow(
+          List.of(new Part("moments", arguments, both, List.of())),
+          type,
+          row -> regression(function, Moments.decode(row.bytes(0))));
+    }
+    return switch (function) {
+      case "sum" ->
+          byExpr(
+              List.of(part.apply("sum", exact(arguments))),
+              results -> Coercions.toType(results.getFirst(), type));
+      case "avg" ->
+          byExpr(
+              List.of(part.apply("sum", exact(arguments)), part.apply("count", arguments)),
+              results -> Calls.of("/", results));
+      case Aggregates.MIXED_SUM ->
+          byExpr(
+              List.of(
+                  part.apply("sum", arguments.subList(0, 1)),
+                  part.apply("max", arguments.subList(1, 2))),
+              results -> Calls.of("round", results));
+      case "bool_and", "every" -> only(part.apply("min", arguments));
+      case "bool_or" -> only(part.apply("max", arguments));
+      case "string_agg" -> collect(function, arguments, filter, order);
+      case "percentile_cont", "percentile_disc", "mode" ->
+          collect(
+              function,
+              List.of(
+                  order.getFirst().value(),
+                  arguments.isEmpty() ? Expr.Literal.TRUE : arguments.getFirst()),
+              filter,
+              order);
+      default -> only(part.apply(function, arguments));
+    };
+  }
+
+  private static List<Expr> exact(List<Expr> arguments) {
+    return Expr.map(
+        arguments,
+        value -> value.type().kind().isInteger() ? Coercions.toKind(value, Kind.NUMERIC) : value);
+  }
+
+  private static Recipe collect(
+      String function, List<Expr> arguments, Expr filter, List<SortKey> order) {
+    return only(
+        new Part(
+            function,
+            Stream.concat(arguments.stream(), SortKey.values(order).stream()).toList(),
+            filter,
+            order));
+  }
+
+  private static Recipe only(Part part) {
+    return byExpr(List.of(part), List::getFirst);
+  }
+
+  private static Recipe byExpr(List<Part> parts, Function<List<Expr>, Expr> finish) {
+    return new Recipe(
+        parts,
+        compiler ->
+            compiler.compile(finish.apply(Expr.refs(parts.stream().map(Part::result).toList()))));
+  }
+
+  private static Recipe byRow(List<Part> parts, Type type, Row.Scalar finish) {
+    List<Type> types = parts.stream().map(Part::result).toList();
+    return new Recipe(
+        parts,
+        compiler ->
+            batch ->
+                Row.map(
+                    batch.columns().toArray(Column[]::new),
+                    types,
+                    type,
+                    batch.rows(),
+                    compiler.context(),
+                    true,
+                    finish));
+  }
+
+  private static Recipe spread(
+      String function, Expr argument, BiFunction<String, List<Expr>, Part> part) {
+    int lost = function.endsWith("_pop") ? 0 : 1;
+    boolean root = function.startsWith("stddev");
+    if (argument.type().kind().isFloat()) {
+      return byRow(
+          List.of(part.apply("moments", List.of(argument, argument))),
+          Type.FLOAT8,
+          row -> {
+            double[] moments = Moments.decode(row.bytes(0));
+            double variance = moments[Moments.SXX] / (moments[Moments.N] - lost);
+            return moments[Moments.N] <= lost ? null : root ? Math.sqrt(variance) : variance;
+          });
+    }
+    Expr value = Coercions.toKind(argument, Kind.NUMERIC);
+    List<Part> parts =
+        List.of(
+            part.apply("count", List.of(argument)),
+            part.apply("sum", List.of(value)),
+            part.apply("sum", List.of(Calls.of("*", value, value))));
+    return byRow(
+        parts,
+        Type.NUMERIC,
+        row ->
+            row.word(0) <= lost
+                ? null
+                : exactSpread(row.word(0), row.decimal(1), row.decimal(2), lost, root));
+  }
+
+  private static BigDecimal exactSpread(
+      long count, BigDecimal sum, BigDecimal squares, int lost, boolean root) {
+    BigDecimal n = BigDecimal.valueOf(count);
+    BigDecimal numerator = n.multiply(squares).subtract(sum.multiply(sum));
+    if (numerator.signum() <= 0) {
+      return BigDecimal.ZERO;
+    }
+    BigDecimal variance =
+        DecimalArithmetic.divide(numerator, n.multiply(BigDecimal.valueOf(count - lost)));
+    return root ? DecimalMath.sqrt(variance, variance.scale()) : variance;
+  }
+
+  private static @Nullable Double regression(String function, double[] moments) {
+    double n = moments[Moments.N];
+    double sxx = moments[Moments.SXX];
+    double sxy = moments[Moments.SXY];
+    return switch (function) {
+      case "covar_pop" -> n < 1 ? null : sxy / n;
+      case "covar_samp" -> n < 2 ? null : sxy / (n - 1);
+      case "corr" ->
+          sxx == 0 || moments[Moments.SYY] == 0
+              ? null
+              : sxy / Math.sqrt(sxx * moments[Moments.SYY]);
+      case "regr_slope" -> sxx == 0 ? null : sxy / sxx;
+      default -> sxx == 0 ? null : (moments[Moments.SY] - moments[Moments.SX] * sxy / sxx) / n;
+    };
+  }
+}

@@ -1,0 +1,194 @@
+package winnow.exec.function;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import winnow.exec.vector.Appender;
+import winnow.exec.vector.Vectors;
+import winnow.plan.Expr;
+import winnow.row.Batch;
+import winnow.row.Column;
+import winnow.row.Kind;
+import winnow.row.LongColumn;
+import winnow.row.Type;
+import winnow.row.WinnowException;
+
+/** CASE, COALESCE, AND and OR, which compute an operand only for the rows that reach it. */
+final class Branches {
+  private Branches() {}
+
+  private static List<Selective> selective(List<Expr> exprs, Function<Expr, Evaluator> compile) {
+    return exprs.stream().map(expr -> new Selective(expr, compile.apply(expr))).toList();
+  }
+
+  static Evaluator choice(Expr.Case choice, Function<Expr, Evaluator> compile) {
+    List<Selective> conditions = selective(choice.conditions(), compile);
+    List<Selective> results =
+        selective(
+            Stream.concat(choice.results().stream(), Stream.of(choice.otherwise())).toList(),
+            compile);
+    Evaluator careful = batch -> choose(batch, conditions, results, choice.type());
+    return Selective.isCheap(choice)
+            && (choice.type().form() == Type.Form.LONG || choice.type().kind() == Kind.NUMERIC)
+        ? new Blend(choice, compile, careful)
+        : careful;
+  }
+
+  private static Column choose(
+      Batch batch, List<Selective> conditions, List<Selective> results, Type type) {
+    int[] open = Arrays.copyOf(Vectors.ascending(batch.rows()), batch.rows());
+    int[] taken = new int[open.length];
+    int[] branchOf = new int[open.length];
+    Column[] values = new Column[results.size()];
+    int left = open.length;
+    for (int branch = 0; branch < values.length; branch++) {
+      Column truth =
+          branch < conditions.size() ? conditions.get(branch).evaluate(batch, open, left) : null;
+      int count = 0;
+      int still = 0;
+      for (int i = 0; i < left; i++) {
+        int row = open[i];
+        if (truth == null || (!truth.isNull(row) && Vectors.longs(truth)[row] != 0)) {
+          taken[count++] = row;
+          branchOf[row] = branch;
+        } else {
+          open[still++] = row;
+        }
+      }
+      left = still;
+      values[branch] =
+          count == 0 ? Vectors.UNREAD : results.get(branch).evaluate(batch, taken, count);
+    }
+    return pick(values, branchOf, type);
+  }
+
+  static Evaluator coalesce(Expr.Call call, Function<Expr, Evaluator> compile) {
+    List<Selective> operands = selective(call.arguments(), compile);
+    return batch -> {
+      int[] open = Arrays.copyOf(Vectors.ascending(batch.rows()), batch.rows());
+      int[] branchOf = new int[open.length];
+      Column[] values = new Column[operands.size()];
+      int left = open.length;
+      for (int branch = 0; branch < values.length && left > 0; branch++) {
+        values[branch] = operands.get(branch).evaluate(batch, open, left);
+        if (branch == 0 && Vectors.nulls(values[0]) == null) {
+          return values[0];
+        }
+        int still = 0;
+        for (int i = 0; i < left; i++) {
+          branchOf[open[i]] = branch;
+          if (values[branch].isNull(open[i])) {
+            open[still++] = open[i];
+          }
+        }
+        left = still;
+      }
+      return pick(values, branchOf, call.type());
+    };
+  }
+
+  /** Each row's value from the column that it names. */
+  static Column pick(Column[] values, int[] branchOf, Type type) {
+    Appender out = new Appender(type, branchOf.length);
+    for (int row = 0; row < branchOf.length; row++) {
+      out.add(values[branchOf[row]], row);
+    }
+    return out.build();
+  }
+
+  static Evaluator junction(Expr.Call call, Function<Expr, Evaluator> compile) {
+    List<Selective> terms = selective(call.arguments(), compile);
+    long decisive = call.function().equals("or") ? 1 : 0;
+    return batch -> {
+      int[] open = Arrays.copyOf(Vectors.ascending(batch.rows()), batch.rows());
+      boolean[] unknown = null;
+      int left = open.length;
+      for (int term = 0; term < terms.size() && left > 0; term++) {
+        Column truth = terms.get(term).evaluate(batch, open, left);
+        long[] values = Vectors.longs(truth);
+        boolean[] nulls = Vectors.nulls(truth);
+        int still = 0;
+        for (int i = 0; i < left; i++) {
+          int row = open[i];
+          open[still] = row;
+          if (nulls != null && nulls[row]) {
+            unknown = Vectors.mark(unknown, row, open.length);
+            still++;
+          } else {
+            still += (int) (values[row] ^ decisive);
+          }
+        }
+        left = still;
+      }
+      long[] out = new long[open.length];
+      Arrays.fill(out, decisive);
+      boolean[] nulls = null;
+      for (int i = 0; i < left; i++) {
+        out[open[i]] = 1 - decisive;
+        if (unknown != null && unknown[open[i]]) {
+          nulls = Vectors.mark(nulls, open[i], out.length);
+        }
+      }
+      return new LongColumn(out, nulls, out.length);
+    };
+  }
+
+  /** A cheap CASE of longs, computed without branches: every result for every row, then masks. */
+  private static final class Blend implements Evaluator {
+    private final List<Evaluator> conditions;
+    private final List<Evaluator> results;
+    private final Evaluator otherwise;
+    private final Evaluator careful;
+    private boolean speculating = true;
+
+    Blend(Expr.Case choice, Function<Expr, Evaluator> compile, Evaluator careful) {
+      this.conditions = choice.conditions().stream().map(compile).toList();
+      this.results = choice.results().stream().map(compile).toList();
+      this.otherwise = compile.apply(choice.otherwise());
+      this.careful = careful;
+    }
+
+    @Override
+    public Column evaluate(Batch batch) {
+      Column blended = null;
+      try {
+        blended = speculating ? blend(batch) : null;
+      } catch (WinnowException perhapsOfAnotherBranch) {
+        speculating = false;
+      }
+      return blended == null ? careful.evaluate(batch) : blended;
+    }
+
+    private @Nullable Column blend(Batch batch) {
+      int rows = batch.rows();
+      if (!(otherwise.evaluate(batch) instanceof LongColumn last)) {
+        return null;
+      }
+      long[] out = Arrays.copyOf(last.values(), rows);
+      boolean[] nulls = last.nulls() == null ? null : Arrays.copyOf(last.nulls(), rows);
+      for (int branch = conditions.size() - 1; branch >= 0; branch--) {
+        if (!(results.get(branch).evaluate(batch) instanceof LongColumn result)) {
+          return null;
+        }
+        long[] truth = falseIfNull((LongColumn) conditions.get(branch).evaluate(batch));
+        long[] values = result.values();
+        for (int row = 0; row < rows; row++) {
+          out[row] ^= (out[row] ^ values[row]) & -truth[row];
+        }
+        if (nulls != null || result.nulls() != null) {
+          nulls = nulls == null ? new boolean[rows] : nulls;
+          for (int row = 0; row < rows; row++) {
+            nulls[row] = truth[row] == 0 ? nulls[row] : result.isNull(row);
+          }
+        }
+      }
+      return new LongColumn(out, nulls, rows);
+    }
+
+    private static long[] falseIfNull(LongColumn truth) {
+      return truth.nulls() == null ? truth.values() : Kernel.map(truth, value -> value).values();
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package winnow.exec.function;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import winnow.exec.vector.Vectors;
+import winnow.row.Batch;
+import winnow.row.BytesColumn;
+import winnow.row.Column;
+import winnow.row.DictColumn;
+import winnow.row.WinnowException;
+
+/**
+ * Computes an expression of one dictionary-coded column once for each entry, as soon as enough rows
+ * have come for that to pay.
+ */
+final class ByDictionary implements Evaluator {
+  private final int position;
+  private final Evaluator direct;
+  private @Nullable BytesColumn dictionary;
+  private long rowsSeen;
+  private boolean failed;
+
+  /** The result for each entry, and last for NULL. */
+  private @Nullable Column results;
+
+  ByDictionary(int position, Evaluator direct) {
+    this.position = position;
+    this.direct = direct;
+  }
+
+  @Override
+  public Column evaluate(Batch batch) {
+    if (!(batch.column(position) instanceof DictColumn coded)) {
+      return direct.evaluate(batch);
+    }
+    if (coded.dictionary() != dictionary) {
+      dictionary = coded.dictionary();
+      rowsSeen = 0;
+      failed = false;
+      results = null;
+    }
+    rowsSeen += batch.rows();
+    if (results == null && !failed && rowsSeen * 2 > coded.dictionary().size()) {
+      results = evaluateEntries(coded.dictionary());
+    }
+    return results == null ? direct.evaluate(batch) : lookUp(results, coded);
+  }
+
+  private @Nullable Column evaluateEntries(BytesColumn entries) {
+    int size = entries.size() + 1;
+    int[] offsets = Arrays.copyOf(entries.offsets(), size + 1);
+    offsets[size] = offsets[size - 1];
+    Column[] columns = new Column[position + 1];
+    Arrays.fill(
+        columns,
+        new BytesColumn(entries.data(), offsets, Vectors.mark(null, size - 1, size), size));
+    try {
+      Column values = direct.evaluate(new Batch(size, Arrays.asList(columns)));
+      return values instanceof DictColumn ? DictColumn.plain(values) : values;
+    } catch (WinnowException perhapsOfAnUnusedEntry) {
+      failed = true;
+      return null;
+    }
+  }
+
+  private static Column lookUp(Column results, DictColumn coded) {
+    int rows = coded.size();
+    int[] codes = coded.codes();
+    boolean[] nulls = coded.nulls();
+    if (nulls != null) {
+      codes = Arrays.copyOf(codes, rows);
+      for (int row = 0; row < rows; row++) {
+        codes[row] = nulls[row] ? results.size() - 1 : codes[row];
+      }
+    }
+    return Vectors.view(results, codes, rows);
+  }
+}

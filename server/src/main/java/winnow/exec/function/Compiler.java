@@ -1,0 +1,133 @@
+package winnow.exec.function;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import winnow.exec.vector.Decimals;
+import winnow.exec.vector.Vectors;
+import winnow.plan.Expr;
+import winnow.row.Batch;
+import winnow.row.Column;
+import winnow.row.Kind;
+import winnow.row.Type;
+
+/** Turns expressions into evaluators, which compute a column at a time. */
+public final class Compiler {
+  private final Context context;
+
+  public Compiler(Context context) {
+    this.context = context;
+  }
+
+  public Context context() {
+    return context;
+  }
+
+  /** The value of an expression that reads no column. */
+  public Expr.Literal constant(Expr expr) {
+    Column value = plain(expr).evaluate(new Batch(1, List.of()));
+    return Expr.Literal.of(
+        expr.type().kind() == Kind.NUMERIC ? Decimals.narrow(value, expr.type().scale()) : value,
+        0,
+        expr.type());
+  }
+
+  /** Computes several expressions of one input. */
+  public UnaryOperator<Batch> projection(List<Expr> exprs) {
+    List<Evaluator> evaluators = exprs.stream().map(this::compile).toList();
+    return batch -> new Batch(batch.rows(), Arrays.asList(evaluateAll(evaluators, batch)));
+  }
+
+  private static Column[] evaluateAll(List<Evaluator> evaluators, Batch batch) {
+    Column[] columns = new Column[evaluators.size()];
+    for (int i = 0; i < columns.length; i++) {
+      columns[i] = evaluators.get(i).evaluate(batch);
+    }
+    return columns;
+  }
+
+  public Evaluator compile(Expr expr) {
+    BitSet read = expr.columns();
+    if (!(expr instanceof Expr.Ref)
+        && read.cardinality() == 1
+        && readsOnlyBytes(expr)
+        && !SessionFunctions.isVolatile(expr)) {
+      return new ByDictionary(read.nextSetBit(0), plain(expr));
+    }
+    return compile(expr, this::compile);
+  }
+
+  private static boolean readsOnlyBytes(Expr expr) {
+    return expr instanceof Expr.Ref
+        ? expr.type().form() == Type.Form.BYTES
+        : expr.operands().stream().allMatch(Compiler::readsOnlyBytes);
+  }
+
+  private Evaluator plain(Expr expr) {
+    return compile(expr, this::plain);
+  }
+
+  private Evaluator compile(Expr expr, Function<Expr, Evaluator> inner) {
+    return switch (expr) {
+      case Expr.Ref ref -> batch -> batch.column(ref.index());
+      case Expr.Literal literal -> new Repeated(literal);
+      case Expr.Untyped _, Expr.UntypedParameter _ -> inner.apply(Coercions.typed(expr));
+      case Expr.Parameter parameter -> new Repeated(argument(parameter));
+      case Expr.Cast cast ->
+          apply(Casts.kernel(cast.operand().type(), cast.type(), context), cast.operands(), inner);
+      case Expr.Case choice -> Branches.choice(choice, inner);
+      case Expr.In in -> in(in, inner);
+      case Expr.Call call ->
+          switch (call.function()) {
+            case "and", "or" -> Branches.junction(call, inner);
+            case "coalesce" -> Branches.coalesce(call, inner);
+            case "= any" -> throw Errors.unsupported("= ANY of an array that is not a constant");
+            default -> apply(Generics.kernelFor(call, context), call.arguments(), inner);
+          };
+    };
+  }
+
+  private Expr.Literal argument(Expr.Parameter parameter) {
+    return Expr.Literal.of(
+        context.bindings().arguments().column(parameter.index()), 0, parameter.type());
+  }
+
+  private Evaluator in(Expr.In in, Function<Expr, Evaluator> inner) {
+    if (in.list().stream().allMatch(value -> value instanceof Expr.Literal)) {
+      return apply(Comparisons.in(in), List.of(in.operand()), inner);
+    }
+    return inner.apply(
+        Calls.of("or", Expr.map(in.list(), value -> Calls.of("=", in.operand(), value))));
+  }
+
+  private static Evaluator apply(
+      Kernel kernel, List<Expr> arguments, Function<Expr, Evaluator> inner) {
+    List<Evaluator> evaluators = arguments.stream().map(inner).toList();
+    return batch -> kernel.apply(evaluateAll(evaluators, batch), batch.rows());
+  }
+
+  public Selective selective(Expr expr) {
+    return new Selective(expr, compile(expr));
+  }
+
+  /** A constant, filled in once for the largest batch. */
+  private static final class Repeated implements Evaluator {
+    private final Expr.Literal literal;
+    private @Nullable Column filled;
+
+    Repeated(Expr.Literal literal) {
+      this.literal = literal;
+    }
+
+    @Override
+    public Column evaluate(Batch batch) {
+      if (filled == null || filled.size() < batch.rows()) {
+        filled = Vectors.constant(literal.value(), literal.type(), batch.rows());
+      }
+      return Vectors.head(filled, batch.rows());
+    }
+  }
+}

@@ -1,0 +1,285 @@
+package winnow.exec.function;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
+import org.jspecify.annotations.Nullable;
+import winnow.exec.vector.Vectors;
+import winnow.row.WinnowException;
+
+/**
+ * PostgreSQL's regular expressions, translated to Java's. Among alternatives PostgreSQL takes the
+ * longest match and Java the first, so the functions that return matched text look for the longest.
+ */
+final class Regexes {
+  private static final List<String> CLASSES =
+      List.of(
+          "Alnum", "Alpha", "Blank", "Cntrl", "Digit", "Graph", "Lower", "Print", "Punct", "Space",
+          "Upper", "XDigit");
+
+  private String source = "";
+  private String flags = "";
+  private Pattern pattern = Pattern.compile("");
+
+  private Regexes() {}
+
+  static void define(Library library) {
+    for (String kind : List.of("text", "char")) {
+      define(
+          library,
+          "~(" + kind + ",text) bool",
+          (cache, row) -> cache.matcher(row.text(0), row.text(1), "").find());
+      define(
+          library,
+          "~*(" + kind + ",text) bool",
+          (cache, row) -> cache.matcher(row.text(0), row.text(1), "i").find());
+    }
+    for (String more : List.of("", ",text")) {
+      define(
+          library,
+          "regexp_like(text,text" + more + ") bool",
+          (cache, row) -> cache.matcher(row.text(0), row.text(1), row.text(2, "")).find());
+      define(
+          library,
+          "regexp_replace(text,text,text" + more + ") text",
+          (cache, row) -> cache.replace(row.text(0), row.text(1), row.text(2), row.text(3, "")));
+      define(
+          library,
+          "similar to(text,text" + more + ") bool",
+          (cache, row) ->
+              cache
+                  .matcher(row.text(0), fromSimilar(row.text(1), row.text(2, "\\")), "")
+                  .matches());
+    }
+    define(
+        library,
+        "substring(text,text) text",
+        (cache, row) -> cache.part(row.text(0), row.text(1), 1));
+    define(
+        library,
+        "regexp_substr(text,text) text",
+        (cache, row) -> cache.part(row.text(0), row.text(1), 0));
+  }
+
+  private static void define(
+      Library library, String signature, BiFunction<Regexes, Row, @Nullable Object> function) {
+    library.factory(
+        signature,
+        (call, context) -> {
+          Regexes cache = new Regexes();
+          return Row.kernel(
+              call,
+              context,
+              true,
+              row -> {
+                try {
+                  return function.apply(cache, row);
+                } catch (StackOverflowError tooDeep) {
+                  throw invalid("it is too complex for so long a text");
+                }
+              });
+        });
+  }
+
+  private Matcher matcher(String text, String regex, String options) {
+    if (!regex.equals(source) || !options.equals(flags)) {
+      if (!options.matches("[gic]*")) {
+        throw Errors.unsupported("the regular expression option \"" + options + "\"");
+      }
+      try {
+        pattern =
+            Pattern.compile(
+                translate(regex),
+                Pattern.DOTALL
+                    | (options.lastIndexOf('i') > options.lastIndexOf('c')
+                        ? Pattern.CASE_INSENSITIVE
+                        : 0));
+      } catch (PatternSyntaxException malformed) {
+        throw invalid(malformed.getDescription());
+      }
+      source = regex;
+      flags = options;
+    }
+    return pattern
+        .matcher(new Cancelable(text))
+        .useTransparentBounds(true)
+        .useAnchoringBounds(false);
+  }
+
+  /** Finds the next match, preferring the longest of those that start first. */
+  private boolean findLongest(Matcher matcher, int from, int length) {
+    if (!matcher.find(from)) {
+      return false;
+    }
+    if (source.matches("(?s).*[*+?}]\\?.*") || !source.matches("(?s).*(\\||\\)[*+?{]).*")) {
+      return true;
+    }
+    int start = matcher.start();
+    int end = length;
+    while (!matcher.region(start, end).matches()) {
+      end--;
+    }
+    return true;
+  }
+
+  private @Nullable String part(String text, String regex, int group) {
+    Matcher matcher = matcher(text, regex, "");
+    return findLongest(matcher, 0, text.length())
+        ? matcher.group(Math.min(group, matcher.groupCount()))
+        : null;
+  }
+
+  private String replace(String text, String regex, String with, String options) {
+    Matcher matcher = matcher(text, regex, options);
+    StringBuilder out = new StringBuilder();
+    int done = 0;
+    for (int from = 0; from <= text.length() && findLongest(matcher, from, text.length()); ) {
+      expand(with, matcher, out.append(text, done, matcher.start()));
+      Row.checkTextLength(out.length());
+      done = matcher.end();
+      if (!options.contains("g")) {
+        break;
+      }
+      from =
+          done > matcher.start()
+              ? done
+              : done + (done < text.length() ? Character.charCount(text.codePointAt(done)) : 1);
+    }
+    return out.append(text, done, text.length()).toString();
+  }
+
+  private static void expand(String with, Matcher matcher, StringBuilder out) {
+    for (int at = 0; at < with.length(); at++) {
+      char next = at + 1 < with.length() && with.charAt(at) == '\\' ? with.charAt(at + 1) : ' ';
+      if (next == '&' || (next >= '1' && next <= '9')) {
+        int group = next == '&' ? 0 : next - '0';
+        out.append(group <= matcher.groupCount() ? Objects.toString(matcher.group(group), "") : "");
+        at++;
+      } else {
+        out.append(with.charAt(at));
+        at += next == '\\' ? 1 : 0;
+      }
+    }
+  }
+
+  private static String translate(String regex) {
+    StringBuilder out = new StringBuilder();
+    for (int at = 0; at < regex.length(); at++) {
+      char unit = regex.charAt(at);
+      if (unit == '\\' && at + 1 < regex.length()) {
+        out.append(escape(regex.charAt(++at)));
+      } else if (unit == '[') {
+        at = bracket(regex, at, out);
+      } else if (unit == '$') {
+        out.append("\\z");
+      } else if (unit == '{'
+          && (at + 1 == regex.length() || !Character.isDigit(regex.charAt(at + 1)))) {
+        out.append("\\{");
+      } else if (regex.startsWith("(?", at)
+          && !regex.substring(at + 2).matches("(?s)([:=!]|<[=!]|i\\)).*")) {
+        throw Errors.unsupported("that embedded option of a regular expression");
+      } else {
+        out.append(unit);
+      }
+    }
+    return out.toString();
+  }
+
+  private static String escape(char unit) {
+    return switch (unit) {
+      case 'y' -> "\\b";
+      case 'Y' -> "\\B";
+      case 'm' -> "\\b(?=\\w)";
+      case 'M' -> "\\b(?<=\\w)";
+      case 'Z' -> "\\z";
+      case 'b' -> "\\x08";
+      case 'B' -> "\\\\";
+      case 'v' -> "\\x0B";
+      default -> {
+        if (Character.isLetter(unit) && "AadDefnrsStuwWx".indexOf(unit) < 0) {
+          throw invalid("invalid escape \\ sequence");
+        }
+        yield "\\" + unit;
+      }
+    };
+  }
+
+  /** Translates a bracket expression, and returns where it ends. */
+  private static int bracket(String regex, int start, StringBuilder out) {
+    int first = regex.startsWith("[^", start) ? start + 2 : start + 1;
+    out.append(regex, start, first);
+    for (int at = first; at < regex.length(); at++) {
+      char unit = regex.charAt(at);
+      if (unit == ']' && at > first) {
+        out.append(unit);
+        return at;
+      } else if (regex.startsWith("[:", at) && regex.indexOf(":]", at + 2) > 0) {
+        String name = regex.substring(at + 2, regex.indexOf(":]", at + 2));
+        out.append("\\p{")
+            .append(
+                CLASSES.stream()
+                    .filter(name::equalsIgnoreCase)
+                    .findAny()
+                    .orElseThrow(() -> invalid("invalid character class")))
+            .append('}');
+        at += name.length() + 3;
+      } else if (unit == '\\' && at + 1 < regex.length()) {
+        out.append(escape(regex.charAt(++at)));
+      } else {
+        out.append("[]&".indexOf(unit) >= 0 ? "\\" : "").append(unit);
+      }
+    }
+    throw invalid("brackets [] not balanced");
+  }
+
+  private static String fromSimilar(String pattern, String escape) {
+    StringBuilder out = new StringBuilder();
+    boolean inBracket = false;
+    for (int at = 0; at < pattern.length(); at++) {
+      char unit = pattern.charAt(at);
+      if (escape.indexOf(unit) >= 0 && at + 1 < pattern.length()) {
+        out.append('\\').append(pattern.charAt(++at));
+      } else if (inBracket || unit == '[') {
+        out.append(unit == '\\' ? "\\" : "").append(unit);
+        inBracket = unit != ']';
+      } else {
+        out.append(
+            unit == '%'
+                ? ".*"
+                : unit == '_' ? "." : (".^$\\".indexOf(unit) >= 0 ? "\\" : "") + unit);
+      }
+    }
+    return out.toString();
+  }
+
+  private static WinnowException invalid(String reason) {
+    return Errors.coded("2201B", "invalid regular expression: " + reason);
+  }
+
+  /** Lets an interrupt end a match that backtracks without end. */
+  private record Cancelable(String text) implements CharSequence {
+    @Override
+    public char charAt(int index) {
+      Vectors.checkCanceled();
+      return text.charAt(index);
+    }
+
+    @Override
+    public int length() {
+      return text.length();
+    }
+
+    @Override
+    public CharSequence subSequence(int from, int to) {
+      return text.substring(from, to);
+    }
+
+    @Override
+    public String toString() {
+      return text;
+    }
+  }
+}

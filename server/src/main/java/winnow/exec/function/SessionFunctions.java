@@ -1,0 +1,72 @@
+package winnow.exec.function;
+
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import winnow.exec.vector.Vectors;
+import winnow.plan.Expr;
+import winnow.row.SqlState;
+import winnow.row.WinnowException;
+import winnow.value.Times;
+
+/** Functions whose values come from the statement or the session, or from chance. */
+public final class SessionFunctions {
+  private static final Set<String> VOLATILE = Set.of("random", "gen_random_uuid", "pg_sleep");
+
+  private SessionFunctions() {}
+
+  /** Whether computing the expression twice may give two results. */
+  public static boolean isVolatile(Expr expr) {
+    return (expr instanceof Expr.Call call && VOLATILE.contains(call.function()))
+        || expr.operands().stream().anyMatch(SessionFunctions::isVolatile);
+  }
+
+  static void define(Library library) {
+    library.strict("watermark() int8", row -> row.context().bindings().watermark());
+    library.strict(
+        "now / current_timestamp / transaction_timestamp / statement_timestamp() timestamptz",
+        row -> row.context().bindings().nowMicros());
+    library.strict("localtimestamp() timestamp", row -> localNow(row.context()));
+    library.strict("current_date() date", row -> today(row.context()));
+    library.strict(
+        "current_user / session_user / user / current_role() text",
+        row -> setting(row, "current_user", false));
+    library.strict("current_setting(text) text", row -> setting(row, row.text(0), false));
+    library.strict(
+        "current_setting(text,bool) text", row -> setting(row, row.text(0), row.word(1) != 0));
+    library.strict("random() float8", row -> ThreadLocalRandom.current().nextDouble());
+    library.strict(
+        "gen_random_uuid() uuid",
+        row -> HexFormat.of().parseHex(java.util.UUID.randomUUID().toString().replace("-", "")));
+    library.strict("pg_sleep(float8) text", row -> sleep(row.real(0)));
+  }
+
+  private static long localNow(Context context) {
+    return context.toLocal(context.bindings().nowMicros());
+  }
+
+  static long today(Context context) {
+    return Math.floorDiv(localNow(context), Times.MICROS_PER_DAY);
+  }
+
+  private static @Nullable String setting(Row row, String name, boolean mayBeMissing) {
+    String value = row.context().bindings().settings().get(name.toLowerCase(Locale.ROOT));
+    if (value == null && !mayBeMissing) {
+      throw new WinnowException(
+          SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
+    }
+    return value;
+  }
+
+  private static String sleep(double seconds) {
+    try {
+      Thread.sleep((long) Math.max(0, seconds * 1000));
+      return "";
+    } catch (InterruptedException interrupt) {
+      Thread.currentThread().interrupt();
+      throw Vectors.canceled();
+    }
+  }
+}

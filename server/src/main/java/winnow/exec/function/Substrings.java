@@ -1,0 +1,192 @@
+package winnow.exec.function;
+
+import java.util.Arrays;
+import java.util.List;
+import winnow.exec.vector.Vectors;
+import winnow.row.BytesColumn;
+import winnow.row.Column;
+import winnow.row.ColumnBuilder;
+import winnow.row.DictColumn;
+import winnow.row.LongColumn;
+import winnow.row.Type;
+
+/** Text functions that work on the UTF-8 bytes as they lie, with no object for each row. */
+final class Substrings {
+  private Substrings() {}
+
+  /** The part of a value that is kept; at first, all of it. */
+  static final class Cut {
+    int from;
+    int to;
+  }
+
+  interface Cutter {
+    void cut(Cut cut, BytesColumn text, int entry, Column[] arguments, int row);
+  }
+
+  static void define(Library library) {
+    Kernel substring =
+        kernel(
+            (cut, text, entry, arguments, row) ->
+                substring(cut, text.data(), arguments, row, true));
+    Kernel subarray =
+        kernel(
+            (cut, text, entry, arguments, row) ->
+                substring(cut, text.data(), arguments, row, false));
+    library.kernel("substring / substr(text,int4) text", substring);
+    library.kernel("substring / substr(text,int4,int4) text", substring);
+    library.kernel("substring / substr(bytea,int4) bytea", subarray);
+    library.kernel("substring / substr(bytea,int4,int4) bytea", subarray);
+    library.kernel(
+        "left(text,int4) text",
+        kernel(
+            (cut, text, entry, arguments, row) -> {
+              long count = Vectors.longs(arguments[1])[row];
+              cut.to =
+                  skip(
+                      text.data(),
+                      cut.from,
+                      cut.to,
+                      count >= 0 ? count : characters(text.data(), cut.from, cut.to) + count);
+            }));
+    library.kernel(
+        "right(text,int4) text",
+        kernel(
+            (cut, text, entry, arguments, row) -> {
+              long count = Vectors.longs(arguments[1])[row];
+              cut.from =
+                  skip(
+                      text.data(),
+                      cut.from,
+                      cut.to,
+                      count < 0 ? -count : characters(text.data(), cut.from, cut.to) - count);
+            }));
+    library.kernel("||(text,text) text", Substrings::join);
+    library.kernel("||(bytea,bytea) bytea", Substrings::join);
+    library.kernel(
+        "length / char_length / character_length(text) int4",
+        measure(
+            (text, entry) ->
+                characters(text.data(), text.offsets()[entry], text.offsets()[entry + 1])));
+    library.kernel("length(bytea) int4", measure(BytesColumn::length));
+    for (String kind : List.of("text", "char", "bytea")) {
+      library.kernel("octet_length(" + kind + ") int4", measure(BytesColumn::length));
+    }
+    library.kernel(
+        "bit_length(text) int4", measure((text, entry) -> Byte.SIZE * text.length(entry)));
+    library.kernel("upper(text) text", (arguments, rows) -> shiftCase(arguments[0], 'a', 'A'));
+    library.kernel("lower(text) text", (arguments, rows) -> lower(arguments[0]));
+  }
+
+  static Kernel kernel(Cutter cutter) {
+    return (arguments, rows) -> {
+      BytesColumn text = Vectors.bytes(arguments[0]);
+      int[] entries = Vectors.entries(arguments[0]);
+      boolean[] nulls = Vectors.anyNull(rows, arguments);
+      ColumnBuilder out = new ColumnBuilder(Type.Form.BYTES, rows);
+      Cut cut = new Cut();
+      for (int row = 0; row < rows; row++) {
+        if (nulls != null && nulls[row]) {
+          out.addNull();
+        } else {
+          cut.from = text.offsets()[entries[row]];
+          cut.to = text.offsets()[entries[row] + 1];
+          cutter.cut(cut, text, entries[row], arguments, row);
+          out.addBytes(text.data(), cut.from, cut.to - cut.from);
+        }
+      }
+      return out.build();
+    };
+  }
+
+  private static void substring(Cut cut, byte[] data, Column[] arguments, int row, boolean text) {
+    long start = Vectors.longs(arguments[1])[row] - 1;
+    long length = arguments.length > 2 ? Vectors.longs(arguments[2])[row] : 1L << 40;
+    if (length < 0) {
+      throw Errors.coded("22011", "negative substring length not allowed");
+    }
+    long count = length + Math.min(0, start);
+    cut.from =
+        text ? skip(data, cut.from, cut.to, start) : Math.clamp(cut.from + start, cut.from, cut.to);
+    cut.to =
+        text ? skip(data, cut.from, cut.to, count) : Math.clamp(cut.from + count, cut.from, cut.to);
+  }
+
+  /** The position after some characters, or the end. */
+  static int skip(byte[] data, int from, int to, long characters) {
+    int at = from;
+    for (long left = characters; left > 0 && at < to; left--) {
+      do {
+        at++;
+      } while (at < to && isContinuation(data[at]));
+    }
+    return at;
+  }
+
+  private static int characters(byte[] data, int from, int to) {
+    int count = 0;
+    for (int at = from; at < to; at++) {
+      count += isContinuation(data[at]) ? 0 : 1;
+    }
+    return count;
+  }
+
+  private static boolean isContinuation(byte unit) {
+    return (unit & 0xc0) == 0x80;
+  }
+
+  interface Measure {
+    int of(BytesColumn text, int entry);
+  }
+
+  static Kernel measure(Measure measure) {
+    return (arguments, rows) -> {
+      BytesColumn text = Vectors.bytes(arguments[0]);
+      int[] entries = Vectors.entries(arguments[0]);
+      long[] out = new long[rows];
+      for (int row = 0; row < rows; row++) {
+        out[row] = measure.of(text, entries[row]);
+      }
+      return new LongColumn(out, Vectors.nulls(arguments[0]), rows);
+    };
+  }
+
+  private static Column join(Column[] arguments, int rows) {
+    BytesColumn a = Vectors.bytes(arguments[0]);
+    BytesColumn b = Vectors.bytes(arguments[1]);
+    int[] inA = Vectors.entries(arguments[0]);
+    int[] inB = Vectors.entries(arguments[1]);
+    int[] offsets = new int[rows + 1];
+    for (int row = 0; row < rows; row++) {
+      offsets[row + 1] =
+          Row.checkBatchBytes((long) offsets[row] + a.length(inA[row]) + b.length(inB[row]));
+    }
+    byte[] data = new byte[offsets[rows]];
+    for (int row = 0; row < rows; row++) {
+      int first = a.length(inA[row]);
+      System.arraycopy(a.data(), a.offsets()[inA[row]], data, offsets[row], first);
+      System.arraycopy(
+          b.data(), b.offsets()[inB[row]], data, offsets[row] + first, b.length(inB[row]));
+    }
+    return new BytesColumn(data, offsets, Vectors.anyNull(rows, arguments), rows);
+  }
+
+  static Column lower(Column column) {
+    return shiftCase(column, 'A', 'a');
+  }
+
+  /** Under COLLATE "C" only the ASCII letters have a case. */
+  private static Column shiftCase(Column column, char from, char to) {
+    BytesColumn text = DictColumn.plain(column);
+    int start = text.offsets()[0];
+    byte[] data = Arrays.copyOfRange(text.data(), start, text.offsets()[text.size()]);
+    for (int at = 0; at < data.length; at++) {
+      if (data[at] >= from && data[at] < from + 26) {
+        data[at] = (byte) (data[at] - from + to);
+      }
+    }
+    int[] offsets = new int[text.size() + 1];
+    Arrays.setAll(offsets, row -> text.offsets()[row] - start);
+    return new BytesColumn(data, offsets, text.nulls(), text.size());
+  }
+}

@@ -1,0 +1,174 @@
+package winnow.exec.vector;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import winnow.row.Batch;
+import winnow.row.BytesColumn;
+import winnow.row.Column;
+import winnow.row.ColumnBuilder;
+import winnow.row.DictColumn;
+import winnow.row.Kind;
+import winnow.row.LongColumn;
+import winnow.row.ObjectColumn;
+import winnow.row.Type;
+
+/** Builds one column from pieces of others, which for numerics may differ in form. */
+public final class Appender {
+  private final Type type;
+  private ColumnBuilder builder;
+  private boolean widened;
+
+  public Appender(Type type, int expectedRows) {
+    this.type = type;
+    boolean narrow = type.kind() == Kind.NUMERIC && type.scale() != Type.ANY;
+    this.builder = new ColumnBuilder(narrow ? Type.Form.LONG : type.form(), expectedRows);
+    this.widened = !narrow;
+  }
+
+  public int size() {
+    return builder.size();
+  }
+
+  public void addNull() {
+    builder.addNull();
+  }
+
+  public void add(Column source, int row) {
+    if (type.kind() != Kind.NUMERIC
+        || source.isNull(row)
+        || (source instanceof LongColumn && !widened)) {
+      builder.add(source, row);
+    } else {
+      addDecimal(Decimals.get(source, row, type.scale()));
+    }
+  }
+
+  public void addDecimal(BigDecimal value) {
+    if (!widened && value.precision() > Type.MAX_LONG_DIGITS) {
+      ObjectColumn before = Decimals.widen(builder.build(), type.scale());
+      builder = new ColumnBuilder(Type.Form.OBJECT, 2 * before.size());
+      builder.addAll(before, 0, before.size());
+      widened = true;
+    }
+    if (widened) {
+      builder.addObject(value);
+    } else {
+      builder.addLong(value.scaleByPowerOfTen(type.scale()).longValueExact());
+    }
+  }
+
+  public Column build() {
+    return builder.build();
+  }
+
+  /** The rows of all batches, in order, as one. */
+  public static Batch concat(List<Batch> batches, List<Type> types) {
+    if (batches.size() == 1) {
+      return batches.getFirst();
+    }
+    int rows = batches.stream().mapToInt(Batch::rows).reduce(0, Math::addExact);
+    List<Column> columns = new ArrayList<>();
+    for (int i = 0; i < types.size(); i++) {
+      int position = i;
+      columns.add(
+          concat(
+              batches.stream().map(batch -> batch.column(position)).toList(), types.get(i), rows));
+    }
+    return new Batch(rows, columns);
+  }
+
+  public static Column concat(List<Column> pieces, Type type, int rows) {
+    List<Column> parts =
+        type.kind() == Kind.NUMERIC
+            ? pieces.stream().map(piece -> Decimals.narrow(piece, type.scale())).toList()
+            : pieces;
+    if (!parts.isEmpty() && parts.stream().allMatch(part -> part instanceof LongColumn)) {
+      long[] values = new long[rows];
+      int at = 0;
+      for (Column part : parts) {
+        System.arraycopy(Vectors.longs(part), 0, values, at, part.size());
+        at += part.size();
+      }
+      return new LongColumn(values, concatNulls(parts, rows), rows);
+    }
+    if (type.form() == Type.Form.BYTES && type.kind() != Kind.NUMERIC) {
+      return concatBytes(parts, rows);
+    }
+    Appender appender = new Appender(type, rows);
+    for (Column part : parts) {
+      for (int row = 0; row < part.size(); row++) {
+        appender.add(part, row);
+      }
+    }
+    return appender.build();
+  }
+
+  /** Chains the pieces' dictionaries if that is less to copy than their rows' values. */
+  private static Column concatBytes(List<Column> parts, int rows) {
+    List<BytesColumn> sources = new ArrayList<>();
+    long entries = 0;
+    for (Column part : parts) {
+      BytesColumn source = Vectors.bytes(part);
+      if (sources.isEmpty() || sources.getLast() != source) {
+        sources.add(source);
+        entries += source.size();
+      }
+    }
+    if (entries >= rows) {
+      return chain(parts.stream().map(DictColumn::plain).toList(), concatNulls(parts, rows));
+    }
+    int[] codes = new int[rows];
+    int at = 0;
+    int base = 0;
+    int source = 0;
+    for (Column part : parts) {
+      if (sources.get(source) != Vectors.bytes(part)) {
+        base += sources.get(source++).size();
+      }
+      int[] own = Vectors.entries(part);
+      for (int row = 0; row < part.size(); row++) {
+        codes[at++] = base + own[row];
+      }
+    }
+    BytesColumn dictionary = sources.size() == 1 ? sources.getFirst() : chain(sources, null);
+    return new DictColumn(codes, dictionary, concatNulls(parts, rows), rows);
+  }
+
+  private static BytesColumn chain(List<BytesColumn> parts, boolean @Nullable [] nulls) {
+    int rows = 0;
+    int length = 0;
+    for (BytesColumn part : parts) {
+      rows += part.size();
+      length = Math.addExact(length, part.offsets()[part.size()] - part.offsets()[0]);
+    }
+    byte[] data = new byte[length];
+    int[] offsets = new int[rows + 1];
+    int at = 0;
+    for (BytesColumn part : parts) {
+      int[] own = part.offsets();
+      System.arraycopy(part.data(), own[0], data, offsets[at], own[part.size()] - own[0]);
+      int shift = offsets[at] - own[0];
+      for (int row = 1; row <= part.size(); row++) {
+        offsets[at + row] = own[row] + shift;
+      }
+      at += part.size();
+    }
+    return new BytesColumn(data, offsets, nulls, rows);
+  }
+
+  private static boolean @Nullable [] concatNulls(List<Column> parts, int rows) {
+    boolean[] all = null;
+    int at = 0;
+    for (Column part : parts) {
+      boolean[] nulls = Vectors.nulls(part);
+      if (nulls != null) {
+        all = all == null ? new boolean[rows] : all;
+        System.arraycopy(nulls, 0, all, at, part.size());
+      }
+      at += part.size();
+    }
+    return all;
+  }
+}

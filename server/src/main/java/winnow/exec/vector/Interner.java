@@ -1,0 +1,137 @@
+package winnow.exec.vector;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import winnow.row.BytesColumn;
+import winnow.row.Column;
+import winnow.row.DictColumn;
+
+/**
+ * Numbers distinct byte values, and NULL, from 0. A dictionary's entries are looked up once each.
+ */
+final class Interner {
+  private static final int UNSEEN = 0;
+  private static final int SHIFT = 2;
+
+  private final Slots index = new Slots();
+  private byte[] data = new byte[64];
+  private int[] offsets = new int[16];
+  private int size;
+  private int nullId = KeyTable.ABSENT;
+  private @Nullable BytesColumn values;
+
+  private @Nullable BytesColumn dictionary;
+  private boolean dictionaryAdded;
+
+  /** For each entry of the dictionary, UNSEEN or its id plus SHIFT. */
+  private int[] known = {};
+
+  int size() {
+    return size;
+  }
+
+  /** Puts the id of {@code rows[i]} in {@code ids[i]}. */
+  void number(Column column, int[] rows, int count, int[] ids, boolean add) {
+    boolean[] nulls = Vectors.nulls(column);
+    if (column instanceof DictColumn coded && remember(coded.dictionary(), count, add)) {
+      int[] codes = coded.codes();
+      int[] cache = known;
+      for (int i = 0; i < count; i++) {
+        int row = rows[i];
+        if (nulls != null && nulls[row]) {
+          ids[i] = ofNull(add);
+          continue;
+        }
+        int id = cache[codes[row]];
+        if (id == UNSEEN) {
+          id = of(coded.dictionary(), codes[row], add) + SHIFT;
+          cache[codes[row]] = id;
+        }
+        ids[i] = id - SHIFT;
+      }
+      return;
+    }
+    BytesColumn bytes = Vectors.bytes(column);
+    int[] codes = column instanceof DictColumn coded ? coded.codes() : null;
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
+      ids[i] =
+          nulls != null && nulls[row]
+              ? ofNull(add)
+              : of(bytes, codes == null ? row : codes[row], add);
+    }
+  }
+
+  private boolean remember(BytesColumn entries, int rows, boolean add) {
+    if (entries != dictionary || add != dictionaryAdded) {
+      if (entries.size() > 256L * rows) {
+        return false;
+      }
+      dictionary = entries;
+      dictionaryAdded = add;
+      known = new int[entries.size()];
+    }
+    return true;
+  }
+
+  private int ofNull(boolean add) {
+    if (nullId == KeyTable.ABSENT && add) {
+      nullId = append(data, 0, 0);
+    }
+    return nullId;
+  }
+
+  private int of(BytesColumn column, int row, boolean add) {
+    byte[] source = column.data();
+    int from = column.offsets()[row];
+    int to = column.offsets()[row + 1];
+    long hash = Hashes.of(source, from, to);
+    long[] slots = index.slots;
+    int at = (int) (hash >>> index.shift);
+    for (; slots[at] != 0; at = (at + 1) & (slots.length - 1)) {
+      int id = Slots.entry(slots[at]);
+      if (((slots[at] ^ hash) & Slots.TAG) == 0
+          && Arrays.equals(data, offsets[id], offsets[id + 1], source, from, to)) {
+        return id;
+      }
+    }
+    if (!add) {
+      return KeyTable.ABSENT;
+    }
+    int id = append(source, from, to);
+    slots[at] = (hash & Slots.TAG) | (id + 1);
+    index.reserve(size);
+    return id;
+  }
+
+  private int append(byte[] source, int from, int to) {
+    int end = Math.addExact(offsets[size], to - from);
+    if (end > data.length) {
+      data = Arrays.copyOf(data, Math.max(end, data.length + data.length / 2));
+    }
+    if (size + 2 > offsets.length) {
+      offsets = Arrays.copyOf(offsets, 2 * offsets.length);
+    }
+    System.arraycopy(source, from, data, offsets[size], to - from);
+    offsets[++size] = end;
+    return size - 1;
+  }
+
+  /** The values that have these ids. */
+  Column column(int[] ids) {
+    if (values == null || values.size() != size) {
+      values = new BytesColumn(data, offsets, null, size);
+    }
+    boolean[] nulls = null;
+    for (int i = 0; nullId != KeyTable.ABSENT && i < ids.length; i++) {
+      if (ids[i] == nullId) {
+        nulls = Vectors.mark(nulls, i, ids.length);
+      }
+    }
+    return new DictColumn(ids, values, nulls, ids.length);
+  }
+
+  long sizeBytes() {
+    return index.sizeBytes() + data.length + 4L * offsets.length + 4L * known.length;
+  }
+}
