@@ -5,7 +5,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 import winnow.lab.bench.Bench;
 import winnow.lab.bench.Demo;
+import winnow.lab.oracle.OracleCommand;
 import winnow.lab.promises.Promises;
+import winnow.sim.Simulate;
 
 /** The commands that measure and test Winnow. */
 @Command(
@@ -13,7 +15,7 @@ import winnow.lab.promises.Promises;
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     scope = ScopeType.INHERIT,
-    subcommands = {Bench.class, Demo.class, Promises.class})
+    subcommands = {Bench.class, Demo.class, Promises.class, Simulate.class, OracleCommand.class})
 public final class Lab {
   private Lab() {}
 
