@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import org.roaringbitmap.RoaringBitmap;
 import winnow.host.Settings;
 import winnow.index.KeyHash;
+import winnow.index.PackedKeys;
 import winnow.ledger.CatalogCommand;
 import winnow.ledger.Command;
 import winnow.ledger.Extent;
@@ -115,7 +116,7 @@ final class Court {
         for (int row = random.nextInt(rowsPerSlice); row >= 0; row--) {
           keys.add(
               known.isEmpty() || random.nextInt(4) > 0
-                  ? "XNYS-" + fresh++
+                  ? freshKey()
                   : known.get(random.nextInt(known.size())).text);
         }
         slices.add(keys);
@@ -202,6 +203,10 @@ final class Court {
     return node.disk().names().stream().filter(name -> name.startsWith("keys/")).toList();
   }
 
+  private String freshKey() {
+    return "XNYS-" + ++fresh + (fresh % 50 == 0 ? "-0123456789abcdef" : "");
+  }
+
   private List<Extent> openExtents(long table, int count) {
     List<Extent> open = new ArrayList<>();
     for (Extent extent : state().extents().unfrozen().values()) {
@@ -260,7 +265,8 @@ final class Court {
         Key key = new Key(slice.table(), raw.of(slice.extent()).get(offset));
         Win win = new Win(round.firstSeq() + rows.size(), slice.extent(), offset);
         boolean loses = winners.putIfAbsent(key, win) != null;
-        rows.add(new Row(key, hash.place(key.table, BytesColumn.of(key.text), 0), loses));
+        rows.add(
+            new Row(key, hash.place(key.table, PackedKeys.of(BytesColumn.of(key.text)), 0), loses));
         if (loses) {
           losers++;
         } else {

@@ -23,7 +23,7 @@ import winnow.row.WinnowException;
  * any failure, above all DATA_CORRUPTED, every call fails until the index is opened again.
  */
 public final class KeyIndex implements AutoCloseable {
-  private static final int CHUNK_ROWS = 256;
+  static final int CHUNK_ROWS = 256;
   private static final int MAX_STRETCH_RECORDS = 1 << 20;
 
   private final IndexFiles files;

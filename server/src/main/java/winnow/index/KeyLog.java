@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.zip.CRC32C;
 import winnow.host.Disk;
 import winnow.host.DiskFile;
-import winnow.row.KeyEncoding;
 
 /**
  * The winners' full keys, in sequence order. Not safe from several threads, except {@link #sync}.
@@ -31,9 +30,11 @@ final class KeyLog implements AutoCloseable {
   private static final int HEADER_BYTES = 6;
   private static final int MAX_ROW_BYTES = 1 + 10 + 10 + 10 + 5;
   private static final int MAX_BLOCK_PAGES =
-      pagesOf(HEADER_BYTES + MAX_ROW_BYTES + 4 + KeyEncoding.MAX_KEY_BYTES);
+      pagesOf(HEADER_BYTES + MAX_ROW_BYTES + 4 + PackedKeys.MAX_BYTES);
   private static final int MAX_BLOCK_BYTES = MAX_BLOCK_PAGES * PAGE_BYTES;
   private static final int BUFFER_BYTES = 64 * PAGE_BYTES;
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
   private static final VarHandle CHARS =
@@ -169,13 +170,30 @@ final class KeyLog implements AutoCloseable {
       at = putNumber(putNumber(at + 1, piece.table()), piece.extent());
       at = putNumber(putNumber(at, piece.seq(row)), offset);
     }
-    int shared =
-        Arrays.mismatch(
-            lastKeys, lastKeyFrom, lastKeyFrom + lastKeyLength, keys, from, from + length);
-    shared = shared < 0 ? length : shared;
+    int shared = sharedBytes(keys, from, Math.min(length, lastKeyLength));
     at = putNumber(putNumber(at, shared), length - shared);
-    System.arraycopy(keys, from + shared, buffer, at, length - shared);
+    if (length - shared <= Long.BYTES && from + shared + Long.BYTES <= keys.length) {
+      LONGS.set(buffer, at, (long) LONGS.get(keys, from + shared));
+    } else {
+      System.arraycopy(keys, from + shared, buffer, at, length - shared);
+    }
     return at + length - shared;
+  }
+
+  /** Compares a word at a time, which for short keys is cheaper than the library's call. */
+  private int sharedBytes(byte[] keys, int from, int limit) {
+    int shared = 0;
+    for (; shared + Long.BYTES <= limit; shared += Long.BYTES) {
+      long difference =
+          (long) LONGS.get(keys, from + shared) ^ (long) LONGS.get(lastKeys, lastKeyFrom + shared);
+      if (difference != 0) {
+        return shared + Long.numberOfTrailingZeros(difference) / Byte.SIZE;
+      }
+    }
+    while (shared < limit && keys[from + shared] == lastKeys[lastKeyFrom + shared]) {
+      shared++;
+    }
+    return shared;
   }
 
   private int putNumber(int from, long number) {
@@ -204,7 +222,7 @@ final class KeyLog implements AutoCloseable {
 
   /** Reads records, a block at a time. Its fields describe the record that it is on. */
   final class Cursor {
-    final byte[] key = new byte[KeyEncoding.MAX_KEY_BYTES];
+    final byte[] key = new byte[PackedKeys.MAX_BYTES];
     int keyLength;
     long table;
     long extent;

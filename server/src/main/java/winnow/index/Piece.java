@@ -7,6 +7,7 @@ import winnow.row.BytesColumn;
  *
  * @param seqBase a row's sequence number less its offset
  * @param offsets ascending, one for each key
+ * @param keys as {@link PackedKeys} gives them
  */
 public record Piece(long table, long extent, long seqBase, int[] offsets, BytesColumn keys) {
   public int rows() {

@@ -107,6 +107,14 @@ final class Run implements AutoCloseable {
     return mapped.get(ValueLayout.JAVA_BYTE, at) ^ mapped.get(ValueLayout.JAVA_BYTE, at + SEAL_AT);
   }
 
+  long touch(long[] fingerprints, int count) {
+    long read = 0;
+    for (int i = 0; i < count; i++) {
+      read += touch(fingerprints[i]);
+    }
+    return read;
+  }
+
   /** Adds the blocks that the fingerprint nominates. One thread at a time may call it. */
   void nominate(long fingerprint, Pages into) {
     long home = Entry.home(fingerprint, shape.homes);

@@ -12,6 +12,7 @@ final class Runs implements AutoCloseable {
   private final IndexFiles files;
   private final long salt;
   private List<Run> runs = List.of();
+  private final long[] passers = new long[KeyIndex.CHUNK_ROWS];
   private int nextId;
   private Memtable memtable;
 
@@ -57,8 +58,15 @@ final class Runs implements AutoCloseable {
       touched += memtable.touch(fingerprints[i]);
       touched += screen == null ? 0 : screen.touch(fingerprints[i]);
     }
+    int passed = 0;
     for (int i = 0; i < count; i++) {
       maybeKnown[i] = screen == null || screen.add(fingerprints[i]);
+      passers[passed] = fingerprints[i];
+      passed += maybeKnown[i] ? 1 : 0;
+    }
+    // When nearly all pass it is a replay, which mostly needs no run, so none is read ahead.
+    for (int run = 0; run < runs.size() && passed < count * 7 / 8; run++) {
+      touched += runs.get(run).touch(passers, passed);
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Function;
 import winnow.index.HashRange;
 import winnow.index.KeyHash;
+import winnow.index.PackedKeys;
 import winnow.index.Piece;
 import winnow.index.Stretch;
 import winnow.judge.Messages.Span;
@@ -119,7 +120,7 @@ record KeyReader(Store store) {
   private static BytesColumn keys(Copy copy, List<Integer> key, int from, int to) {
     int[] columns = new int[key.size()];
     Arrays.setAll(columns, key::get);
-    return KeyEncoding.encode(copy.rows().read(columns, from, to));
+    return PackedKeys.of(KeyEncoding.encode(copy.rows().read(columns, from, to)));
   }
 
   private <T> T withCopy(LedgerState state, long table, long extent, Function<Copy, T> work) {

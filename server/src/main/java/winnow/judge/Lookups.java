@@ -13,6 +13,7 @@ import winnow.host.Loop;
 import winnow.index.HashRange;
 import winnow.index.KeyHash;
 import winnow.index.KeyIndex;
+import winnow.index.PackedKeys;
 import winnow.index.Winner;
 import winnow.judge.Messages.FindWinners;
 import winnow.ledger.KeyMap;
@@ -50,7 +51,8 @@ final class Lookups implements KeyLookup {
 
   @Override
   public CompletableFuture<Winners> find(
-      LedgerState state, long watermark, long table, BytesColumn keys) {
+      LedgerState state, long watermark, long table, BytesColumn encoded) {
+    BytesColumn keys = PackedKeys.of(encoded);
     KeyHash hash = new KeyHash(state.cluster().hashSeed());
     KeyMap map = state.keyMap();
     Map<Integer, IntStream.Builder> rowsByRange = new TreeMap<>();

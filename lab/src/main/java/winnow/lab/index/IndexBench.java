@@ -10,7 +10,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import winnow.lab.bench.WorkloadOptions.Count;
+import winnow.lab.cluster.Count;
 import winnow.lab.cluster.Folders;
 import winnow.lab.index.KeyStream.Traffic;
 import winnow.lab.larchmere.Shape;

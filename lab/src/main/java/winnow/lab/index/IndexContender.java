@@ -10,6 +10,7 @@ import winnow.host.LocalDisk;
 import winnow.index.IndexFiles;
 import winnow.index.KeyHash;
 import winnow.index.KeyIndex;
+import winnow.index.PackedKeys;
 import winnow.index.Piece;
 
 /** Winnow's key index, with its upkeep on a second thread as in a node. */
@@ -28,7 +29,14 @@ final class IndexContender implements Contender {
 
   @Override
   public void judge(Piece piece, LongConsumer losers) {
-    index.judge(piece, losers);
+    index.judge(
+        new Piece(
+            piece.table(),
+            piece.extent(),
+            piece.seqBase(),
+            piece.offsets(),
+            PackedKeys.of(piece.keys())),
+        losers);
     if (!upkeep.isDone()) {
       return;
     }
