@@ -68,7 +68,8 @@ public final class Node {
               config.founding().isPresent()
                   ? new RaftLedger.Founding(config.founding().getAsInt())
                   : null);
-      if (secrets != null) {
+      // Only while there is no role at all, or a restart would undo a change of password.
+      if (secrets != null && SysTables.roles(ledger.state()).isEmpty()) {
         WinnowException.await(ledger.propose(Roles.firstAdmin(secrets.firstPassword())));
       }
       serve(config, host, ledger, credentials);

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.IntStream;
 import winnow.ledger.Extent;
 import winnow.ledger.Frozen;
 import winnow.ledger.KeyMap;
@@ -14,6 +15,7 @@ import winnow.ledger.Ledger;
 import winnow.ledger.LedgerState;
 import winnow.ledger.Member;
 import winnow.query.QueryEngine.SystemTable;
+import winnow.row.Field;
 import winnow.row.Table;
 
 /** The sys schema: the ledger's state as this node has it, which needs no majority. */
@@ -38,6 +40,12 @@ final class SysTables {
   }
 
   private record NodeRow(Member member, long extents, long rows, long keyRanges) {}
+
+  private record ColumnRow(Table table, int index) {
+    Field field() {
+      return table.fields().get(index);
+    }
+  }
 
   private SysTables() {}
 
@@ -90,10 +98,37 @@ final class SysTables {
             .number("raw_rows", ExtentRow::rows)
             .number("excluded", ExtentRow::excluded)
             .text("holders", e -> list(e.holders)),
+        new Listing<>("columns", SysTables::columns)
+            .number("table_id", c -> c.table.id())
+            .text("table_name", c -> c.table.name())
+            .number("position", c -> c.index + 1)
+            .text("name", c -> c.field().name())
+            .text("type", c -> c.field().type().toString())
+            .number("type_oid", c -> c.field().type().oid())
+            .number("precision", c -> c.field().type().precision())
+            .number("scale", c -> c.field().type().scale())
+            .flag("not_null", c -> c.field().notNull() || c.table.key().contains(c.index))
+            .number("key_position", c -> c.table.key().indexOf(c.index) + 1),
+        new Listing<>("roles", SysTables::roles)
+            .text("name", Map.Entry::getKey)
+            .text("rights", Map.Entry::getValue),
         new Listing<KeyMap.Range>("key_ranges", s -> s.keyMap().ranges())
             .number("hash_from", KeyMap.Range::from)
             .number("hash_to", KeyMap.Range::to)
             .text("copies", r -> list(r.copies())));
+  }
+
+  static List<Map.Entry<String, String>> roles(LedgerState state) {
+    return state.catalog().properties().entrySet().stream()
+        .filter(property -> property.getKey().startsWith("role/"))
+        .map(role -> Map.entry(role.getKey().substring(5), role.getValue().split(";", -1)[1]))
+        .toList();
+  }
+
+  private static List<ColumnRow> columns(LedgerState state) {
+    return state.catalog().tables().values().stream()
+        .flatMap(t -> IntStream.range(0, t.fields().size()).mapToObj(i -> new ColumnRow(t, i)))
+        .toList();
   }
 
   private static List<NodeRow> nodes(LedgerState state) {

@@ -26,6 +26,11 @@ public record Type(Kind kind, int precision, int scale) {
   public static final Type BYTEA = of(Kind.BYTEA);
   public static final Type INTERVAL = of(Kind.INTERVAL);
 
+  /** Text that clients are told is a text[]. Only catalog queries yield it. */
+  public static final Type TEXT_ARRAY = new Type(Kind.TEXT, ANY, -2);
+
+  private static final int TEXT_ARRAY_OID = 1009;
+
   /** Which {@link Column} a builder of this type makes. */
   public enum Form {
     LONG,
@@ -39,6 +44,10 @@ public record Type(Kind kind, int precision, int scale) {
 
   public static Type numeric(int precision, int scale) {
     return new Type(Kind.NUMERIC, precision, scale);
+  }
+
+  public int oid() {
+    return equals(TEXT_ARRAY) ? TEXT_ARRAY_OID : kind.oid();
   }
 
   /** A table's columns are always LONG or BYTES. */
