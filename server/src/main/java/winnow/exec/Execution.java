@@ -14,7 +14,6 @@ import winnow.plan.Expr;
 import winnow.plan.Plan;
 import winnow.row.Batch;
 import winnow.row.Batches;
-import winnow.row.Type;
 
 /**
  * One query's work on one node. It is safe from any thread, and each object that it makes is for
@@ -59,8 +58,8 @@ public final class Execution implements AutoCloseable {
     return new HashAggregation(aggregate, compiler, scratch, 0);
   }
 
-  public Spool spool(List<Type> types) {
-    return new Spool(types, scratch);
+  public Scratch scratch() {
+    return scratch;
   }
 
   @Override

@@ -84,7 +84,9 @@ final class HashAggregation implements Aggregation {
     if (bytes <= reserved) {
       return;
     }
-    if (keys.isEmpty() || depth >= SpilledParts.MAX_DEPTH || (depth > 0 && table.size() == 1)) {
+    if (keys.isEmpty()
+        || depth >= SpilledParts.MAX_DEPTH
+        || (depth > 0 && table.size() <= SpilledParts.PARTS)) {
       memory.require(bytes, "an aggregate's group");
     } else if (!memory.tryResize(bytes)) {
       spill();

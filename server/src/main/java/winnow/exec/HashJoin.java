@@ -26,6 +26,9 @@ import winnow.row.Batches;
 final class HashJoin {
   private static final int TABLE_BYTES_PER_ROW = 40;
 
+  /** When memory holds no more than this, it is too short for smaller parts to help. */
+  private static final int FEW_ROWS = 64;
+
   private final Plan.Join plan;
   private final Compiler compiler;
   private final Scratch scratch;
@@ -64,7 +67,9 @@ final class HashJoin {
                             .contains(plan.kind());
                 return nothing ? Batches.of(List.of()) : pass(held, null, true).run(left);
               }
-              return plan.keys().isEmpty() || depth >= SpilledParts.MAX_DEPTH
+              return plan.keys().isEmpty()
+                      || depth >= SpilledParts.MAX_DEPTH
+                      || (depth > 0 && held.rows() <= FEW_ROWS)
                   ? inPasses(left, right, held, memory)
                   : inParts(left, right, held, memory, depth);
             });

@@ -19,7 +19,7 @@ public final class Spool implements AutoCloseable {
   private final List<SpillFile.Block> blocks = new ArrayList<>();
   private @Nullable SpillFile file;
 
-  Spool(List<Type> types, Scratch scratch) {
+  public Spool(List<Type> types, Scratch scratch) {
     this.scratch = scratch;
     this.memory = scratch.reserve();
     this.held = new Held(types);

@@ -1,8 +1,10 @@
 package winnow.exec;
 
+import io.micrometer.core.instrument.MeterRegistry;
 import winnow.exec.memory.MemoryPool;
 import winnow.exec.memory.Scratch;
 import winnow.exec.memory.SpillFolder;
+import winnow.host.Disk;
 import winnow.host.Host;
 import winnow.host.Settings;
 import winnow.plan.Bindings;
@@ -14,13 +16,15 @@ public final class Workspace {
   private final long spillBytes;
 
   public Workspace(Host host) {
-    Settings settings = host.settings();
-    this.pool = new MemoryPool(settings.getLong("exec.memoryBytes", host.memoryBytes() / 5));
-    this.folder =
-        new SpillFolder(host.disk(), settings.getLong("exec.keepFreeDiskBytes", 2L << 30));
+    this(host.disk(), host.settings(), host.meters(), host.memoryBytes());
+  }
+
+  Workspace(Disk disk, Settings settings, MeterRegistry meters, long heapBytes) {
+    this.pool = new MemoryPool(settings.getLong("exec.memoryBytes", heapBytes / 5));
+    this.folder = new SpillFolder(disk, settings.getLong("exec.keepFreeDiskBytes", 2L << 30));
     this.spillBytes = settings.getLong("exec.spillBytes", pool.capacity() * 3 / 4);
-    host.meters().gauge("winnow.exec.memory.bytes", pool, MemoryPool::used);
-    host.meters().gauge("winnow.exec.spilled.bytes", folder, SpillFolder::writtenBytes);
+    meters.gauge("winnow.exec.memory.bytes", pool, MemoryPool::used);
+    meters.gauge("winnow.exec.spilled.bytes", folder, SpillFolder::writtenBytes);
   }
 
   /** Starts one query's work on this node. It never blocks. */

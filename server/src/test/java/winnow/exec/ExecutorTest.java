@@ -1,0 +1,91 @@
+package winnow.exec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.Resources;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ExecutorTest {
+  @TempDir Path folder;
+
+  @Test
+  void expressionsGiveWhatPostgresGave() throws IOException {
+    assertThat(differences(new Sandbox(folder, Map.of()), "scalars.sql")).isEmpty();
+  }
+
+  @Test
+  void operatorsGiveWhatPostgresGave() throws IOException {
+    Sandbox sandbox = new Sandbox(folder, Map.of());
+    assertThat(differences(sandbox, "relations.sql")).isEmpty();
+    assertThat(sandbox.spilledBytes()).isZero();
+  }
+
+  @Test
+  void spillingChangesNoAnswer() throws IOException {
+    for (String bytes : List.of("100000", "1")) {
+      Sandbox sandbox = new Sandbox(folder, Map.of("exec.spillBytes", bytes));
+      assertThat(differences(sandbox, "relations.sql")).isEmpty();
+      assertThat(sandbox.spilledBytes()).isPositive();
+    }
+  }
+
+  @Test
+  void queriesManyTimesTheSizeOfMemoryFinish() {
+    Sandbox sandbox = new Sandbox(folder, Map.of("exec.memoryBytes", "2000000"));
+    String rows = "WITH t AS (SELECT i, 'key ' || i AS k FROM generate_series(1, 500000) i) ";
+    assertThat(
+            sandbox.answer(
+                rows + "SELECT count(DISTINCT a.k), sum(b.i) FROM t a JOIN t b ON a.k = b.k",
+                "UTC"))
+        .isEqualTo("int8,int8 (500000|125000250000)");
+    assertThat(sandbox.answer(rows + "SELECT k FROM t ORDER BY k OFFSET 499998", "UTC"))
+        .isEqualTo("text (key 99998)(key 99999)");
+  }
+
+  @Test
+  void whatCannotSpillFailsWithOutOfMemory() {
+    Sandbox sandbox = new Sandbox(folder, Map.of("exec.memoryBytes", "2000000"));
+    assertThat(
+            sandbox.answer(
+                "SELECT string_agg(i::text, ',') FROM generate_series(1, 1000000) i", "UTC"))
+        .isEqualTo("error 53200");
+  }
+
+  @Test
+  void anInterruptCancelsAnEndlessQuery() throws Exception {
+    Sandbox sandbox = new Sandbox(folder, Map.of());
+    CompletableFuture<String> answer = new CompletableFuture<>();
+    String endless =
+        "SELECT count(*) FROM generate_series(1, 1000000) a, generate_series(1, 1000000) b WHERE a + b < 0";
+    Thread thread =
+        Thread.ofPlatform().start(() -> answer.complete(sandbox.answer(endless, "UTC")));
+    while (sandbox.reservedBytes() == 0 && !answer.isDone()) {
+      Thread.sleep(1);
+    }
+    thread.interrupt();
+    assertThat(answer.get(30, TimeUnit.SECONDS)).isEqualTo("error 57014");
+  }
+
+  private static List<String> differences(Sandbox sandbox, String file) throws IOException {
+    List<String> differences = new ArrayList<>();
+    for (Transcript.Entry entry :
+        Transcript.read(
+            Resources.readLines(Resources.getResource(ExecutorTest.class, file), UTF_8))) {
+      String answer = sandbox.answer(entry.sql(), entry.zone());
+      if (!answer.equals(entry.answer())) {
+        differences.add(
+            "%n%s%n  expected %s%n  but got  %s".formatted(entry.query(), entry.answer(), answer));
+      }
+    }
+    return differences;
+  }
+}
