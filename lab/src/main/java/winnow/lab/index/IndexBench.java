@@ -10,6 +10,9 @@ import java.util.concurrent.ThreadLocalRandom;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import winnow.host.LocalDisk;
+import winnow.index.FingerprintTrial;
+import winnow.index.FollowerTrial;
 import winnow.lab.cluster.Count;
 import winnow.lab.cluster.Folders;
 import winnow.lab.index.KeyStream.Traffic;
@@ -27,7 +30,9 @@ public final class IndexBench implements Callable<Integer> {
   /** What can be measured. */
   enum Store {
     WINNOW,
-    ROCKSDB
+    ROCKSDB,
+    FINGERPRINTS,
+    FOLLOWER
   }
 
   /** Rows judged, the time that took, and the process's CPU without the making of keys. */
@@ -53,7 +58,7 @@ public final class IndexBench implements Callable<Integer> {
   double bytesPerKey = 2;
 
   @Option(names = "--stores", split = ",", description = "Which to run: winnow, rocksdb.")
-  List<Store> stores = List.of(Store.values());
+  List<Store> stores = List.of(Store.WINNOW, Store.ROCKSDB);
 
   @Option(names = "--seed", description = "Repeats a run's keys. New for each run.")
   long seed = ThreadLocalRandom.current().nextLong(1_000_000_000);
@@ -91,6 +96,16 @@ public final class IndexBench implements Callable<Integer> {
   private Contender open(Store store, Path folder, long memoryBytes) throws Exception {
     return switch (store) {
       case WINNOW -> new IndexContender(folder, memoryBytes, seed);
+      case FINGERPRINTS ->
+          new TrialContender(
+              new FingerprintTrial(
+                  new LocalDisk(folder),
+                  new LocalDisk(folder.resolve("raw")),
+                  memoryBytes,
+                  KeyStream.EXTENT_ROWS),
+              false);
+      case FOLLOWER ->
+          new TrialContender(new FollowerTrial(new LocalDisk(folder), memoryBytes), true);
       case ROCKSDB -> new RocksContender(folder, memoryBytes);
     };
   }
@@ -107,7 +122,9 @@ public final class IndexBench implements Callable<Integer> {
     }
     all.print("whole run");
     System.out.printf(
-        "  %-12s %13.1f bytes a key%n", "disk", (double) Folders.bytes(folder) / stream.keys());
+        "  %-12s %13.1f bytes a key%n",
+        "disk",
+        (double) (Folders.bytes(folder) - Folders.bytes(folder.resolve("raw"))) / stream.keys());
     run(contender, stream, Traffic.REPLAY, rows / TENTHS, false).print("replay");
     run(contender, stream, Traffic.SCATTERED, rows / 50, false).print("scattered");
     run(contender, stream, Traffic.HOT, rows / TENTHS, false).print("one hot key");
@@ -123,6 +140,9 @@ public final class IndexBench implements Callable<Integer> {
     for (; done < count; done += KeyStream.PIECE_ROWS) {
       long makingNanos = -threads.getCurrentThreadCpuTime();
       KeyStream.Batch batch = stream.next(traffic);
+      if (contender instanceof TrialContender other) {
+        other.trial().prepare(batch.piece(), batch.loses());
+      }
       makingNanos += threads.getCurrentThreadCpuTime();
       wallNanos -= makingNanos;
       cpuNanos -= makingNanos;
