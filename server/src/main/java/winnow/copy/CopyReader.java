@@ -99,7 +99,7 @@ public final class CopyReader implements Batches {
     start = next;
     if (options.header() == CopyOptions.Header.NAMES) {
       Table table = target.table();
-      target = new Target("COPY", table, names.stream().map(n -> columnFor(table, n)).toList());
+      target = target.withColumns(names.stream().map(n -> columnFor(table, n)).toList());
       return new LineSplitter(options, target.names(), splitter.line());
     }
     if (options.header() == CopyOptions.Header.MATCH && !names.equals(target.names())) {

@@ -28,7 +28,7 @@ public final class Target {
   /**
    * Looks the columns up.
    *
-   * @param verb COPY or INSERT, for messages
+   * @param verb COPY, INSERT or POST, for messages
    * @param names none for all the table's columns
    */
   public Target(String verb, Table table, List<String> names) {
@@ -60,6 +60,10 @@ public final class Target {
       named[positions[i]] = true;
     }
     return positions;
+  }
+
+  Target withColumns(List<String> names) {
+    return new Target(verb, table, names);
   }
 
   public Table table() {

@@ -55,7 +55,7 @@ final class Answers {
       Type type = fields.get(column).type();
       writers[column] =
           Body.isBinary(portal.formats(), column)
-              ? ValueWriter.binary(type)
+              ? Oids.binaryWriter(type)
               : ValueWriter.text(type, session.variables().zone());
     }
     RowWriter writer = new RowWriter(writers);
@@ -82,9 +82,7 @@ final class Answers {
       out.endUnlessEmpty();
     }
     long count = 0;
-    for (Batch batch = portal.next(Long.MAX_VALUE);
-        batch != null;
-        batch = portal.next(Long.MAX_VALUE)) {
+    for (Batch batch = portal.next(); batch != null; batch = portal.next()) {
       for (int row = 0; row < batch.rows(); row++) {
         writer.writeRow(batch, row, begun ? first : out.begin('d'));
         begun = false;

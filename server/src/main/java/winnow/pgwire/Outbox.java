@@ -122,7 +122,7 @@ final class Outbox {
       string(field.name());
       sink.putInt(0);
       sink.putShort(0);
-      sink.putInt(field.type().kind().oid());
+      sink.putInt(field.type().oid());
       sink.putShort(Oids.length(field.type()));
       sink.putInt(Oids.modifier(field.type()));
       sink.putShort(Body.isBinary(formats, column) ? 1 : 0);

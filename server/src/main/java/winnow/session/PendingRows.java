@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import winnow.copy.MemoryPool;
+import winnow.copy.OpenRows;
 import winnow.ingest.Ingest;
 import winnow.row.Batch;
 import winnow.row.BatchCodec;

@@ -50,6 +50,11 @@ public final class Portal implements AutoCloseable {
     return result;
   }
 
+  /** Some more rows, or null at the end. */
+  public @Nullable Batch next() {
+    return next(Long.MAX_VALUE);
+  }
+
   /** From 1 to {@code most} rows, or null when there are no more or none are asked for. */
   public @Nullable Batch next(long most) {
     while (most > 0 && batches != null) {

@@ -8,11 +8,15 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import winnow.ledger.Catalog;
 import winnow.ledger.CatalogCommand.SetProperty;
+import winnow.ledger.Ledger;
 import winnow.ledger.LedgerState;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
@@ -38,6 +42,10 @@ public final class Roles {
   }
 
   record Role(Set<Right> rights, @Nullable Verifier verifier) {
+    String words() {
+      return rights.stream().map(Right::word).collect(Collectors.joining(","));
+    }
+
     boolean may(Right right) {
       return rights.contains(right) || rights.contains(Right.ADMIN);
     }
@@ -48,6 +56,26 @@ public final class Roles {
   /** The command that gives a new cluster its admin, {@link #FIRST_ADMIN}. */
   public static SetProperty firstAdmin(String password) {
     return store(FIRST_ADMIN, new Role(EnumSet.of(Right.ADMIN), Verifier.of(password)));
+  }
+
+  /** Gives a cluster that has no role yet its first admin, and otherwise does nothing. Blocks. */
+  public static void ensureAdmin(Ledger ledger, String password) {
+    if (list(ledger.state().catalog()).isEmpty()
+        && list(WinnowException.await(ledger.read()).catalog()).isEmpty()) {
+      WinnowException.await(ledger.propose(firstAdmin(password)));
+    }
+  }
+
+  /** Each role's rights, separated by commas. */
+  public static SortedMap<String, String> list(Catalog catalog) {
+    SortedMap<String, String> roles = new TreeMap<>();
+    for (String property : catalog.properties().keySet()) {
+      if (property.startsWith(PREFIX)) {
+        String name = property.substring(PREFIX.length());
+        roles.put(name, Objects.requireNonNull(find(catalog, name)).words());
+      }
+    }
+    return roles;
   }
 
   /** A user's verifier; for one who cannot log in, a steady decoy that no password matches. */
@@ -80,9 +108,8 @@ public final class Roles {
     if (role == null) {
       return new SetProperty(PREFIX + name, null);
     }
-    String rights = role.rights().stream().map(Right::word).collect(Collectors.joining(","));
     String verifier = role.verifier() == null ? "" : role.verifier().text();
-    return new SetProperty(PREFIX + name, String.join(";", VERSION, rights, verifier));
+    return new SetProperty(PREFIX + name, String.join(";", VERSION, role.words(), verifier));
   }
 
   static Set<Right> rights(List<String> words) {

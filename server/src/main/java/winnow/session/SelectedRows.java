@@ -3,6 +3,7 @@ package winnow.session;
 import java.time.ZoneId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import winnow.copy.OpenRows;
 import winnow.copy.Target;
 import winnow.row.Batch;
 import winnow.row.Batches;

@@ -146,9 +146,9 @@ public final class Session implements AutoCloseable {
   }
 
   /** Adds rows that a door has read itself, as one statement, and returns how many there are. */
-  public long load(String verb, String table, Function<Target, Batches> checkedRows) {
+  public long load(String table, Function<Target, Batches> checkedRows) {
     requireFeed();
-    Target target = target(verb, table, List.of());
+    Target target = target("POST", table, List.of());
     return new Writes(node, this).load(target.table(), checkedRows.apply(target));
   }
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import winnow.copy.OpenRows;
 import winnow.copy.Target;
 import winnow.row.Batch;
 import winnow.row.Batches;

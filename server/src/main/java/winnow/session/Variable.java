@@ -75,6 +75,7 @@ public record Variable(String name, String initial, Function<String, @Nullable S
               fixed("in_hot_standby", "off"),
               fixed("max_identifier_length", "63"),
               fixed("max_index_keys", "32"),
+              fixed("default_table_access_method", "heap"),
               fixed("lc_collate", "C"),
               fixed("lc_ctype", "C"),
               fixed("is_superuser", "off"),

@@ -1,4 +1,4 @@
-package winnow.session;
+package winnow.copy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -7,18 +7,18 @@ import winnow.row.Column;
 import winnow.row.ColumnBuilder;
 import winnow.row.Table;
 
-/** The latest rows for a table, which small statements go on adding to. */
-final class OpenRows {
+/** Rows for a table that are being added one by one. */
+public final class OpenRows {
   private static final int FIRST_ROWS = 8;
 
-  final Table table;
-  final ColumnBuilder[] columns;
-  int rows;
+  public final Table table;
+  public final ColumnBuilder[] columns;
+  public int rows;
 
   /** An estimate, from the length of the input. */
-  long bytes;
+  public long bytes;
 
-  OpenRows(Table table) {
+  public OpenRows(Table table) {
     this.table = table;
     columns = new ColumnBuilder[table.fields().size()];
     for (int position = 0; position < columns.length; position++) {
@@ -27,7 +27,7 @@ final class OpenRows {
   }
 
   /** Ends a row, with NULL in the columns that got no value. */
-  void endRow(long rowBytes) {
+  public void endRow(long rowBytes) {
     rows++;
     bytes += rowBytes;
     for (ColumnBuilder column : columns) {
@@ -37,7 +37,7 @@ final class OpenRows {
     }
   }
 
-  Batch batch() {
+  public Batch batch() {
     List<Column> built = new ArrayList<>(columns.length);
     for (ColumnBuilder column : columns) {
       built.add(column.build());

@@ -1,0 +1,83 @@
+package winnow.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.Base64;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import winnow.row.SqlState;
+import winnow.row.WinnowException;
+import winnow.session.Roles;
+import winnow.session.Session;
+import winnow.session.Sessions;
+
+/** Decides, for one connection, who is asking, and that no other site's page makes them ask. */
+final class Guard {
+  private static final SqlState BAD_PASSWORD = new SqlState("28P01");
+
+  private static final Pattern LOOPBACK =
+      Pattern.compile("(localhost|127(\\.\\d{1,3}){3}|\\[::1])(:\\d+)?");
+  private static final Pattern BASIC = Pattern.compile("(?i)basic [a-z0-9+/]+={0,2}");
+
+  private final Sessions node;
+  private final boolean secure;
+  private String provenHeader = "";
+  private Session.@Nullable Login proven;
+
+  Guard(Sessions node, boolean secure) {
+    this.node = node;
+    this.secure = secure;
+  }
+
+  /**
+   * A browser sends a page's requests to any address, with any password it remembers. It also lets
+   * a page read the answers if the page's own name is made to resolve to this node.
+   */
+  void checkOrigin(Exchange exchange) {
+    String host = exchange.header(HttpHeaderNames.HOST).toLowerCase(Locale.ROOT);
+    if (!secure && !LOOPBACK.matcher(host).matches()) {
+      throw refusal("without passwords, the Host header must name a loopback address");
+    }
+    String origin = exchange.header(HttpHeaderNames.ORIGIN);
+    boolean ownOrigin =
+        origin.isEmpty() || origin.equalsIgnoreCase((secure ? "https://" : "http://") + host);
+    boolean ownSite = Set.of("", "none", "same-origin").contains(exchange.header("sec-fetch-site"));
+    if (!ownOrigin || (!ownSite && !exchange.request().method().equals(HttpMethod.GET))) {
+      throw refusal("requests from other sites are refused");
+    }
+  }
+
+  Session.Login login(Exchange exchange) {
+    String header = exchange.header(HttpHeaderNames.AUTHORIZATION);
+    if (proven != null && header.equals(provenHeader)) {
+      return proven;
+    }
+    String given = decode(header);
+    int colon = given.indexOf(':');
+    String user = colon <= 0 ? Roles.FIRST_ADMIN : given.substring(0, colon);
+    if (secure && (colon < 0 || !node.verifier(user).accepts(given.substring(colon + 1)))) {
+      throw new WinnowException(BAD_PASSWORD, "a role's name and password are needed");
+    }
+    provenHeader = header;
+    proven = new Session.Login(user, secure);
+    return proven;
+  }
+
+  private static String decode(String header) {
+    try {
+      return BASIC.matcher(header).matches()
+          ? new String(Base64.getDecoder().decode(header.substring("basic ".length())), UTF_8)
+          : "";
+    } catch (IllegalArgumentException malformed) {
+      return "";
+    }
+  }
+
+  private static WinnowException refusal(String message) {
+    return new WinnowException(SqlState.INSUFFICIENT_PRIVILEGE, message);
+  }
+}

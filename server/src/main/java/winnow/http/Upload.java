@@ -1,0 +1,73 @@
+package winnow.http;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.ZoneId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import winnow.copy.ByteSource;
+import winnow.copy.ClientMemory;
+import winnow.copy.CopyOptions;
+import winnow.copy.CopyReader;
+import winnow.copy.Target;
+import winnow.row.Batches;
+import winnow.row.SqlState;
+import winnow.row.WinnowException;
+import winnow.session.Session;
+
+/** POST /tables/NAME/rows: the body is one statement's rows. */
+record Upload(Session session, Exchange exchange, ClientMemory memory) {
+  /** Stores the rows. The options are COPY's, for CSV. */
+  void run(String table, Map<String, List<String>> options) {
+    long rows = session.load(table, target -> rows(target, options));
+    session.sync();
+    exchange.out().putText("{\"rows\":" + rows + "}\n");
+    exchange.finish(HttpResponseStatus.OK, Json.TYPE);
+  }
+
+  private Batches rows(Target target, Map<String, List<String>> given) {
+    ZoneId zone = session.variables().zone();
+    String type = exchange.mediaType();
+    return switch (type) {
+      case "application/x-ndjson", "application/jsonl", Json.TYPE -> {
+        if (!given.isEmpty()) {
+          throw Exchange.badRequest("JSON rows do not take the options " + given.keySet());
+        }
+        yield new JsonRows(body(), target, zone, memory);
+      }
+      case "text/csv", "text/tab-separated-values" -> {
+        Map<String, List<String>> options = new HashMap<>(given);
+        options.put("format", List.of("csv"));
+        options.putIfAbsent("header", List.of("names"));
+        options.putIfAbsent("delimiter", List.of(type.equals("text/csv") ? "," : "\t"));
+        CopyOptions checked = CopyOptions.of(options);
+        yield new CopyReader(source(body()), target, checked, zone, memory);
+      }
+      default ->
+          throw new WinnowException(
+              SqlState.NOT_SUPPORTED,
+              "rows cannot be read from Content-Type \"" + type + "\"",
+              "Send text/csv, text/tab-separated-values or application/x-ndjson.");
+    };
+  }
+
+  private InputStream body() {
+    try {
+      return exchange.body();
+    } catch (IOException damaged) {
+      throw Exchange.unreadable(damaged);
+    }
+  }
+
+  private static ByteSource source(InputStream body) {
+    return (into, from, length) -> {
+      try {
+        return body.read(into, from, length);
+      } catch (IOException damaged) {
+        throw Exchange.unreadable(damaged);
+      }
+    };
+  }
+}
