@@ -50,6 +50,7 @@ final class Block {
   private final Map<Term.Subquery, String> subqueryNames = new HashMap<>();
   private final Map<List<Object>, Expr> subqueries = new HashMap<>();
   private final Map<String, Term.Window> windows;
+  private @Nullable Ref rowFunction;
 
   Block(Statement statement) {
     this(statement, Map.of());
@@ -77,6 +78,7 @@ final class Block {
   Ref want(Wanted value, Type type) {
     Ref variable = statement.variables().fresh(type);
     wanted.put(variable.index(), value);
+    rowFunction = value instanceof Each ? variable : rowFunction;
     return variable;
   }
 
@@ -153,8 +155,9 @@ final class Block {
     return readBy(expr).intersects(Exprs.reads(variables(windowed)));
   }
 
-  boolean hasRowFunction() {
-    return wanted.values().stream().anyMatch(Each.class::isInstance);
+  /** The value of the select list's one function that returns rows, if it has one. */
+  @Nullable Ref rowFunction() {
+    return rowFunction;
   }
 
   private static List<Ref> variables(Map<?, Ref> map) {

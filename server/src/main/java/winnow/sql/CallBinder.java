@@ -41,7 +41,10 @@ record CallBinder(TermBinder terms) {
 
   Expr bind(Term.Call call) {
     String name = call.name();
-    if (call.over() != null) {
+    Expr overArrays = new Introspection(terms).call(call);
+    if (overArrays != null) {
+      return overArrays;
+    } else if (call.over() != null) {
       return windowed(call, call.over());
     } else if (WINDOW_ONLY.contains(name)) {
       throw call.withinGroup()
@@ -59,7 +62,20 @@ record CallBinder(TermBinder terms) {
     } else if (RowFunctions.NAMES.contains(name)) {
       return eachRow(call);
     }
-    return Typing.call(name, arguments(call, terms));
+    return apply(name, arguments(call, terms));
+  }
+
+  /** An ordinary function: one that is written in SQL is bound in the place of its call. */
+  Expr apply(String name, List<Expr> arguments) {
+    if (name.equals("pg_typeof") && arguments.size() == 1) {
+      Expr value = arguments.getFirst();
+      return Expr.Literal.of(Bound.isUntyped(value) ? "unknown" : value.type().kind().sqlName());
+    }
+    Term body = BuiltIns.function(name, arguments.size());
+    return body == null
+        ? Typing.call(name, arguments)
+        : Bound.typed(
+            new TermBinder(terms.block(), Scope.builtIn(arguments), terms.clause()).bind(body));
   }
 
   private TermBinder within(String clause) {
@@ -75,7 +91,7 @@ record CallBinder(TermBinder terms) {
   }
 
   private Expr eachRow(Term.Call call) {
-    if (!terms.clause().equals("SELECT") || terms.block().hasRowFunction()) {
+    if (!terms.clause().equals("SELECT") || terms.block().rowFunction() != null) {
       throw Tokens.unsupported("a set-returning function other than one in a select list or FROM");
     }
     Bound rows = new RowFunctions(terms.block().statement(), terms.scope()).rows(call);
@@ -187,6 +203,12 @@ record CallBinder(TermBinder terms) {
       throw Errors.badReference("argument of " + unit + " must not contain variables");
     }
     Type type = unit == WindowCall.Unit.RANGE ? distanceType(order) : Type.INT8;
+    if (unit == WindowCall.Unit.RANGE
+        && type.equals(Type.INT8)
+        && !Bound.isUntyped(offset)
+        && !offset.type().kind().isInteger()) {
+      throw Tokens.unsupported("RANGE with an offset of type " + offset.type() + " over integers");
+    }
     return new WindowCall.Bound(
         before ? Edge.PRECEDING : Edge.FOLLOWING, terms.learn(Typing.coerce(offset, type)));
   }

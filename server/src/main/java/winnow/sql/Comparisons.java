@@ -163,8 +163,11 @@ record Comparisons(TermBinder terms) {
   private Expr anyOfText(Expr sought, String operator, Term array) {
     Term bare = array instanceof Term.Cast cast && cast.type().array() ? cast.operand() : array;
     Expr text = terms.bind(bare);
-    if (!operator.equals("=") || !Exprs.reads(text).isEmpty()) {
-      throw Tokens.unsupported("ANY or ALL over this array, or with this operator,");
+    if (!operator.equals("=")) {
+      throw Tokens.unsupported("an array that is not written out, other than in = ANY and <> ALL,");
+    }
+    if (!Exprs.reads(text).isEmpty()) {
+      return new Introspection(terms).holds(text, sought);
     }
     return call("= any", Bound.typed(sought), Typing.coerce(text, Type.TEXT));
   }

@@ -8,7 +8,7 @@ import winnow.row.Type;
 /**
  * A checked query.
  *
- * @param fields the plan's columns, also under EXPLAIN
+ * @param fields the columns that the client gets: under EXPLAIN, one of text
  * @param parameters the types of $1, $2 and so on
  */
 public record Planned(Plan plan, List<Field> fields, List<Type> parameters, Explain explain) {}

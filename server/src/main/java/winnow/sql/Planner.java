@@ -24,6 +24,9 @@ public final class Planner {
   private static final Set<String> IDLE_EXPLAIN_OPTIONS =
       Set.of("verbose", "costs", "buffers", "timing", "summary", "settings", "wal");
 
+  private static final List<Field> EXPLAIN_FIELDS =
+      List.of(new Field("QUERY PLAN", Type.TEXT, true));
+
   private Planner() {}
 
   /**
@@ -50,7 +53,11 @@ public final class Planner {
     for (int i = 0; i < outputs.size(); i++) {
       fields.add(new Field(bound.names().get(i), outputs.get(i).type(), false));
     }
-    return new Planned(plan, List.copyOf(fields), statement.parameters().types(), explain);
+    return new Planned(
+        plan,
+        explain == Explain.NONE ? List.copyOf(fields) : EXPLAIN_FIELDS,
+        statement.parameters().types(),
+        explain);
   }
 
   private static Explain explain(Tokens in) {

@@ -14,7 +14,6 @@ import winnow.plan.Plan;
 import winnow.plan.Plan.JoinKind;
 import winnow.plan.SortKey;
 import winnow.plan.WindowCall;
-import winnow.row.Kind;
 import winnow.row.Type;
 import winnow.sql.rel.Exprs;
 import winnow.sql.rel.Rel;
@@ -75,10 +74,8 @@ final class QueryBinder {
     if (!Exprs.reads(count).isEmpty()) {
       throw Tokens.unsupported("a column or a subquery in " + clause);
     }
-    boolean number = count.type().kind() == Kind.NUMERIC || count.type().kind().isFloat();
-    return statement
-        .parameters()
-        .learnFrom(number ? Typing.cast(count, Type.INT8) : Typing.coerce(count, Type.INT8));
+
+    return statement.parameters().learnFrom(Typing.coerce(count, Type.INT8));
   }
 
   private Bound sorted(Bound unsorted, Query query, Scope outer) {
@@ -107,7 +104,8 @@ final class QueryBinder {
     List<Ref> columns = variables.fresh(types);
     Rel rel;
     if (rows.stream()
-        .allMatch(row -> Exprs.reads(row).isEmpty() && row.stream().noneMatch(Exprs::isVolatile))) {
+        .allMatch(
+            row -> Exprs.reads(row).isEmpty() && row.stream().noneMatch(Typing::isVolatile))) {
       rel = new Rel.Source(new Plan.Values(rows, types), columns);
     } else {
       List<Rel.Branch> branches = new ArrayList<>();

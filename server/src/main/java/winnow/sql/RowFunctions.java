@@ -31,6 +31,10 @@ final class RowFunctions {
 
   /** A function in FROM, with its column under this name. An ordinary function gives one row. */
   Bound table(Query.Function function, String name) {
+    Query view = BuiltIns.view("pg_catalog", function.call().name());
+    if (view != null) {
+      return new QueryBinder(statement).bind(view, Scope.EMPTY).computed(statement.variables());
+    }
     Bound rows = rows(function.call());
     if (!function.ordinality()) {
       return new Bound(rows.rel(), rows.outputs(), List.of(name));
@@ -47,10 +51,16 @@ final class RowFunctions {
     if (call.name().equals("generate_series")) {
       return series(call);
     }
+
     List<Term> values = List.of(call);
     if (call.name().equals("unnest")) {
       values =
           call.arguments().size() == 1 ? ArrayTerms.elements(call.arguments().getFirst()) : null;
+      if (values == null && statement.readsCatalog()) {
+        return new QueryBinder(statement)
+            .bind(Query.select(call), scope)
+            .computed(statement.variables());
+      }
       if (values == null || values.isEmpty()) {
         throw Tokens.unsupported("unnest of anything but one array that is written out");
       }

@@ -5,8 +5,11 @@ import java.util.List;
 import winnow.plan.Expr;
 import winnow.plan.SortKey;
 import winnow.plan.WindowCall;
+import winnow.row.SqlState;
 import winnow.row.Type;
+import winnow.row.WinnowException;
 import winnow.sql.rel.Exprs;
+import winnow.sql.rel.Facts;
 import winnow.sql.rel.Rel;
 import winnow.sql.rel.Rel.Def;
 import winnow.sql.syntax.Query;
@@ -26,6 +29,22 @@ final class SelectBinder {
   Bound bind(Query.Select select, List<Term.Ordering> ordering) {
     Block block = new Block(statement, select.windows());
     FromBinder.Rows from = new FromBinder(block, outer).bind(select.from());
+    try {
+      return bind(select, ordering, block, from);
+    } catch (WinnowException failure) {
+      boolean lacking =
+          failure.state().equals(SqlState.NOT_SUPPORTED)
+              || failure.state().equals(SqlState.UNDEFINED_FUNCTION);
+      if (!lacking || !Facts.isEmpty(from.rel()) || !block.aggregates().isEmpty()) {
+        throw failure;
+      }
+      // Clients describe policies, sequences and the like with functions that no row will reach.
+      return SelectList.ofNulls(select.items(), block, from.rel());
+    }
+  }
+
+  private Bound bind(
+      Query.Select select, List<Term.Ordering> ordering, Block block, FromBinder.Rows from) {
     Scope scope = outer.inner(from.names());
     Stage stage = new Stage(block, from.rel());
     if (select.where() != null) {
@@ -47,7 +66,7 @@ final class SelectBinder {
       stage = new Grouping(block, from.names()).group(stage, sets);
       stage.filter(having);
     }
-    if (block.hasRowFunction() && list.values().stream().anyMatch(block::readsWindow)) {
+    if (block.rowFunction() != null && list.values().stream().anyMatch(block::readsWindow)) {
       throw Tokens.unsupported("a set-returning function beside a window function");
     }
     if (select.distinctOn() != null && distinctOn.isEmpty()) {
@@ -74,6 +93,7 @@ final class SelectBinder {
   private static Expr groupKey(Term term, SelectList list, TermBinder terms) {
     boolean input =
         term instanceof Term.Name name
+            && name.parts().size() == 1
             && Names.find(terms.scope().names().columns(), name.column()) != null;
     Expr key = input ? terms.bind(term) : list.resolve(term, terms);
     if (terms.block().readsAggregate(key)) {

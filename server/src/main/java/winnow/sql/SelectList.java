@@ -1,10 +1,12 @@
 package winnow.sql;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.plan.Expr;
 import winnow.plan.SortKey;
+import winnow.sql.rel.Rel;
 import winnow.sql.syntax.Query;
 import winnow.sql.syntax.Term;
 
@@ -23,7 +25,7 @@ record SelectList(List<String> names, List<Expr> values) {
         }
       } else {
         values.add(terms.bind(item.term()));
-        names.add(item.alias() != null ? item.alias() : label(item.term(), terms.block()));
+        names.add(label(item, terms.block()));
       }
       if (values.size() > Query.MAX_COLUMNS) {
         throw Query.tooManyColumns();
@@ -32,12 +34,22 @@ record SelectList(List<String> names, List<Expr> values) {
     return new SelectList(names, values);
   }
 
+  /** The items' names over rows that do not exist. */
+  static Bound ofNulls(List<Query.Item> items, Block block, Rel noRows) {
+    List<String> names = items.stream().map(item -> label(item, block)).toList();
+    return new Bound(noRows, Collections.nCopies(items.size(), new Expr.Untyped(null)), names);
+  }
+
   private static List<Names.Column> starred(List<String> table, Scope scope) {
     if (table.isEmpty() && scope.names().equals(Names.NONE)) {
       throw Errors.syntax("SELECT * with no tables specified is not valid");
     }
     List<Names.Column> columns = table.isEmpty() ? scope.names().columns() : scope.columnsOf(table);
     return columns.stream().filter(column -> !column.hidden()).toList();
+  }
+
+  private static String label(Query.Item item, Block block) {
+    return item.alias() != null ? item.alias() : label(item.term(), block);
   }
 
   /** PostgreSQL's name for an output that has no alias. */

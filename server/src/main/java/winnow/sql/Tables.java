@@ -59,13 +59,26 @@ final class Tables {
       Table table = statement.schemas().catalog().tables().get(name);
       return table == null ? null : scan(table, mode);
     }
-    List<Field> fields = statement.schemas().system().fields(schema, name);
+    Query view = BuiltIns.view(schema, name);
+    List<Field> empty = BuiltIns.emptyTable(schema, name);
+    if (view != null || empty != null) {
+      statement.noteCatalogRead();
+    }
+    if (view != null) {
+      return Rows.of(
+          new QueryBinder(statement).bind(view, Scope.EMPTY).computed(statement.variables()));
+    }
+    List<Field> fields = empty != null ? empty : statement.schemas().system().fields(schema, name);
     if (fields == null) {
       return null;
     }
     List<Type> types = fields.stream().map(Field::type).toList();
     List<Ref> columns = statement.variables().fresh(types);
-    Rel rel = new Rel.Source(new Plan.SystemScan(schema, name, types), columns);
+    Plan plan =
+        empty != null
+            ? new Plan.Values(List.of(), types)
+            : new Plan.SystemScan(schema, name, types);
+    Rel rel = new Rel.Source(plan, columns);
     return Rows.of(new Bound(rel, List.copyOf(columns), fields.stream().map(Field::name).toList()));
   }
 

@@ -54,7 +54,7 @@ record TermBinder(Block block, Scope scope, String clause) {
               ? block.statement().parameters().use(number - 1)
               : block.statement().variables().copy(scope.arguments().get(number - 1));
       case Term.Name name -> scope.column(name);
-      case Term.Cast cast -> learn(Typing.cast(bind(cast.operand()), Types.resolve(cast.type())));
+      case Term.Cast cast -> learn(new Introspection(this).cast(cast));
       case Term.Collate collate -> collated(collate);
       case Term.Operator operator -> learn(new Comparisons(this).operator(operator));
       case Term.In in -> learn(new Comparisons(this).in(in));
@@ -65,9 +65,13 @@ record TermBinder(Block block, Scope scope, String clause) {
       case Term.Exists(Query query) ->
           block.once(
               term, scope, () -> block.want(new Block.Exists(subquery(query).rel()), Type.BOOL));
-      case Term.Star _, Term.Row _, Term.FieldOf _ -> throw Tokens.unsupported("a row as a value");
-      case Term.Array _, Term.ArrayOf _, Term.Subscript _ ->
-          throw Tokens.unsupported("an array outside ANY, ALL and unnest");
+      case Term.Star _,
+          Term.Row _,
+          Term.FieldOf _,
+          Term.Array _,
+          Term.ArrayOf _,
+          Term.Subscript _ ->
+          new Introspection(this).array(term);
     };
   }
 
@@ -124,7 +128,7 @@ record TermBinder(Block block, Scope scope, String clause) {
       conditions = bindAll(choice.conditions());
     } else {
       Expr subject = Bound.typed(bind(choice.subject()));
-      if (Exprs.isVolatile(subject)) {
+      if (Typing.isVolatile(subject)) {
         throw Tokens.unsupported("a random value between CASE and WHEN");
       }
       conditions =

@@ -60,6 +60,7 @@ final class Oracle {
       Sql.execute(server, "SET TIME ZONE '" + ZONES.get(Math.floorMod(seed, ZONES.size())) + "'");
     }
     Sql.execute(postgres, "SET statement_timeout = '3s'; SET jit = off");
+    Sql.execute(winnow, "SET statement_timeout = '20s'");
     Dataset.load(winnow, postgres, seed);
   }
 

@@ -19,7 +19,7 @@ final class Conditions {
     List<Expr> terms = new ArrayList<>();
     for (Expr term : condition.conjuncts()) {
       terms.addAll(
-          Exprs.isCall(term, "or") && !Exprs.isVolatile(term) ? factored(term) : List.of(term));
+          Exprs.isCall(term, "or") && !Typing.isVolatile(term) ? factored(term) : List.of(term));
     }
     return terms;
   }
@@ -78,6 +78,6 @@ final class Conditions {
   }
 
   private static boolean areConstant(List<Expr> exprs) {
-    return Exprs.reads(exprs).isEmpty() && exprs.stream().noneMatch(Exprs::isVolatile);
+    return Exprs.reads(exprs).isEmpty() && exprs.stream().noneMatch(Typing::isVolatile);
   }
 }

@@ -2,22 +2,23 @@ package winnow.sql.rel;
 
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
+import winnow.exec.Typing;
 import winnow.plan.Expr;
 
 /** A condition that rows can be hashed by: = or IS NOT DISTINCT FROM. */
 record Equality(Expr left, Expr right, boolean nullsMatch) {
   static @Nullable Equality of(Expr condition) {
-    boolean nullsMatch = Exprs.isCall(condition, "is not distinct from");
-    if (!nullsMatch && !Exprs.isCall(condition, "=")) {
-      return null;
-    }
-    return new Equality(condition.operands().get(0), condition.operands().get(1), nullsMatch);
+    boolean negated = Exprs.isCall(condition, "not");
+    Expr test = negated ? condition.operands().getFirst() : condition;
+    return Exprs.isCall(test, negated ? "is distinct from" : "=")
+        ? new Equality(test.operands().get(0), test.operands().get(1), negated)
+        : null;
   }
 
   /** The equality, turned so that each side reads its own variables and none of the other's. */
   static @Nullable Equality between(Expr condition, BitSet lefts, BitSet rights) {
     Equality equality = of(condition);
-    if (equality == null || Exprs.isVolatile(condition)) {
+    if (equality == null || Typing.isVolatile(condition)) {
       return null;
     }
     if (equality.separates(lefts, rights)) {

@@ -15,8 +15,7 @@ import winnow.sql.rel.Rel.Def;
 
 /** Builds and inspects expressions over variables. */
 public final class Exprs {
-  private static final Set<String> VOLATILE =
-      Set.of("random", "gen_random_uuid", "clock_timestamp");
+
   private static final Set<String> NULL_ON_NULL =
       Set.of("=", "<>", "<", "<=", ">", ">=", "+", "-", "*", "/", "like", "ilike", "not");
 
@@ -98,12 +97,6 @@ public final class Exprs {
       values.put(variables.get(i).index(), exprs.get(i));
     }
     return values;
-  }
-
-  /** Whether it may give another value each time, so that it must be neither moved nor copied. */
-  public static boolean isVolatile(Expr expr) {
-    return (expr instanceof Expr.Call call && VOLATILE.contains(call.function()))
-        || expr.operands().stream().anyMatch(Exprs::isVolatile);
   }
 
   static int size(Expr expr) {

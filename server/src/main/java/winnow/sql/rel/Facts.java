@@ -2,8 +2,10 @@ package winnow.sql.rel;
 
 import java.util.List;
 import java.util.Set;
+import winnow.exec.Typing;
 import winnow.plan.AggregateCall;
 import winnow.plan.Expr;
+import winnow.plan.Plan;
 import winnow.plan.Plan.JoinKind;
 import winnow.plan.SortKey;
 
@@ -23,7 +25,7 @@ public final class Facts {
           when !aggregate.calls().stream().allMatch(call -> isExact(call.value())) ->
           false;
       default ->
-          rel.exprs().stream().noneMatch(Exprs::isVolatile)
+          rel.exprs().stream().noneMatch(Typing::isVolatile)
               && rel.inputs().stream().allMatch(Facts::isRepeatable);
     };
   }
@@ -65,6 +67,19 @@ public final class Facts {
       case Rel.Filter _, Rel.Sort _, Rel.Limit _, Rel.Window _ ->
           isNeverNull(variable, rel.inputs().getFirst());
       case Rel.Source _, Rel.Union _, Rel.Shared _ -> false;
+    };
+  }
+
+  /** Whether it joins a table that never has rows, as some of pg_catalog's. */
+  public static boolean isEmpty(Rel rel) {
+    return switch (rel) {
+      case Rel.Source source ->
+          source.plan() instanceof Plan.Values values && values.rows().isEmpty();
+      case Rel.Filter filter -> isEmpty(filter.input());
+      case Rel.Join join ->
+          (join.kind() != JoinKind.FULL && isEmpty(join.left()))
+              || (join.kind() == JoinKind.INNER && isEmpty(join.right()));
+      default -> false;
     };
   }
 

@@ -64,7 +64,7 @@ public final class Lowering {
   private static Lowered lower(Rel rel, BitSet needed) {
     return switch (rel) {
       case Rel.Scan scan -> scan(scan, needed, Expr.Literal.TRUE);
-      case Rel.Filter(Rel.Scan scan, Expr condition) when !Exprs.isVolatile(condition) ->
+      case Rel.Filter(Rel.Scan scan, Expr condition) when !Typing.isVolatile(condition) ->
           scan(scan, with(needed, rel), condition);
       case Rel.Source source -> Lowered.of(source.plan(), source.variables());
       case Rel.Filter filter -> {
@@ -138,7 +138,7 @@ public final class Lowering {
     Map<Integer, Expr> values = new HashMap<>(input.values());
     defs.forEach(def -> values.put(def.variable().index(), input.read(def.value())));
     Lowered extended = new Lowered(input.plan(), values);
-    return defs.stream().anyMatch(def -> Exprs.isVolatile(def.value()))
+    return defs.stream().anyMatch(def -> Typing.isVolatile(def.value()))
         ? extended.computed(needed)
         : extended;
   }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import winnow.exec.Typing;
 import winnow.plan.Expr;
 import winnow.plan.Plan.JoinKind;
 import winnow.row.Table;
@@ -46,7 +47,7 @@ public final class PushDown {
         switch (rel) {
           case Rel.Filter filter -> {
             rest = new ArrayList<>(Conditions.terms(filter.condition()));
-            List<Expr> steady = remove(rest, term -> !Exprs.isVolatile(term));
+            List<Expr> steady = remove(rest, term -> !Typing.isVolatile(term));
             yield push(filter.input(), Rel.concat(steady, conditions));
           }
           case Rel.Sort sort -> into(sort, remove(rest, _ -> true));
@@ -95,7 +96,7 @@ public final class PushDown {
           }
           Expr written = Exprs.replace(term, values);
           return Exprs.size(written) <= Exprs.size(term) + MAX_GROWTH
-              && !Exprs.isVolatile(written)
+              && !Typing.isVolatile(written)
               && inlined.addAll(written.conjuncts());
         });
     return inlined;
@@ -138,7 +139,7 @@ public final class PushDown {
 
   private static List<Expr> removeWithin(List<Expr> conditions, Rel side) {
     BitSet yielded = side.yielded();
-    return remove(conditions, term -> Exprs.readsOnly(term, yielded) && !Exprs.isVolatile(term));
+    return remove(conditions, term -> Exprs.readsOnly(term, yielded) && !Typing.isVolatile(term));
   }
 
   /** An outer join need not make padded rows that a condition would then drop. */
@@ -168,7 +169,7 @@ public final class PushDown {
     List<Expr> terms = new ArrayList<>();
     flatten(join, inputs, terms);
     terms.addAll(conditions);
-    List<Expr> unsteady = remove(terms, Exprs::isVolatile);
+    List<Expr> unsteady = remove(terms, Typing::isVolatile);
     terms.addAll(Conditions.implied(terms));
     inputs.replaceAll(input -> push(input, removeWithin(terms, input)));
     return Rel.filter(joinOrder.join(inputs, terms), unsteady);

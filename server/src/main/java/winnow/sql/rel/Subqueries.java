@@ -64,7 +64,7 @@ public final class Subqueries {
       join(JoinKind.INNER, subquery, Expr.Literal.TRUE);
       return value;
     }
-    if (subquery.equals(Rel.unit()) && !Exprs.isVolatile(value)) {
+    if (subquery.equals(Rel.unit()) && !Typing.isVolatile(value)) {
       return value;
     }
     List<Expr> found =
@@ -98,7 +98,7 @@ public final class Subqueries {
     BitSet inner = subquery.yielded();
     if (test instanceof Expr.Call(String operator, List<Expr> sides, _)
         && sides.size() == 2
-        && !Exprs.isVolatile(test)
+        && !Typing.isVolatile(test)
         && !Exprs.readsAny(sides.getFirst(), inner)
         && Exprs.readsOnly(sides.getLast(), inner)) {
       String extreme = EXTREME_FOR.get(operator);

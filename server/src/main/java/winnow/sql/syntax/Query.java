@@ -26,6 +26,12 @@ public record Query(
     return new Query(List.of(), body, List.of(), null, null);
   }
 
+  /** {@code SELECT item FROM from}, or without FROM. */
+  public static Query select(Term item, From... from) {
+    List<Item> items = List.of(new Item(item, null));
+    return of(new Select(null, items, List.of(from), null, List.of(), null, Map.of()));
+  }
+
   /** One entry of a WITH clause. Under RECURSIVE it may refer to itself. */
   public record With(String name, List<String> columns, Query query, boolean recursive) {}
 

@@ -35,7 +35,12 @@ public final class QueryParser {
     return in.sees("select") || in.sees("with") || in.sees("values", "(") || in.sees("table");
   }
 
-  Query query() {
+  /** Reads one expression. */
+  public Term term() {
+    return terms.term();
+  }
+
+  public Query query() {
     int level = in.descend();
     List<Query.With> with = List.of();
     if (in.accept("with")) {
@@ -159,9 +164,7 @@ public final class QueryParser {
       return Query.of(new Query.Values(in.list(() -> in.inParentheses(terms::terms))));
     }
     if (in.accept("table")) {
-      List<Item> all = List.of(new Item(new Term.Star(List.of()), null));
-      return Query.of(
-          new Query.Select(null, all, List.of(table()), null, List.of(), null, Map.of()));
+      return Query.select(new Term.Star(List.of()), table());
     }
     for (String change : List.of("insert", "update", "delete")) {
       if (in.sees(change)) {

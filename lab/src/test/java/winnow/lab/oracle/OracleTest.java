@@ -1,0 +1,56 @@
+package winnow.lab.oracle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.lab.cluster.ProcessCluster;
+import winnow.lab.oracle.Oracle.Verdict;
+
+class OracleTest {
+  private static final int QUERIES = 600;
+  private static Postgres postgres;
+
+  @TempDir Path dir;
+
+  @BeforeAll
+  static void startPostgres() throws IOException {
+    postgres = Postgres.start("fsync=off");
+  }
+
+  @AfterAll
+  static void stopPostgres() throws IOException {
+    postgres.close();
+  }
+
+  @Test
+  void threeNodesAnswerAsPostgresDoesOverSegmentsAndTail() throws Exception {
+    compare(1, 3, "extent.rows=200");
+  }
+
+  @Test
+  void answersStayTheSameWhenEveryOperatorSpills() throws Exception {
+    compare(2, 1, "extent.rows=200", "exec.spillBytes=2048");
+  }
+
+  private void compare(long seed, int nodes, String... settings) throws IOException, SQLException {
+    try (ProcessCluster cluster = ProcessCluster.start(dir, nodes, settings);
+        Connection winnow = cluster.connect(0);
+        Connection reference = postgres.endpoints().connect(0)) {
+      Oracle oracle = new Oracle(winnow, reference);
+      oracle.load(seed);
+      oracle.compareWritten();
+      int written = oracle.counts().get(Verdict.SAME_ROWS);
+      oracle.compareGenerated(seed, QUERIES);
+
+      assertThat(oracle.differences()).isEmpty();
+      assertThat(oracle.counts().get(Verdict.SAME_ROWS) - written).isGreaterThan(QUERIES * 3 / 4);
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package winnow.sql;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import winnow.exec.Typing;
+import winnow.plan.Expr;
+import winnow.plan.Plan;
+import winnow.row.Type;
+import winnow.sql.rel.Exprs;
+import winnow.sql.rel.Rel;
+import winnow.sql.syntax.Query;
+import winnow.sql.syntax.Term;
+import winnow.sql.syntax.Term.Call;
+import winnow.sql.syntax.Term.TypeName;
+import winnow.sql.syntax.Tokens;
+
+/**
+ * The types and arrays that clients use on pg_catalog, stated in the types that Winnow has. The
+ * arrays stand in as text, so only a statement that reads the catalog may use them.
+ */
+record Introspection(TermBinder terms) {
+  /** No array of the catalog is longer than a table's key. */
+  private static final int MAX_ELEMENTS = 32;
+
+  private static final Map<String, Type> TYPES =
+      Map.of("oid", Type.INT8, "name", Type.TEXT, "char", Type.TEXT, "regproc", Type.TEXT);
+  private static final Set<String> NAMED_OIDS = Set.of("regclass", "regtype", "regnamespace");
+
+  static Type type(TypeName name) {
+    Type type = name.array() ? null : TYPES.get(name.name());
+    return type != null ? type : Types.resolve(name);
+  }
+
+  /** Any cast. A regclass is an oid if it was made from a name, and a name if from an oid. */
+  Expr cast(Term.Cast cast) {
+    Term operand = cast.operand();
+    String target = cast.type().name();
+    if (NAMED_OIDS.contains(target) && !cast.type().array()) {
+      Expr value = terms.bind(operand);
+      return apply(isName(value) ? "to_" + target : "_" + target + "_name", Bound.typed(value));
+    }
+    Type type = type(cast.type());
+    if (operand instanceof Term.Cast(Term inner, TypeName via) && NAMED_OIDS.contains(via.name())) {
+      Expr value = Bound.typed(terms.bind(inner));
+      Expr oid = isName(value) ? apply("to_" + via.name(), value) : value;
+      return Typing.cast(type.kind().isText() ? apply("_" + via.name() + "_name", oid) : oid, type);
+    }
+    return Typing.cast(terms.bind(operand), type);
+  }
+
+  private static boolean isName(Expr value) {
+    return value.type().kind().isText();
+  }
+
+  /** An expression that makes or reads an array. */
+  Expr array(Term term) {
+    requireCatalog();
+    return switch (term) {
+      case Term.Subscript(Term array, Term index) -> {
+        Expr element = apply("_subscript", terms.bind(array), terms.bind(index));
+        yield array instanceof Call ? element : number(element);
+      }
+      case Term.ArrayOf(Query query) -> {
+        Term all =
+            Call.of(
+                "coalesce", Call.of("array_agg", new Term.Name(List.of("x"))), new Term.Text("{}"));
+        Query.From rows =
+            new Query.Aliased(new Query.Derived(query, false), "elements", List.of("x"));
+        yield terms.bind(new Term.Subquery(Query.select(all, rows)));
+      }
+      case Term.FieldOf(Call expanded, String field) when field.equals("n") ->
+          place(terms.bind(expanded.arguments().getFirst()));
+      case Term.FieldOf(Term expanded, String field) when field.equals("x") -> terms.bind(expanded);
+      default -> throw unsupported();
+    };
+  }
+
+  Expr holds(Expr array, Expr value) {
+    requireCatalog();
+    return apply("_holds", array, value);
+  }
+
+  /** A call of a function over arrays; null for any other function. */
+  @Nullable Expr call(Call call) {
+    if (call.arguments().isEmpty()) {
+      return null;
+    }
+    Term first = call.arguments().getFirst();
+    return switch (call.name()) {
+      case "array_agg" -> aggregate(call, first);
+      case "array_to_string" -> {
+        requireCatalog();
+        yield apply("_joined", terms.bind(first), terms.bind(call.arguments().getLast()));
+      }
+      case "unnest", "_pg_expandarray" -> {
+        if (ArrayTerms.elements(first) != null) {
+          yield null;
+        }
+        Expr array = terms.bind(first);
+        yield number(apply("_element", array, place(array)));
+      }
+      case "generate_subscripts" -> {
+        Expr array = terms.bind(first);
+        Expr before = Exprs.call("-", place(array), Expr.Literal.of(1, Type.INT4));
+        yield Exprs.call("+", before, apply("_first_index", array));
+      }
+      default -> null;
+    };
+  }
+
+  private Expr aggregate(Call call, Term element) {
+    requireCatalog();
+    List<Term> arguments = List.of(Call.of("_quoted", element), new Term.Text(","));
+    Term joined =
+        new Call(
+            "string_agg",
+            arguments,
+            call.distinct(),
+            call.order(),
+            false,
+            call.filter(),
+            call.over());
+    Expr opened = Exprs.call("||", Expr.Literal.of("{"), terms.bind(joined));
+    return new Expr.Call("||", List.of(opened, Expr.Literal.of("}")), Type.TEXT_ARRAY);
+  }
+
+  /** One row for each element, numbered from 1. All arrays of a select list advance together. */
+  private Expr place(Expr array) {
+    requireCatalog();
+    Expr known = terms.block().rowFunction();
+    if (known != null) {
+      return known;
+    }
+    Expr one = Expr.Literal.of(1, Type.INT4);
+    Expr.Ref place = terms.block().statement().variables().fresh(Type.INT4);
+    Rel places =
+        new Rel.Source(
+            new Plan.Series(one, Expr.Literal.of(MAX_ELEMENTS, Type.INT4), one), List.of(place));
+    Expr within = Exprs.call("<=", place, apply("_count", array));
+    return terms.block().want(new Block.Each(new Rel.Filter(places, within), place), Type.INT4);
+  }
+
+  private static Expr number(Expr element) {
+    return Typing.cast(element, Type.INT4);
+  }
+
+  private Expr apply(String function, Expr... arguments) {
+    return new CallBinder(terms).apply(function, List.of(arguments));
+  }
+
+  private void requireCatalog() {
+    if (!terms.block().statement().readsCatalog()) {
+      throw unsupported();
+    }
+  }
+
+  private static RuntimeException unsupported() {
+    return Tokens.unsupported("an array or a row as a value");
+  }
+}

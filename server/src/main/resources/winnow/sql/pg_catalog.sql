@@ -1,0 +1,292 @@
+-- As much of PostgreSQL's catalog as clients ask for, over sys.columns and sys.roles.
+--
+-- An oid is a bigint; a name, a "char" and an array are text. A table's oid is followed by those of
+-- its key's index (+1), its key's constraint (+2), and its raw (+3) and excluded (+4) views.
+
+CREATE VIEW pg_catalog._columns AS
+SELECT 16384 + abs(table_id) % 100000000 * 8 AS relid, *,
+  CASE WHEN "precision" < 0 THEN -1 WHEN type_oid = 1700 THEN "precision" * 65536 + scale + 4
+    ELSE "precision" + 4 END::int AS typmod
+FROM sys.columns;
+
+CREATE VIEW pg_catalog._tables AS
+SELECT relid, table_name AS name, count(*)::int2 AS columns,
+  (count(*) FILTER (WHERE key_position > 0))::int2 AS keys,
+  string_agg(position::text, ' ' ORDER BY key_position) FILTER (WHERE key_position > 0) AS key_numbers,
+  string_agg(quote_ident(name), ', ' ORDER BY key_position) FILTER (WHERE key_position > 0) AS key_names
+FROM pg_catalog._columns GROUP BY 1, 2;
+
+CREATE VIEW pg_catalog._types AS
+SELECT oid::int8, name, sql_name, length::int2, category, array_oid::int8 FROM (VALUES
+  (16, 'bool', 'boolean', 1, 'B', 1000), (17, 'bytea', 'bytea', -1, 'U', 1001),
+  (19, 'name', 'name', 64, 'S', 1003), (20, 'int8', 'bigint', 8, 'N', 1016),
+  (21, 'int2', 'smallint', 2, 'N', 1005), (23, 'int4', 'integer', 4, 'N', 1007),
+  (25, 'text', 'text', -1, 'S', 1009), (700, 'float4', 'real', 4, 'N', 1021),
+  (701, 'float8', 'double precision', 8, 'N', 1022), (1042, 'bpchar', 'character', -1, 'S', 1014),
+  (1043, 'varchar', 'character varying', -1, 'S', 1015), (1082, 'date', 'date', 4, 'D', 1182),
+  (1114, 'timestamp', 'timestamp without time zone', 8, 'D', 1115),
+  (1184, 'timestamptz', 'timestamp with time zone', 8, 'D', 1185),
+  (1186, 'interval', 'interval', 16, 'T', 1187), (1700, 'numeric', 'numeric', -1, 'N', 1231),
+  (2950, 'uuid', 'uuid', 16, 'U', 2951)) t (oid, name, sql_name, length, category, array_oid);
+
+CREATE VIEW pg_catalog.pg_type AS
+SELECT oid, name AS typname, 11::int8 AS typnamespace, 10::int8 AS typowner, length AS typlen,
+  'b' AS typtype, category AS typcategory, true AS typisdefined, ',' AS typdelim, 0::int8 AS typrelid,
+  0::int8 AS typelem, array_oid AS typarray, name || 'in' AS typinput, false AS typnotnull,
+  0::int8 AS typbasetype, -1 AS typtypmod, 0 AS typndims, 0::int8 AS typcollation,
+  NULL AS typdefault, NULL AS typacl
+FROM pg_catalog._types;
+
+CREATE VIEW pg_catalog.pg_namespace AS
+SELECT oid::int8, nspname, 10::int8 AS nspowner, NULL AS nspacl FROM (VALUES
+  (11, 'pg_catalog'), (2200, 'public'), (2201, 'raw'), (2202, 'excluded'), (2203, 'sys'),
+  (2204, 'information_schema')) n (oid, nspname);
+
+CREATE VIEW pg_catalog.pg_class AS
+SELECT relid + place AS oid, name || suffix AS relname, namespace::int8 AS relnamespace,
+  0::int8 AS reltype, 0::int8 AS reloftype, 10::int8 AS relowner, method::int8 AS relam,
+  0::int8 AS reltablespace, 0 AS relpages, -1::real AS reltuples, 0::int8 AS reltoastrelid,
+  kind = 'r' AS relhasindex, false AS relisshared, 'p' AS relpersistence, kind AS relkind,
+  CASE kind WHEN 'i' THEN keys ELSE columns + added::int2 END AS relnatts, 0::int2 AS relchecks,
+  false AS relhasrules, false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity,
+  false AS relforcerowsecurity, true AS relispopulated, 'd' AS relreplident, false AS relispartition,
+  NULL AS relacl, NULL AS reloptions, NULL AS relpartbound
+FROM pg_catalog._tables, (VALUES
+  (0, '', 2200, 'r', 2, 0), (1, '_pkey', 2200, 'i', 403, 0), (3, '', 2201, 'v', 0, 2),
+  (4, '', 2202, 'v', 0, 3)) f (place, suffix, namespace, kind, method, added);
+
+CREATE VIEW pg_catalog.pg_attribute AS
+SELECT attrelid, attname, atttypid, -1 AS attstattarget, length AS attlen, attnum::int2, 0 AS attndims,
+  atttypmod, CASE WHEN length < 0 THEN 'x' ELSE 'p' END AS attstorage, '' AS attcompression, attnotnull,
+  false AS atthasdef, '' AS attidentity, '' AS attgenerated, false AS attisdropped, true AS attislocal,
+  0 AS attinhcount, 0::int8 AS attcollation, NULL AS attacl, NULL AS attoptions, NULL AS attfdwoptions
+FROM (
+  SELECT relid + place, name, type_oid, CASE place WHEN 1 THEN key_position ELSE position END, typmod,
+    not_null AND place = 0
+  FROM pg_catalog._columns, (VALUES (0), (1), (3), (4)) f (place) WHERE place <> 1 OR key_position > 0
+  UNION ALL
+  SELECT relid + place, h.name, type_oid, columns + after, -1, false
+  FROM pg_catalog._tables, (VALUES
+    (3, 1, '_seq', 20), (3, 2, '_excluded', 16), (4, 1, '_seq', 20), (4, 2, '_winner_seq', 20),
+    (4, 3, '_differs', 16)) h (place, after, name, type_oid)
+) a (attrelid, attname, atttypid, attnum, atttypmod, attnotnull)
+JOIN pg_catalog._types t ON t.oid = atttypid;
+
+CREATE VIEW pg_catalog.pg_index AS
+SELECT relid + 1 AS indexrelid, relid AS indrelid, keys AS indnatts, keys AS indnkeyatts,
+  true AS indisunique, false AS indnullsnotdistinct, true AS indisprimary, false AS indisexclusion,
+  true AS indimmediate, false AS indisclustered, true AS indisvalid, true AS indisready,
+  false AS indisreplident, key_numbers AS indkey, btrim(repeat('0 ', keys)) AS indcollation,
+  btrim(repeat('0 ', keys)) AS indclass, btrim(repeat('0 ', keys)) AS indoption, NULL AS indexprs,
+  NULL AS indpred
+FROM pg_catalog._tables;
+
+CREATE VIEW pg_catalog.pg_constraint AS
+SELECT relid + 2 AS oid, name || '_pkey' AS conname, 2200::int8 AS connamespace, 'p' AS contype,
+  false AS condeferrable, false AS condeferred, true AS convalidated, relid AS conrelid,
+  0::int8 AS contypid, relid + 1 AS conindid, 0::int8 AS conparentid, 0::int8 AS confrelid,
+  ' ' AS confupdtype, ' ' AS confdeltype, ' ' AS confmatchtype,
+  '{' || replace(key_numbers, ' ', ',') || '}' AS conkey, NULL AS confkey, NULL AS conbin
+FROM pg_catalog._tables;
+
+CREATE VIEW pg_catalog.pg_am AS
+SELECT oid::int8, amname, amtype FROM (VALUES (2, 'heap', 't'), (403, 'btree', 'i')) a (oid, amname, amtype);
+
+CREATE VIEW pg_catalog.pg_database AS
+SELECT 5::int8 AS oid, 'winnow' AS datname, 10::int8 AS datdba, 6 AS encoding, 'c' AS datlocprovider,
+  false AS datistemplate, true AS datallowconn, -1 AS datconnlimit, 1663::int8 AS dattablespace,
+  'C' AS datcollate, 'C' AS datctype, NULL AS daticulocale, NULL AS datacl;
+
+CREATE VIEW pg_catalog.pg_tablespace AS
+SELECT 1663::int8 AS oid, 'pg_default' AS spcname, 10::int8 AS spcowner, NULL AS spcacl, NULL AS spcoptions;
+
+CREATE VIEW pg_catalog.pg_roles AS
+SELECT name AS rolname, admin AS rolsuper, true AS rolinherit, admin AS rolcreaterole,
+  false AS rolcreatedb, true AS rolcanlogin, false AS rolreplication, -1 AS rolconnlimit,
+  NULL::timestamptz AS rolvaliduntil, false AS rolbypassrls,
+  9 + row_number() OVER (ORDER BY name <> 'winnow', name) AS oid
+FROM (SELECT name, rights LIKE '%admin%' FROM sys.roles
+  UNION ALL
+  SELECT 'winnow', true WHERE NOT EXISTS (SELECT FROM sys.roles WHERE name = 'winnow')) r (name, admin);
+
+CREATE VIEW pg_catalog.pg_user AS
+SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper
+FROM pg_catalog.pg_roles;
+
+CREATE VIEW pg_catalog.pg_tables AS
+SELECT 'public' AS schemaname, name AS tablename, 'winnow' AS tableowner, NULL AS tablespace,
+  true AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
+FROM pg_catalog._tables;
+
+CREATE VIEW pg_catalog.pg_settings AS
+SELECT * FROM (VALUES
+  ('application_name', current_setting('application_name', true)),
+  ('client_encoding', current_setting('client_encoding', true)),
+  ('DateStyle', current_setting('DateStyle', true)),
+  ('default_transaction_isolation', current_setting('default_transaction_isolation', true)),
+  ('max_identifier_length', current_setting('max_identifier_length', true)),
+  ('max_index_keys', current_setting('max_index_keys', true)),
+  ('search_path', current_setting('search_path', true)),
+  ('server_version', current_setting('server_version', true)),
+  ('server_version_num', current_setting('server_version_num', true)),
+  ('statement_timeout', current_setting('statement_timeout', true)),
+  ('TimeZone', current_setting('TimeZone', true))) s (name, setting);
+
+CREATE VIEW pg_catalog.pg_get_keywords AS
+SELECT * FROM unnest('{analyse,analyze,concurrently,do,freeze,ilike,isnull,limit,notnull,offset,
+  returning,variadic,verbose}'::text[]) word;
+
+-- Kinds of object that Winnow never has.
+
+CREATE TABLE pg_catalog.pg_attrdef (oid oid, adrelid oid, adnum int2, adbin text);
+CREATE TABLE pg_catalog.pg_auth_members (roleid oid, member oid, grantor oid, admin_option bool);
+CREATE TABLE pg_catalog.pg_collation (oid oid, collname text, collnamespace oid);
+CREATE TABLE pg_catalog.pg_depend (classid oid, objid oid, objsubid int, refclassid oid, refobjid oid,
+  refobjsubid int, deptype text);
+CREATE TABLE pg_catalog.pg_description (objoid oid, classoid oid, objsubid int, description text);
+CREATE TABLE pg_catalog.pg_enum (oid oid, enumtypid oid, enumsortorder real, enumlabel text);
+CREATE TABLE pg_catalog.pg_extension (oid oid, extname text, extnamespace oid, extversion text);
+CREATE TABLE pg_catalog.pg_inherits (inhrelid oid, inhparent oid, inhseqno int, inhdetachpending bool);
+CREATE TABLE pg_catalog.pg_opclass (oid oid, opcmethod oid, opcname text, opcdefault bool);
+CREATE TABLE pg_catalog.pg_policy (oid oid, polname text, polrelid oid, polcmd text, polpermissive bool,
+  polroles text, polqual text, polwithcheck text);
+CREATE TABLE pg_catalog.pg_proc (oid oid, proname text, pronamespace oid, proowner oid, prokind text,
+  prorettype oid, proargtypes text, proargnames text, proargmodes text, proallargtypes text);
+CREATE TABLE pg_catalog.pg_publication (oid oid, pubname text, pubowner oid, puballtables bool);
+CREATE TABLE pg_catalog.pg_publication_namespace (oid oid, pnpubid oid, pnnspid oid);
+CREATE TABLE pg_catalog.pg_publication_rel (oid oid, prpubid oid, prrelid oid, prqual text, prattrs text);
+CREATE TABLE pg_catalog.pg_range (rngtypid oid, rngsubtype oid, rngmultitypid oid);
+CREATE TABLE pg_catalog.pg_rewrite (oid oid, rulename text, ev_class oid, ev_enabled text);
+CREATE TABLE pg_catalog.pg_sequence (seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8,
+  seqmax int8, seqmin int8, seqcache int8, seqcycle bool);
+CREATE TABLE pg_catalog.pg_statistic_ext (oid oid, stxrelid oid, stxname text, stxnamespace oid,
+  stxstattarget int, stxkind text);
+CREATE TABLE pg_catalog.pg_trigger (oid oid, tgrelid oid, tgname text, tgenabled text, tgisinternal bool);
+
+-- information_schema
+
+CREATE VIEW information_schema.schemata AS
+SELECT 'winnow' AS catalog_name, nspname AS schema_name, 'winnow' AS schema_owner
+FROM pg_catalog.pg_namespace;
+
+CREATE VIEW information_schema.tables AS
+SELECT 'winnow' AS table_catalog, nspname AS table_schema, relname AS table_name,
+  CASE relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type,
+  CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_insertable_into
+FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE relkind <> 'i';
+
+CREATE VIEW information_schema.columns AS
+SELECT 'winnow' AS table_catalog, nspname AS table_schema, relname AS table_name, attname AS column_name,
+  attnum::int AS ordinal_position, NULL AS column_default,
+  CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END AS is_nullable, sql_name AS data_type,
+  CASE WHEN category = 'S' AND atttypmod >= 0 THEN atttypmod - 4 END AS character_maximum_length,
+  CASE atttypid WHEN 21 THEN 16 WHEN 23 THEN 32 WHEN 20 THEN 64 WHEN 700 THEN 24 WHEN 701 THEN 53
+    WHEN 1700 THEN (nullif(atttypmod, -1) - 4) / 65536 END AS numeric_precision,
+  CASE WHEN atttypid = 1700 THEN 10 WHEN category = 'N' THEN 2 END AS numeric_precision_radix,
+  CASE WHEN atttypid IN (20, 21, 23) THEN 0 WHEN atttypid = 1700 THEN (nullif(atttypmod, -1) - 4) % 65536
+    END AS numeric_scale,
+  CASE WHEN atttypid = 1082 THEN 0 WHEN category = 'D' THEN 6 END AS datetime_precision,
+  NULL AS collation_name, 'pg_catalog' AS udt_schema, t.name AS udt_name, 'NO' AS is_identity,
+  'NEVER' AS is_generated
+FROM pg_catalog.pg_attribute
+JOIN pg_catalog.pg_class c ON c.oid = attrelid
+JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+JOIN pg_catalog._types t ON t.oid = atttypid
+WHERE relkind <> 'i';
+
+CREATE VIEW information_schema.table_constraints AS
+SELECT 'winnow' AS constraint_catalog, 'public' AS constraint_schema, name || '_pkey' AS constraint_name,
+  'winnow' AS table_catalog, 'public' AS table_schema, name AS table_name,
+  'PRIMARY KEY' AS constraint_type, 'NO' AS is_deferrable, 'NO' AS initially_deferred
+FROM pg_catalog._tables;
+
+CREATE VIEW information_schema.key_column_usage AS
+SELECT 'winnow' AS constraint_catalog, 'public' AS constraint_schema,
+  table_name || '_pkey' AS constraint_name, 'winnow' AS table_catalog, 'public' AS table_schema,
+  table_name, name AS column_name, key_position::int AS ordinal_position,
+  NULL::int AS position_in_unique_constraint
+FROM sys.columns WHERE key_position > 0;
+
+-- Functions. $1, $2 and so on are their arguments.
+
+CREATE FUNCTION version() RETURN 'PostgreSQL ' || current_setting('server_version') || ' (Winnow)';
+CREATE FUNCTION current_database() RETURN 'winnow';
+CREATE FUNCTION current_catalog() RETURN 'winnow';
+CREATE FUNCTION current_schema() RETURN 'public';
+CREATE FUNCTION current_schemas(implicit) RETURN
+  CASE WHEN $1 THEN '{pg_catalog,public}' ELSE '{public}' END;
+CREATE FUNCTION pg_is_in_recovery() RETURN false;
+CREATE FUNCTION pg_encoding_to_char(encoding) RETURN CASE $1 WHEN 6 THEN 'UTF8' ELSE '' END;
+CREATE FUNCTION pg_get_userbyid(role) RETURN (SELECT rolname FROM pg_catalog.pg_roles WHERE oid = $1);
+CREATE FUNCTION has_database_privilege(database, privilege) RETURN upper($2) = 'CONNECT';
+CREATE FUNCTION pg_table_is_visible(class) RETURN $1::int8 % 8 < 3;
+CREATE FUNCTION pg_type_is_visible(type) RETURN true;
+
+-- Nothing has a comment, a default or a size in pages.
+CREATE FUNCTION obj_description(object, catalog) RETURN NULL;
+CREATE FUNCTION obj_description(object) RETURN NULL;
+CREATE FUNCTION shobj_description(object, catalog) RETURN NULL;
+CREATE FUNCTION col_description(class, number) RETURN NULL;
+CREATE FUNCTION pg_get_expr(tree, class) RETURN NULL;
+CREATE FUNCTION pg_get_expr(tree, class, pretty) RETURN NULL;
+CREATE FUNCTION pg_get_viewdef(class, pretty) RETURN NULL;
+CREATE FUNCTION pg_table_size(class) RETURN NULL::int8;
+CREATE FUNCTION pg_database_size(database) RETURN NULL::int8;
+
+CREATE FUNCTION pg_size_pretty(bytes) RETURN CASE
+  WHEN abs($1::numeric) < 10240 THEN $1::numeric || ' bytes'
+  WHEN abs($1::numeric) < 10485248 THEN round($1::numeric / 1024) || ' kB'
+  WHEN abs($1::numeric) < 10736893952 THEN round($1::numeric / 1048576) || ' MB'
+  WHEN abs($1::numeric) < 10994579406848 THEN round($1::numeric / 1073741824) || ' GB'
+  WHEN abs($1::numeric) < 11258449312612352 THEN round($1::numeric / 1099511627776) || ' TB'
+  ELSE round($1::numeric / 1125899906842624) || ' PB' END;
+
+CREATE FUNCTION format_type(type, modifier) RETURN
+  (SELECT sql_name FROM pg_catalog._types WHERE oid = $1) || CASE
+    WHEN $2::int IS NULL OR $2::int < 0 THEN ''
+    WHEN $1 = 1700 THEN '(' || ($2::int - 4) / 65536 || ',' || ($2::int - 4) % 65536 || ')'
+    ELSE '(' || $2::int - 4 || ')' END;
+
+CREATE FUNCTION pg_get_constraintdef(constraint_oid) RETURN
+  (SELECT 'PRIMARY KEY (' || key_names || ')' FROM pg_catalog._tables WHERE relid + 2 = $1);
+CREATE FUNCTION pg_get_constraintdef(constraint_oid, pretty) RETURN pg_get_constraintdef($1);
+
+CREATE FUNCTION pg_get_indexdef(index) RETURN
+  (SELECT 'CREATE UNIQUE INDEX ' || quote_ident(name || '_pkey') || ' ON public.' || quote_ident(name)
+    || ' USING btree (' || key_names || ')' FROM pg_catalog._tables WHERE relid + 1 = $1);
+CREATE FUNCTION pg_get_indexdef(index, number, pretty) RETURN CASE WHEN $2 = 0 THEN pg_get_indexdef($1)
+  ELSE (SELECT quote_ident(name) FROM pg_catalog._columns WHERE relid + 1 = $1 AND key_position = $2) END;
+
+-- A cast to regclass and its kin is to_regclass from a name, and _regclass_name from an oid.
+
+CREATE FUNCTION to_regclass(name) RETURN CASE replace($1, 'pg_catalog.', '')
+  WHEN 'pg_type' THEN 1247 WHEN 'pg_class' THEN 1259 WHEN 'pg_constraint' THEN 2606
+  ELSE (SELECT c.oid FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+    WHERE nspname || '.' || relname = CASE WHEN strpos($1, '.') = 0 THEN 'public.' ELSE '' END
+      || CASE WHEN strpos($1, '"') = 0 THEN lower($1) ELSE replace($1, '"', '') END) END;
+CREATE FUNCTION _regclass_name(class) RETURN
+  (SELECT CASE nspname WHEN 'public' THEN '' ELSE nspname || '.' END || quote_ident(relname)
+    FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE c.oid = $1);
+CREATE FUNCTION to_regtype(name) RETURN
+  (SELECT oid FROM pg_catalog._types WHERE lower($1) IN (name, sql_name));
+CREATE FUNCTION _regtype_name(type) RETURN format_type($1, -1);
+CREATE FUNCTION to_regnamespace(name) RETURN (SELECT oid FROM pg_catalog.pg_namespace WHERE nspname = $1);
+CREATE FUNCTION _regnamespace_name(namespace) RETURN
+  (SELECT nspname FROM pg_catalog.pg_namespace WHERE oid = $1);
+
+-- The catalog's arrays are '{1,2}', counted from 1, or '1 2', counted from 0.
+
+CREATE FUNCTION _elements(list) RETURN
+  CASE WHEN $1 LIKE '{%' THEN btrim($1, '{}') ELSE replace($1, ' ', ',') END;
+CREATE FUNCTION _first_index(list) RETURN ($1 LIKE '{%')::int;
+CREATE FUNCTION _element(list, place) RETURN
+  nullif(split_part(_elements($1), ',', CASE WHEN $2 > 0 THEN $2::int END), '');
+CREATE FUNCTION _subscript(list, index) RETURN _element($1, $2 + 1 - _first_index($1));
+CREATE FUNCTION _holds(list, value) RETURN strpos(',' || _elements($1) || ',', ',' || $2::text || ',') > 0;
+CREATE FUNCTION _quoted(value) RETURN CASE WHEN $1 IS NULL THEN 'NULL'
+  WHEN $1::text ~ '^\w+$' AND lower($1::text) <> 'null' THEN $1::text
+  ELSE '"' || replace(replace($1::text, '\', '\\'), '"', '\"') || '"' END;
+CREATE FUNCTION _joined(list, separator) RETURN regexp_replace(
+  regexp_replace($1, '^\{"?|"?\}$', '', 'g'), '"?,"?', $2, 'g');
+CREATE FUNCTION _count(list) RETURN
+  length($1) - length(replace(_elements($1), ',', '')) + 1 - 2 * _first_index($1) - ($1 = '{}')::int;
