@@ -5,9 +5,9 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
+import winnow.exec.Typing;
 import winnow.host.Host;
 import winnow.plan.Plan;
 import winnow.read.Fragment;
@@ -25,10 +25,6 @@ final class AggregateCache {
 
   /** Keeping a version this much older serves queries that took their watermark a moment ago. */
   private static final long VERSION_MILLIS = 250;
-
-  /** Their results depend on more than their arguments and the time zone. */
-  private static final Set<String> UNREPEATABLE =
-      Set.of("random", "clock_timestamp", "gen_random_uuid", "current_setting", "age", "pg_sleep");
 
   private record Key(Plan plan, String zone) {}
 
@@ -106,11 +102,7 @@ final class AggregateCache {
       };
     }
     states.addAll(added.batches());
-    Plan merge = partial.as(Plan.Phase.MERGE, new Plan.Input(0, partial.types()));
-    List<Batch> merged =
-        added.rows() == 0
-            ? states
-            : Pulled.all(query.execution().run(merge, _ -> Batches.of(states)));
+    List<Batch> merged = added.rows() == 0 ? states : fragment.merge(query.execution(), states);
     Version made = new Version(query.watermark(), merged, host.nowMillis());
     if (made.sizeBytes() <= MAX_UNMERGED_BYTES) {
       entries.asMap().merge(key, new Entry(made, made), (old, _) -> old.with(made));
@@ -122,6 +114,8 @@ final class AggregateCache {
   private static boolean isWorthKeeping(Fragment fragment) {
     return fragment.inputs().isEmpty()
         && Pushdown.of(fragment.scan()).firstSeq() == 0
-        && !Plans.calls(fragment.plan(), UNREPEATABLE::contains);
+        && !Plans.anyExpr(fragment.plan(), Typing::isVolatile)
+        && !Plans.calls(fragment.plan(), "current_setting")
+        && !Plans.calls(fragment.plan(), "age");
   }
 }

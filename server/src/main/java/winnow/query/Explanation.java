@@ -14,6 +14,7 @@ import winnow.sql.PlanText;
 
 /** The lines of EXPLAIN: the coordinator's plan, and then where each of its inputs comes from. */
 final class Explanation {
+
   private Explanation() {}
 
   static Batches ofPlan(Query query, Plan plan) {

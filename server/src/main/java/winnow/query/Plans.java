@@ -19,15 +19,19 @@ final class Plans {
   private Plans() {}
 
   static boolean hasScan(Plan plan) {
-    return has(plan, Plan.Scan.class);
+    return has(plan, Plan.Scan.class::isInstance);
   }
 
-  static boolean has(Plan plan, Class<? extends Plan> operator) {
-    return operator.isInstance(plan)
-        || plan.children().stream().anyMatch(child -> has(child, operator));
+  static boolean has(Plan plan, Predicate<Plan> operator) {
+    return operator.test(plan) || plan.children().stream().anyMatch(child -> has(child, operator));
   }
 
-  static boolean calls(Plan plan, Predicate<String> function) {
+  static boolean calls(Plan plan, String function) {
+    return anyExpr(plan, expr -> calls(expr, function));
+  }
+
+  /** Tests the whole expressions of all operators. */
+  static boolean anyExpr(Plan plan, Predicate<Expr> test) {
     List<Expr> own = new ArrayList<>();
     plan.map(
         child -> child,
@@ -35,8 +39,8 @@ final class Plans {
           own.add(expr);
           return expr;
         });
-    return own.stream().anyMatch(expr -> calls(expr, function))
-        || plan.children().stream().anyMatch(child -> calls(child, function));
+    return own.stream().anyMatch(test)
+        || plan.children().stream().anyMatch(child -> anyExpr(child, test));
   }
 
   /** A guess, good enough to tell a large side of a join from a small one. */
@@ -72,8 +76,8 @@ final class Plans {
             .sum();
   }
 
-  private static boolean calls(Expr expr, Predicate<String> function) {
-    return (expr instanceof Expr.Call call && function.test(call.function()))
+  private static boolean calls(Expr expr, String function) {
+    return (expr instanceof Expr.Call call && call.function().equals(function))
         || expr.operands().stream().anyMatch(operand -> calls(operand, function));
   }
 }

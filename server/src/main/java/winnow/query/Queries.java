@@ -74,7 +74,7 @@ public final class Queries implements QueryEngine {
     Workspace workspace = new Workspace(host);
     long percent = host.memoryBytes() / 100;
     long cacheBytes =
-        host.settings().getLong("query.cache_bytes", AGGREGATE_CACHE_PERCENT * percent);
+        host.settings().getLong("query.cacheBytes", AGGREGATE_CACHE_PERCENT * percent);
     Shared shared =
         new Shared(
             workspace,
@@ -95,7 +95,7 @@ public final class Queries implements QueryEngine {
     if (statement == null) {
       Planned planned = Planner.plan(new Schemas(catalog, this::systemFields), sql, parameters);
       Plan plan = planned.plan();
-      boolean covered = Plans.hasScan(plan) || Plans.calls(plan, "watermark"::equals);
+      boolean covered = Plans.has(plan, Queries::readsLedger) || Plans.calls(plan, "watermark");
       statement = new Statement(planned, catalog.version(), covered);
       plans.put(text, statement);
     }
@@ -113,6 +113,14 @@ public final class Queries implements QueryEngine {
               case PLAN -> Explanation.ofPlan(run, planned.plan());
               case ANALYZE -> Explanation.ofRun(run, planned.plan());
             });
+  }
+
+  /** Definitions are read as of the statement's arrival. Status is shown also with no majority. */
+  private static boolean readsLedger(Plan operator) {
+    return operator instanceof Plan.Scan
+        || (operator instanceof Plan.SystemScan(String schema, String name, _)
+            && schema.equals("sys")
+            && (name.equals("columns") || name.equals("roles")));
   }
 
   private @Nullable List<Field> systemFields(String schema, String name) {

@@ -111,7 +111,7 @@ final class Splitter {
   private Plan placeJoin(Plan.Join join, boolean leftIsSmaller) {
     Plan smaller = leftIsSmaller ? join.left() : join.right();
     Plan larger = leftIsSmaller ? join.right() : join.left();
-    if (Plans.has(smaller, Plan.Shared.class)) {
+    if (Plans.has(smaller, Plan.Shared.class::isInstance)) {
       // Its rows are replayed only within one run of the executor.
       return join.mapChildren(this::split);
     }

@@ -1,9 +1,12 @@
 package winnow.read;
 
+import java.util.ArrayList;
 import java.util.List;
+import winnow.exec.Execution;
 import winnow.plan.Bindings;
 import winnow.plan.Plan;
 import winnow.row.Batch;
+import winnow.row.Batches;
 
 /**
  * The part of a query that runs on holders, separately over any subsets of a table's rows.
@@ -23,6 +26,30 @@ public record Fragment(Plan plan, Bindings bindings, List<List<Batch>> inputs) {
 
   boolean aggregates() {
     return plan instanceof Plan.Aggregate;
+  }
+
+  /** Whether {@link #merge} makes its results fewer. */
+  boolean merges() {
+    return aggregates() || plan instanceof Plan.Limit;
+  }
+
+  /** What it would have made of several subsets together, from what it made of each. */
+  public List<Batch> merge(Execution execution, List<Batch> made) {
+    Plan input = new Plan.Input(0, plan.types());
+    Plan merge =
+        switch (plan) {
+          case Plan.Aggregate partial -> partial.as(Plan.Phase.MERGE, input);
+          case Plan.Limit(Plan.Sort sort, _, _) ->
+              plan.mapChildren(_ -> new Plan.Sort(input, sort.keys()));
+          case Plan.Limit _ -> plan.mapChildren(_ -> input);
+          default -> input;
+        };
+    if (merge == input || made.isEmpty()) {
+      return made;
+    }
+    List<Batch> merged = new ArrayList<>();
+    Pipeline.drain(execution.run(merge, _ -> Batches.of(made)), merged::add);
+    return merged;
   }
 
   private static List<Plan.Scan> scansOf(Plan plan) {

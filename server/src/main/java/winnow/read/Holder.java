@@ -3,6 +3,7 @@ package winnow.read;
 import java.util.concurrent.CompletableFuture;
 import winnow.exec.Workspace;
 import winnow.host.Host;
+import winnow.host.Loop;
 import winnow.ledger.Ledger;
 import winnow.store.Store;
 
@@ -31,9 +32,14 @@ final class Holder {
     lookups = new Scheduler(host, "lookup", Math.max(1, threads / 2));
   }
 
-  static void start(Host host, Ledger ledger, Store store, Workspace workspace) {
+  static void start(Host host, Ledger ledger, Store store, Workspace workspace, Loop loop) {
     Holder holder = new Holder(host, ledger, store, workspace);
     host.network().serve(ScanRequest.class, Runnable::run, (_, request) -> holder.answer(request));
+    host.network()
+        .serve(
+            Relay.Ask.class,
+            loop,
+            (_, ask) -> new Relay(holder.shared, holder.scans, ask).start(loop));
     host.network()
         .serve(Probe.class, Runnable::run, (_, _) -> CompletableFuture.completedFuture(true));
   }

@@ -48,6 +48,7 @@ final class Morsel implements Batches {
   private int position;
   private int batchRows = Segment.WINDOW_ROWS;
   private boolean begun;
+  private boolean cutShort;
   private long examined;
   private long excluded;
   private long passed;
@@ -80,8 +81,14 @@ final class Morsel implements Batches {
     return position < to;
   }
 
-  /** The rows that were yielded or ruled out: not all, if the page filled up or a LIMIT was met. */
+  /**
+   * The rows accounted for: all, unless the page filled up. An operator that stops pulling, such as
+   * a LIMIT or a join to no rows, has no use for the rest.
+   */
   Piece covered() {
+    if (!cutShort) {
+      return piece;
+    }
     Selection unread = pending.count() > 0 ? pending : held;
     if (unread.count() > 0) {
       return piece.within(0, unread.first());
@@ -96,7 +103,11 @@ final class Morsel implements Batches {
 
   @Override
   public @Nullable Batch next() {
-    while (!begun || !pageIsFull.getAsBoolean()) {
+    while (!cutShort) {
+      if (begun && pageIsFull.getAsBoolean()) {
+        cutShort = true;
+        break;
+      }
       begun = true;
       pending = pending.count() > 0 ? pending : extent.guarded(this::selectMore);
       if (pending.count() == 0) {

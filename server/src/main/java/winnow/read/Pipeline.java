@@ -19,6 +19,9 @@ final class Pipeline {
   private static final int SCANNED = -1;
   private static final int MAX_COMBINED_ROWS = 1 << 17;
 
+  /** This much of a worker's groups is not counted toward the page, as the others have them too. */
+  private static final long COMMON_GROUP_BYTES = 1 << 20;
+
   private final Fragment fragment;
   private final Execution execution;
   private final Plan.Scan scan;
@@ -62,14 +65,8 @@ final class Pipeline {
 
   /** Merges the workers' groups when they are few, and so likely to be the same ones. */
   List<Batch> combine(List<Batch> batches) {
-    if (!(plan instanceof Plan.Aggregate partial)
-        || batches.stream().mapToLong(Batch::rows).sum() > MAX_COMBINED_ROWS) {
-      return batches;
-    }
-    List<Batch> merged = new ArrayList<>();
-    Plan merge = partial.as(Plan.Phase.MERGE, new Plan.Input(SCANNED, partial.types()));
-    drain(execution.run(merge, _ -> Batches.of(batches)), merged::add);
-    return merged;
+    boolean few = batches.stream().mapToLong(Batch::rows).sum() <= MAX_COMBINED_ROWS;
+    return few ? fragment.merge(execution, batches) : batches;
   }
 
   /** Replaces the scan by an input without the columns that only its filter reads. */
@@ -108,7 +105,7 @@ final class Pipeline {
         });
   }
 
-  private static void drain(Batches rows, Consumer<Batch> into) {
+  static void drain(Batches rows, Consumer<Batch> into) {
     try (rows) {
       for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
         if (batch.rows() > 0) {
@@ -161,7 +158,6 @@ final class Pipeline {
   private final class Groups implements Sink {
     private final Plan.Aggregate aggregate;
     private @Nullable Aggregation groups;
-    private long rowsAdded;
 
     Groups(Plan.Aggregate aggregate) {
       this.aggregate = aggregate;
@@ -174,13 +170,12 @@ final class Pipeline {
           batch -> {
             groups = groups == null ? execution.aggregation(aggregate) : groups;
             groups.add(batch, null, batch.rows());
-            rowsAdded += batch.rows();
           });
     }
 
     @Override
     public long sizeBytes() {
-      return rowsAdded * Long.BYTES * aggregate.keys().size();
+      return groups == null ? 0 : Math.max(0, groups.sizeBytes() - COMMON_GROUP_BYTES);
     }
 
     @Override

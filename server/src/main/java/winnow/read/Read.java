@@ -1,15 +1,18 @@
 package winnow.read;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import winnow.host.Loop;
 import winnow.host.Network;
+import winnow.host.Request;
 import winnow.ledger.LedgerState;
 import winnow.read.Placement.Need;
 import winnow.row.Batch;
@@ -21,12 +24,14 @@ import winnow.row.WinnowException;
  * up, and turns to other holders when one fails or falls silent. Its state lives on one loop.
  */
 public final class Read implements AutoCloseable {
+  static final long CALL_TIMEOUT_MILLIS = 20_000;
+
   private static final int MAX_ATTEMPTS_AT_ONCE = 64;
   private static final long PROBE_AFTER_MILLIS = 100;
   private static final long PROBE_TIMEOUT_MILLIS = 400;
   private static final long HEDGE_LOOKUP_MILLIS = 100;
   private static final long HEDGE_SCAN_MILLIS = 3000;
-  private static final long CALL_TIMEOUT_MILLIS = 20_000;
+
   private static final long RETRY_PAUSE_MILLIS = 100;
 
   /** How long a read goes on with no holder for some rows, before it is refused. */
@@ -40,6 +45,10 @@ public final class Read implements AutoCloseable {
     final int node;
     final int turn;
     List<Need> needs;
+
+    /** The holders that the node is to ask in turn, if it acts as a relay. */
+    List<Attempt> relayed = List.of();
+
     long sentMillis;
     long hedgeMillis;
     Loop.@Nullable Timer timer;
@@ -56,6 +65,10 @@ public final class Read implements AutoCloseable {
   private final ReadPlan plan;
   private final Fragment fragment;
   private final Tiling tiling;
+
+  /** Made on the caller's thread, since a large table's would hold up other reads. */
+  private final Map<Integer, List<Need>> firstPlacement;
+
   private final ArrayDeque<Attempt> unsent = new ArrayDeque<>();
   private final Set<Attempt> awaited = new LinkedHashSet<>();
   private final ArrayDeque<Page> pages = new ArrayDeque<>();
@@ -73,6 +86,9 @@ public final class Read implements AutoCloseable {
     this.plan = plan;
     this.fragment = fragment;
     this.tiling = new Tiling(plan);
+    this.firstPlacement =
+        Placement.place(
+            plan.parts().stream().map(Need::new).toList(), shared.ledger(), shared.network());
   }
 
   /**
@@ -85,7 +101,10 @@ public final class Read implements AutoCloseable {
         () -> {
           consumer = result;
           if (pulls++ == 0) {
-            place(plan.parts().stream().map(Need::new).toList());
+            enqueue(firstPlacement);
+            if (unsent.size() > shared.directNodes() && fragment.merges()) {
+              useRelays();
+            }
           }
           advance();
         });
@@ -133,16 +152,32 @@ public final class Read implements AutoCloseable {
 
   private void place(List<Need> needs) {
     List<Need> missing = needs.stream().filter(need -> tiling.lacks(need.extent)).toList();
-    Placement.place(missing, shared.ledger(), shared.network())
-        .forEach(
-            (node, placed) -> {
-              if (node == Network.NOBODY) {
-                stuckSinceMillis = Math.min(stuckSinceMillis, shared.host().nowMillis());
-                loop.after(RETRY_PAUSE_MILLIS, () -> tryAllAgain(placed));
-              } else {
-                unsent.addLast(new Attempt(node, 0, placed));
-              }
-            });
+    enqueue(Placement.place(missing, shared.ledger(), shared.network()));
+  }
+
+  private void useRelays() {
+    int size = (int) Math.ceil(Math.sqrt(unsent.size()));
+    List<List<Attempt>> groups = Lists.partition(List.copyOf(unsent), size);
+    unsent.clear();
+    for (List<Attempt> group : groups) {
+      // Each coordinator picks its own relay in a group, which spreads the merging.
+      int node = group.get(shared.ledger().self() % group.size()).node;
+      unsent.addLast(
+          new Attempt(node, 0, group.stream().flatMap(each -> each.needs.stream()).toList()));
+      unsent.getLast().relayed = group;
+    }
+  }
+
+  private void enqueue(Map<Integer, List<Need>> placement) {
+    placement.forEach(
+        (node, placed) -> {
+          if (node == Network.NOBODY) {
+            stuckSinceMillis = Math.min(stuckSinceMillis, shared.host().nowMillis());
+            loop.after(RETRY_PAUSE_MILLIS, () -> tryAllAgain(placed));
+          } else {
+            unsent.addLast(new Attempt(node, 0, placed));
+          }
+        });
   }
 
   /** The extents may have moved, or their holders come back. */
@@ -175,11 +210,7 @@ public final class Read implements AutoCloseable {
   }
 
   private void send(Attempt attempt) {
-    List<Piece> pieces =
-        attempt.needs.stream()
-            .map(need -> tiling.missingOf(need.extent))
-            .filter(piece -> !piece.isEmpty())
-            .toList();
+    List<Piece> pieces = missingOf(attempt);
     if (pieces.isEmpty()) {
       return;
     }
@@ -198,10 +229,21 @@ public final class Read implements AutoCloseable {
     attempt.timer = loop.after(PROBE_AFTER_MILLIS, () -> watch(attempt));
     awaited.add(attempt);
     shared.buffers().reserve(Buffers.FIRST_PAGE_BYTES);
+    List<Relay.Share> shares =
+        attempt.relayed.stream().map(each -> new Relay.Share(each.node, missingOf(each))).toList();
+    Request<Page> message =
+        shares.isEmpty() ? request : new Relay.Ask(request.of(List.of()), shares);
     shared
         .network()
-        .call(attempt.node, request, CALL_TIMEOUT_MILLIS)
+        .call(attempt.node, message, CALL_TIMEOUT_MILLIS)
         .whenCompleteAsync((page, error) -> answered(attempt, page, error), loop);
+  }
+
+  private List<Piece> missingOf(Attempt attempt) {
+    return attempt.needs.stream()
+        .map(need -> tiling.missingOf(need.extent))
+        .filter(piece -> !piece.isEmpty())
+        .toList();
   }
 
   private void watch(Attempt attempt) {
@@ -246,16 +288,19 @@ public final class Read implements AutoCloseable {
     }
     if (page != null) {
       accept(page);
+      boolean idle = page.covered().isEmpty() && page.lacking().isEmpty();
       List<Need> rest = new ArrayList<>();
       List<Need> lacking = new ArrayList<>();
       for (Need need : needs) {
-        if (page.lacking().stream().anyMatch(lack -> lack.extent() == need.extent)) {
+        if (idle || page.lacking().stream().anyMatch(lack -> lack.extent() == need.extent)) {
           lacking.add(need);
         } else if (tiling.lacks(need.extent)) {
           rest.add(need);
         }
       }
-      if (!rest.isEmpty()) {
+      if (!attempt.relayed.isEmpty()) {
+        place(rest);
+      } else if (!rest.isEmpty()) {
         unsent.addLast(new Attempt(attempt.node, attempt.turn + 1, rest));
       }
       retry(lacking, attempt.node);

@@ -18,9 +18,11 @@ import winnow.store.Store;
 /** A node's part in reading: it coordinates its own reads, and serves pages to anyone's. */
 public final class Reads {
   private static final int BUFFER_PERCENT = 6;
+  private static final int DIRECT_NODES = 24;
 
-  /** What all of a node's reads use. */
-  record Shared(Host host, Ledger ledger, Loop loop, Buffers buffers, Counter retries) {
+  /** What all of a node's reads use. Those of more than {@code directNodes} go through relays. */
+  record Shared(
+      Host host, Ledger ledger, Loop loop, Buffers buffers, Counter retries, int directNodes) {
     Network network() {
       return host.network();
     }
@@ -33,10 +35,12 @@ public final class Reads {
   }
 
   public static Reads start(Host host, Ledger ledger, Store store, Workspace workspace) {
-    Holder.start(host, ledger, store, workspace);
+    Loop loop = host.loop("read");
+    Holder.start(host, ledger, store, workspace, loop);
     Buffers buffers = new Buffers(host.memoryBytes() * BUFFER_PERCENT / 100);
+    int directNodes = host.settings().getInt("read.directNodes", DIRECT_NODES);
     Counter retries = host.meters().counter("winnow.read.retries");
-    return new Reads(new Shared(host, ledger, host.loop("read"), buffers, retries));
+    return new Reads(new Shared(host, ledger, loop, buffers, retries, directNodes));
   }
 
   /** A read of the planned rows, which the caller closes. It starts at its first pull. */

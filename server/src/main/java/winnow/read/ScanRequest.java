@@ -22,6 +22,10 @@ record ScanRequest(
     implements Request<Page> {
   private static final int LOOKUP_ROWS = 16;
 
+  ScanRequest of(List<Piece> others) {
+    return new ScanRequest(ledgerIndex, firstSeq, watermark, fragment, others, pageBytes, turn);
+  }
+
   /** So few rows that the request need not queue with scans. */
   boolean isLookup() {
     return pieces.size() <= LOOKUP_ROWS
