@@ -1,0 +1,31 @@
+package winnow.lab.promises;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+@EnabledOnOs(OS.LINUX)
+class ShortPromiseCheckTest {
+  @Test
+  void noPromiseBreaksUnderOneFaultOfEachFamily(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
+    int exitCode =
+        new CommandLine(new Promises())
+            .execute(
+                "--nodes=3",
+                "--rate=3000",
+                "--hold=3",
+                "--seed=1",
+                "--aim=LEADER,FREEZE",
+                "--faults=ISOLATE,RESTORE,POWER_LOSS_ALL,FLIP_BITS",
+                "--dir=" + dir);
+
+    assertThat(exitCode).isZero();
+  }
+}
