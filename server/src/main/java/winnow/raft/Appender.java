@@ -2,6 +2,7 @@ package winnow.raft;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
@@ -22,15 +23,23 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 /**
  * The leader's thread for one follower, with one call in flight. Unlike Ratis's own, it never
  * sleeps through a new entry, and it goes back for a follower that has lost what it acknowledged.
+ *
+ * <p>Only the quickest majority gets each entry at once. A follower whose answer was not needed
+ * gets the next entries in one batch, a little later, and so takes the place of any that has
+ * slowed.
  */
 final class Appender extends LogAppenderBase {
-  private static final long HEARTBEAT_MILLIS = 100;
+  private static final long HEARTBEAT_MILLIS = 125;
+  private static final long LINGER_MILLIS = 30;
   private static final long RETRY_MILLIS = 50;
+  private static final long NEARBY_ENTRIES = 100;
 
   private final LinkRpc rpc;
   private final LogMachine machine;
   private final long term;
   private final Semaphore work = new Semaphore(0);
+  private boolean spare;
+  private long commitToldAtNanos;
 
   Appender(
       RaftServer.Division server,
@@ -58,6 +67,10 @@ final class Appender extends LogAppenderBase {
           install(snapshot);
         }
         answering = true;
+        if (spare) {
+          spare = false;
+          Thread.sleep(LINGER_MILLIS);
+        }
         if (!hasAppendEntries()) {
           work.tryAcquire(HEARTBEAT_MILLIS, TimeUnit.MILLISECONDS);
         }
@@ -87,6 +100,7 @@ final class Appender extends LogAppenderBase {
     if (request == null) {
       throw new IOException("the log no longer has the follower's next entry");
     }
+    request = withRareCommitIndex(request);
     follower.updateLastRpcSendTime(request.getEntriesCount() == 0);
     AppendEntriesReplyProto reply = rpc.appendEntries(request, this::askAfterFollower);
     follower.updateLastRpcResponseTime();
@@ -102,8 +116,29 @@ final class Appender extends LogAppenderBase {
     }
   }
 
+  /** The feed tells nodes of commits. Ratis needs them only for snapshots, and so in batches. */
+  private AppendEntriesRequestProto withRareCommitIndex(AppendEntriesRequestProto request) {
+    long now = System.nanoTime();
+    if (now - commitToldAtNanos < TimeUnit.MILLISECONDS.toNanos(HEARTBEAT_MILLIS)) {
+      return request.toBuilder().setLeaderCommit(-1).clearCommitInfos().build();
+    }
+    commitToldAtNanos = now;
+    return request;
+  }
+
+  /** Whether a majority had this entry without this follower, which is not far behind. */
+  private boolean wasSpare(long index) {
+    long[] followers = getServer().getInfo().getFollowerMatchIndices();
+    return followers != null
+        && !getLeaderState().isFollowerBootstrapping(getFollower())
+        && getRaftLog().getNextIndex() - index < NEARBY_ENTRIES
+        && 2 * (1 + Arrays.stream(followers).filter(match -> match >= index).count())
+            > followers.length + 1;
+  }
+
   private void matched(long index) {
     FollowerInfo follower = getFollower();
+    spare = index > follower.getMatchIndex() && wasSpare(index);
     if (index >= follower.getNextIndex()) {
       follower.setNextIndex(index + 1);
     }
@@ -144,7 +179,11 @@ final class Appender extends LogAppenderBase {
   }
 
   private void refused(long followerTerm) throws IOException {
-    onFollowerTerm(followerTerm);
+    // Not through onFollowerTerm, which takes the lock that Ratis holds while it waits for this
+    // thread.
+    if (isRunning() && getServer().getInfo().getCurrentTerm() == term) {
+      getLeaderState().onFollowerTerm(getFollower(), followerTerm);
+    }
     throw new IOException("the follower refused, in term " + followerTerm);
   }
 

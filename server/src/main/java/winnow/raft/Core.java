@@ -62,7 +62,7 @@ final class Core implements Voter.Sink {
     proposer = new Proposer(host, loop, roster.self(), this::append);
     ImageTransfer images = new ImageTransfer(host, loop, chores, history);
     feed = new Feed(host, loop, roster, history, images, this::heard, this::reroute);
-    reads = new Reads(host, roster, this::answerRead);
+    reads = new Reads(host, loop, roster, this::answerRead);
     host.network().serve(Steward.Ping.class, loop, this::pinged);
   }
 

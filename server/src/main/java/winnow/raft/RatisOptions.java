@@ -19,11 +19,16 @@ final class RatisOptions {
 
   private RatisOptions() {}
 
+  /** How long a leader may be silent. Ratis's own timers are longer, as the fallback. */
+  static long silenceMillis(Settings settings) {
+    return settings.getLong("ledger.election_ms", 500);
+  }
+
   static RaftProperties of(Settings settings, RaftFolder folder, boolean alone) {
     RaftProperties options = new RaftProperties();
     RaftConfigKeys.Rpc.setType(options, new LinkRpcType());
     RaftServerConfigKeys.setStorageDir(options, List.of(folder.path(RaftFolder.ROOT).toFile()));
-    elections(options, settings.getLong("ledger.election_ms", 500), alone);
+    elections(options, silenceMillis(settings) * 3 / 2, alone);
     log(options, settings.getLong("ledger.snapshot_entries", 10_000));
     RaftServerConfigKeys.setStagingCatchupGap(options, 100);
     RaftServerConfigKeys.setStagingTimeout(options, millis(10_000));
@@ -35,11 +40,11 @@ final class RatisOptions {
 
   private static void elections(RaftProperties options, long timeoutMillis, boolean alone) {
     Rpc.setTimeoutMin(options, millis(timeoutMillis));
-    Rpc.setTimeoutMax(options, millis(timeoutMillis * 3 / 2));
-    Rpc.setFirstElectionTimeoutMin(options, millis(alone ? 10 : timeoutMillis / 3));
-    Rpc.setFirstElectionTimeoutMax(options, millis(alone ? 20 : timeoutMillis));
+    Rpc.setTimeoutMax(options, millis(timeoutMillis * 4 / 3));
+    Rpc.setFirstElectionTimeoutMin(options, millis(alone ? 10 : timeoutMillis / 5));
+    Rpc.setFirstElectionTimeoutMax(options, millis(alone ? 20 : timeoutMillis * 2 / 3));
     // A leader that lost its majority may have the only log that can win the next election.
-    LeaderElection.setLeaderStepDownWaitTime(options, millis(3 * timeoutMillis));
+    LeaderElection.setLeaderStepDownWaitTime(options, millis(2 * timeoutMillis));
     // By default a server shuts itself down after a pause of a minute.
     RaftServerConfigKeys.setCloseThreshold(options, TimeDuration.valueOf(3650, TimeUnit.DAYS));
   }

@@ -7,6 +7,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
@@ -24,6 +26,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -98,6 +101,25 @@ final class RatisServer {
     return calls.answer(call);
   }
 
+  /** Starts an election now, as if the leader had handed over. On the voter's loop only. */
+  void stand(int leader) {
+    LOG.info("Member {} no longer leads, and this node stands for election", leader);
+    LogEnd end = end();
+    StartLeaderElectionRequestProto request =
+        StartLeaderElectionRequestProto.newBuilder()
+            .setServerRequest(
+                RaftRpcRequestProto.newBuilder()
+                    .setRequestorId(Peers.id(leader).toByteString())
+                    .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(GROUP)))
+            .setLeaderLastEntry(TermIndex.valueOf(end.term(), end.index()).toProto())
+            .build();
+    try {
+      answer(new RaftCall(RaftCall.Kind.TAKE_OVER, request.toByteArray()));
+    } catch (IOException | RuntimeException refused) {
+      LOG.info("Could not stand: {}", refused.toString());
+    }
+  }
+
   /** Why it must be restarted, or null. */
   @Nullable String trouble() {
     Throwable failure = machine.failure();
@@ -109,6 +131,14 @@ final class RatisServer {
 
   long term() {
     return division.getInfo().getCurrentTerm();
+  }
+
+  boolean leads() {
+    return division.getInfo().isLeader();
+  }
+
+  boolean follows(int member) {
+    return Peers.id(member).equals(division.getInfo().getLeaderId());
   }
 
   boolean leadsIn(long term) {

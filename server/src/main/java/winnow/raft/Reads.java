@@ -20,6 +20,9 @@ import winnow.raft.ReadPoll.Mark;
 /**
  * Finds the index that a linearizable read must wait for. All who ask during one attempt share the
  * next. The leader and its children poll the voters, and other nodes ask their parent.
+ *
+ * <p>It runs on its callers' and the network's threads, since a thread of its own would add two
+ * wake-ups to every read. Its lock is never held while sending or completing.
  */
 final class Reads {
   record AskVoter() implements Request<Answer> {}
@@ -28,11 +31,16 @@ final class Reads {
 
   private record Batch(long number, long madeAtMillis, CompletableFuture<Mark> future) {}
 
+  /**
+   * Serves the batches up to a number, by polling some voters or, if none, by asking the parent.
+   */
+  private record Attempt(long upTo, List<Integer> voters, int parent) {}
+
   private static final long TICK_MILLIS = 20;
   private static final long MAX_RETRY_MILLIS = 320;
 
   private final Host host;
-  private final Loop loop;
+  private final Loop timers;
   private final Roster roster;
   private final Supplier<Answer> ownAnswer;
   private final Counter attempts;
@@ -40,27 +48,24 @@ final class Reads {
   /** Batches whose attempt has begun, oldest first. */
   private final Deque<Batch> asked = new ArrayDeque<>();
 
-  /** The batch that callers join, guarded by this object's lock like the two fields below. */
+  /** The batch that callers join while an attempt is under way. */
   private @Nullable Batch open;
-
-  private long batches;
-  private boolean busy;
-
-  private Feed.Route route = Feed.Route.NONE;
-  private Voters voters = Voters.NONE;
 
   /** The quickest majority of the last poll. Asking only them halves the messages. */
   private List<Integer> quickest = List.of();
 
+  private Feed.Route route = Feed.Route.NONE;
+  private Voters voters = Voters.NONE;
+  private long batches;
   private long attemptAtMillis;
   private long retryMillis;
   private boolean ticking;
 
-  Reads(Host host, Roster roster, Supplier<Answer> ownAnswer) {
+  Reads(Host host, Loop timers, Roster roster, Supplier<Answer> ownAnswer) {
     this.host = host;
+    this.timers = timers;
     this.roster = roster;
     this.ownAnswer = ownAnswer;
-    loop = host.loop("ledger-reads");
     attempts = host.meters().counter("winnow.ledger.read.attempts");
     Network network = host.network();
     network.serve(
@@ -71,75 +76,55 @@ final class Reads {
   }
 
   /** The result of an attempt that begins after this call. Callers share it, so must not end it. */
-  synchronized CompletableFuture<Mark> next() {
-    if (open == null) {
-      open = new Batch(batches++, host.nowMillis(), new CompletableFuture<>());
-      if (!busy) {
-        busy = true;
-        loop.execute(this::begin);
+  CompletableFuture<Mark> next() {
+    Batch joined;
+    Attempt attempt;
+    synchronized (this) {
+      if (open == null) {
+        open = new Batch(batches++, host.nowMillis(), new CompletableFuture<>());
       }
+      joined = open;
+      attempt = beginIfIdle();
     }
-    return open.future();
+    send(attempt);
+    return joined.future();
   }
 
   void reroute(Feed.Route changed) {
-    loop.execute(
-        () -> {
-          route = changed;
-          quickest = List.of();
-          if (!asked.isEmpty()) {
-            attempt();
-          }
-        });
+    Attempt attempt;
+    synchronized (this) {
+      route = changed;
+      quickest = List.of();
+      attempt = asked.isEmpty() ? null : plan();
+    }
+    send(attempt);
   }
 
-  /** Starts on the waiting callers, if there are any. */
-  private void begin() {
-    synchronized (this) {
-      busy = open != null;
-      if (!busy) {
-        return;
-      }
+  private @Nullable Attempt beginIfIdle() {
+    if (open == null || !asked.isEmpty()) {
+      return null;
     }
     retryMillis = polls() ? TICK_MILLIS : MAX_RETRY_MILLIS;
-    attempt();
-    keepTicking();
+    if (!ticking) {
+      ticking = true;
+      timers.after(TICK_MILLIS, this::tick);
+    }
+    return plan();
   }
 
   /** Earlier attempts stay in the race, so that a slow network gets an answer through. */
-  private void attempt() {
-    synchronized (this) {
-      if (open != null) {
-        asked.addLast(open);
-        open = null;
-      }
+  private Attempt plan() {
+    if (open != null) {
+      asked.addLast(open);
+      open = null;
     }
-    attempts.increment();
     attemptAtMillis = host.nowMillis();
-    long upTo = asked.getLast().number();
-    if (polls()) {
-      poll(upTo);
-    } else if (route.parent() != Network.NOBODY) {
-      host.network()
-          .call(route.parent(), new AskParent(), Refusals.PATIENCE_MILLIS + MAX_RETRY_MILLIS)
-          .thenAccept(mark -> loop.execute(() -> finish(upTo, mark)));
-    }
+    List<Integer> polled = !polls() ? List.of() : quickest.isEmpty() ? everyVoter() : quickest;
+    return new Attempt(asked.getLast().number(), polled, route.parent());
   }
 
   private boolean polls() {
     return route.parent() == route.leader() && route.leader() != Network.NOBODY;
-  }
-
-  private void poll(long upTo) {
-    ReadPoll poll = new ReadPoll();
-    for (int voter : quickest.isEmpty() ? everyVoter() : quickest) {
-      if (voter != roster.self()) {
-        host.network()
-            .call(voter, new AskVoter(), Refusals.PATIENCE_MILLIS)
-            .thenAccept(answer -> loop.execute(() -> count(poll, upTo, voter, answer)));
-      }
-    }
-    count(poll, upTo, roster.self(), ownAnswer.get());
   }
 
   private List<Integer> everyVoter() {
@@ -149,17 +134,43 @@ final class Reads {
         .toList();
   }
 
-  private void count(ReadPoll poll, long upTo, int voter, Answer answer) {
-    if (answer.claim() != null) {
-      voters = answer.claim().voters();
+  private void send(@Nullable Attempt attempt) {
+    if (attempt == null || attempt.parent() == Network.NOBODY) {
+      return;
     }
-    Claim claim = poll.add(voter, answer);
-    if (claim != null && isWaiting(upTo)) {
-      if (quickest.isEmpty()) {
+    attempts.increment();
+    if (attempt.voters().isEmpty()) {
+      host.network()
+          .call(attempt.parent(), new AskParent(), Refusals.PATIENCE_MILLIS + MAX_RETRY_MILLIS)
+          .thenAccept(mark -> finish(attempt.upTo(), mark));
+      return;
+    }
+    ReadPoll poll = new ReadPoll();
+    for (int voter : attempt.voters()) {
+      if (voter != roster.self()) {
+        host.network()
+            .call(voter, new AskVoter(), Refusals.PATIENCE_MILLIS)
+            .thenAccept(answer -> count(poll, attempt.upTo(), voter, answer));
+      }
+    }
+    count(poll, attempt.upTo(), roster.self(), ownAnswer.get());
+  }
+
+  private void count(ReadPoll poll, long upTo, int voter, Answer answer) {
+    Claim claim;
+    synchronized (this) {
+      if (answer.claim() != null) {
+        voters = answer.claim().voters();
+      }
+      claim = poll.add(voter, answer);
+      if (claim == null) {
+        return;
+      }
+      if (quickest.isEmpty() && isWaiting(upTo)) {
         quickest = poll.backers();
       }
-      finish(upTo, claim.mark());
     }
+    finish(upTo, claim.mark());
   }
 
   private boolean isWaiting(long upTo) {
@@ -167,39 +178,45 @@ final class Reads {
   }
 
   private void finish(long upTo, Mark mark) {
-    List<Batch> done = new ArrayList<>();
-    while (isWaiting(upTo)) {
-      done.add(asked.removeFirst());
+    List<Batch> done = new ArrayList<>(1);
+    Attempt attempt;
+    synchronized (this) {
+      while (isWaiting(upTo)) {
+        done.add(asked.removeFirst());
+      }
+      attempt = beginIfIdle();
     }
-    if (!done.isEmpty() && asked.isEmpty()) {
-      loop.execute(this::begin);
+    if (attempt != null && attempt.voters().equals(List.of(roster.self()))) {
+      // A lone voter answers itself at once, so a stream of callers would recurse without end.
+      timers.execute(() -> send(attempt));
+    } else {
+      send(attempt);
     }
     done.forEach(batch -> batch.future().complete(mark));
   }
 
-  private void keepTicking() {
-    if (!ticking && !asked.isEmpty()) {
-      ticking = true;
-      loop.after(TICK_MILLIS, this::tick);
-    }
-  }
-
   private void tick() {
-    ticking = false;
-    if (asked.isEmpty()) {
-      return;
+    List<Batch> expired = new ArrayList<>();
+    Attempt attempt = null;
+    synchronized (this) {
+      long now = host.nowMillis();
+      while (!asked.isEmpty()
+          && now - asked.getFirst().madeAtMillis() >= Refusals.PATIENCE_MILLIS) {
+        expired.add(asked.removeFirst());
+      }
+      if (asked.isEmpty()) {
+        attempt = beginIfIdle();
+      } else if (now - attemptAtMillis >= retryMillis) {
+        retryMillis = Math.min(2 * retryMillis, MAX_RETRY_MILLIS);
+        quickest = List.of();
+        attempt = plan();
+      }
+      ticking = !asked.isEmpty();
+      if (ticking) {
+        timers.after(TICK_MILLIS, this::tick);
+      }
     }
-    long now = host.nowMillis();
-    while (!asked.isEmpty() && now - asked.getFirst().madeAtMillis() >= Refusals.PATIENCE_MILLIS) {
-      asked.removeFirst().future().completeExceptionally(Refusals.noMajority());
-    }
-    if (asked.isEmpty()) {
-      begin();
-    } else if (now - attemptAtMillis >= retryMillis) {
-      retryMillis = Math.min(2 * retryMillis, MAX_RETRY_MILLIS);
-      quickest = List.of();
-      attempt();
-    }
-    keepTicking();
+    send(attempt);
+    expired.forEach(batch -> batch.future().completeExceptionally(Refusals.noMajority()));
   }
 }

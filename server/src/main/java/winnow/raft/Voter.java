@@ -12,7 +12,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.host.Host;
 import winnow.host.Loop;
-import winnow.host.Request;
 import winnow.ledger.LedgerState;
 import winnow.ledger.Member;
 import winnow.raft.Standing.Trust;
@@ -39,11 +38,6 @@ final class Voter {
     CompletableFuture<LedgerState> read();
   }
 
-  record AskStanding() implements Request<Testimony> {}
-
-  /** A node's standing, and an index that it knows to have been committed. */
-  record Testimony(Standing standing, long committed) {}
-
   private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
   private static final long CHECK_MILLIS = 500;
   private static final long SURVEY_MILLIS = 100;
@@ -65,11 +59,12 @@ final class Voter {
   private final boolean acceptsDamage;
   private volatile @Nullable RatisServer server;
   private volatile Floor floor = new Floor(0, LogEnd.EMPTY);
+  private @Nullable LeaderWatch watch;
   private @Nullable Survey survey;
   private Standing standing = Standing.EMPTY;
   private long committed = -1;
   private long calledAtMillis;
-  private long ledAtMillis;
+  private long surveyedAtMillis;
   private long restUntilMillis;
   private long listenUntilMillis;
   private long complainAtMillis;
@@ -91,7 +86,11 @@ final class Voter {
     loop.execute(
         () -> {
           host.network().serve(RaftCall.class, loop, this::answer);
-          host.network().serve(AskStanding.class, loop, (_, _) -> tellStanding());
+          host.network()
+              .serve(
+                  Testimony.Ask.class,
+                  loop,
+                  (_, _) -> CompletableFuture.completedFuture(testify()));
           listenUntilMillis = host.nowMillis() + LISTEN_MILLIS;
           calledAtMillis = host.nowMillis();
           if (founder) {
@@ -131,8 +130,8 @@ final class Voter {
     }
     try {
       byte[] reply = running.answer(call);
-      if (call.kind() != RaftCall.Kind.VOTE) {
-        ledAtMillis = host.nowMillis();
+      if (call.kind() != RaftCall.Kind.VOTE && running.follows(from) && watch != null) {
+        watch.heard(from);
         noteProgress(running);
       }
       return CompletableFuture.completedFuture(reply);
@@ -141,12 +140,12 @@ final class Voter {
     }
   }
 
-  private CompletableFuture<Testimony> tellStanding() {
+  private Testimony testify() {
     if (server == null && survey == null && folder.exists()) {
       standing = salvage();
     }
-    long committed = roster.index();
-    return CompletableFuture.completedFuture(new Testimony(standing(), committed));
+    long known = roster.index();
+    return new Testimony(standing(), known, watch != null && watch.isLeaderless());
   }
 
   private Standing standing() {
@@ -203,7 +202,7 @@ final class Voter {
     polled.ask(isAlone() ? roster.others() : roster.cluster().voters());
     for (int voter : polled.others()) {
       host.network()
-          .call(voter, new AskStanding(), ASK_MILLIS)
+          .call(voter, new Testimony.Ask(), ASK_MILLIS)
           .thenAccept(
               answer ->
                   loop.execute(
@@ -228,7 +227,7 @@ final class Voter {
     }
     survey = null;
     floor = found.get();
-    ledAtMillis = host.nowMillis();
+    surveyedAtMillis = host.nowMillis();
     if (server != null) {
       return;
     }
@@ -269,6 +268,7 @@ final class Voter {
       RatisServer started =
           new RatisServer(host, loop, self, ballots, machine, standing.voters(), founder);
       server = started;
+      watch = new LeaderWatch(host, loop, started, this::testify);
       noteProgress(started);
     } catch (IOException | UncheckedIOException | CompletionException failure) {
       LOG.error("Raft did not start", failure);
@@ -284,10 +284,10 @@ final class Voter {
       rest(trouble);
     } else if (running == null && votes) {
       wake();
-    } else if (running != null
+    } else if (watch != null
         && survey == null
         && standing.trust() != Trust.CURRENT
-        && host.nowMillis() - ledAtMillis > graceMillis) {
+        && Math.min(watch.silentMillis(), host.nowMillis() - surveyedAtMillis) > graceMillis) {
       // The floor may have been an uncommitted entry, on a voter that has since gone.
       beginSurvey();
     }
@@ -324,6 +324,7 @@ final class Voter {
   private void stop() {
     RatisServer running = server;
     server = null;
+    watch = null;
     survey = null;
     standing = Standing.EMPTY;
     if (running != null) {

@@ -1,0 +1,79 @@
+package winnow.raft;
+
+import java.util.function.Supplier;
+import winnow.host.Host;
+import winnow.host.Loop;
+import winnow.host.Network;
+
+/** Notices that the leader has gone, and holds a {@link Succession}. Runs on the voter's loop. */
+final class LeaderWatch {
+  private static final long CHECK_MILLIS = 100;
+  private static final long ANSWER_MILLIS = 40;
+  private static final long ASK_MILLIS = 1000;
+
+  /** With the link broken too, one missed heartbeat is enough. */
+  private static final long BROKEN_MILLIS = 150;
+
+  private final Host host;
+  private final Loop loop;
+  private final RatisServer server;
+  private final Supplier<Testimony> own;
+  private final long silenceMillis;
+  private int leader = Network.NOBODY;
+  private long heardAtMillis;
+
+  LeaderWatch(Host host, Loop loop, RatisServer server, Supplier<Testimony> own) {
+    this.host = host;
+    this.loop = loop;
+    this.server = server;
+    this.own = own;
+    silenceMillis = RatisOptions.silenceMillis(host.settings());
+    heardAtMillis = host.nowMillis();
+    loop.after(CHECK_MILLIS, this::check);
+  }
+
+  void heard(int from) {
+    leader = from;
+    heardAtMillis = host.nowMillis();
+  }
+
+  long silentMillis() {
+    return host.nowMillis() - heardAtMillis;
+  }
+
+  boolean isLeaderless() {
+    long limit = host.network().suspects(leader) ? BROKEN_MILLIS : silenceMillis;
+    return silentMillis() > limit && !server.leads();
+  }
+
+  private void check() {
+    if (server.trouble() != null) {
+      return;
+    }
+    if (server.leads()) {
+      heard(server.self());
+    }
+    if (leader == Network.NOBODY || !isLeaderless()) {
+      loop.after(CHECK_MILLIS, this::check);
+      return;
+    }
+    Succession succession = new Succession(server.self());
+    for (int voter : server.voters().all()) {
+      if (voter != server.self()) {
+        host.network()
+            .call(voter, new Testimony.Ask(), ASK_MILLIS)
+            .thenAcceptAsync(answer -> succession.add(voter, answer), loop);
+      }
+    }
+    loop.after(ANSWER_MILLIS, () -> decide(succession));
+  }
+
+  private void decide(Succession succession) {
+    if (server.trouble() == null && succession.falls(own.get())) {
+      server.stand(leader);
+      // From here on Ratis's own timers take over, until there is a leader again.
+      leader = Network.NOBODY;
+    }
+    loop.after(silentMillis() < 4 * silenceMillis ? 0 : ASK_MILLIS, this::check);
+  }
+}

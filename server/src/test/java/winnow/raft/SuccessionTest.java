@@ -1,0 +1,34 @@
+package winnow.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SuccessionTest {
+  private static Testimony at(long index, boolean leaderless) {
+    Voters voters = Voters.of(List.of(1, 2, 3));
+    return new Testimony(
+        new Standing(4, new LogEnd(4, index), voters, Standing.Trust.CURRENT), 0, leaderless);
+  }
+
+  private static boolean stands(int self, Testimony own, int other, Testimony answer) {
+    Succession succession = new Succession(self);
+    succession.add(other, answer);
+    return succession.falls(own);
+  }
+
+  @Test
+  void onlyTheMostRecentLogStandsAndTheLowerIdOfTwoEqualOnes() {
+    assertThat(stands(3, at(11, true), 2, at(10, true))).isTrue();
+    assertThat(stands(2, at(10, true), 3, at(11, true))).isFalse();
+    assertThat(stands(2, at(10, true), 3, at(10, true))).isTrue();
+    assertThat(stands(3, at(10, true), 2, at(10, true))).isFalse();
+  }
+
+  @Test
+  void aVoterThatAloneHasLostTheLeaderDoesNotDeposeIt() {
+    assertThat(stands(2, at(10, true), 3, at(10, false))).isFalse();
+    assertThat(new Succession(2).falls(at(10, true))).isFalse();
+  }
+}
