@@ -44,7 +44,9 @@ final class ScaleRun {
             (host, ledger) -> services.put(host, Services.start(host, ledger)));
     world.addNodes(nodes);
     Consensus ledger = world.consensus();
-    world.runUntil(() -> world.nowMillis() > 0 && Placement.isSettled(ledger.state()), 60_000);
+    do {
+      world.runFor(1_000);
+    } while (!Placement.isSettled(ledger.state()));
     long id =
         ledger.commit(
             new CatalogCommand.CreateTable(

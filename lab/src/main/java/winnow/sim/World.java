@@ -1,7 +1,6 @@
 package winnow.sim;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
@@ -27,7 +26,7 @@ public final class World {
   private static final long DEFAULT_PATIENCE_MILLIS = 60_000;
 
   /** Something due to happen. */
-  static final class Event {
+  static final class Event implements Comparable<Event> {
     private final long atMicros;
     private final long order;
     private final Runnable action;
@@ -42,12 +41,16 @@ public final class World {
     void cancel() {
       cancelled = true;
     }
+
+    @Override
+    public int compareTo(Event other) {
+      return atMicros != other.atMicros
+          ? Long.compare(atMicros, other.atMicros)
+          : Long.compare(order, other.order);
+    }
   }
 
-  private final PriorityQueue<Event> events =
-      new PriorityQueue<>(
-          Comparator.<Event>comparingLong(event -> event.atMicros)
-              .thenComparingLong(event -> event.order));
+  private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final List<SimNode> nodes = new ArrayList<>();
   private final SplittableRandom random;
   private final Settings settings;

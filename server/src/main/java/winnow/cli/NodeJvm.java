@@ -64,6 +64,7 @@ public final class NodeJvm {
               "-XX:+UseG1GC",
               "-XX:G1HeapRegionSize=8m",
               "-XX:MaxGCPauseMillis=50",
+              "-XX:+UseTransparentHugePages",
               "-XX:ParallelGCThreads=" + Math.min(4, cores),
               "-XX:CICompilerCount=" + Math.clamp(cores / 2, 2, 4),
               "-XX:TrimNativeHeapInterval=5000"));

@@ -17,6 +17,7 @@ import winnow.host.Disk;
 import winnow.host.Host;
 import winnow.host.LocalDisk;
 import winnow.host.Machine;
+import winnow.http.HttpServer;
 import winnow.ledger.Ledger;
 import winnow.net.Addresses;
 import winnow.net.Credentials;
@@ -68,9 +69,8 @@ public final class Node {
               config.founding().isPresent()
                   ? new RaftLedger.Founding(config.founding().getAsInt())
                   : null);
-      // Only while there is no role at all, or a restart would undo a change of password.
-      if (secrets != null && SysTables.roles(ledger.state()).isEmpty()) {
-        WinnowException.await(ledger.propose(Roles.firstAdmin(secrets.firstPassword())));
+      if (secrets != null) {
+        Roles.ensureAdmin(ledger, secrets.firstPassword());
       }
       serve(config, host, ledger, credentials);
       LOG.info("Node {} serves SQL at {}", ledger.self(), config.place().sql());
@@ -92,6 +92,8 @@ public final class Node {
             SysTables.all(ledger, new Health(host, ledger, lag)));
     Sessions sessions = Sessions.start(host, ledger, lag, data.ingest(), engine);
     SslContext tls = credentials == null ? null : credentials.forAcceptingClients();
+    HttpServer.start(
+        host, sessions, Addresses.resolve(config.listenAt(NodeConfig.HTTP_PORT_OFFSET)), tls);
     PgServer.start(host, sessions, Addresses.resolve(config.listen()), tls);
   }
 

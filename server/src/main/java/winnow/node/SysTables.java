@@ -17,6 +17,7 @@ import winnow.ledger.Member;
 import winnow.query.QueryEngine.SystemTable;
 import winnow.row.Field;
 import winnow.row.Table;
+import winnow.session.Roles;
 
 /** The sys schema: the ledger's state as this node has it, which needs no majority. */
 final class SysTables {
@@ -109,20 +110,13 @@ final class SysTables {
             .number("scale", c -> c.field().type().scale())
             .flag("not_null", c -> c.field().notNull() || c.table.key().contains(c.index))
             .number("key_position", c -> c.table.key().indexOf(c.index) + 1),
-        new Listing<>("roles", SysTables::roles)
+        new Listing<>("roles", s -> List.copyOf(Roles.list(s.catalog()).entrySet()))
             .text("name", Map.Entry::getKey)
             .text("rights", Map.Entry::getValue),
         new Listing<KeyMap.Range>("key_ranges", s -> s.keyMap().ranges())
             .number("hash_from", KeyMap.Range::from)
             .number("hash_to", KeyMap.Range::to)
             .text("copies", r -> list(r.copies())));
-  }
-
-  static List<Map.Entry<String, String>> roles(LedgerState state) {
-    return state.catalog().properties().entrySet().stream()
-        .filter(property -> property.getKey().startsWith("role/"))
-        .map(role -> Map.entry(role.getKey().substring(5), role.getValue().split(";", -1)[1]))
-        .toList();
   }
 
   private static List<ColumnRow> columns(LedgerState state) {
