@@ -179,6 +179,21 @@ class JudgingTest {
   }
 
   @Test
+  void aMomentOfFullDiskCostsANodeNoShard() {
+    Court court = new Court(13, 5);
+    long table = court.createTable("t");
+    long version = court.state().keyMap().version();
+    for (int moment = 0; moment < 5; moment++) {
+      court.stream(table, 2300, 5);
+      court.world.member(3).disk().setFull(true);
+      court.stream(table, 1000, 5);
+      court.world.member(3).disk().setFull(false);
+    }
+    court.verifyEveryCopyJudges(table);
+    assertThat(court.state().keyMap().version()).isEqualTo(version);
+  }
+
+  @Test
   void aDroppedTablesKeysLeaveTheDiskAndOthersStay() {
     Court court = new Court(11, 3);
     long kept = court.createTable("kept");

@@ -3,11 +3,16 @@ package winnow.judge;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import winnow.ledger.Cluster;
 import winnow.ledger.KeyMap;
@@ -22,8 +27,8 @@ import winnow.ledger.ShardCommand.Remap;
  * Works out the next key map, as a pure function.
  *
  * <p>While no table has rows it goes straight to the best map. After that a node becomes a copy
- * only by first being a learner and catching up. Lost copies are made up first, then wide ranges
- * are halved, and then copies move to even out zones and load.
+ * only by first being a learner and catching up. Lost copies are made up first, then copies move to
+ * even out zones and load, and then wide ranges are halved.
  */
 public final class Placement {
   /** So that a cluster of one or two nodes still judges on several cores. */
@@ -39,12 +44,17 @@ public final class Placement {
   private final int wantedCopies;
   private final Set<Learner> ready;
   private final Set<Integer> unfit;
-  private final List<Integer> fitNodes = new ArrayList<>();
+  private final Map<Integer, Member> members;
+  private final Set<String> zones = new HashSet<>();
   private final List<Range> ranges = new ArrayList<>();
   private final List<Learner> learners = new ArrayList<>();
 
   /** How much of the hash space each node has, counting what it is learning. */
   private final Map<Integer, Long> loads = new HashMap<>();
+
+  /** The fit nodes, least loaded first. */
+  private final Set<Integer> byLoad =
+      new TreeSet<>(Comparator.<Integer>comparingLong(this::load).thenComparing(node -> node));
 
   private final Map<Integer, Integer> learning = new HashMap<>();
 
@@ -54,7 +64,9 @@ public final class Placement {
     this.wantedCopies = cluster.copies();
     this.ready = ready;
     this.unfit = unfit;
-    cluster.members().keySet().stream().filter(this::isFit).forEach(fitNodes::add);
+    this.members = new HashMap<>(cluster.members());
+    cluster.members().keySet().stream().filter(this::isFit).forEach(byLoad::add);
+    byLoad.forEach(node -> zones.add(member(node).place().zone()));
   }
 
   /** Whether every range has its copies where they should be, and none is on the move. */
@@ -73,7 +85,7 @@ public final class Placement {
   static @Nullable Remap next(LedgerState state, Set<Learner> ready, Set<Integer> unfit) {
     Placement plan = new Placement(state, ready, unfit);
     KeyMap map = state.keyMap();
-    if (plan.fitNodes.isEmpty()) {
+    if (plan.byLoad.isEmpty()) {
       return null;
     }
     if (hasNoRows(state)) {
@@ -96,7 +108,7 @@ public final class Placement {
     for (var segments : state.extents().frozen().values()) {
       rows += segments.values().stream().mapToLong(segment -> segment.rows()).sum();
     }
-    return (int) Math.max(Math.max(MIN_RANGES, fitNodes.size()), rows / MAX_ROWS_PER_RANGE);
+    return (int) Math.max(Math.max(MIN_RANGES, byLoad.size()), rows / MAX_ROWS_PER_RANGE);
   }
 
   private void layOutAfresh() {
@@ -104,7 +116,7 @@ public final class Placement {
     for (int i = 0; i < count; i++) {
       List<Integer> copies = new ArrayList<>();
       for (Integer node;
-          copies.size() < wantedCopies && (node = best(fitNodes, copies)) != null; ) {
+          copies.size() < wantedCopies && (node = best(_ -> true, copies)) != null; ) {
         copies.add(node);
         addLoad(node, 1);
       }
@@ -130,12 +142,13 @@ public final class Placement {
     ranges.forEach(this::makeUp);
     adoptOrphans(map);
     if (learners.isEmpty()) {
+      ranges.forEach(this::balance);
+    }
+    if (learners.isEmpty()) {
       long widest = Math.ceilDiv(KeyMap.HASH_SPACE, wantedRanges());
       ranges.stream().filter(range -> width(range) > widest).forEach(this::split);
     }
-    if (learners.isEmpty()) {
-      ranges.forEach(this::balance);
-    }
+
     learners.sort(
         Comparator.comparingLong(Learner::from)
             .thenComparingLong(Learner::to)
@@ -182,7 +195,8 @@ public final class Placement {
     List<Integer> kept = new ArrayList<>(range.copies());
     kept.removeIf(node -> !isFit(node));
     kept.addAll(nodesOf(learners, range.from(), range.to()));
-    for (Integer node; kept.size() < wantedCopies && (node = best(takers(), kept)) != null; ) {
+    for (Integer node;
+        kept.size() < wantedCopies && (node = best(this::canLearn, kept)) != null; ) {
       kept.add(node);
       enlist(node, range.from(), range.to());
     }
@@ -200,7 +214,7 @@ public final class Placement {
             && nodesOf(learners, old.from(), old.to()).isEmpty()) {
           List<Integer> able = nodesOf(map.learners(), old.from(), old.to());
           able.removeIf(node -> !isFit(node));
-          Integer node = best(able.isEmpty() ? takers() : able, List.of());
+          Integer node = best(able.isEmpty() ? this::canLearn : able::contains, List.of());
           if (node != null) {
             enlist(node, old.from(), old.to());
           }
@@ -220,33 +234,42 @@ public final class Placement {
     }
   }
 
-  /** Adds a learner that would serve better than the worst copy, which leaves when it is ready. */
   private void balance(Range range) {
-    List<Integer> others = new ArrayList<>(range.copies());
-    Integer leaving = worst(others);
-    others.remove(/* element */ leaving);
-    Integer node = best(takers(), others);
-    if (node == null || node.equals(leaving)) {
-      return;
-    }
-    long gain = zoneMates(leaving, others) - zoneMates(node, others);
-    if (gain > 0 || (gain == 0 && load(node) + width(range) * 9 / 8 < load(leaving))) {
-      enlist(node, range.from(), range.to());
-      addLoad(leaving, -width(range));
+    if (!relieve(range, worst(range.copies()))) {
+      relieve(range, Collections.max(range.copies(), Comparator.comparingLong(this::load)));
     }
   }
 
-  /** The candidate with the fewest of these copies in its zone, and then the least load. */
-  private @Nullable Integer best(List<Integer> candidates, List<Integer> copies) {
+  /** Adds a learner if one would serve better than this copy. The worst leaves when it is ready. */
+  private boolean relieve(Range range, int leaving) {
+    List<Integer> others = range.copies().stream().filter(node -> node != leaving).toList();
+    Integer node = best(this::canLearn, others);
+    if (node == null || node == leaving) {
+      return false;
+    }
+    long gain = zoneMates(leaving, others) - zoneMates(node, others);
+    boolean better = gain > 0 || (gain == 0 && load(node) + width(range) * 9 / 8 < load(leaving));
+    if (better) {
+      enlist(node, range.from(), range.to());
+      addLoad(leaving, -width(range));
+    }
+    return better;
+  }
+
+  /**
+   * Of the fit nodes that pass, one with the fewest of these copies in its zone, then least load.
+   */
+  private @Nullable Integer best(IntPredicate passes, List<Integer> copies) {
+    long fewestPossible = zones.stream().mapToLong(zone -> inZone(zone, copies)).min().orElse(0);
     Integer best = null;
-    long bestScore = Long.MAX_VALUE;
-    for (Integer node : candidates) {
-      if (load(node) < bestScore && !copies.contains(node)) {
-        long score = crowding(node, copies);
-        if (score < bestScore) {
-          best = node;
-          bestScore = score;
-        }
+    long fewest = Long.MAX_VALUE;
+    for (Iterator<Integer> nodes = byLoad.iterator();
+        nodes.hasNext() && fewest > fewestPossible; ) {
+      Integer node = nodes.next();
+      long mates = zoneMates(node, copies);
+      if (mates < fewest && !copies.contains(node) && passes.test(node)) {
+        best = node;
+        fewest = mates;
       }
     }
     return best;
@@ -267,16 +290,15 @@ public final class Placement {
   }
 
   private long zoneMates(int node, List<Integer> copies) {
-    String zone = member(node).place().zone();
-    int mates = 0;
-    for (int other : copies) {
-      mates += other != node && member(other).place().zone().equals(zone) ? 1 : 0;
-    }
-    return mates;
+    return inZone(member(node).place().zone(), copies) - (copies.contains(node) ? 1 : 0);
   }
 
-  private List<Integer> takers() {
-    return fitNodes.stream().filter(this::canLearn).toList();
+  private long inZone(String zone, List<Integer> copies) {
+    int count = 0;
+    for (int node : copies) {
+      count += member(node).place().zone().equals(zone) ? 1 : 0;
+    }
+    return count;
   }
 
   private boolean canLearn(int node) {
@@ -312,7 +334,7 @@ public final class Placement {
   }
 
   private Member member(int node) {
-    return requireNonNull(cluster.member(node));
+    return requireNonNull(members.get(node));
   }
 
   private long load(int node) {
@@ -320,7 +342,11 @@ public final class Placement {
   }
 
   private void addLoad(int node, long width) {
+    boolean fit = byLoad.remove(node);
     loads.merge(node, width, Long::sum);
+    if (fit) {
+      byLoad.add(node);
+    }
   }
 
   private static long width(Range range) {

@@ -22,13 +22,16 @@ final class Placer {
   private static final long PERIOD_MILLIS = 250;
   private static final long READY_MILLIS = 1500;
 
-  /** A node that could not keep up is given no shard for this many replacement periods. */
-  private static final int SHUNNED_PERIODS = 20;
+  /**
+   * A node that cannot keep up gets no shard for one replacement period more each time, up to this.
+   */
+  private static final int MAX_SHUNNED_PERIODS = 20;
 
   private final Context context;
   private final Loop loop;
   private final Map<Learner, Long> readyUntilMillis = new HashMap<>();
   private final Map<Integer, Long> shunnedUntilMillis = new HashMap<>();
+  private final Map<Integer, Integer> strikes = new HashMap<>();
   private final Map<Integer, Long> downSinceMillis = new HashMap<>();
 
   /** What the last plan that changed nothing was made from, since planning a large map is slow. */
@@ -52,7 +55,9 @@ final class Placer {
           new Learner(node, range.from(), range.to()), context.now() + READY_MILLIS);
     }
     if (progress.struggling()) {
-      long millis = SHUNNED_PERIODS * context.tuning().replaceAfterMillis();
+      int periods = strikes.merge(node, shunnedUntilMillis.containsKey(node) ? 0 : 1, Integer::sum);
+      long millis =
+          Math.clamp(periods, 1, MAX_SHUNNED_PERIODS) * context.tuning().replaceAfterMillis();
       shunnedUntilMillis.put(node, context.now() + millis);
     }
   }

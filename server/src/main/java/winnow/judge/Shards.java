@@ -29,7 +29,7 @@ final class Shards {
   private static final long LINGER_MILLIS = 10_000;
 
   /** How far a shard was behind the watermark at the last look. */
-  private record Lag(long watermark, long rows) {}
+  private record Lag(long watermark, long rows, boolean losing) {}
 
   private final Context context;
   private final Inbox inbox;
@@ -65,7 +65,7 @@ final class Shards {
     context.loop().every(TICK_MILLIS, this::tick);
     context
         .loop()
-        .every(Math.max(TICK_MILLIS, context.tuning().replaceAfterMillis()), this::weighLags);
+        .every(Math.max(TICK_MILLIS, context.tuning().replaceAfterMillis() / 2), this::weighLags);
   }
 
   /** The open index that has all of a range and has judged the most. Safe from any thread. */
@@ -291,16 +291,20 @@ final class Shards {
     return table <= state.index() && state.catalog().table(table) == null;
   }
 
-  /** A shard struggles if it is a whole period behind, and no nearer than a period ago. */
+  /**
+   * A shard is losing if it is short of the last look's watermark and has not gained. Once may be a
+   * moment's trouble; twice running, it struggles.
+   */
   private void weighLags() {
     Map<HashRange, Lag> latest = new TreeMap<>();
     struggling = false;
     for (Shard shard : shards) {
       if (shard.role() == Role.SERVING) {
-        Lag lag = new Lag(state.watermark(), state.watermark() - shard.next());
+        long rows = state.watermark() - shard.next();
         Lag before = lags.get(shard.name.range());
-        struggling |= before != null && shard.next() < before.watermark && lag.rows >= before.rows;
-        latest.put(shard.name.range(), lag);
+        boolean losing = before != null && shard.next() < before.watermark && rows >= before.rows;
+        struggling |= losing && before != null && before.losing;
+        latest.put(shard.name.range(), new Lag(state.watermark(), rows, losing));
       }
     }
     lags = latest;
