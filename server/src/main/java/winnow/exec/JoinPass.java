@@ -28,6 +28,7 @@ final class JoinPass {
   /** Which left rows matched in earlier passes, if there is more than one. */
   private final @Nullable BitSet matchedLeft;
 
+  private final long rightRowBytes;
   private final boolean last;
   private int leftRows;
 
@@ -48,6 +49,7 @@ final class JoinPass {
             : new Conjunction(plan.residual(), compiler);
     this.residualColumns = plan.residual().columns();
     this.matchedLeft = matchedLeft;
+    this.rightRowBytes = Vectors.rowBytes(table.rows());
     this.last = last;
   }
 
@@ -101,8 +103,8 @@ final class JoinPass {
 
     private @Nullable Batch nextPairs() {
       boolean pairs = plan.kind().yieldsRight();
-      int[] lefts = new int[Vectors.BATCH_ROWS];
-      int[] rights = new int[Vectors.BATCH_ROWS];
+      int[] lefts = new int[Vectors.rowsPerBatch(Vectors.rowBytes(left) + rightRowBytes)];
+      int[] rights = new int[lefts.length];
       int count = 0;
       while (row < cursors.length && count < lefts.length) {
         int right = cursors[row];

@@ -19,6 +19,7 @@ final class Merge implements Batches {
   private final UnaryOperator<Batch> keysOf;
   private final PriorityQueue<Cursor> cursors;
   private boolean started;
+  private int step = Vectors.BATCH_ROWS;
 
   private static final class Cursor {
     final Batches source;
@@ -43,6 +44,7 @@ final class Merge implements Batches {
   private void advance(Batches source) {
     for (Batch batch; (batch = source.next()) != null; ) {
       if (batch.rows() > 0) {
+        step = Math.min(step, Vectors.rowsPerBatch(Vectors.rowBytes(batch)));
         cursors.add(new Cursor(source, batch, keysOf.apply(batch)));
         return;
       }
@@ -58,7 +60,7 @@ final class Merge implements Batches {
     Appender[] out =
         types.stream().map(type -> new Appender(type, Vectors.BATCH_ROWS)).toArray(Appender[]::new);
     int rows = 0;
-    for (; rows < Vectors.BATCH_ROWS && !cursors.isEmpty(); rows++) {
+    for (; rows < step && !cursors.isEmpty(); rows++) {
       Cursor least = cursors.remove();
       for (int column = 0; column < out.length; column++) {
         out[column].add(least.batch.column(column), least.row);

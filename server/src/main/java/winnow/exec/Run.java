@@ -65,6 +65,7 @@ final class Run {
                           compiler,
                           scratch),
                       Streams::of);
+              case Plan.Shuffle shuffle -> open(shuffle.input());
               case Plan.Shared once -> spool(once).read();
             });
   }

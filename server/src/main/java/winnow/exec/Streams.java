@@ -129,24 +129,30 @@ public final class Streams {
 
   /** Rows {@code [0, rows)}, in batches of the usual size. */
   public static Batches ranges(int rows, Range range) {
+    return ranges(rows, Vectors.BATCH_ROWS, range);
+  }
+
+  private static Batches ranges(int rows, int step, Range range) {
     Iterator<Integer> starts =
-        IntStream.iterate(0, from -> from < rows, from -> from + Vectors.BATCH_ROWS).iterator();
+        IntStream.iterate(0, from -> from < rows, from -> from + step).iterator();
     return () -> {
       if (!starts.hasNext()) {
         return null;
       }
       int from = starts.next();
-      return range.rows(from, Math.min(rows, from + Vectors.BATCH_ROWS));
+      return range.rows(from, Math.min(rows, from + step));
     };
   }
 
   /** The chosen rows of a batch, in batches of the usual size. */
   public static Batches gather(Batch batch, int[] rows) {
     return ranges(
-        rows.length, (from, to) -> batch.gather(Arrays.copyOfRange(rows, from, to), to - from));
+        rows.length,
+        Vectors.rowsPerBatch(Vectors.rowBytes(batch)),
+        (from, to) -> batch.gather(Arrays.copyOfRange(rows, from, to), to - from));
   }
 
   public static Batches of(Batch batch) {
-    return ranges(batch.rows(), batch::slice);
+    return ranges(batch.rows(), Vectors.rowsPerBatch(Vectors.rowBytes(batch)), batch::slice);
   }
 }

@@ -27,6 +27,10 @@ public final class Workspace {
     meters.gauge("winnow.exec.spilled.bytes", folder, SpillFolder::writtenBytes);
   }
 
+  public long memoryBytes() {
+    return pool.capacity();
+  }
+
   /** Starts one query's work on this node. It never blocks. */
   public Execution open(Bindings bindings) {
     return new Execution(bindings, new Scratch(pool, folder, spillBytes));

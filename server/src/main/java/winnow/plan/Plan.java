@@ -200,6 +200,17 @@ public sealed interface Plan {
     }
   }
 
+  /**
+   * Moves rows between nodes, into buckets by a hash of their keys. The operators above it run once
+   * for each bucket.
+   */
+  record Shuffle(Plan input, List<Expr> keys) implements Plan {
+    @Override
+    public List<Type> types() {
+      return input.types();
+    }
+  }
+
   default List<Plan> children() {
     List<Plan> children = new ArrayList<>();
     mapChildren(
@@ -249,6 +260,7 @@ public sealed interface Plan {
                   .toList(),
               expr.apply(p.residual));
       case Shared p -> new Shared(p.id, child.apply(p.input));
+      case Shuffle p -> new Shuffle(child.apply(p.input), Expr.map(p.keys, expr));
       case Union p -> new Union(p.inputs.stream().map(child).toList());
       case Window p ->
           new Window(

@@ -94,6 +94,9 @@ final class Branches {
     Appender out = new Appender(type, branchOf.length);
     for (int row = 0; row < branchOf.length; row++) {
       out.add(values[branchOf[row]], row);
+      if (row % 4 == 0 && type.form() == Type.Form.BYTES) {
+        Row.checkBatchBytes(out.build().sizeBytes());
+      }
     }
     return out.build();
   }

@@ -85,6 +85,7 @@ final class Substrings {
       boolean[] nulls = Vectors.anyNull(rows, arguments);
       ColumnBuilder out = new ColumnBuilder(Type.Form.BYTES, rows);
       Cut cut = new Cut();
+      int bytes = 0;
       for (int row = 0; row < rows; row++) {
         if (nulls != null && nulls[row]) {
           out.addNull();
@@ -92,6 +93,7 @@ final class Substrings {
           cut.from = text.offsets()[entries[row]];
           cut.to = text.offsets()[entries[row] + 1];
           cutter.cut(cut, text, entries[row], arguments, row);
+          bytes = Row.checkBatchBytes((long) bytes + cut.to - cut.from);
           out.addBytes(text.data(), cut.from, cut.to - cut.from);
         }
       }

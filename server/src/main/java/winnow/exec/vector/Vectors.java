@@ -25,6 +25,7 @@ public final class Vectors {
   /** Stands in a batch for a column that nobody will read. */
   public static final Column UNREAD = LongColumn.of();
 
+  private static final int BATCH_BYTES = 2 << 20;
   private static final int SHARED_ROWS = 1 << 16;
   private static final int[] ASCENDING = IntStream.range(0, SHARED_ROWS).toArray();
   private static final int[] ZEROS = new int[SHARED_ROWS];
@@ -235,6 +236,21 @@ public final class Vectors {
   /** Columns {@code [from, to)} of a batch. */
   public static Batch columns(Batch batch, int from, int to) {
     return new Batch(batch.rows(), batch.columns().subList(from, to));
+  }
+
+  /** About how many bytes a row takes with its dictionary values written out. */
+  public static long rowBytes(Batch batch) {
+    long bytes = 0;
+    for (Column column : batch.columns()) {
+      Column values = column instanceof DictColumn coded ? coded.dictionary() : column;
+      bytes += values.sizeBytes() / Math.max(1, values.size());
+    }
+    return bytes;
+  }
+
+  /** How many rows of a size go in a batch, for operators that can repeat a row. */
+  public static int rowsPerBatch(long rowBytes) {
+    return Math.clamp(BATCH_BYTES / (1 + rowBytes), 1, BATCH_ROWS);
   }
 
   public static Column slice(Column column, int from, int to) {

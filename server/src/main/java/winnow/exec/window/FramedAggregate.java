@@ -61,7 +61,7 @@ final class FramedAggregate {
     } else {
       fromTree();
     }
-    return calculator.results(0, frames).getFirst().gather(frameOf, frameOf.length);
+    return Vectors.view(calculator.results(0, frames).getFirst(), frameOf, frameOf.length);
   }
 
   private boolean extendsLast(int frame) {

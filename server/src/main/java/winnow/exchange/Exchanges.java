@@ -1,0 +1,44 @@
+package winnow.exchange;
+
+import io.micrometer.core.instrument.Counter;
+import winnow.exec.Execution;
+import winnow.exec.Workspace;
+import winnow.host.Host;
+import winnow.ledger.Ledger;
+import winnow.ledger.LedgerState;
+import winnow.read.Fragment;
+import winnow.read.Reads;
+
+/** A node's part in spreading large joins, aggregates and windows over the cluster. */
+public final class Exchanges {
+  private static final int MAX_DEFAULT_THREADS = 6;
+
+  /** What all of a node's exchanges use. */
+  record Shared(Host host, Ledger ledger, int threads, Counter retries) {}
+
+  private final Shared shared;
+
+  private Exchanges(Shared shared) {
+    this.shared = shared;
+  }
+
+  /** Also starts working for the exchanges of other nodes. */
+  public static Exchanges start(Host host, Ledger ledger, Reads reads, Workspace workspace) {
+    int threads =
+        Math.max(
+            1,
+            host.settings()
+                .getInt("exchange.threads", Math.min(host.cores() / 2, MAX_DEFAULT_THREADS)));
+    new Worker(host, reads, workspace, threads).serve();
+    return new Exchanges(
+        new Shared(host, ledger, threads, host.meters().counter("winnow.exchange.retries")));
+  }
+
+  /**
+   * The rows of a fragment in which every scan lies under a {@link Plan.Shuffle}, and no expression
+   * is volatile. Its first pull starts the work.
+   */
+  public ShuffledRows open(LedgerState state, Fragment fragment, Execution execution) {
+    return new ShuffledRows(shared, state, fragment, execution);
+  }
+}

@@ -1,0 +1,174 @@
+package winnow.exchange;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import winnow.host.Network;
+import winnow.ledger.Cluster;
+import winnow.ledger.Member;
+import winnow.plan.Plan;
+import winnow.read.Fragment;
+import winnow.read.ReadPlan;
+import winnow.read.Shares;
+import winnow.row.BatchCodec;
+import winnow.row.Batches;
+import winnow.row.WinnowException;
+
+/** One attempt at a fragment, on its coordinator: it runs the stages in turn, each on all nodes. */
+final class Job implements AutoCloseable {
+  /** A node that takes this long to say how it is doing is given up, with the whole attempt. */
+  private static final long SILENCE_MILLIS = 3000;
+
+  private static final long KEEP_EVERY_MILLIS = 2000;
+  private static final int MAX_REDUCERS = 32;
+
+  private final Exchanges.Shared shared;
+  private final Network network;
+  private final long id;
+  private final Fragment fragment;
+  private final int bucketCount;
+  private final List<Integer> reducers;
+  private final Map<Integer, List<Integer>> sources = new HashMap<>();
+  private final Set<Integer> involved = new TreeSet<>();
+  private Map<Integer, Step.Status> last = Map.of();
+  private int lastStage;
+  private long keptMillis;
+  private long shuffledRows;
+
+  Job(Exchanges.Shared shared, long id, Fragment fragment, int bucketCount) {
+    this.shared = shared;
+    this.network = shared.host().network();
+    this.id = id;
+    this.fragment = fragment;
+    this.bucketCount = bucketCount;
+    this.reducers = reducers(shared, id);
+    this.keptMillis = shared.host().nowMillis();
+  }
+
+  /** Healthy nodes, and different ones for different jobs in a large cluster. */
+  static List<Integer> reducers(Exchanges.Shared shared, long job) {
+    Cluster cluster = shared.ledger().state().cluster();
+    List<Integer> nodes =
+        new ArrayList<>(
+            cluster.active().stream()
+                .map(Member::id)
+                .filter(node -> cluster.isUp(node) && !shared.host().network().suspects(node))
+                .toList());
+    Collections.rotate(nodes, (int) job);
+    return nodes.isEmpty()
+        ? List.of(shared.ledger().self())
+        : nodes.subList(0, Math.min(MAX_REDUCERS, nodes.size()));
+  }
+
+  /** Runs all stages, for the buckets from one on. */
+  void run(List<Stage> stages, Function<Plan.Scan, ReadPlan> scans, int firstBucket) {
+    for (int number = 0; number < stages.size(); number++) {
+      Stage stage = stages.get(number);
+      Fragment own = new Fragment(stage.plan(), fragment.bindings(), fragment.inputs());
+      Map<Integer, Step.Start> starts = new TreeMap<>();
+      lastStage = number;
+      if (stage.scan() == null) {
+        IntStream.range(stage.keys().isEmpty() ? firstBucket : 0, bucketCount)
+            .boxed()
+            .collect(Collectors.groupingBy(this::reducerOf))
+            .forEach(
+                (node, buckets) ->
+                    starts.put(
+                        node,
+                        new Step.Start(
+                            id,
+                            lastStage,
+                            own,
+                            null,
+                            buckets,
+                            Map.copyOf(sources),
+                            stage.keys(),
+                            bucketCount)));
+      } else {
+        Shares.of(scans.apply(stage.scan()), shared.ledger(), network)
+            .forEach(
+                (node, rows) ->
+                    starts.put(
+                        node,
+                        new Step.Start(
+                            id,
+                            lastStage,
+                            own,
+                            rows,
+                            List.of(),
+                            Map.of(),
+                            stage.keys(),
+                            bucketCount)));
+      }
+      last = complete(starts);
+      sources.put(
+          number,
+          last.entrySet().stream()
+              .filter(status -> status.getValue().rows() > 0)
+              .map(Map.Entry::getKey)
+              .toList());
+      shuffledRows +=
+          stage.keys().isEmpty() ? 0 : last.values().stream().mapToLong(Step.Status::rows).sum();
+    }
+  }
+
+  private int reducerOf(int bucket) {
+    return reducers.get(bucket % reducers.size());
+  }
+
+  private Map<Integer, Step.Status> complete(Map<Integer, Step.Start> starts) {
+    involved.addAll(starts.keySet());
+    Map<Integer, Step.Status> done = new TreeMap<>();
+    Map<Integer, CompletableFuture<Step.Status>> asked = new TreeMap<>();
+    starts.forEach((node, start) -> asked.put(node, network.call(node, start, SILENCE_MILLIS)));
+    while (!asked.isEmpty()) {
+      keep();
+      for (int node : List.copyOf(asked.keySet())) {
+        Step.Status status = WinnowException.await(requireNonNull(asked.remove(node)));
+        if (status.done()) {
+          done.put(node, status);
+        } else {
+          asked.put(node, network.call(node, new Step.Poll(id, lastStage), SILENCE_MILLIS));
+        }
+      }
+    }
+    return done;
+  }
+
+  private void keep() {
+    if (shared.host().nowMillis() - keptMillis >= KEEP_EVERY_MILLIS) {
+      keptMillis = shared.host().nowMillis();
+      involved.forEach(node -> network.send(node, new Step.Keep(id)));
+    }
+  }
+
+  /** One bucket of the last stage's output. */
+  Batches bucket(int bucket) {
+    keep();
+    int node = reducerOf(bucket);
+    Map<Integer, List<byte[]>> small = requireNonNull(last.get(node)).small();
+    return small == null
+        ? new Bucket(network, id, lastStage, bucket, List.of(node))
+        : Batches.of(requireNonNull(small.get(bucket)).stream().map(BatchCodec::decode).toList());
+  }
+
+  long shuffledRows() {
+    return shuffledRows;
+  }
+
+  @Override
+  public void close() {
+    involved.forEach(node -> network.send(node, new Step.Drop(id)));
+  }
+}

@@ -1,0 +1,49 @@
+package winnow.exchange;
+
+import java.util.function.UnaryOperator;
+import winnow.exec.Execution;
+import winnow.exec.vector.Held;
+import winnow.exec.vector.Partitioner;
+import winnow.plan.Expr;
+import winnow.row.Batch;
+
+/** One thread's way into an output. It gathers enough rows to give each bucket a fair block. */
+final class Scatter {
+  private static final int ROWS_PER_BLOCK = 2048;
+  private static final long MAX_HELD_BYTES = 2 << 20;
+
+  private final Output output;
+  private final int buckets;
+  private final UnaryOperator<Batch> keys;
+  private final Partitioner partitioner;
+  private final Held held;
+
+  Scatter(Step.Start stage, Execution execution, Output output) {
+    this.output = output;
+    this.buckets = stage.bucketCount();
+    this.keys = execution.projection(stage.keys());
+    // Operators split again with seeds from 0 up when they spill, so this one must differ.
+    this.partitioner = new Partitioner(Expr.types(stage.keys()), buckets, -1);
+    this.held = new Held(stage.fragment().plan().types());
+  }
+
+  void add(Batch batch) {
+    held.add(batch);
+    if (held.rows() >= buckets * ROWS_PER_BLOCK || held.sizeBytes() >= MAX_HELD_BYTES) {
+      flush();
+    }
+  }
+
+  void flush() {
+    if (held.rows() == 0) {
+      return;
+    }
+    Batch all = held.take();
+    int[][] rows = partitioner.split(keys.apply(all));
+    for (int bucket = 0; bucket < buckets; bucket++) {
+      if (rows[bucket].length > 0) {
+        output.add(bucket, all.gather(rows[bucket], rows[bucket].length));
+      }
+    }
+  }
+}

@@ -1,0 +1,158 @@
+package winnow.exchange;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import winnow.exec.Execution;
+import winnow.exec.Streams;
+import winnow.exec.memory.Reservation;
+import winnow.host.Network;
+import winnow.plan.Plan;
+import winnow.read.Read;
+import winnow.read.Reads;
+import winnow.row.Batch;
+import winnow.row.Batches;
+import winnow.row.SqlState;
+import winnow.row.WinnowException;
+
+/** One node's share of one stage, which several threads work on together. */
+final class Share {
+  /** What a thread holds of blocks on their way in and out. */
+  private static final long BUFFER_BYTES = 4 << 20;
+
+  private final long bufferBytes;
+  private final Step.Start stage;
+  private final Execution execution;
+  private final Network network;
+  private final Output output;
+  private final CompletableFuture<Step.Status> result = new CompletableFuture<>();
+  private final @Nullable Read read;
+  private final Queue<Integer> buckets;
+  private final ReentrantLock pulling = new ReentrantLock();
+  private final Deque<Batch> pulled = new ArrayDeque<>();
+  private final Set<Thread> running = new HashSet<>();
+  private int unfinished;
+
+  Share(Step.Start stage, Execution execution, Network network, Reads reads, long poolBytes) {
+    this.bufferBytes = Math.min(BUFFER_BYTES, poolBytes / 64);
+    this.stage = stage;
+    this.execution = execution;
+    this.network = network;
+    this.output = new Output(stage.bucketCount(), execution.scratch(), poolBytes / 6);
+    this.read = stage.rows() == null ? null : reads.open(stage.rows(), stage.fragment());
+    this.buckets = new LinkedBlockingQueue<>(stage.buckets());
+  }
+
+  synchronized void start(Executor threads, int count) {
+    unfinished = read == null ? Math.clamp(stage.buckets().size(), 1, count) : count;
+    for (int i = unfinished; i > 0; i--) {
+      threads.execute(this::work);
+    }
+  }
+
+  CompletableFuture<Step.Status> result() {
+    return result;
+  }
+
+  Output output() {
+    return output;
+  }
+
+  private void work() {
+    try (Reservation buffers = execution.scratch().reserve()) {
+      if (enter()) {
+        produce(buffers);
+        if (isLastToFinish()) {
+          result.complete(
+              new Step.Status(
+                  true,
+                  output.rows(),
+                  stage.keys().isEmpty() ? output.ifSmall(stage.buckets()) : null));
+        }
+      }
+    } catch (RuntimeException | StackOverflowError failure) {
+      fail(WinnowException.of(failure));
+    } catch (OutOfMemoryError exhausted) {
+      fail(
+          new WinnowException(
+              SqlState.OUT_OF_MEMORY, "out of memory in an exchange", null, exhausted));
+    } finally {
+      leave();
+    }
+  }
+
+  private synchronized boolean enter() {
+    return !result.isDone() && running.add(Thread.currentThread());
+  }
+
+  private synchronized boolean isLastToFinish() {
+    return --unfinished == 0;
+  }
+
+  private synchronized void leave() {
+    running.remove(Thread.currentThread());
+  }
+
+  private void produce(Reservation buffers) {
+    buffers.require(bufferBytes, "a shuffle");
+    Scatter scatter = new Scatter(stage, execution, output);
+    if (read != null) {
+      Streams.drain(() -> pull(read), scatter::add);
+    }
+    for (Integer next; (next = buckets.poll()) != null; ) {
+      int bucket = next;
+      Batches rows =
+          execution.run(stage.fragment().plan(), leaf -> open((Plan.Input) leaf, bucket));
+      Streams.drain(
+          rows, stage.keys().isEmpty() ? batch -> output.add(bucket, batch) : scatter::add);
+    }
+    scatter.flush();
+  }
+
+  private @Nullable Batch pull(Read source) {
+    pulling.lock();
+    try {
+      while (pulled.isEmpty()) {
+        Optional<List<Batch>> page = WinnowException.await(source.next());
+        if (page.isEmpty()) {
+          return null;
+        }
+        pulled.addAll(page.get());
+      }
+      return pulled.remove();
+    } finally {
+      pulling.unlock();
+    }
+  }
+
+  private Batches open(Plan.Input input, int bucket) {
+    if (input.id() >= 0) {
+      return Batches.of(stage.fragment().inputs().get(input.id()));
+    }
+    int source = Stage.inputId(input.id());
+    return new Bucket(
+        network, stage.job(), source, bucket, requireNonNull(stage.sources().get(source)));
+  }
+
+  /** Ends the work, unless it has ended. */
+  void fail(WinnowException cause) {
+    result.completeExceptionally(cause);
+    if (read != null) {
+      read.close();
+    }
+    synchronized (this) {
+      running.forEach(Thread::interrupt);
+    }
+  }
+}

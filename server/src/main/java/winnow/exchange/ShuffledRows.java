@@ -1,0 +1,148 @@
+package winnow.exchange;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import winnow.exec.Execution;
+import winnow.exec.Spool;
+import winnow.exec.Streams;
+import winnow.ledger.LedgerState;
+import winnow.plan.Expr;
+import winnow.plan.Plan;
+import winnow.read.Fragment;
+import winnow.read.ReadPlan;
+import winnow.row.Batch;
+import winnow.row.Batches;
+import winnow.row.SqlState;
+import winnow.row.WinnowException;
+
+/**
+ * The rows of a fragment that has shuffles.
+ *
+ * <p>At one watermark, the rows of each bucket of the result are fixed, though not their order. So
+ * a bucket is taken whole before any of it is passed on, and after a failure a new job computes
+ * just the buckets that have not been taken. No row is repeated and none is missed.
+ */
+public final class ShuffledRows implements Batches {
+  private static final int MAX_FAILURES_IN_A_ROW = 4;
+  private static final long RETRY_PAUSE_MILLIS = 200;
+  private static final long ROWS_PER_BUCKET = 400_000;
+  private static final int MAX_BUCKETS = 256;
+
+  private final Exchanges.Shared shared;
+  private final LedgerState state;
+  private final Fragment fragment;
+  private final Execution execution;
+  private final List<Stage> stages;
+  private final Batches rows = Streams.chain(this::nextBucket);
+  private @Nullable Job job;
+  private int bucketCount;
+  private int taken;
+  private int retries;
+  private long shuffledRows;
+
+  ShuffledRows(Exchanges.Shared shared, LedgerState state, Fragment fragment, Execution execution) {
+    this.shared = shared;
+    this.state = state;
+    this.fragment = fragment;
+    this.execution = execution;
+    this.stages = Stage.of(fragment.plan());
+  }
+
+  public Plan plan() {
+    return fragment.plan();
+  }
+
+  /** What it has done so far, for EXPLAIN ANALYZE. */
+  public String progress() {
+    return "Buckets: %d, rows shuffled: %d, retries: %d"
+        .formatted(bucketCount, shuffledRows, retries);
+  }
+
+  @Override
+  public @Nullable Batch next() {
+    return rows.next();
+  }
+
+  private ReadPlan rowsOf(Plan.Scan scan) {
+    return ReadPlan.of(state, 0, fragment.bindings().watermark(), scan);
+  }
+
+  /** Enough for every thread, and for a bucket of a whole table to fit in memory. */
+  private int chooseBucketCount() {
+    long most =
+        stages.stream()
+            .map(Stage::scan)
+            .filter(scan -> scan != null && scan.filter().equals(Expr.Literal.TRUE))
+            .mapToLong(scan -> rowsOf(requireNonNull(scan)).rows())
+            .max()
+            .orElse(0);
+    long threads = (long) Job.reducers(shared, 0).size() * shared.threads();
+    return Math.clamp(
+        Math.ceilDiv(most, ROWS_PER_BUCKET * threads) * threads,
+        (int) Math.min(threads, MAX_BUCKETS),
+        MAX_BUCKETS);
+  }
+
+  private @Nullable Batches nextBucket() {
+    bucketCount = bucketCount == 0 ? chooseBucketCount() : bucketCount;
+    for (int failures = 1; taken < bucketCount; failures++) {
+      Spool whole = new Spool(fragment.plan().types(), execution.scratch());
+      try {
+        int end = hasMiddleStage() ? bucketCount : taken + 1;
+        for (int bucket = taken; bucket < end; bucket++) {
+          Streams.drain(finishedJob().bucket(bucket), whole::add);
+        }
+        taken = end;
+        return Streams.closing(whole.read(), whole::close);
+      } catch (WinnowException failure) {
+        whole.close();
+        dropJob();
+        if (!failure.state().equals(SqlState.UNAVAILABLE) || failures == MAX_FAILURES_IN_A_ROW) {
+          throw failure;
+        }
+        retries++;
+        shared.retries().increment();
+        WinnowException.await(
+            new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, RETRY_PAUSE_MILLIS, TimeUnit.MILLISECONDS));
+      }
+    }
+    dropJob();
+    return null;
+  }
+
+  /**
+   * A middle stage may break ties or round floats differently each time, and so send a row to
+   * another bucket. Then all buckets have to come from one job.
+   */
+  private boolean hasMiddleStage() {
+    return stages.stream().anyMatch(stage -> stage.scan() == null && !stage.keys().isEmpty());
+  }
+
+  private Job finishedJob() {
+    if (job == null) {
+      job = new Job(shared, ThreadLocalRandom.current().nextLong(), fragment, bucketCount);
+      job.run(stages, this::rowsOf, taken);
+      shuffledRows += job.shuffledRows();
+    }
+    return job;
+  }
+
+  private void dropJob() {
+    if (job != null) {
+      job.close();
+      job = null;
+    }
+  }
+
+  @Override
+  public void close() {
+    rows.close();
+    dropJob();
+  }
+}

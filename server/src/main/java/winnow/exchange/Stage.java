@@ -1,0 +1,50 @@
+package winnow.exchange;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import winnow.plan.Expr;
+import winnow.plan.Plan;
+
+/**
+ * The operators of a fragment between two shuffles.
+ *
+ * @param keys what its output is shuffled by; none for the last stage
+ */
+record Stage(Plan plan, List<Expr> keys, Plan.@Nullable Scan scan) {
+  /** A plan's stages, each after those that it reads. */
+  static List<Stage> of(Plan plan) {
+    List<Stage> stages = new ArrayList<>();
+    add(plan, List.of(), stages);
+    return stages;
+  }
+
+  private static void add(Plan plan, List<Expr> keys, List<Stage> stages) {
+    Plan own = cut(plan, stages);
+    stages.add(new Stage(own, keys, scanOf(own)));
+  }
+
+  private static Plan cut(Plan plan, List<Stage> stages) {
+    if (plan instanceof Plan.Shuffle shuffle) {
+      add(shuffle.input(), shuffle.keys(), stages);
+      return new Plan.Input(inputId(stages.size() - 1), shuffle.types());
+    }
+    return plan.mapChildren(child -> cut(child, stages));
+  }
+
+  private static Plan.@Nullable Scan scanOf(Plan plan) {
+    return plan instanceof Plan.Scan scan
+        ? scan
+        : plan.children().stream()
+            .map(Stage::scanOf)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
+  }
+
+  /** Stages are inputs with negative ids, beside a fragment's own. This is its own inverse. */
+  static int inputId(int stage) {
+    return -1 - stage;
+  }
+}

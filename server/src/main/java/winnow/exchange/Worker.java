@@ -1,0 +1,147 @@
+package winnow.exchange;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import winnow.exec.Execution;
+import winnow.exec.Workspace;
+import winnow.host.Host;
+import winnow.host.Loop;
+import winnow.host.Network;
+import winnow.read.Reads;
+import winnow.row.SqlState;
+import winnow.row.WinnowException;
+
+/** A node's part in anyone's exchanges: it runs its shares of stages, and serves their output. */
+final class Worker {
+  static final long POLL_MILLIS = 250;
+  private static final long LEASE_MILLIS = 20_000;
+  private static final int MAX_JOBS = 256;
+
+  private final Host host;
+  private final Reads reads;
+  private final Workspace workspace;
+  private final Loop loop;
+  private final int threads;
+
+  /** Shares block on the network, so they cannot run on loops. */
+  private final ExecutorService pool =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("exchange-", 0).factory());
+
+  private final Map<Long, Job> jobs = new HashMap<>();
+  private int busyShares;
+
+  private static final class Job {
+    final Execution execution;
+    final Map<Integer, Share> shares = new HashMap<>();
+    long heardMillis;
+
+    Job(Execution execution) {
+      this.execution = execution;
+    }
+  }
+
+  Worker(Host host, Reads reads, Workspace workspace, int threads) {
+    this.host = host;
+    this.reads = reads;
+    this.workspace = workspace;
+    this.threads = threads;
+    this.loop = host.loop("exchange");
+  }
+
+  void serve() {
+    Network network = host.network();
+    network.serve(Step.Start.class, loop, (_, stage) -> statusSoon(start(stage)));
+    network.serve(Step.Poll.class, loop, (_, poll) -> statusSoon(share(poll.job(), poll.stage())));
+    network.serve(Step.Fetch.class, loop, (_, fetch) -> fetch(fetch));
+    network.listen(Step.Keep.class, loop, (_, keep) -> heardOf(keep.job()));
+    network.listen(Step.Drop.class, loop, (_, drop) -> drop(drop.job()));
+  }
+
+  private Share start(Step.Start stage) {
+    if (!jobs.containsKey(stage.job())) {
+      if (jobs.size() >= MAX_JOBS) {
+        throw new WinnowException(
+            new SqlState("53000"),
+            "too many large queries are running at once",
+            "Try again later.");
+      }
+      jobs.put(stage.job(), new Job(workspace.open(stage.fragment().bindings())));
+      loop.after(LEASE_MILLIS, () -> expire(stage.job()));
+    }
+    Job job = requireNonNull(heardOf(stage.job()));
+    return job.shares.computeIfAbsent(
+        stage.stage(),
+        _ -> {
+          Share share =
+              new Share(stage, job.execution, host.network(), reads, workspace.memoryBytes());
+          // On a busy node, more threads would only add to the memory in use.
+          share.start(pool, Math.max(1, threads / ++busyShares));
+          share.result().whenCompleteAsync((_, _) -> busyShares--, loop);
+          return share;
+        });
+  }
+
+  private @Nullable Job heardOf(long id) {
+    Job job = jobs.get(id);
+    if (job != null) {
+      job.heardMillis = host.nowMillis();
+    }
+    return job;
+  }
+
+  private Share share(long id, int stage) {
+    Job job = heardOf(id);
+    Share share = job == null ? null : job.shares.get(stage);
+    if (share == null) {
+      throw lost();
+    }
+    return share;
+  }
+
+  /** Missing output is never read as empty. */
+  private static WinnowException lost() {
+    return new WinnowException(
+        SqlState.UNAVAILABLE, "a node no longer has its part of the query", "Try again.");
+  }
+
+  private CompletableFuture<Step.Status> statusSoon(Share share) {
+    CompletableFuture<Step.Status> status = share.result().copy();
+    Loop.Timer timer =
+        loop.after(POLL_MILLIS, () -> status.complete(new Step.Status(false, 0, null)));
+    status.whenCompleteAsync((_, _) -> timer.cancel(), loop);
+    return status;
+  }
+
+  private CompletableFuture<Step.Blocks> fetch(Step.Fetch fetch) {
+    Share share = share(fetch.job(), fetch.stage());
+    if (share.result().state() != Future.State.SUCCESS) {
+      throw lost();
+    }
+    return CompletableFuture.supplyAsync(
+        () -> share.output().read(fetch.bucket(), fetch.from()), pool);
+  }
+
+  private void expire(long id) {
+    Job job = jobs.get(id);
+    if (job != null && host.nowMillis() - job.heardMillis < LEASE_MILLIS) {
+      loop.after(LEASE_MILLIS / 4, () -> expire(id));
+    } else {
+      drop(id);
+    }
+  }
+
+  private void drop(long id) {
+    Job job = jobs.remove(id);
+    if (job != null) {
+      job.shares.values().forEach(share -> share.fail(lost()));
+      job.execution.close();
+    }
+  }
+}
