@@ -85,10 +85,14 @@ final class CellConverter {
       }
       offsets[row + 1] = size;
     }
-    byte[] data = new byte[offsets[rows]];
+    byte[] data = new byte[offsets[rows] + Long.BYTES];
     for (int row = 0, cell = column; row < rows; row++, cell += width) {
-      if (starts[cell] != Cells.NULL) {
-        System.arraycopy(bytes, starts[cell], data, offsets[row], offsets[row + 1] - offsets[row]);
+      int length = offsets[row + 1] - offsets[row];
+      if (length > Long.BYTES) {
+        System.arraycopy(bytes, starts[cell], data, offsets[row], length);
+      } else if (length > 0) {
+        // Both arrays have room for a whole word, and the next value overwrites the excess.
+        Bytes.setLong(data, offsets[row], Bytes.getLong(bytes, starts[cell]));
       }
     }
     return new BytesColumn(data, offsets, nulls, rows);

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import winnow.row.Batch;
 import winnow.row.Field;
+import winnow.row.Kind;
 import winnow.value.ByteSink;
 import winnow.value.ValueWriter;
 
@@ -20,6 +21,7 @@ public final class CopyWriter {
   private final boolean csv;
   private final byte[] nullText;
   private final boolean[] forceQuote;
+  private final boolean[] alwaysBare;
   private final boolean[] special = new boolean[256];
   private final RowWriter values;
 
@@ -39,6 +41,15 @@ public final class CopyWriter {
     special[csv ? options.quote() : '\\'] = true;
     for (int c = '\b'; c <= '\r'; c++) {
       special[c] |= !csv || CopyOptions.isLineEnd(c);
+    }
+    boolean usual =
+        ",;|\t".indexOf(options.delimiter()) >= 0
+            && options.quote() == '"'
+            && (nullText.length == 0 || !csv);
+    alwaysBare = new boolean[names.size()];
+    for (int column = 0; column < alwaysBare.length; column++) {
+      Kind kind = fields.get(column).type().kind();
+      alwaysBare[column] = usual && !forceQuote[column] && !kind.isText() && kind != Kind.BYTEA;
     }
   }
 
@@ -72,7 +83,9 @@ public final class CopyWriter {
       } else {
         int start = out.size();
         values.writers()[column].write(batch.column(column), row, out);
-        protect(start, forceQuote[column], out);
+        if (!alwaysBare[column]) {
+          protect(start, forceQuote[column], out);
+        }
       }
       endValue(column, out);
     }

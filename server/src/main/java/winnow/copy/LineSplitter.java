@@ -12,7 +12,7 @@ import winnow.row.WinnowException;
 import winnow.value.Bytes;
 
 /**
- * Splits CSV and PostgreSQL's text format. A row with nothing to undo is scanned eight bytes at a
+ * Splits CSV and PostgreSQL's text format. A row with nothing to undo is scanned 64 bytes at a
  * time; any other is first measured and then decoded, byte by byte.
  */
 final class LineSplitter implements Splitter {
@@ -21,6 +21,7 @@ final class LineSplitter implements Splitter {
   private static final long ONES = 0x0101010101010101L;
   private static final long HIGH_BITS = 0x8080808080808080L;
   private static final long LOW_BITS = ~HIGH_BITS;
+  private static final long GATHER_HIGH_BITS = 0x0002040810204081L;
   private static final int INCOMPLETE = -1;
 
   private final List<String> columns;
@@ -34,6 +35,9 @@ final class LineSplitter implements Splitter {
   private final boolean forced;
   private long line;
   private boolean ended;
+
+  /** The bytes that {@link #marks} has looked at, or-ed together. */
+  private long seen;
 
   /** Left by {@link #measure}: the row's values, its lines, and where the next row begins. */
   private int values;
@@ -64,6 +68,7 @@ final class LineSplitter implements Splitter {
 
   @Override
   public int split(byte[] bytes, int from, int to, boolean last, Cells cells) {
+    seen = 0;
     int at = from;
     while (at < to && cells.makeRoom()) {
       int next = forced || ended || bytes[at] == '\\' ? INCOMPLETE : plainRow(bytes, at, to, cells);
@@ -75,6 +80,7 @@ final class LineSplitter implements Splitter {
       }
       at = next;
     }
+    cells.ascii &= (seen & HIGH_BITS) == 0;
     return at;
   }
 
@@ -103,27 +109,17 @@ final class LineSplitter implements Splitter {
     int[] ends = cells.ends;
     int cell = cells.rows * cells.width;
     int lastCell = cell + cells.width - 1;
-    long delimiters = ONES * delimiter;
-    long specials = ONES * (csv ? quote : escape);
+    byte special = csv ? quote : escape;
     int start = from;
     int marksInValue = 0;
-    long seen = 0;
-    for (int at = from; at < to; at += Long.BYTES) {
-      long word = (long) WORDS.get(bytes, at);
-      seen |= word;
-      long low = word & LOW_BITS;
-      // Each sum carries into a byte's high bit unless the byte is the one sought, or a control.
-      long ordinary =
-          ((low ^ delimiters) + LOW_BITS)
-              & ((low ^ specials) + LOW_BITS)
-              & (low + ONES * (0x80 - '\r' - 1));
-      for (long found = ~(ordinary | word) & HIGH_BITS; found != 0; found &= found - 1) {
-        int stop = at + (Long.numberOfTrailingZeros(found) >>> 3);
+    for (int at = from; at < to; at += Long.SIZE) {
+      for (long found = marks(bytes, at, special); found != 0; found &= found - 1) {
+        int stop = at + Long.numberOfTrailingZeros(found);
         byte c = bytes[stop];
         if (stop >= to) {
           return INCOMPLETE;
         }
-        if (c == (byte) specials) {
+        if (c == special) {
           marksInValue++;
           continue;
         }
@@ -152,7 +148,6 @@ final class LineSplitter implements Splitter {
           ends[cell]--;
         }
         if (cell++ == lastCell) {
-          cells.ascii &= (seen & HIGH_BITS) == 0;
           cells.lines[cells.rows++] = line++;
           return next;
         }
@@ -161,6 +156,27 @@ final class LineSplitter implements Splitter {
       }
     }
     return INCOMPLETE;
+  }
+
+  /** A bit for each of 64 bytes that is a delimiter, the special byte or a control character. */
+  private long marks(byte[] bytes, int from, byte special) {
+    long delimiters = ONES * delimiter;
+    long specials = ONES * special;
+    long marks = 0;
+    long all = 0;
+    for (int at = 0; at < Long.SIZE; at += Long.BYTES) {
+      long word = (long) WORDS.get(bytes, from + at);
+      all |= word;
+      long low = word & LOW_BITS;
+      // Each sum carries into a byte's high bit unless the byte is the one sought.
+      long ordinary =
+          ((low ^ delimiters) + LOW_BITS)
+              & ((low ^ specials) + LOW_BITS)
+              & (low + ONES * (0x80 - '\r' - 1));
+      marks |= (((~(ordinary | word) & HIGH_BITS) * GATHER_HIGH_BITS) >>> 56) << at;
+    }
+    seen |= all;
+    return marks;
   }
 
   private boolean isSimplyQuoted(byte[] bytes, int from, int to) {

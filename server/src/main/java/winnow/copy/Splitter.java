@@ -7,7 +7,7 @@ interface Splitter {
   SqlState BAD_FORMAT = new SqlState("22P04");
 
   /** How many readable bytes, of any value, must follow the input in its buffer. */
-  int SLACK_BYTES = Long.BYTES;
+  int SLACK_BYTES = Long.SIZE;
 
   /**
    * Adds whole rows to the cells, undoing quotes and escapes in place. It stops before a malformed

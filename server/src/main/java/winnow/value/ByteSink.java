@@ -68,18 +68,20 @@ public final class ByteSink {
     if (value < 0) {
       put('-');
     }
-    // Negative, because the smallest long has no positive twin.
-    long rest = value < 0 ? value : -value;
-    int digits = 1;
-    for (long bound = -10; digits < 19 && rest <= bound; bound *= 10) {
-      digits++;
+    long higher = Math.abs(value / Digits.WORD_BOUND);
+    if (higher == 0 && minDigits <= Long.BYTES) {
+      putDigits(Math.abs(value), minDigits);
+    } else {
+      putDecimal(higher, Math.max(1, minDigits - Long.BYTES));
+      putDigits(Math.abs(value % Digits.WORD_BOUND), Long.BYTES);
     }
-    int start = extend(Math.max(digits, minDigits));
-    for (int at = size - 1; at >= start; at--) {
-      long higher = rest / 10;
-      bytes[at] = (byte) ('0' + higher * 10 - rest);
-      rest = higher;
-    }
+  }
+
+  private void putDigits(long value, int minDigits) {
+    long characters = Digits.characters(value);
+    int unused = Long.BYTES - Math.max(minDigits, Digits.significant(characters));
+    putLong(characters << (Byte.SIZE * unused));
+    size -= unused;
   }
 
   public byte[] toBytes() {

@@ -38,7 +38,7 @@ public final class Bytes {
     INTS.set(bytes, at, value);
   }
 
-  static void setLong(byte[] bytes, int at, long value) {
+  public static void setLong(byte[] bytes, int at, long value) {
     LONGS.set(bytes, at, value);
   }
 

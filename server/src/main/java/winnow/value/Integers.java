@@ -25,16 +25,9 @@ final class Integers {
 
   private static long parse(Kind kind, byte[] bytes, int from, int to) {
     int first = from < to && bytes[from] == '-' ? from + 1 : from;
-    if (first == to || to - first > Type.MAX_LONG_DIGITS) {
+    long value = Digits.parse(bytes, first, to);
+    if (value == Digits.INVALID) {
       return parseAnyForm(kind, bytes, from, to);
-    }
-    long value = 0;
-    for (int at = first; at < to; at++) {
-      int digit = bytes[at] - '0';
-      if (digit < 0 || digit > 9) {
-        return parseAnyForm(kind, bytes, from, to);
-      }
-      value = value * 10 + digit;
     }
     return first == from ? value : -value;
   }

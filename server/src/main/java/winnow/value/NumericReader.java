@@ -47,24 +47,24 @@ final class NumericReader implements ValueReader {
   /** The unscaled value of digits that fit without rounding, else UNUSUAL. */
   private long plain(byte[] bytes, int from, int to) {
     int first = from < to && bytes[from] == '-' ? from + 1 : from;
-    int point = -1;
-    long value = 0;
-    for (int at = first; at < to; at++) {
-      int digit = bytes[at] - '0';
-      if (digit >= 0 && digit <= 9) {
-        value = value * 10 + digit;
-      } else if (digit == '.' - '0' && point < 0) {
-        point = at;
-      } else {
-        return UNUSUAL;
+    int point = to - scale - 1;
+    if (point < first || bytes[point] != '.') {
+      point = first;
+      while (point < to && bytes[point] != '.') {
+        point++;
       }
     }
-    int digits = point < 0 ? to - first : to - first - 1;
-    int missing = point < 0 ? scale : scale - (to - point - 1);
-    if (digits == 0 || missing < 0 || digits + missing > Type.MAX_LONG_DIGITS) {
+    int decimals = Math.max(0, to - point - 1);
+    if (decimals > scale || point - first + scale > Type.MAX_LONG_DIGITS) {
       return UNUSUAL;
     }
-    value *= Numerics.powerOfTen(missing);
+    long whole = Digits.parse(bytes, first, point);
+    long fraction = decimals == 0 ? 0 : Digits.parse(bytes, point + 1, to);
+    if ((whole | fraction) < 0) {
+      return UNUSUAL;
+    }
+    long value =
+        whole * Numerics.powerOfTen(scale) + fraction * Numerics.powerOfTen(scale - decimals);
     return value >= bound ? UNUSUAL : first == from ? value : -value;
   }
 

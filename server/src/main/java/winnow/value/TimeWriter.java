@@ -48,8 +48,8 @@ final class TimeWriter implements ValueWriter {
   static void writeClock(long micros, ByteSink out) {
     long seconds = Math.abs(micros / Times.MICROS_PER_SECOND);
     out.putDecimal(seconds / 3600, 2);
-    writePart(':', seconds / 60 % 60, out);
-    writePart(':', seconds % 60, out);
+    writePart(':', (int) (seconds / 60 % 60), out);
+    writePart(':', (int) (seconds % 60), out);
     long fraction = Math.abs(micros % Times.MICROS_PER_SECOND);
     if (fraction != 0) {
       int digits = 6;
@@ -72,8 +72,8 @@ final class TimeWriter implements ValueWriter {
     }
   }
 
-  private static void writePart(char separator, long twoDigits, ByteSink out) {
+  private static void writePart(char separator, int twoDigits, ByteSink out) {
     out.put(separator);
-    out.putDecimal(twoDigits, 2);
+    out.putShort((twoDigits / 10) << Byte.SIZE | twoDigits % 10 | 0x3030);
   }
 }

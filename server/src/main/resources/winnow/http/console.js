@@ -135,7 +135,10 @@ function showNodes(nodes) {
       plain(`${node.id}${node.self ? " (this)" : ""}`),
       plain(node.sql),
       plain(node.zone),
-      { value: fault || (node.phase === "active" ? "up" : "draining"), style: fault ? "bad" : "good" },
+      {
+        value: fault || (node.phase === "active" ? "up" : "draining"),
+        style: fault ? "bad" : "good",
+      },
       plain(node.leader ? "leader" : node.voter ? "voter" : "follower"),
       count(node.rows_held),
     ];
@@ -172,7 +175,11 @@ async function showStatus() {
     showNodes(nodes);
     showTables(tables);
   } catch (failure) {
-    say("state", `This node does not answer, so these figures are old: ${messageOf(failure)}`, "bad");
+    say(
+      "state",
+      `This node does not answer, so these figures are old: ${messageOf(failure)}`,
+      "bad",
+    );
   }
 }
 
@@ -189,13 +196,20 @@ async function findResends(name) {
     `SELECT _seq, _winner_seq, * FROM excluded.${table} WHERE _seq >= ${since?.seq ?? 0}` +
       ` AND _differs ORDER BY 1 DESC LIMIT ${SHOWN_RESENDS}`,
   );
-  const columns = Object.keys(losers[0] ?? {}).filter((c) => !/^_(seq|winner_seq|differs)$/.test(c));
+  const columns = Object.keys(losers[0] ?? {}).filter(
+    (c) => !/^_(seq|winner_seq|differs)$/.test(c),
+  );
   const pairs = await Promise.all(
     losers.map(async (loser) => {
-      const [winner = {}] = await records(`SELECT * FROM raw.${table} WHERE _seq = ${loser._winner_seq}`);
+      const [winner = {}] = await records(
+        `SELECT * FROM raw.${table} WHERE _seq = ${loser._winner_seq}`,
+      );
       /** @param {Record<string, Value>} row */
       const cells = (row) =>
-        columns.map((c) => ({ value: row[c] ?? null, style: winner[c] === loser[c] ? "" : "differs" }));
+        columns.map((c) => ({
+          value: row[c] ?? null,
+          style: winner[c] === loser[c] ? "" : "differs",
+        }));
       return [
         [{ value: "winner", style: "good" }, count(loser._winner_seq), ...cells(winner)],
         [{ value: "resend", style: "bad" }, count(loser._seq), ...cells(loser)],
@@ -214,7 +228,11 @@ async function showResends() {
     if (choice.value !== name) return;
     showTable("resends", headings, rows);
     const found = rows.length === 0 ? "None" : "The newest";
-    say("resends-note", `${found} among the last ${grouped(RECENT_DUPLICATES)} duplicates.`, "note");
+    say(
+      "resends-note",
+      `${found} among the last ${grouped(RECENT_DUPLICATES)} duplicates.`,
+      "note",
+    );
   } catch (failure) {
     showTable("resends", [], []);
     say("resends-note", messageOf(failure), "note bad");

@@ -67,6 +67,25 @@ class ValueTest {
   }
 
   @Test
+  void readsAndWritesDigitsAnywhereInABuffer() {
+    Random random = new Random(4);
+    for (int i = 0; i < 300_000; i++) {
+      long value = i < 20_000 ? i * 10_001L : random.nextLong() >> random.nextInt(64);
+      ByteSink out = new ByteSink(0);
+      out.putText("9".repeat(random.nextInt(10)));
+      int from = out.size();
+      out.putDecimal(value, 1);
+      assertThat(out.toString().substring(from)).isEqualTo(Long.toString(value));
+      byte[] bytes = out.toBytes();
+      int first = value < 0 ? from + 1 : from;
+      assertThat(Digits.parse(bytes, first, bytes.length))
+          .isEqualTo(bytes.length - first > 18 ? Digits.INVALID : Math.abs(value));
+      bytes[random.nextInt(first, bytes.length)] = (byte) ('9' + 1 + random.nextInt(246));
+      assertThat(Digits.parse(bytes, first, bytes.length)).isEqualTo(Digits.INVALID);
+    }
+  }
+
+  @Test
   void roundsNumericsTheSameFromTextAndBinary() {
     Random random = new Random(1);
     for (int i = 0; i < 50_000; i++) {
