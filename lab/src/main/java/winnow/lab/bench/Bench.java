@@ -5,6 +5,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import winnow.lab.index.IndexBench;
 import winnow.lab.peers.Peers;
+import winnow.lab.peers.Shapes;
 
 /** {@code winnow bench}. */
 @Command(
@@ -18,7 +19,13 @@ import winnow.lab.peers.Peers;
       "  winnow bench --rate 0 --readers 0 --way binary",
       "  winnow bench --rows 50M --rate 1M --disturb kill_leader"
     },
-    subcommands = {ReportsBench.class, LookupsBench.class, Peers.class, IndexBench.class})
+    subcommands = {
+      ReportsBench.class,
+      LookupsBench.class,
+      Peers.class,
+      Shapes.class,
+      IndexBench.class
+    })
 public final class Bench implements Callable<Integer> {
   @Mixin WorkloadOptions workload = new WorkloadOptions();
   @Mixin TrafficOptions traffic = new TrafficOptions();

@@ -2,12 +2,11 @@ package winnow.lab.bench;
 
 import java.util.concurrent.ThreadLocalRandom;
 import picocli.CommandLine.Option;
+import winnow.lab.cluster.Count;
 import winnow.lab.larchmere.Shape;
 
 /** Which rows a benchmark sends. */
-public final class WorkloadOptions {
-  /** The former name of the converter. */
-  public static final class Count extends winnow.lab.cluster.Count {}
+final class WorkloadOptions {
 
   @Option(names = "--rows", converter = Count.class, description = "Rows to send, such as 400M.")
   long rows = 20_000_000;

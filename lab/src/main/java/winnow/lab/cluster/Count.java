@@ -5,7 +5,7 @@ import java.util.Locale;
 import picocli.CommandLine.ITypeConverter;
 
 /** Reads an option such as 400M, 1.5m, 20k or plain digits. */
-public class Count implements ITypeConverter<Long> {
+public final class Count implements ITypeConverter<Long> {
   @Override
   public Long convert(String text) {
     String lower = text.toLowerCase(Locale.ROOT);

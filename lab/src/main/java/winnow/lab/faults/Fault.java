@@ -36,11 +36,17 @@ public enum Fault {
   /** A majority is killed. */
   NO_MAJORITY,
   KILL_ALL,
-  POWER_LOSS_ALL;
+  POWER_LOSS_ALL,
+  /** Crashes, power losses, pauses and cuts of any nodes, on top of each other. */
+  CHAOS;
 
   /** Whether a majority is left to serve. */
   public boolean sparesMajority() {
-    return this != NO_MAJORITY && this != KILL_ALL && this != POWER_LOSS_ALL && this != STALE_VOTE;
+    return this != NO_MAJORITY
+        && this != KILL_ALL
+        && this != POWER_LOSS_ALL
+        && this != STALE_VOTE
+        && this != CHAOS;
   }
 
   /** Whether a victim may rightly stop by itself. */

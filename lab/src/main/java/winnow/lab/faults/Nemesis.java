@@ -19,6 +19,17 @@ public final class Nemesis {
   private static final long FREEZE_PATIENCE_NANOS = 10_000_000_000L;
   private static final int STALE_MILLIS = 2000;
   private static final int TEMPTATION_MILLIS = 3500;
+  private static final int CHAOS_STEPS = 20;
+  private static final List<Fault> CHAOS_FAULTS =
+      List.of(
+          Fault.KILL,
+          Fault.POWER_LOSS,
+          Fault.PAUSE,
+          Fault.ISOLATE,
+          Fault.DEAF,
+          Fault.MUTE,
+          Fault.PARTIAL,
+          Fault.SLOW_DISK);
   private static final int SMALLEST_CLUSTER = 3;
 
   private final Rig rig;
@@ -127,7 +138,7 @@ public final class Nemesis {
     }
     int count =
         switch (fault) {
-          case KILL_ALL, POWER_LOSS_ALL, ROLLING_RESTART, STALE_VOTE, RESET -> nodes.size();
+          case KILL_ALL, POWER_LOSS_ALL, ROLLING_RESTART, STALE_VOTE, RESET, CHAOS -> nodes.size();
           case NO_MAJORITY -> nodes.size() - rig.tolerance();
           case SHRINK, GROW -> 1;
           default -> minority ? Math.max(1, rig.tolerance()) : 1;
@@ -162,6 +173,7 @@ public final class Nemesis {
       }
       case WIPE, RESTORE -> replaceDisks(fault, victims);
       case STALE_VOTE -> tempt();
+      case CHAOS -> chaos();
       case FLIP_BITS, DELETE_FILES -> damage(victims, fault == Fault.DELETE_FILES);
       case SLOW_DISK -> set(victims, Switch.DISK_DELAY_MILLIS, 50L << random.nextInt(7));
       case FULL_DISK -> set(victims, Switch.DISK_FULL, 1);
@@ -175,6 +187,28 @@ public final class Nemesis {
         }
       }
       case SHRINK -> rig.drain(victims.getFirst());
+    }
+  }
+
+  private void chaos() throws IOException, SQLException {
+    List<Integer> members = rig.members();
+    for (int step = 0; step < CHAOS_STEPS; step++) {
+      List<Integer> some =
+          members.stream()
+              .filter(_ -> random.nextInt(members.size()) < 1 + random.nextInt(2))
+              .toList();
+      Fault fault = CHAOS_FAULTS.get(random.nextInt(CHAOS_FAULTS.size()));
+      log.accept("  " + fault + " of " + some);
+      apply(fault, some);
+      Pause.millis(random.nextInt(1500));
+      if (random.nextBoolean()) {
+        log.accept("  undone");
+        rig.network.heal();
+        members.forEach(rig.cluster::resume);
+        set(members, Switch.DISK_DELAY_MILLIS, 0);
+        rig.launch(rig.stopped());
+        Pause.millis(random.nextInt(3000));
+      }
     }
   }
 
@@ -241,7 +275,7 @@ public final class Nemesis {
     current.forEach(node -> rig.network.cut(restored, node));
     behind.forEach(node -> rig.network.mend(restored, node));
     rig.network.hangUp();
-    rig.launch(restored);
+    rig.launch(List.of(restored));
     Pause.millis(TEMPTATION_MILLIS);
     rig.network.heal();
   }
@@ -286,7 +320,7 @@ public final class Nemesis {
     requireAllRunning(victims);
     rig.network.heal();
     switch (fault) {
-      case PAUSE -> victims.forEach(rig.cluster::resume);
+      case PAUSE, CHAOS -> victims.forEach(rig.cluster::resume);
       case FAILED_SYNC -> losePower(victims);
       case FLIP_BITS, DELETE_FILES -> {
         // Damage that nobody has come across yet would add to the next fault's, past any promise.

@@ -7,7 +7,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import winnow.lab.cluster.Client;
 import winnow.lab.cluster.Crew;
@@ -76,13 +75,11 @@ public final class Rig implements AutoCloseable {
     cluster.kill(node);
     Folders.delete(cluster.folder(node));
     Files.createDirectories(cluster.folder(node));
+    shim.forgetWrites(node);
   }
 
   /** Starts the nodes together, since none may serve until a majority is there. */
   void start(Collection<Integer> nodes) throws IOException {
-    for (int node : nodes) {
-      shim.forgetWrites(node);
-    }
     try (Crew crew = new Crew()) {
       crew.await(
           nodes.stream()
@@ -91,15 +88,15 @@ public final class Rig implements AutoCloseable {
     }
   }
 
-  /** Starts a node without waiting for it to serve. Returns once it listens for its peers. */
-  void launch(int node) throws IOException {
-    shim.forgetWrites(node);
-    CompletableFuture<?> started =
-        new Crew().start("start node " + node, () -> cluster.start(node));
+  /** Starts nodes without waiting for them to serve. Returns once they listen for their peers. */
+  void launch(List<Integer> nodes) {
+    Crew crew = new Crew();
+    nodes.forEach(node -> crew.start("start node " + node, () -> cluster.start(node)));
     long start = System.nanoTime();
-    while (!started.isDone()
-        && !cluster.listensForPeers(node)
-        && System.nanoTime() - start < REPAIR_PATIENCE_NANOS) {
+    while (!nodes.stream().allMatch(cluster::listensForPeers)) {
+      if (System.nanoTime() - start > REPAIR_PATIENCE_NANOS) {
+        throw new IllegalStateException("some of the nodes " + nodes + " do not start");
+      }
       Pause.millis(20);
     }
   }
@@ -115,6 +112,7 @@ public final class Rig implements AutoCloseable {
     cluster.kill(node);
     Folders.delete(cluster.folder(node));
     Files.move(backup(node), cluster.folder(node));
+    shim.forgetWrites(node);
   }
 
   private Path backup(int node) {

@@ -105,7 +105,8 @@ final class Shim {
       long inode = journal.getLong();
       long size = journal.getLong();
       if (journal.getLong() == 1) {
-        durable.put(inode, size);
+        // An empty file may have the inode of a deleted one.
+        durable.merge(inode, size, (earlier, _) -> size == 0 ? 0 : earlier);
       } else {
         durable.computeIfPresent(inode, (_, earlier) -> Math.max(earlier, size));
       }
@@ -122,6 +123,7 @@ final class Shim {
         }
       }
     }
+    forgetWrites(node);
     return lost;
   }
 

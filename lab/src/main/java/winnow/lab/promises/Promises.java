@@ -154,13 +154,8 @@ public final class Promises implements Callable<Integer> {
   }
 
   private void underOwnFaults(Path dir, SplittableRandom random) throws IOException, SQLException {
-    // Small extents keep freezing busy, and short fingerprints make the index compare whole keys.
-    List<String> all =
-        new ArrayList<>(
-            List.of("extent.rows=" + Math.max(1000, rate / 4), "index.fingerprintBits=20"));
-    all.removeIf(
-        usual -> settings.stream().anyMatch(own -> own.startsWith(usual.split("=")[0] + "=")));
-    all.addAll(settings);
+    List<String> all = Tuning.draw(random.split(), rate, settings);
+    log("Settings " + String.join(" ", all));
     try (Rig rig =
         new Rig(dir, nodes, port == 0 ? ProcessCluster.freePort(nodes) : port, memory, all)) {
       try (Clients clients = startClients(rig.endpoints(), nodes, random)) {

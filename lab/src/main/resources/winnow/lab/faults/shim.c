@@ -114,8 +114,11 @@ int open64(const char *path, int flags, ...) {
   int file = real(path, flags, va_arg(rest, int));
   va_end(rest);
   struct stat status;
-  if (file >= 0 && (flags & O_ACCMODE) != O_RDONLY && !(flags & O_DSYNC) && !fstat(file, &status))
+  if (file >= 0 && (flags & O_ACCMODE) != O_RDONLY && !fstat(file, &status)) {
     note_durable(&status, 1);
+    status.st_size = INT64_MAX;
+    if (flags & O_DSYNC) note_durable(&status, 0);
+  }
   return file;
 }
 
