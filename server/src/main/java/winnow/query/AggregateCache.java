@@ -1,5 +1,10 @@
 package winnow.query;
 
+import java.util.function.Supplier;
+import winnow.plan.Expr;
+import winnow.row.Type;
+import winnow.row.DictColumn;
+import winnow.read.ReadPlan;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.micrometer.core.instrument.Counter;
@@ -81,13 +86,11 @@ final class AggregateCache {
   Batches rows(Query query, Fragment fragment, LongFunction<Batches> readFrom) {
     if (!(fragment.plan() instanceof Plan.Aggregate partial)
         || !query.usesCache()
-        || !isWorthKeeping(fragment)) {
+        || fragment.sketch() != null || !fragment.inputs().isEmpty() || !isWorthKeeping(partial, fragment.scan())) {
       return readFrom.apply(0);
     }
     Key key = new Key(partial, fragment.bindings().zone());
-    Entry entry = entries.getIfPresent(key);
-    Version known = entry == null ? null : entry.usableAt(query.watermark());
-    (known == null ? misses : hits).increment();
+    Version known = find(key, query);
     List<Batch> states = new ArrayList<>(known == null ? List.of() : known.states);
     Pulled added =
         new Pulled(
@@ -103,19 +106,64 @@ final class AggregateCache {
     }
     states.addAll(added.batches());
     List<Batch> merged = added.rows() == 0 ? states : fragment.merge(query.execution(), states);
-    Version made = new Version(query.watermark(), merged, host.nowMillis());
-    if (made.sizeBytes() <= MAX_UNMERGED_BYTES) {
-      entries.asMap().merge(key, new Entry(made, made), (old, _) -> old.with(made));
-    }
+    keep(key, query, merged.stream().map(AggregateCache::withoutDictionaries).toList());
     return Batches.of(merged);
   }
 
+  /**
+   * The rows of a plan over one scan. Those found before still stand if no row has passed the
+   * scan's filter since.
+   *
+   * @param find gives null if it cannot find them
+   */
+  @Nullable List<Batch> unlessChanged(Query query, Plan plan, Plan.Scan scan, Supplier<@Nullable List<Batch>> find) {
+    if (!query.usesCache() || !isWorthKeeping(plan, scan)) {
+      return find.get();
+    }
+    Plan any = new Plan.Limit(new Plan.Project(scan, List.of()), Expr.Literal.of(1, Type.INT8), null);
+    Fragment probe = query.fragment(any, List.of());
+    Key key = new Key(plan, probe.bindings().zone());
+    Version known = find(key, query);
+    List<Batch> rows = null;
+    if (known != null) {
+      ReadPlan since = ReadPlan.of(query.state(), known.watermark, query.watermark(), scan);
+      try (Batches added = new RemoteRows(query, probe, since)) {
+        rows = added.next() == null ? known.states : null;
+      }
+    }
+    rows = rows == null ? find.get() : rows;
+    if (rows != null) {
+      keep(key, query, rows.stream().map(AggregateCache::withoutDictionaries).toList());
+    }
+    return rows;
+  }
+
+  private @Nullable Version find(Key key, Query query) {
+    Entry entry = entries.getIfPresent(key);
+    Version known = entry == null ? null : entry.usableAt(query.watermark());
+    (known == null ? misses : hits).increment();
+    return known;
+  }
+
+  private void keep(Key key, Query query, List<Batch> states) {
+    Version made = new Version(query.watermark(), states, host.nowMillis());
+    if (made.sizeBytes() <= MAX_UNMERGED_BYTES) {
+      entries.asMap().merge(key, new Entry(made, made), (old, _) -> old.with(made));
+    }
+  }
+
+  /** A dictionary is not in a batch's size, and may be far larger. */
+  private static Batch withoutDictionaries(Batch batch) {
+    return new Batch(
+        batch.rows(),
+        batch.columns().stream().map(each -> each instanceof DictColumn ? DictColumn.plain(each) : each).toList());
+  }
+
   /** A reader that follows {@code _seq} never repeats a query. */
-  private static boolean isWorthKeeping(Fragment fragment) {
-    return fragment.inputs().isEmpty()
-        && Pushdown.of(fragment.scan()).firstSeq() == 0
-        && !Plans.anyExpr(fragment.plan(), Typing::isVolatile)
-        && !Plans.calls(fragment.plan(), "current_setting")
-        && !Plans.calls(fragment.plan(), "age");
+  private static boolean isWorthKeeping(Plan plan, Plan.Scan scan) {
+    return Pushdown.of(scan).firstSeq() == 0
+        && !Plans.anyExpr(plan, Typing::isVolatile)
+        && !Plans.calls(plan, "current_setting")
+        && !Plans.calls(plan, "age");
   }
 }

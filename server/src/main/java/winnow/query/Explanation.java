@@ -60,7 +60,7 @@ final class Explanation {
                     + (side.isWhole() ? "" : "over ")
                     + side.rows()
                     + ")");
-        default -> lines.add(input + "computed across nodes");
+        default -> lines.add(input + "made from the inputs above");
       }
     }
     return lines;

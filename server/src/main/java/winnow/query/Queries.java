@@ -35,7 +35,7 @@ public final class Queries implements QueryEngine {
       Workspace workspace,
       Reads reads,
       KeyLookup keys,
-      AggregateCache aggregates,
+      AggregateCache aggregates, TopGroups.Hints hints,
       Map<String, SystemTable> systemTables) {}
 
   private record Text(long catalogVersion, String sql, List<@Nullable Type> parameters) {}
@@ -80,7 +80,7 @@ public final class Queries implements QueryEngine {
             workspace,
             Reads.start(host, ledger, store, workspace),
             keys,
-            new AggregateCache(host, cacheBytes),
+            new AggregateCache(host, cacheBytes), new TopGroups.Hints(),
             systemTables.stream()
                 .collect(
                     Collectors.toMap(

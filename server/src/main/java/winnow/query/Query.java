@@ -78,13 +78,18 @@ final class Query {
     return new Plan.Input(inputs.size() - 1, types);
   }
 
+  /** What a fragment makes on the holders. It is closed with the query, if not before. */
+  Batches remote(Fragment fragment) {
+    inputs.add(new RemoteRows(this, fragment));
+    return inputs.getLast();
+  }
+
   /** A bound plan needs no arguments. */
   Fragment fragment(Plan plan, List<List<Batch>> broadcast) {
     Batch none = Bindings.NONE.arguments();
     return new Fragment(
         plan,
-        new Bindings(none, watermark(), bindings.zone(), bindings.nowMicros(), bindings.settings()),
-        broadcast);
+        new Bindings(none, watermark(), bindings.zone(), bindings.nowMicros(), bindings.settings()), broadcast, null);
   }
 
   /** The statement's result. Its first pull starts the work, and its end frees everything. */

@@ -78,6 +78,11 @@ final class Splitter {
     }
     Expr most = Expr.Literal.of(count + offset, Type.INT8);
     Plan.Sort sort = limit.input() instanceof Plan.Sort sorted ? sorted : null;
+    TopGroups groups = mayRun && sort != null ? TopGroups.of(query, sort, count + offset) : null;
+    List<Batch> first = groups == null ? null : groups.rows();
+    if (first != null) {
+      return limit.mapChildren(sorted -> query.input(sorted.types(), Batches.of(first)));
+    }
     Plan rows = place(sort == null ? limit.input() : sort.input());
     if (Plans.hasScan(rows)) {
       rows =

@@ -73,7 +73,7 @@ final class ExtentScan implements AutoCloseable {
   }
 
   /** The next run of windows that may hold wanted rows, with those before it that cannot. */
-  synchronized @Nullable Morsel nextMorsel(BooleanSupplier pageIsFull) {
+  synchronized @Nullable Morsel nextMorsel() {
     int start = next;
     if (start >= piece.end()) {
       return null;
@@ -100,8 +100,7 @@ final class ExtentScan implements AutoCloseable {
         piece.within(start, end),
         from,
         Math.min(to, limit),
-        pruned,
-        pageIsFull);
+        pruned);
   }
 
   /** The scan's columns at these places of its list, hidden ones and later additions included. */

@@ -1,5 +1,6 @@
 package winnow.read;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import winnow.exec.Execution;
@@ -14,18 +15,20 @@ import winnow.row.Batches;
  * @param plan bound, with one {@link Plan.Scan} that reads neither {@code _winner_seq} nor {@code
  *     _differs}. An aggregate may stand only at its top, and yields states.
  * @param inputs the rows of each {@link Plan.Input} of the plan, by its id
+ * @param sketch changes what is made, as {@link Sketch} says
  */
-public record Fragment(Plan plan, Bindings bindings, List<List<Batch>> inputs) {
+public record Fragment(Plan plan, Bindings bindings, List<List<Batch>> inputs, @Nullable Sketch sketch) {
   public static Fragment of(Plan plan, Bindings bindings) {
-    return new Fragment(plan, bindings, List.of());
-  }
+    return new Fragment(plan, bindings, List.of(), null); }
+
+ public Fragment with(Sketch added) { return new Fragment(plan, bindings, inputs, added); }
 
   public Plan.Scan scan() {
     return scansOf(plan).getFirst();
   }
 
   boolean aggregates() {
-    return plan instanceof Plan.Aggregate;
+    return plan instanceof Plan.Aggregate || sketch != null;
   }
 
   /** Whether {@link #merge} makes its results fewer. */
@@ -35,7 +38,8 @@ public record Fragment(Plan plan, Bindings bindings, List<List<Batch>> inputs) {
 
   /** What it would have made of several subsets together, from what it made of each. */
   public List<Batch> merge(Execution execution, List<Batch> made) {
-    Plan input = new Plan.Input(0, plan.types());
+    if (sketch != null && sketch.wanted() == null) { return made.size() < 2 ? made : List.of(Sketch.toBatch(sketch.sum(made))); }
+Plan input = new Plan.Input(0, plan.types());
     Plan merge =
         switch (plan) {
           case Plan.Aggregate partial -> partial.as(Plan.Phase.MERGE, input);

@@ -38,9 +38,11 @@ final class Morsel implements Batches {
   private final Piece piece;
   private final int to;
   private final boolean pruned;
-  private final BooleanSupplier pageIsFull;
+  
   private final int[] tested;
-  private @Nullable RowFilter residual;
+  private BooleanSupplier pageIsFull = () -> false;
+private @Nullable Cutoff cutoff;
+private @Nullable RowFilter residual;
   private @Nullable PeekableIntIterator losers;
   private int[] windowLosers = {};
   private Selection pending = Selection.NONE;
@@ -61,8 +63,7 @@ final class Morsel implements Batches {
       Piece piece,
       int from,
       int to,
-      boolean pruned,
-      BooleanSupplier pageIsFull) {
+      boolean pruned) {
     this.extent = extent;
     this.source = source;
     this.pipeline = pipeline;
@@ -70,11 +71,18 @@ final class Morsel implements Batches {
     this.position = from;
     this.to = to;
     this.pruned = pruned;
-    this.pageIsFull = pageIsFull;
+    
     this.tested = pipeline.pushdown().residual().columns().stream().toArray();
     if (mayBeWide()) {
       batchRows = FIRST_WIDE_ROWS;
     }
+  }
+
+  /** Its rows, for a worker. They end early when the page is full. */
+  Batches until(BooleanSupplier full, @Nullable Cutoff best) {
+    pageIsFull = full;
+    cutoff = best;
+    return this;
   }
 
   boolean mayYield() {
@@ -116,7 +124,7 @@ final class Morsel implements Batches {
       Selection rows = pending.slice(0, Math.min(batchRows, pending.count()));
       pending = pending.slice(rows.count(), pending.count());
       boolean pushed = pipeline.pushdown().residual().equals(Expr.Literal.TRUE);
-      Batch batch = pushed ? read(pipeline.yielded(), rows) : readFiltered(rows);
+      Batch batch = pushed ? readPassed(rows) : readFiltered(rows);
       if (batch != null) {
         passed += batch.rows();
         return batch;
@@ -194,6 +202,17 @@ final class Morsel implements Batches {
     return count;
   }
 
+  private @Nullable Batch readPassed(Selection rows) {
+    Selection best = rows;
+    if (cutoff != null) {
+      int[] places = new int[rows.count()];
+      Batch keys = extent.read(source, new int[] {cutoff.place()}, rows);
+      best = rows.pick(places, cutoff.select((LongColumn) keys.column(0), places));
+      batchRows = best.count() == 0 ? Math.min(2 * batchRows, Segment.WINDOW_ROWS) : batchRows;
+    }
+    return best.count() == 0 ? null : read(pipeline.yielded(), best);
+  }
+
   private @Nullable Batch readFiltered(Selection rows) {
     residual =
         residual == null ? pipeline.execution().filter(pipeline.pushdown().residual()) : residual;
@@ -208,7 +227,8 @@ final class Morsel implements Batches {
     if (count == 0) {
       return null;
     }
-    int[] rest = Arrays.stream(pipeline.yielded()).filter(i -> all.get(i) == UNREAD).toArray();
+    if (cutoff != null) { return readPassed(rows.pick(places, count)); }
+int[] rest = Arrays.stream(pipeline.yielded()).filter(i -> all.get(i) == UNREAD).toArray();
     Batch others = read(rest, rows.pick(places, count));
     List<Column> columns = new ArrayList<>();
     int taken = 0;

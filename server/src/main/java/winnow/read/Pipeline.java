@@ -17,10 +17,7 @@ import winnow.row.Batches;
 /** A fragment made ready on a holder: what the scan has to yield, and what follows it. */
 final class Pipeline {
   private static final int SCANNED = -1;
-  private static final int MAX_COMBINED_ROWS = 1 << 17;
-
-  /** This much of a worker's groups is not counted toward the page, as the others have them too. */
-  private static final long COMMON_GROUP_BYTES = 1 << 20;
+  private static final int MAX_COMBINED_ROWS = 1 << 19;
 
   private final Fragment fragment;
   private final Execution execution;
@@ -60,7 +57,21 @@ final class Pipeline {
   }
 
   Sink sink() {
-    return plan instanceof Plan.Aggregate aggregate ? new Groups(aggregate) : new Collected();
+    Sketch sketch = fragment.sketch();
+    if (plan instanceof Plan.Aggregate aggregate) {
+      return new Sinks.Groups(execution, aggregate, sketch);
+    } else if (sketch != null) {
+      return new Sinks.Counters(sketch, plan.types().size() - 1);
+    }
+    return new Sinks.Collected(
+        plan instanceof Plan.Limit(Plan rows, Expr.Literal(Datum.Word(long wanted), _), _) && !(rows instanceof Plan.Sort)
+            ? wanted
+            : Long.MAX_VALUE);
+  }
+
+  /** Takes scanned rows through the operators below the sink. */
+  void feed(Batches scanned, Sink sink) {
+    drain(run(plan instanceof Plan.Aggregate aggregate ? aggregate.input() : plan, scanned), sink::add);
   }
 
   /** Merges the workers' groups when they are few, and so likely to be the same ones. */
@@ -115,90 +126,4 @@ final class Pipeline {
     }
   }
 
-  /** Keeps the rows that the fragment makes. */
-  private final class Collected implements Sink {
-    private final List<Batch> batches = new ArrayList<>();
-    private long sizeBytes;
-    private long rows;
-
-    @Override
-    public void consume(Batches scanned) {
-      drain(
-          run(plan, scanned),
-          batch -> {
-            batches.add(batch);
-            sizeBytes += Math.max(batch.sizeBytes(), 2L * batch.rows());
-            rows += batch.rows();
-          });
-    }
-
-    @Override
-    public long sizeBytes() {
-      return sizeBytes;
-    }
-
-    @Override
-    public boolean hasEnough() {
-      return plan instanceof Plan.Limit limit
-          && !(limit.input() instanceof Plan.Sort)
-          && limit.count() instanceof Expr.Literal(Datum.Word(long wanted), _)
-          && rows >= wanted;
-    }
-
-    @Override
-    public List<Batch> finish() {
-      return batches;
-    }
-
-    @Override
-    public void close() {}
-  }
-
-  /** Keeps one partial aggregate over all morsels. */
-  private final class Groups implements Sink {
-    private final Plan.Aggregate aggregate;
-    private @Nullable Aggregation groups;
-
-    Groups(Plan.Aggregate aggregate) {
-      this.aggregate = aggregate;
-    }
-
-    @Override
-    public void consume(Batches scanned) {
-      drain(
-          run(aggregate.input(), scanned),
-          batch -> {
-            groups = groups == null ? execution.aggregation(aggregate) : groups;
-            groups.add(batch, null, batch.rows());
-          });
-    }
-
-    @Override
-    public long sizeBytes() {
-      return groups == null ? 0 : Math.max(0, groups.sizeBytes() - COMMON_GROUP_BYTES);
-    }
-
-    @Override
-    public boolean hasEnough() {
-      return false;
-    }
-
-    @Override
-    public List<Batch> finish() {
-      List<Batch> states = new ArrayList<>();
-      Aggregation finished = groups;
-      groups = null;
-      if (finished != null) {
-        drain(finished.finish(), states::add);
-      }
-      return states;
-    }
-
-    @Override
-    public void close() {
-      if (groups != null) {
-        groups.close();
-      }
-    }
-  }
 }

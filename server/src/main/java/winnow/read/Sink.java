@@ -2,19 +2,21 @@ package winnow.read;
 
 import java.util.List;
 import winnow.row.Batch;
-import winnow.row.Batches;
 
-/** Takes a worker's scanned rows through the rest of a fragment. For one thread at a time. */
+/** Takes what a worker's rows have become, at the top of a fragment. For one thread at a time. */
 interface Sink extends AutoCloseable {
-  void consume(Batches rows);
+  void add(Batch batch);
 
+  /** How much it counts toward the size of the page. */
   long sizeBytes();
 
   /** Whether it holds as many rows as the query wants. */
-  boolean hasEnough();
+  default boolean hasEnough() {
+    return false;
+  }
 
   List<Batch> finish();
 
   @Override
-  void close();
+  default void close() {}
 }

@@ -25,6 +25,7 @@ final class Turn {
   /** One thread's share. What it made counts only together with the rows it covered. */
   private final class Worker {
     final Sink sink = pipeline.sink();
+final @Nullable Cutoff cutoff = Cutoff.of(request.fragment().plan());
     final List<Piece> covered = new ArrayList<>();
     ScanStats stats = ScanStats.ZERO;
     @Nullable ExtentScan current;
@@ -106,7 +107,7 @@ final class Turn {
       worker.current = extent;
       Morsel morsel;
       try {
-        morsel = extent.nextMorsel(worker::fillsPage);
+        morsel = extent.nextMorsel();
       } catch (ExtentScan.Unreadable unreadable) {
         noteLack(unreadable.lack());
         continue;
@@ -115,7 +116,7 @@ final class Turn {
         boolean real = morsel.mayYield();
         if (real) {
           enlist();
-          worker.sink.consume(morsel);
+          pipeline.feed(morsel.until(worker::fillsPage, worker.cutoff), worker.sink);
         }
         worker.covered.add(morsel.covered());
         worker.stats = worker.stats.plus(morsel.stats());

@@ -1,0 +1,186 @@
+package winnow.query;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import winnow.exec.Typing;
+import winnow.plan.AggregateCall;
+import winnow.plan.Datum;
+import winnow.plan.Expr;
+import winnow.plan.Plan;
+import winnow.plan.SortKey;
+import winnow.read.Fragment;
+import winnow.read.Sketch;
+import winnow.row.Batch;
+import winnow.row.Batches;
+import winnow.row.Kind;
+import winnow.row.Type;
+
+/**
+ * Finds the first few of very many groups, ordered by a sum or a count, without making them all.
+ *
+ * <p>One scan bounds every group's sum with a {@link Sketch}. A second aggregates, exactly, only
+ * the groups whose bounds are highest. The answer stands if its last row beats the bound of every
+ * group left out. If not, the bound is lowered to that row, or all groups are made after all.
+ */
+final class TopGroups {
+  /** Fewer partial groups than this are simply merged. */
+  private static final int FEW_GROUPS = 1 << 19;
+
+  private static final int MAX_WANTED = 2048;
+  private static final int FIRST_BITS = 19;
+  private static final int MAX_BITS = 21;
+  private static final int FIRST_SHARE = 16;
+  private static final int LAST_SHARE = 4;
+
+  /** What earlier queries showed of each grouping: how many bits its sketch should have. */
+  static final class Hints {
+    private static final int MAX_HINTS = 1000;
+
+    private final Cache<Grouping, Integer> bits =
+        Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_HINTS).build();
+  }
+
+  private record Grouping(long table, List<Integer> columns, List<Expr> keys, AggregateCall call) {}
+
+  private final Query query;
+  private final Plan.Limit top;
+  private final Plan.Sort sort;
+  private final Plan.Aggregate aggregate;
+  private final AggregateCall call;
+  private final Plan partial;
+  private final long wanted;
+
+  private TopGroups(
+      Query query, Plan.Sort sort, long wanted, Plan.Aggregate aggregate, AggregateCall call) {
+    this.query = query;
+    this.top = new Plan.Limit(sort, Expr.Literal.of(wanted, Type.INT8), null);
+    this.sort = sort;
+    this.aggregate = aggregate;
+    this.call = call;
+    this.wanted = wanted;
+    this.partial = aggregate.as(Plan.Phase.PARTIAL, aggregate.input());
+  }
+
+  /** Null unless the sort is first by a sum or a count of groups of one table's rows. */
+  static @Nullable TopGroups of(Query query, Plan.Sort sort, long wanted) {
+    if (sort.keys().isEmpty() || wanted == 0 || wanted > MAX_WANTED) {
+      return null;
+    }
+    SortKey key = sort.keys().getFirst();
+    Expr value = key.value();
+    Plan input = sort.input();
+    while (input instanceof Plan.Project || input instanceof Plan.Filter) {
+      value = input instanceof Plan.Project project ? value.substitute(project.outputs()::get) : value;
+      input = input.children().getFirst();
+    }
+    if (!(input instanceof Plan.Aggregate aggregate && value instanceof Expr.Ref ref)
+        || aggregate.keys().isEmpty()
+        || ref.index() < aggregate.keys().size()
+        || !aggregate.keys().stream().allMatch(each -> isHeldOneWay(each.type().kind()))
+        || !isPlainScan(aggregate.input())
+        || Plans.anyExpr(sort, Typing::isVolatile)) {
+      return null;
+    }
+    AggregateCall call = aggregate.calls().get(ref.index() - aggregate.keys().size());
+    boolean bounded =
+        call.function().equals("count")
+            ? key.descending()
+            : call.function().equals("sum")
+                && call.filter().equals(Expr.Literal.TRUE)
+                && scaleOf(call.type()) >= 0
+                && scaleOf(call.type()) == scaleOf(call.arguments().getFirst().type());
+    return bounded ? new TopGroups(query, sort, wanted, aggregate, call) : null;
+  }
+
+  /** The wanted rows, in order, or null if all groups have to be made. */
+  @Nullable List<Batch> rows() {
+    Fragment whole = query.fragment(partial, List.of());
+    return query.shared().aggregates().unlessChanged(query, top, whole.scan(), () -> find(whole));
+  }
+
+  private @Nullable List<Batch> find(Fragment whole) {
+    Grouping grouping = new Grouping(whole.scan().table().id(), whole.scan().columns(), aggregate.keys(), call);
+    Cache<Grouping, Integer> hints = query.shared().hints().bits;
+    Integer hint = hints.getIfPresent(grouping);
+    if (hint == null || hint > MAX_BITS) {
+      try (Pulled states = new Pulled(query.remote(whole), FEW_GROUPS, Long.MAX_VALUE)) {
+        if (states.isWhole()) {
+          return finish(states);
+        } else if (hint != null) {
+          return null;
+        }
+      }
+    }
+    SortKey key = sort.keys().getFirst();
+    Sketch sketch = new Sketch(hint == null ? FIRST_BITS : hint, !key.descending(), key.nullsFirst(), null);
+    List<Expr> outputs = new ArrayList<>(aggregate.keys());
+    outputs.add(call.function().equals("sum") ? call.arguments().getFirst() : Expr.Literal.of(1, Type.INT8));
+    Fragment counting = query.fragment(new Plan.Project(aggregate.input(), outputs), List.of());
+    float[] counters = sketch.sum(Pulled.all(query.remote(counting.with(sketch))));
+    double bound = Sketch.boundLeaving(counters, sketch.size() / FIRST_SHARE);
+    if (bound == 0) {
+      // So few counters were used that one scan will do next time.
+      hints.invalidate(grouping);
+    }
+    List<Batch> rows = finish(query.remote(whole.with(sketch.above(counters, bound))));
+    double last = lastValue(rows);
+    if (last <= bound) {
+      if (bound == 0 || last <= Sketch.boundLeaving(counters, sketch.size() / LAST_SHARE)) {
+        hints.asMap().compute(grouping, (_, _) -> bound == 0 ? null : sketch.bits() + 2);
+        return null;
+      }
+      rows = finish(query.remote(whole.with(sketch.above(counters, Math.nextDown(last)))));
+    }
+    if (bound > 0) {
+      hints.put(grouping, sketch.bits());
+    }
+    return rows;
+  }
+
+  private List<Batch> finish(Batches states) {
+    Plan merged = aggregate.as(Plan.Phase.FINAL, new Plan.Input(0, partial.types()));
+    return Pulled.all(query.execution().run(replaceAggregate(top, merged), _ -> states));
+  }
+
+  private Plan replaceAggregate(Plan plan, Plan merged) {
+    return plan instanceof Plan.Aggregate ? merged : plan.mapChildren(child -> replaceAggregate(child, merged));
+  }
+
+  /** At most the last wanted row's sum, in the counters' terms; 0 if there is no such row. */
+  private double lastValue(List<Batch> rows) {
+    if (rows.stream().mapToLong(Batch::rows).sum() < wanted) {
+      return 0;
+    }
+    SortKey key = sort.keys().getFirst();
+    Batch last = rows.stream().filter(batch -> batch.rows() > 0).toList().getLast();
+    Batch values = query.execution().projection(List.of(key.value())).apply(last);
+    double sign = key.descending() ? 1 : -1;
+    return switch (Datum.of(values.column(0), last.rows() - 1)) {
+      case Datum.Word(long value) -> Math.nextDown(sign * (double) value);
+      case Datum.Decimal(var value) -> Math.nextDown(sign * value.movePointRight(scaleOf(call.type())).doubleValue());
+      case Datum.Null _ -> key.nullsFirst() ? Double.MAX_VALUE : 0;
+      default -> 0;
+    };
+  }
+
+  private static boolean isPlainScan(Plan plan) {
+    return plan instanceof Plan.Scan scan
+        ? !ExcludedRows.isNeededFor(scan)
+        : (plan instanceof Plan.Project || plan instanceof Plan.Filter) && isPlainScan(plan.children().getFirst());
+  }
+
+  private static boolean isHeldOneWay(Kind kind) {
+    return !kind.isFloat() && kind != Kind.NUMERIC && kind != Kind.CHAR && kind != Kind.INTERVAL;
+  }
+
+  /** Negative unless the type is exact, with one scale. */
+  private static int scaleOf(Type type) {
+    if (type.kind().isInteger()) {
+      return 0;
+    }
+    return type.kind() == Kind.NUMERIC ? type.scale() : Type.ANY;
+  }
+}

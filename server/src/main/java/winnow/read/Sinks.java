@@ -1,0 +1,152 @@
+package winnow.read;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import winnow.exec.Aggregation;
+import winnow.exec.Execution;
+import winnow.plan.Plan;
+import winnow.row.Batch;
+import winnow.row.Column;
+import winnow.row.LongColumn;
+
+/** The kinds of {@link Sink}. */
+final class Sinks {
+  private Sinks() {}
+
+  /** Keeps rows. */
+  static final class Collected implements Sink {
+    private final List<Batch> batches = new ArrayList<>();
+    private final long wantedRows;
+    private long sizeBytes;
+    private long rows;
+
+    Collected(long wantedRows) {
+      this.wantedRows = wantedRows;
+    }
+
+    @Override
+    public void add(Batch batch) {
+      batches.add(batch);
+      sizeBytes += Math.max(batch.sizeBytes(), batch.rows());
+      rows += batch.rows();
+    }
+
+    @Override
+    public long sizeBytes() {
+      return sizeBytes;
+    }
+
+    @Override
+    public boolean hasEnough() {
+      return rows >= wantedRows;
+    }
+
+    @Override
+    public List<Batch> finish() {
+      return batches;
+    }
+  }
+
+  /** Keeps one partial aggregate over all morsels, of the groups that a sketch wants, if any. */
+  static final class Groups implements Sink {
+    /** This much is not counted toward the page, as the other workers have those groups too. */
+    private static final long COMMON_BYTES = 4 << 20;
+
+    private final Execution execution;
+    private final Plan.Aggregate aggregate;
+    private final @Nullable Sketch sketch;
+    private final KeyHashes hashes;
+    private @Nullable UnaryOperator<Batch> keys;
+    private @Nullable Aggregation groups;
+    private int[] selected = {};
+
+    Groups(Execution execution, Plan.Aggregate aggregate, @Nullable Sketch sketch) {
+      this.execution = execution;
+      this.aggregate = aggregate;
+      this.sketch = sketch;
+      this.hashes = new KeyHashes(aggregate.keys().size());
+    }
+
+    @Override
+    public void add(Batch batch) {
+      groups = groups == null ? execution.aggregation(aggregate) : groups;
+      if (sketch == null) {
+        groups.add(batch, null, batch.rows());
+        return;
+      }
+      keys = keys == null ? execution.projection(aggregate.keys()) : keys;
+      selected = selected.length < batch.rows() ? new int[batch.rows()] : selected;
+      int count = sketch.select(hashes.of(keys.apply(batch)), batch.rows(), selected);
+      if (count > 0) {
+        groups.add(batch, selected, count);
+      }
+    }
+
+    @Override
+    public long sizeBytes() {
+      return groups == null ? 0 : Math.max(0, groups.sizeBytes() - COMMON_BYTES);
+    }
+
+    @Override
+    public List<Batch> finish() {
+      List<Batch> states = new ArrayList<>();
+      Aggregation finished = groups;
+      groups = null;
+      if (finished != null) {
+        Pipeline.drain(finished.finish(), states::add);
+      }
+      return states;
+    }
+
+    @Override
+    public void close() {
+      if (groups != null) {
+        groups.close();
+      }
+    }
+  }
+
+  /** Keeps a sketch's counters of keys and a value. */
+  static final class Counters implements Sink {
+    private final Sketch sketch;
+    private final KeyHashes hashes;
+    private float[] counters = {};
+
+    Counters(Sketch sketch, int keys) {
+      this.sketch = sketch;
+      this.hashes = new KeyHashes(keys);
+    }
+
+    @Override
+    public void add(Batch batch) {
+      counters = counters.length == 0 ? new float[sketch.size()] : counters;
+      long[] hashed = hashes.of(batch);
+      Column last = batch.columns().getLast();
+      if (!(last instanceof LongColumn(long[] values, boolean[] nulls, int rows))) {
+        for (int row = 0; row < batch.rows(); row++) {
+          sketch.add(counters, hashed[row], Float.POSITIVE_INFINITY);
+        }
+        return;
+      }
+      float sign = sketch.negated() ? -1 : 1;
+      float ofNull = sketch.nullsFirst() ? Float.POSITIVE_INFINITY : 0;
+      for (int row = 0; row < rows; row++) {
+        float value = sign * (float) values[row];
+        float positive = 0.5f * (value + Math.abs(value));
+        sketch.add(counters, hashed[row], nulls != null && nulls[row] ? ofNull : positive);
+      }
+    }
+
+    @Override
+    public long sizeBytes() {
+      return 0;
+    }
+
+    @Override
+    public List<Batch> finish() {
+      return counters.length == 0 ? List.of() : List.of(Sketch.toBatch(counters));
+    }
+  }
+}

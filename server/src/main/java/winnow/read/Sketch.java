@@ -1,0 +1,120 @@
+package winnow.read;
+
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import winnow.row.Batch;
+import winnow.row.BytesColumn;
+import winnow.row.LittleEndian;
+
+/**
+ * Bounds the sums of very many groups from above, in fixed memory. Each group has two counters, and
+ * each row adds the positive part of its value to both, rounding up. No sum exceeds either counter.
+ *
+ * <p>With no {@code wanted}, a fragment's plan yields keys and then a value, and the fragment makes
+ * the counters. Otherwise its aggregate takes only groups both of whose counters are wanted.
+ *
+ * @param bits the logarithm of the number of counters
+ * @param negated whether the values' negatives are summed
+ * @param nullsFirst whether a NULL value leaves its group with no bound
+ * @param wanted a bit for each counter
+ */
+public record Sketch(int bits, boolean negated, boolean nullsFirst, long @Nullable [] wanted) {
+  /** A counter travels as the top half of its float. */
+  private static final int LEVELS = 1 << 15;
+
+  /** Both of a group's counters lie in one run of this many, so they cost one cache miss. */
+  private static final int LINE = 16;
+
+  public int size() {
+    return 1 << bits;
+  }
+
+  /** The sketch that wants the counters above a bound. */
+  public Sketch above(float[] counters, double bound) {
+    long[] marks = new long[size() / Long.SIZE];
+    for (int i = 0; i < counters.length; i++) {
+      marks[i / Long.SIZE] |= (counters[i] > bound ? 1L : 0L) << i;
+    }
+    return new Sketch(bits, negated, nullsFirst, marks);
+  }
+
+  /** A low bound that at most this many counters exceed. */
+  public static float boundLeaving(float[] counters, int most) {
+    int[] counts = new int[LEVELS];
+    for (float counter : counters) {
+      counts[levelOf(counter)]++;
+    }
+    int level = levelOf(Float.POSITIVE_INFINITY);
+    for (int above = counts[level]; level > 0 && above <= most; above += counts[level]) {
+      level--;
+    }
+    return valueOf(level);
+  }
+
+  /** Adds up what a fragment made of several subsets. */
+  public float[] sum(List<Batch> made) {
+    float[] counters = new float[size()];
+    for (Batch batch : made) {
+      BytesColumn levels = (BytesColumn) batch.column(0);
+      byte[] data = levels.data();
+      for (int i = 0, at = levels.offsets()[0]; i < counters.length; i += 2, at += Integer.BYTES) {
+        int two = LittleEndian.getInt(data, at);
+        counters[i] = roundUp(counters[i] + valueOf(two & 0xFFFF));
+        counters[i + 1] = roundUp(counters[i + 1] + valueOf(two >>> Short.SIZE));
+      }
+    }
+    return counters;
+  }
+
+  static Batch toBatch(float[] counters) {
+    byte[] data = new byte[Short.BYTES * counters.length];
+    for (int i = 0; i < counters.length; i += 2) {
+      int two = levelOf(counters[i]) | (levelOf(counters[i + 1]) << Short.SIZE);
+      LittleEndian.putInt(data, Short.BYTES * i, two);
+    }
+    return Batch.of(new BytesColumn(data, new int[] {0, data.length}, null, 1));
+  }
+
+  /** Adds an amount that is not negative to a group's counters. */
+  void add(float[] counters, long hash, float amount) {
+    int first = first(hash);
+    int second = second(hash);
+    counters[first] = roundUp(counters[first] + amount);
+    counters[second] = roundUp(counters[second] + amount);
+  }
+
+  /** Lists the rows whose groups are wanted, and counts them. */
+  int select(long[] hashes, int rows, int[] selected) {
+    long[] marks = Objects.requireNonNull(wanted);
+    int count = 0;
+    for (int row = 0; row < rows; row++) {
+      int first = first(hashes[row]);
+      long word = marks[first / Long.SIZE];
+      selected[count] = row;
+      count += (int) ((word >>> first) & (word >>> second(hashes[row])) & 1);
+    }
+    return count;
+  }
+
+  /** More than makes up for rounding a number to a float, and then a sum. */
+  private static float roundUp(float value) {
+    return value * (1 + 0x1p-22f);
+  }
+
+  private int first(long hash) {
+    return (int) (hash >>> (Long.SIZE - bits));
+  }
+
+  private int second(long hash) {
+    return first(hash) ^ (1 + ((((int) hash & 0xFFFF) * (LINE - 1)) >>> Short.SIZE));
+  }
+
+  private static int levelOf(float counter) {
+    return (Float.floatToRawIntBits(counter) + 0xFFFF) >>> Short.SIZE;
+  }
+
+  private static float valueOf(int level) {
+    return Float.intBitsToFloat(level << Short.SIZE);
+  }
+}
