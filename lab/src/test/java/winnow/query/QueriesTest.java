@@ -40,7 +40,13 @@ class QueriesTest {
   @BeforeAll
   static void load(@TempDir Path folder) throws IOException, SQLException {
     cluster =
-        ProcessCluster.start(folder, 3, "extent.rows=9000", "read.threads=2", "read.directNodes=2");
+        ProcessCluster.start(
+            folder,
+            3,
+            "extent.rows=9000",
+            "read.threads=2",
+            "read.directNodes=2",
+            "query.fewGroups=100");
     sql = cluster.connect(0);
     Sql.execute(
         sql,
@@ -90,6 +96,15 @@ class QueriesTest {
         "SELECT venue, id, amount * 2 FROM trades ORDER BY amount DESC, venue, id LIMIT 7 OFFSET 3",
         "SELECT count(*) FROM (SELECT * FROM trades LIMIT 12345) s",
         "SELECT count(*) FROM (SELECT * FROM trades LIMIT 0) s",
+        "SELECT * FROM trades WHERE id % 2 = 0 ORDER BY at DESC LIMIT 5",
+        "SELECT * FROM trades ORDER BY flag, id DESC, venue LIMIT 9",
+        "SELECT id, sum(amount) s FROM trades GROUP BY id ORDER BY s DESC, id LIMIT 20",
+        "SELECT account, id / 9, sum(amount) s FROM trades GROUP BY 1, 2 HAVING count(*) > 1 ORDER BY s, 1, 2 LIMIT 20 OFFSET 5",
+        "SELECT account, count(*) FROM trades GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3",
+        "SELECT id, sum(-id) FROM trades GROUP BY 1 ORDER BY 2 DESC LIMIT 4",
+        "SELECT id, sum(wide) FROM trades GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 4",
+        "SELECT id, sum(nullif(id % 1500, 7)) FROM trades GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 5",
+        "SELECT id, sum(nullif(id % 1500, 7)) FROM trades GROUP BY 1 ORDER BY 2 DESC NULLS LAST, 1 LIMIT 5",
         "SELECT count(*) FROM (SELECT * FROM trades LIMIT 10 OFFSET 29995) s",
         "SELECT desk, sum(amount) FROM trades JOIN accounts USING (account) GROUP BY 1",
         "SELECT desk, count(id) FROM accounts LEFT JOIN trades USING (account) GROUP BY 1",
@@ -113,6 +128,9 @@ class QueriesTest {
     List<String> expected = sorted(computed + query);
     assertThat(sorted(query)).isEqualTo(expected);
     assertThat(sorted(query)).as("repeated").isEqualTo(expected);
+    Sql.execute(sql, "SET winnow.cache = off");
+    assertThat(sorted(query)).as("with hints only").isEqualTo(expected);
+    Sql.execute(sql, "RESET winnow.cache");
   }
 
   @Test

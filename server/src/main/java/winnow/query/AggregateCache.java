@@ -1,24 +1,24 @@
 package winnow.query;
 
-import java.util.function.Supplier;
-import winnow.plan.Expr;
-import winnow.row.Type;
-import winnow.row.DictColumn;
-import winnow.read.ReadPlan;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.exec.Typing;
 import winnow.host.Host;
+import winnow.plan.Expr;
 import winnow.plan.Plan;
 import winnow.read.Fragment;
 import winnow.read.Pushdown;
+import winnow.read.ReadPlan;
 import winnow.row.Batch;
 import winnow.row.Batches;
+import winnow.row.DictColumn;
+import winnow.row.Type;
 
 /**
  * Remembers partial aggregates. What a fragment makes of the rows below a watermark never changes,
@@ -86,7 +86,9 @@ final class AggregateCache {
   Batches rows(Query query, Fragment fragment, LongFunction<Batches> readFrom) {
     if (!(fragment.plan() instanceof Plan.Aggregate partial)
         || !query.usesCache()
-        || fragment.sketch() != null || !fragment.inputs().isEmpty() || !isWorthKeeping(partial, fragment.scan())) {
+        || fragment.sketch() != null
+        || !fragment.inputs().isEmpty()
+        || !isWorthKeeping(partial, fragment.scan())) {
       return readFrom.apply(0);
     }
     Key key = new Key(partial, fragment.bindings().zone());
@@ -116,11 +118,13 @@ final class AggregateCache {
    *
    * @param find gives null if it cannot find them
    */
-  @Nullable List<Batch> unlessChanged(Query query, Plan plan, Plan.Scan scan, Supplier<@Nullable List<Batch>> find) {
+  @Nullable List<Batch> unlessChanged(
+      Query query, Plan plan, Plan.Scan scan, Supplier<@Nullable List<Batch>> find) {
     if (!query.usesCache() || !isWorthKeeping(plan, scan)) {
       return find.get();
     }
-    Plan any = new Plan.Limit(new Plan.Project(scan, List.of()), Expr.Literal.of(1, Type.INT8), null);
+    Plan any =
+        new Plan.Limit(new Plan.Project(scan, List.of()), Expr.Literal.of(1, Type.INT8), null);
     Fragment probe = query.fragment(any, List.of());
     Key key = new Key(plan, probe.bindings().zone());
     Version known = find(key, query);
@@ -156,7 +160,9 @@ final class AggregateCache {
   private static Batch withoutDictionaries(Batch batch) {
     return new Batch(
         batch.rows(),
-        batch.columns().stream().map(each -> each instanceof DictColumn ? DictColumn.plain(each) : each).toList());
+        batch.columns().stream()
+            .map(each -> each instanceof DictColumn ? DictColumn.plain(each) : each)
+            .toList());
   }
 
   /** A reader that follows {@code _seq} never repeats a query. */

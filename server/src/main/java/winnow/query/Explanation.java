@@ -3,6 +3,7 @@ package winnow.query;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import winnow.exchange.ShuffledRows;
 import winnow.plan.Plan;
 import winnow.read.Read;
 import winnow.read.ReadPlan;
@@ -56,10 +57,15 @@ final class Explanation {
         case Pulled side ->
             lines.add(
                 input
-                    + "a join's smaller side (rows: "
+                    + "read ahead to learn its size (rows: "
                     + (side.isWhole() ? "" : "over ")
                     + side.rows()
                     + ")");
+        case ShuffledRows shuffled -> {
+          lines.add(input + "across nodes");
+          PlanText.lines(shuffled.plan()).forEach(line -> lines.add("  " + line));
+          lines.add("  " + shuffled.progress());
+        }
         default -> lines.add(input + "made from the inputs above");
       }
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import winnow.exchange.Exchanges;
 import winnow.exec.Workspace;
 import winnow.host.Host;
 import winnow.judge.KeyLookup;
@@ -35,7 +36,9 @@ public final class Queries implements QueryEngine {
       Workspace workspace,
       Reads reads,
       KeyLookup keys,
-      AggregateCache aggregates, TopGroups.Hints hints,
+      Shuffling shuffling,
+      AggregateCache aggregates,
+      TopGroups.Hints hints,
       Map<String, SystemTable> systemTables) {}
 
   private record Text(long catalogVersion, String sql, List<@Nullable Type> parameters) {}
@@ -75,12 +78,15 @@ public final class Queries implements QueryEngine {
     long percent = host.memoryBytes() / 100;
     long cacheBytes =
         host.settings().getLong("query.cacheBytes", AGGREGATE_CACHE_PERCENT * percent);
+    Reads reads = Reads.start(host, ledger, store, workspace);
     Shared shared =
         new Shared(
             workspace,
-            Reads.start(host, ledger, store, workspace),
+            reads,
             keys,
-            new AggregateCache(host, cacheBytes), new TopGroups.Hints(),
+            new Shuffling(host, Exchanges.start(host, ledger, reads, workspace)),
+            new AggregateCache(host, cacheBytes),
+            new TopGroups.Hints(host.settings()),
             systemTables.stream()
                 .collect(
                     Collectors.toMap(

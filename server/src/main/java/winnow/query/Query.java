@@ -89,7 +89,8 @@ final class Query {
     Batch none = Bindings.NONE.arguments();
     return new Fragment(
         plan,
-        new Bindings(none, watermark(), bindings.zone(), bindings.nowMicros(), bindings.settings()), broadcast, null);
+        new Bindings(none, watermark(), bindings.zone(), bindings.nowMicros(), bindings.settings()),
+        broadcast);
   }
 
   /** The statement's result. Its first pull starts the work, and its end frees everything. */

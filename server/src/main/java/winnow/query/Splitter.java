@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.plan.Datum;
 import winnow.plan.Expr;
 import winnow.plan.Plan;
+import winnow.read.Fragment;
 import winnow.row.Batch;
 import winnow.row.Batches;
 import winnow.row.Type;
@@ -47,6 +48,8 @@ final class Splitter {
       case Plan.Aggregate aggregate -> placeAggregate(aggregate);
       case Plan.Limit limit -> placeLimit(limit);
       case Plan.Join join when mayRun && Plans.hasScan(join) -> placeJoin(join);
+      case Plan.Window window when mayRun ->
+          window.mapChildren(input -> byKey(place(input), window.partition()));
       case Plan.Shared shared -> {
         if (!sharedPlans.containsKey(shared.id())) {
           sharedPlans.put(shared.id(), shared.mapChildren(this::split));
@@ -62,7 +65,12 @@ final class Splitter {
     if (!Plans.hasScan(input)) {
       return aggregate.as(aggregate.phase(), input);
     }
-    return aggregate.as(Plan.Phase.FINAL, seal(aggregate.as(Plan.Phase.PARTIAL, input)));
+    Plan states = aggregate.as(Plan.Phase.PARTIAL, input);
+    return aggregate.as(Plan.Phase.FINAL, byKey(states, Expr.refs(Expr.types(aggregate.keys()))));
+  }
+
+  private Plan byKey(Plan open, List<Expr> keys) {
+    return mayRun ? query.shared().shuffling().byKey(query, open, keys, this::seal) : seal(open);
   }
 
   /** Each holder needs to send no more than the limit and the offset together. */
@@ -120,7 +128,9 @@ final class Splitter {
       // Its rows are replayed only within one run of the executor.
       return join.mapChildren(this::split);
     }
-    Pulled rows = new Pulled(query.run(split(smaller)), MAX_SMALL_ROWS, MAX_SMALL_BYTES);
+    Plan open = place(smaller);
+    long most = Math.min(MAX_SMALL_ROWS, query.shared().shuffling().minRows());
+    Pulled rows = new Pulled(query.run(seal(open)), most, MAX_SMALL_BYTES);
     List<Batch> batches = rows.batches();
     Plan.Input small = query.input(smaller.types(), rows);
     boolean broadcast = false;
@@ -131,7 +141,16 @@ final class Splitter {
       broadcast = !leftIsSmaller && Joins.mayBroadcast(join, keys);
       larger = Joins.narrow(join, leftIsSmaller, larger, keys, broadcast);
     }
-    Plan large = broadcast ? place(larger) : split(larger);
+    Plan large = place(larger);
+    Plan shuffled =
+        rows.isWhole()
+            ? null
+            : Shuffling.join(join, leftIsSmaller ? open : large, leftIsSmaller ? large : open);
+    if (shuffled != null) {
+      rows.close();
+      return shuffled;
+    }
+    large = broadcast ? large : seal(large);
     return new Plan.Join(
         join.kind(),
         leftIsSmaller ? small : large,
@@ -145,8 +164,12 @@ final class Splitter {
       return plan;
     }
     List<List<Batch>> broadcast = new ArrayList<>();
-    Plan remote = renumber(plan, broadcast);
-    return query.input(plan.types(), new RemoteRows(query, query.fragment(remote, broadcast)));
+    Fragment remote = query.fragment(renumber(plan, broadcast), broadcast);
+    return query.input(
+        plan.types(),
+        Plans.has(plan, Plan.Shuffle.class::isInstance)
+            ? query.shared().shuffling().open(query, remote)
+            : new RemoteRows(query, remote));
   }
 
   private Plan renumber(Plan plan, List<List<Batch>> broadcast) {

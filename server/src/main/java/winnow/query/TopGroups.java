@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.exec.Typing;
+import winnow.host.Settings;
 import winnow.plan.AggregateCall;
 import winnow.plan.Datum;
 import winnow.plan.Expr;
@@ -26,9 +27,6 @@ import winnow.row.Type;
  * group left out. If not, the bound is lowered to that row, or all groups are made after all.
  */
 final class TopGroups {
-  /** Fewer partial groups than this are simply merged. */
-  private static final int FEW_GROUPS = 1 << 19;
-
   private static final int MAX_WANTED = 2048;
   private static final int FIRST_BITS = 19;
   private static final int MAX_BITS = 21;
@@ -41,6 +39,13 @@ final class TopGroups {
 
     private final Cache<Grouping, Integer> bits =
         Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_HINTS).build();
+
+    /** Fewer partial groups than this are simply merged. */
+    private final long fewGroups;
+
+    Hints(Settings settings) {
+      fewGroups = settings.getLong("query.fewGroups", 1 << 19);
+    }
   }
 
   private record Grouping(long table, List<Integer> columns, List<Expr> keys, AggregateCall call) {}
@@ -73,7 +78,8 @@ final class TopGroups {
     Expr value = key.value();
     Plan input = sort.input();
     while (input instanceof Plan.Project || input instanceof Plan.Filter) {
-      value = input instanceof Plan.Project project ? value.substitute(project.outputs()::get) : value;
+      value =
+          input instanceof Plan.Project project ? value.substitute(project.outputs()::get) : value;
       input = input.children().getFirst();
     }
     if (!(input instanceof Plan.Aggregate aggregate && value instanceof Expr.Ref ref)
@@ -102,11 +108,13 @@ final class TopGroups {
   }
 
   private @Nullable List<Batch> find(Fragment whole) {
-    Grouping grouping = new Grouping(whole.scan().table().id(), whole.scan().columns(), aggregate.keys(), call);
+    Grouping grouping =
+        new Grouping(whole.scan().table().id(), whole.scan().columns(), aggregate.keys(), call);
     Cache<Grouping, Integer> hints = query.shared().hints().bits;
     Integer hint = hints.getIfPresent(grouping);
     if (hint == null || hint > MAX_BITS) {
-      try (Pulled states = new Pulled(query.remote(whole), FEW_GROUPS, Long.MAX_VALUE)) {
+      try (Pulled states =
+          new Pulled(query.remote(whole), query.shared().hints().fewGroups, Long.MAX_VALUE)) {
         if (states.isWhole()) {
           return finish(states);
         } else if (hint != null) {
@@ -115,9 +123,13 @@ final class TopGroups {
       }
     }
     SortKey key = sort.keys().getFirst();
-    Sketch sketch = new Sketch(hint == null ? FIRST_BITS : hint, !key.descending(), key.nullsFirst(), null);
+    Sketch sketch =
+        new Sketch(hint == null ? FIRST_BITS : hint, !key.descending(), key.nullsFirst(), null);
     List<Expr> outputs = new ArrayList<>(aggregate.keys());
-    outputs.add(call.function().equals("sum") ? call.arguments().getFirst() : Expr.Literal.of(1, Type.INT8));
+    outputs.add(
+        call.function().equals("sum")
+            ? call.arguments().getFirst()
+            : Expr.Literal.of(1, Type.INT8));
     Fragment counting = query.fragment(new Plan.Project(aggregate.input(), outputs), List.of());
     float[] counters = sketch.sum(Pulled.all(query.remote(counting.with(sketch))));
     double bound = Sketch.boundLeaving(counters, sketch.size() / FIRST_SHARE);
@@ -146,7 +158,9 @@ final class TopGroups {
   }
 
   private Plan replaceAggregate(Plan plan, Plan merged) {
-    return plan instanceof Plan.Aggregate ? merged : plan.mapChildren(child -> replaceAggregate(child, merged));
+    return plan instanceof Plan.Aggregate
+        ? merged
+        : plan.mapChildren(child -> replaceAggregate(child, merged));
   }
 
   /** At most the last wanted row's sum, in the counters' terms; 0 if there is no such row. */
@@ -160,7 +174,8 @@ final class TopGroups {
     double sign = key.descending() ? 1 : -1;
     return switch (Datum.of(values.column(0), last.rows() - 1)) {
       case Datum.Word(long value) -> Math.nextDown(sign * (double) value);
-      case Datum.Decimal(var value) -> Math.nextDown(sign * value.movePointRight(scaleOf(call.type())).doubleValue());
+      case Datum.Decimal(var value) ->
+          Math.nextDown(sign * value.movePointRight(scaleOf(call.type())).doubleValue());
       case Datum.Null _ -> key.nullsFirst() ? Double.MAX_VALUE : 0;
       default -> 0;
     };
@@ -169,7 +184,8 @@ final class TopGroups {
   private static boolean isPlainScan(Plan plan) {
     return plan instanceof Plan.Scan scan
         ? !ExcludedRows.isNeededFor(scan)
-        : (plan instanceof Plan.Project || plan instanceof Plan.Filter) && isPlainScan(plan.children().getFirst());
+        : (plan instanceof Plan.Project || plan instanceof Plan.Filter)
+            && isPlainScan(plan.children().getFirst());
   }
 
   private static boolean isHeldOneWay(Kind kind) {

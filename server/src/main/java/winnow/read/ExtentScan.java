@@ -3,7 +3,6 @@ package winnow.read;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -94,13 +93,7 @@ final class ExtentScan implements AutoCloseable {
     next = end;
     boolean pruned = start == piece.start() && from >= limit;
     return new Morsel(
-        this,
-        source,
-        pipeline,
-        piece.within(start, end),
-        from,
-        Math.min(to, limit),
-        pruned);
+        this, source, pipeline, piece.within(start, end), from, Math.min(to, limit), pruned);
   }
 
   /** The scan's columns at these places of its list, hidden ones and later additions included. */

@@ -1,8 +1,8 @@
 package winnow.read;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import winnow.exec.Execution;
 import winnow.plan.Bindings;
 import winnow.plan.Plan;
@@ -17,11 +17,19 @@ import winnow.row.Batches;
  * @param inputs the rows of each {@link Plan.Input} of the plan, by its id
  * @param sketch changes what is made, as {@link Sketch} says
  */
-public record Fragment(Plan plan, Bindings bindings, List<List<Batch>> inputs, @Nullable Sketch sketch) {
-  public static Fragment of(Plan plan, Bindings bindings) {
-    return new Fragment(plan, bindings, List.of(), null); }
+public record Fragment(
+    Plan plan, Bindings bindings, List<List<Batch>> inputs, @Nullable Sketch sketch) {
+  public Fragment(Plan plan, Bindings bindings, List<List<Batch>> inputs) {
+    this(plan, bindings, inputs, null);
+  }
 
- public Fragment with(Sketch added) { return new Fragment(plan, bindings, inputs, added); }
+  public static Fragment of(Plan plan, Bindings bindings) {
+    return new Fragment(plan, bindings, List.of());
+  }
+
+  public Fragment with(Sketch added) {
+    return new Fragment(plan, bindings, inputs, added);
+  }
 
   public Plan.Scan scan() {
     return scansOf(plan).getFirst();
@@ -38,8 +46,10 @@ public record Fragment(Plan plan, Bindings bindings, List<List<Batch>> inputs, @
 
   /** What it would have made of several subsets together, from what it made of each. */
   public List<Batch> merge(Execution execution, List<Batch> made) {
-    if (sketch != null && sketch.wanted() == null) { return made.size() < 2 ? made : List.of(Sketch.toBatch(sketch.sum(made))); }
-Plan input = new Plan.Input(0, plan.types());
+    if (sketch != null && sketch.wanted() == null) {
+      return made.size() < 2 ? made : List.of(Sketch.toBatch(sketch.sum(made)));
+    }
+    Plan input = new Plan.Input(0, plan.types());
     Plan merge =
         switch (plan) {
           case Plan.Aggregate partial -> partial.as(Plan.Phase.MERGE, input);

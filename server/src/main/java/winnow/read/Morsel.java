@@ -38,11 +38,11 @@ final class Morsel implements Batches {
   private final Piece piece;
   private final int to;
   private final boolean pruned;
-  
+
   private final int[] tested;
   private BooleanSupplier pageIsFull = () -> false;
-private @Nullable Cutoff cutoff;
-private @Nullable RowFilter residual;
+  private @Nullable Cutoff cutoff;
+  private @Nullable RowFilter residual;
   private @Nullable PeekableIntIterator losers;
   private int[] windowLosers = {};
   private Selection pending = Selection.NONE;
@@ -71,7 +71,7 @@ private @Nullable RowFilter residual;
     this.position = from;
     this.to = to;
     this.pruned = pruned;
-    
+
     this.tested = pipeline.pushdown().residual().columns().stream().toArray();
     if (mayBeWide()) {
       batchRows = FIRST_WIDE_ROWS;
@@ -227,8 +227,10 @@ private @Nullable RowFilter residual;
     if (count == 0) {
       return null;
     }
-    if (cutoff != null) { return readPassed(rows.pick(places, count)); }
-int[] rest = Arrays.stream(pipeline.yielded()).filter(i -> all.get(i) == UNREAD).toArray();
+    if (cutoff != null) {
+      return readPassed(rows.pick(places, count));
+    }
+    int[] rest = Arrays.stream(pipeline.yielded()).filter(i -> all.get(i) == UNREAD).toArray();
     Batch others = read(rest, rows.pick(places, count));
     List<Column> columns = new ArrayList<>();
     int taken = 0;

@@ -1,12 +1,9 @@
 package winnow.read;
 
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import winnow.exec.Aggregation;
 import winnow.exec.Execution;
 import winnow.plan.Datum;
 import winnow.plan.Expr;
@@ -64,14 +61,17 @@ final class Pipeline {
       return new Sinks.Counters(sketch, plan.types().size() - 1);
     }
     return new Sinks.Collected(
-        plan instanceof Plan.Limit(Plan rows, Expr.Literal(Datum.Word(long wanted), _), _) && !(rows instanceof Plan.Sort)
+        plan instanceof Plan.Limit(Plan rows, Expr.Literal(Datum.Word(long wanted), _), _)
+                && !(rows instanceof Plan.Sort)
             ? wanted
             : Long.MAX_VALUE);
   }
 
   /** Takes scanned rows through the operators below the sink. */
   void feed(Batches scanned, Sink sink) {
-    drain(run(plan instanceof Plan.Aggregate aggregate ? aggregate.input() : plan, scanned), sink::add);
+    drain(
+        run(plan instanceof Plan.Aggregate aggregate ? aggregate.input() : plan, scanned),
+        sink::add);
   }
 
   /** Merges the workers' groups when they are few, and so likely to be the same ones. */
@@ -125,5 +125,4 @@ final class Pipeline {
       }
     }
   }
-
 }

@@ -25,7 +25,7 @@ final class Turn {
   /** One thread's share. What it made counts only together with the rows it covered. */
   private final class Worker {
     final Sink sink = pipeline.sink();
-final @Nullable Cutoff cutoff = Cutoff.of(request.fragment().plan());
+    final @Nullable Cutoff cutoff = Cutoff.of(request.fragment().plan());
     final List<Piece> covered = new ArrayList<>();
     ScanStats stats = ScanStats.ZERO;
     @Nullable ExtentScan current;

@@ -1,0 +1,113 @@
+package winnow.lab.exchange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.BitSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.lab.cluster.ProcessCluster;
+import winnow.lab.cluster.Sql;
+
+/** Our books have ids 0 to N - 1, theirs 1 to N, and every thousandth amount differs. */
+class ExchangeTest {
+  private static final int ROWS = 100_000;
+  private static final String WIDE_JOIN =
+      "SELECT coalesce(a.id, b.id), repeat('x', 100) || coalesce(a.id, b.id) FROM ours a FULL JOIN theirs b ON a.id = b.id";
+
+  @TempDir static Path dir;
+  private static ProcessCluster cluster;
+
+  @BeforeAll
+  static void loadTwoBooks() throws IOException, SQLException {
+    cluster =
+        ProcessCluster.start(
+            dir,
+            3,
+            "extent.rows=30000",
+            "exchange.minRows=1000",
+            "exchange.threads=3",
+            "exec.memoryBytes=8000000");
+    try (Connection connection = cluster.connect(0)) {
+      Sql.execute(connection, "CREATE TABLE ours (id int PRIMARY KEY, amount numeric(12,2))");
+      Sql.execute(connection, "CREATE TABLE theirs (id bigint PRIMARY KEY, amount numeric(14,3))");
+      for (int from = 0; from < ROWS; from += ROWS / 10) {
+        Sql.copy(connection, "ours", lines(from, 0) + from + ",-1\n");
+        Sql.copy(connection, "theirs", lines(from + 1, 1));
+      }
+      assertThat(Sql.number(connection, "SELECT count(*) FROM theirs")).isEqualTo(ROWS);
+    }
+  }
+
+  private static String lines(int from, int error) {
+    return IntStream.range(from, from + ROWS / 10)
+        .mapToObj(id -> id + "," + (id + (id % 1000 == 500 ? error : 0)) + "\n")
+        .collect(Collectors.joining());
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void breaksAreFoundAcrossNodes() throws SQLException {
+    String breaks =
+        "SELECT count(*), count(a.id), sum(b.amount - a.amount) FROM ours a FULL JOIN theirs b ON a.id = b.id WHERE a.amount IS DISTINCT FROM b.amount";
+    try (Connection connection = cluster.connect(0)) {
+      assertThat(Sql.rows(connection, breaks)).containsExactly("102|101|100.000");
+      assertThat(Sql.rows(connection, "EXPLAIN ANALYZE " + WIDE_JOIN))
+          .anyMatch(line -> line.contains("rows shuffled: 200000"));
+    }
+  }
+
+  @Test
+  void aJoinFeedsAnAggregateAndAWindowAcrossNodes() throws SQLException {
+    try (Connection connection = cluster.connect(0)) {
+      assertThat(
+              Sql.rows(
+                  connection,
+                  "SELECT count(*), sum(n), max(r) FROM (SELECT n, rank() OVER (PARTITION BY k % 10 ORDER BY k) AS r FROM (SELECT a.id / 2 AS k, count(*) AS n FROM ours a JOIN theirs b ON a.id = b.id GROUP BY 1) g) w"))
+          .containsExactly("50000|99999|5000");
+    }
+  }
+
+  @Test
+  void aNodeThatDiesOrFreezesMidResultRepeatsAndLosesNoRow() throws Exception {
+    try {
+      readEveryRowOnce(() -> cluster.pause(1));
+    } finally {
+      cluster.resume(1);
+    }
+    readEveryRowOnce(() -> cluster.kill(2));
+  }
+
+  private static void readEveryRowOnce(Runnable fault) throws SQLException {
+    BitSet seen = new BitSet();
+    int rows = 0;
+    try (Connection connection = cluster.connect(0);
+        Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      statement.setFetchSize(1000);
+      try (ResultSet result = statement.executeQuery(WIDE_JOIN)) {
+        while (result.next()) {
+          seen.set(result.getInt(1));
+          if (++rows == ROWS / 5) {
+            fault.run();
+          }
+        }
+      }
+    }
+    assertThat(rows).isEqualTo(ROWS + 1);
+    assertThat(seen.nextClearBit(0)).isEqualTo(ROWS + 1);
+  }
+}
