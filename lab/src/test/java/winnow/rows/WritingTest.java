@@ -6,14 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.ledger.CatalogCommand;
 import winnow.ledger.Holding;
 import winnow.row.Field;
+import winnow.row.LongColumn;
 import winnow.row.Type;
 import winnow.sim.SimNode;
+import winnow.store.FileId;
 
 class WritingTest {
   private static final Map<String, String> TINY_EXTENTS = Map.of("extent.rows", "200");
@@ -95,6 +98,35 @@ class WritingTest {
     rig.world.runUntil(() -> rig.holdings().getFirst().isSegment(), 15_000);
     assertThat(rig.holdings().getFirst().holders()).hasSize(3).doesNotContain(writer.id());
     rig.check();
+  }
+
+  @Test
+  void aLogStaysReadableUntilItIsClosedThoughItsExtentFreezes() {
+    Rig rig = new Rig(7, 1, TINY_EXTENTS);
+    rig.world.await(rig.write(rig.node(0), 150));
+    Holding first = rig.holdings().getFirst();
+    try (var copy = rig.store(rig.node(0)).open(rig.state(), first.table(), first.extent())) {
+      rig.stream(5_000);
+      assertThat(Rig.files(rig.node(0))).doesNotContain(FileId.of(first).path());
+      var ids = (LongColumn) copy.rows().read(new int[] {0}, 0, 150).column(0);
+      assertThat(ids.values()).containsExactly(LongStream.range(0, 150).toArray());
+    }
+  }
+
+  @Test
+  void whenEveryHolderHasFailedOnceTheWriterTriesThoseThatFailedLongestAgo() {
+    Rig rig = new Rig(8, 3, Map.of());
+    SimNode writer = rig.node(0);
+    rig.world.await(rig.write(writer, 3));
+    for (SimNode slow : List.of(rig.node(2), rig.node(1))) {
+      slow.pause(700);
+      rig.world.await(rig.write(writer, 3));
+      rig.world.runFor(1_000);
+    }
+    rig.node(1).disk().setFailingSyncs(true);
+    long start = rig.world.nowMillis();
+    rig.world.await(rig.write(writer, 3));
+    assertThat(rig.world.nowMillis() - start).isLessThan(300);
   }
 
   @Test

@@ -62,6 +62,14 @@ final class Comparison {
   }
 
   private static boolean agree(BytesColumn a, BytesColumn b) {
+    int rows = a.size();
+    if (a.nulls() == null
+        && b.nulls() == null
+        && Arrays.equals(a.offsets(), 0, rows + 1, b.offsets(), 0, rows + 1)) {
+      int start = a.offsets()[0];
+      int end = a.offsets()[rows];
+      return Arrays.equals(a.data(), start, end, b.data(), start, end);
+    }
     for (int row = 0; row < a.size(); row++) {
       if (a.isNull(row) != b.isNull(row) || (!a.isNull(row) && !sameValue(a, row, b, row))) {
         return false;

@@ -33,7 +33,7 @@ public final class Freezer {
   public record Intends(long extent) implements Request<Boolean> {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Freezer.class);
-  private static final long GATHER_MILLIS = 20;
+  private static final long LOOK_MILLIS = 250;
   private static final long ASK_MILLIS = 2_000;
   private static final long RETRY_MILLIS = 250;
   private static final int MAX_DOUBLINGS = 5;
@@ -62,7 +62,6 @@ public final class Freezer {
   private final Workshop workshop;
   private final TreeMap<Long, Job> jobs = new TreeMap<>();
   private Placement placement;
-  private boolean lookDue;
   private int building;
   private int spreading;
 
@@ -84,24 +83,12 @@ public final class Freezer {
             Intends.class,
             loop,
             (_, question) -> CompletableFuture.completedFuture(freezer.intends(question.extent)));
-    ledger.subscribe(loop, _ -> freezer.lookSoon(GATHER_MILLIS));
+    loop.every(LOOK_MILLIS, freezer::look);
   }
 
   private boolean intends(long extent) {
     Job job = jobs.get(extent);
     return job != null && job.mine && job.failures < FAILURES_BEFORE_AVOIDING;
-  }
-
-  private void lookSoon(long delayMillis) {
-    if (!lookDue) {
-      lookDue = true;
-      loop.after(
-          delayMillis,
-          () -> {
-            lookDue = false;
-            look();
-          });
-    }
   }
 
   private void look() {
@@ -115,9 +102,6 @@ public final class Freezer {
           advance(state, extent, job);
         }
       }
-    }
-    if (!jobs.isEmpty()) {
-      lookSoon(RETRY_MILLIS / 2);
     }
   }
 

@@ -50,12 +50,7 @@ final class Workshop {
               Draft draft = store.shelf().draft()) {
             long checksum =
                 SegmentWriter.write(
-                    log.rows(),
-                    extent.rows(),
-                    extent.key(),
-                    log.seqs(),
-                    log.losers(),
-                    draft.file());
+                    log.rows(), extent.rows(), extent.key(), log.seqs(), log.losers(), draft);
             FileId file = FileId.segment(extent.table(), extent.id(), checksum);
             store.shelf().install(draft, file);
             return file;

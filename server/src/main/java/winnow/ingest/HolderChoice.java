@@ -1,6 +1,6 @@
 package winnow.ingest;
 
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import winnow.host.Host;
@@ -11,15 +11,23 @@ import winnow.store.Placement;
 final class HolderChoice {
   private static final long SHUN_MILLIS = 10_000;
   private static final long MAX_SHUN_MILLIS = 160_000;
+  private static final int LAGS_REMEMBERED = 32;
+  private static final int MAX_PATIENCE_FACTOR = 4;
 
   private record Shunned(long untilMillis, long forMillis) {}
 
   private final Host host;
   private final Ledger ledger;
-  private final Map<Integer, Shunned> shunned = new HashMap<>();
-  private Placement placement;
 
-  HolderChoice(Host host, Ledger ledger) {
+  /** In the order of their last failures, which is the order in which they are fallen back on. */
+  private final Map<Integer, Shunned> shunned = new LinkedHashMap<>();
+
+  private final long slowMillis;
+  private Placement placement;
+  private double usualLagMillis;
+
+  HolderChoice(Host host, Ledger ledger, long slowMillis) {
+    this.slowMillis = slowMillis;
     this.host = host;
     this.ledger = ledger;
     this.placement = new Placement(ledger.state().cluster());
@@ -28,8 +36,10 @@ final class HolderChoice {
   /** Holders for a new extent, or none if fewer than F + 1 nodes can take rows. */
   List<Integer> choose() {
     int least = placement().leastCopies();
-    List<Integer> trusted = placement.forWriter(ledger.self(), this::trusts);
-    List<Integer> holders = placement.fill(trusted, ledger.self(), least, this::reaches);
+    List<Integer> holders = placement.forWriter(ledger.self(), this::trusts);
+    for (int holder : shunned.keySet()) {
+      holders = placement.fill(holders, holder, least, id -> id == holder && reaches(id));
+    }
     return holders.size() >= least ? holders : List.of();
   }
 
@@ -50,12 +60,24 @@ final class HolderChoice {
   /** Avoids a holder for a while, and for longer if it fails again when it is given a chance. */
   void shun(int holder) {
     long now = host.nowMillis();
-    Shunned before = shunned.get(holder);
+    Shunned before = shunned.remove(holder);
     long duration = SHUN_MILLIS;
     if (before != null && now < before.untilMillis + before.forMillis) {
       duration = Math.min(MAX_SHUN_MILLIS, before.forMillis * (now < before.untilMillis ? 1 : 2));
     }
     shunned.put(holder, new Shunned(now + duration, duration));
+  }
+
+  /** Notes how long after the first holder the last one stored an append. */
+  void noteLag(long millis) {
+    usualLagMillis += (millis - usualLagMillis) / LAGS_REMEMBERED;
+  }
+
+  /** How long one holder may lag. On a crowded machine, moving on would only add to the load. */
+  long patienceMillis() {
+    return Math.min(
+        MAX_PATIENCE_FACTOR * slowMillis,
+        slowMillis + (long) (MAX_PATIENCE_FACTOR * usualLagMillis));
   }
 
   boolean shuns(int holder) {

@@ -16,8 +16,10 @@ public interface Ingest {
    * have in flight. Writes of one feed to one table are numbered in the order of the calls.
    *
    * @param feed any number that names the sender, such as its connection
-   * @return the acknowledgement: one more than the last row's sequence number. Fails within seconds
-   *     with UNAVAILABLE (nothing stored) or OUTCOME_UNKNOWN when the cluster cannot take rows.
+   * @return the acknowledgement: a watermark that covers the rows. It is one more than the last
+   *     row's sequence number, or higher if this node caught up from a snapshot meanwhile. Fails
+   *     within seconds with UNAVAILABLE (nothing stored) or OUTCOME_UNKNOWN when the cluster cannot
+   *     take rows.
    */
   CompletableFuture<Long> write(long feed, Table table, Batch rows);
 }

@@ -26,7 +26,7 @@ record Limits(
         settings.getLong("extent.bytes", 256 << 20),
         settings.getInt("extent.rounds", 32_768),
         settings.getLong("extent.ageMillis", 3_600_000),
-        settings.getLong("ingest.lingerMillis", 4),
+        settings.getLong("ingest.lingerMillis", 8),
         settings.getLong("ingest.slowMillis", 400),
         settings.getLong("ingest.timeoutMillis", 8_000));
   }

@@ -11,7 +11,7 @@ import winnow.store.Append;
 final class Replication {
   private static final long CALL_TIMEOUT_MILLIS = 5_000;
   private static final long RESEND_MILLIS = 10;
-  private static final int MAX_LAG_IN_PATIENCES = 4;
+  private static final int MAX_LAG_IN_PATIENCES = 3;
   private static final int PATIENCE_WITH_LAST_RESORT = 8;
 
   /** Hears of progress and of trouble. */
@@ -35,14 +35,14 @@ final class Replication {
 
   private static final class Link {
     final int holder;
-    final long patienceMillis;
+    final int patienceFactor;
     int durableRows;
     long progressMillis;
     boolean resending;
 
-    Link(int holder, long patienceMillis, long nowMillis) {
+    Link(int holder, int patienceFactor, long nowMillis) {
       this.holder = holder;
-      this.patienceMillis = patienceMillis;
+      this.patienceFactor = patienceFactor;
       this.progressMillis = nowMillis;
     }
   }
@@ -59,7 +59,7 @@ final class Replication {
     for (int holder : holders) {
       // A holder that was chosen although it is shunned has no replacement.
       int factor = context.holders().shuns(holder) ? PATIENCE_WITH_LAST_RESORT : 1;
-      links.add(new Link(holder, factor * context.limits().slowMillis(), now()));
+      links.add(new Link(holder, factor, now()));
     }
   }
 
@@ -75,17 +75,22 @@ final class Replication {
     pending.clear();
   }
 
-  /** Slowness is measured against the fastest holder, so that general overload blames nobody. */
+  /**
+   * Slowness is measured against the other holders, so that general overload blames nobody. Being
+   * behind just one of several proves less, since the writer's own copy is nearly always first.
+   */
   void blameLaggards() {
     Sent oldest = pending.peekFirst();
     if (oldest == null || !oldest.storedSomewhere) {
       return;
     }
+    List<Link> behind = links.stream().filter(link -> link.durableRows < oldest.endRow).toList();
+    boolean fewBehind = 2 * behind.size() <= links.size();
     long lag = now() - oldest.firstStoredMillis;
-    for (Link link : links) {
-      boolean stuck = Math.min(lag, now() - link.progressMillis) > link.patienceMillis;
-      if (link.durableRows < oldest.endRow
-          && (stuck || lag > MAX_LAG_IN_PATIENCES * link.patienceMillis)) {
+    for (Link link : behind) {
+      long patience = link.patienceFactor * context.holders().patienceMillis();
+      boolean stuck = fewBehind && Math.min(lag, now() - link.progressMillis) > patience;
+      if (stuck || lag > MAX_LAG_IN_PATIENCES * patience) {
         listener.failed(link.holder, "it is " + lag + " ms behind");
       }
     }
@@ -143,7 +148,7 @@ final class Replication {
     }
     int before = pending.size();
     while (!pending.isEmpty() && pending.getFirst().endRow <= everywhere) {
-      pending.removeFirst();
+      context.holders().noteLag(now() - pending.removeFirst().firstStoredMillis);
     }
     if (pending.size() < before) {
       listener.durable(everywhere);

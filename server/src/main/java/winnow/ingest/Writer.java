@@ -52,7 +52,13 @@ public final class Writer implements Ingest {
     Writer writer =
         new Writer(
             new Context(
-                host, loop, ledger, reports, limits, admission, new HolderChoice(host, ledger)));
+                host,
+                loop,
+                ledger,
+                reports,
+                limits,
+                admission,
+                new HolderChoice(host, ledger, limits.slowMillis())));
     ledger.subscribe(loop, writer::follow);
     loop.every(SWEEP_MILLIS, writer::sweep);
     return writer;

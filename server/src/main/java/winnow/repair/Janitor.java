@@ -9,14 +9,19 @@ import winnow.ledger.LedgerState;
 import winnow.store.FileId;
 import winnow.store.LocalStore;
 
-/** Deletes the files that the ledger no longer expects of this node. */
+/**
+ * Deletes the files that the ledger no longer expects of this node, and notices those that have
+ * vanished.
+ */
 final class Janitor {
   private static final long GRACE_MILLIS = 30_000;
+  private static final int SWEEPS_PER_LISTING = 5;
 
   private final Host host;
   private final int self;
   private final LocalStore store;
   private final Map<FileId, Long> sparedUntilMillis = new HashMap<>();
+  private long sweeps;
 
   Janitor(Host host, int self, LocalStore store) {
     this.host = host;
@@ -40,14 +45,18 @@ final class Janitor {
    */
   void sweep(LedgerState state) {
     sparedUntilMillis.values().removeIf(until -> until <= host.nowMillis());
-    for (FileId file : store.shelf().files()) {
-      if (!sparedUntilMillis.containsKey(file) && !isNeeded(state, file)) {
-        try {
+    try {
+      store.shelf().trimSpares();
+      for (FileId file : store.shelf().files()) {
+        if (!sparedUntilMillis.containsKey(file) && !isNeeded(state, file)) {
           store.shelf().delete(file);
-        } catch (UncheckedIOException failure) {
-          store.health().failed(failure);
         }
       }
+      if (sweeps++ % SWEEPS_PER_LISTING == 0) {
+        store.shelf().findMissing();
+      }
+    } catch (UncheckedIOException failure) {
+      store.health().failed(failure);
     }
   }
 

@@ -1,6 +1,5 @@
 package winnow.repair;
 
-import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -101,11 +100,6 @@ public final class Repair {
   private void survey() {
     LedgerState state = ledger.state();
     janitor.sweep(state);
-    try {
-      store.shelf().findMissing();
-    } catch (UncheckedIOException failure) {
-      store.health().failed(failure);
-    }
     store.shelf().limitOpen(openSegments);
     planner = plannerFor(state.cluster());
     List<Holding> lacked = new ArrayList<>();

@@ -17,7 +17,6 @@ import winnow.segment.Segment;
  */
 final class Download {
   private static final long TIMEOUT_MILLIS = 5_000;
-  private static final long SYNC_BYTES = 8 << 20;
 
   record Order(FileId file, int rows, List<Integer> sources, long bytesPerSecond) {}
 
@@ -31,7 +30,6 @@ final class Download {
   private @Nullable ExtentLog log;
   private long position;
   private long bytes;
-  private long syncedBytes;
   private long startMillis;
   private int source;
   private int failuresInARow;
@@ -88,11 +86,11 @@ final class Download {
     health.reserve(length);
     if (draft == null) {
       draft = shelf.draft();
-      log = order.file.segment() ? null : ExtentLog.create(order.file.extent(), draft.file());
+      log = order.file.segment() ? null : ExtentLog.create(order.file.extent(), draft);
     }
     if (log == null) {
       for (byte[] part : parts) {
-        draft.file().write(position, part, 0, part.length);
+        draft.write(position, part, 0, part.length);
         position += part.length;
       }
     } else {
@@ -104,11 +102,6 @@ final class Download {
       failuresInARow = 0;
     }
     bytes += length;
-    // One large fsync at the end would hold up those that acknowledgements wait for.
-    if (bytes - syncedBytes >= SYNC_BYTES) {
-      draft.file().sync();
-      syncedBytes = bytes;
-    }
     return draft;
   }
 

@@ -1,17 +1,25 @@
 package winnow.store;
 
 import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import org.slf4j.LoggerFactory;
 import winnow.host.Disk;
 import winnow.host.DiskFile;
 
-/** A file in the making. Closing it discards it, unless {@link Shelf#install} has taken it. */
-public final class Draft implements AutoCloseable {
+/**
+ * A file in the making, for one thread. It is synced as it grows, since one large fsync at the end
+ * would hold up those that acknowledgements wait for. Closing it discards it, unless {@link
+ * Shelf#install} has taken it.
+ */
+public final class Draft implements DiskFile {
   static final String FOLDER = "drafts";
+  private static final long SYNC_BYTES = 4 << 20;
 
   private final Disk disk;
   private final String path;
   private final DiskFile file;
+  private long unsyncedBytes;
 
   Draft(Disk disk, long number) {
     this.disk = disk;
@@ -19,17 +27,48 @@ public final class Draft implements AutoCloseable {
     this.file = disk.create(path);
   }
 
-  public DiskFile file() {
-    return file;
-  }
-
   /** Another handle on the file, for the caller to close. */
-  public DiskFile reopen() {
+  DiskFile reopen() {
     return disk.open(path);
   }
 
   String path() {
     return path;
+  }
+
+  @Override
+  public long size() {
+    return file.size();
+  }
+
+  @Override
+  public void read(long position, ByteBuffer into) {
+    file.read(position, into);
+  }
+
+  @Override
+  public void write(long position, ByteBuffer from) {
+    unsyncedBytes += from.remaining();
+    file.write(position, from);
+    if (unsyncedBytes >= SYNC_BYTES) {
+      sync();
+    }
+  }
+
+  @Override
+  public void sync() {
+    file.sync();
+    unsyncedBytes = 0;
+  }
+
+  @Override
+  public void truncate(long size) {
+    file.truncate(size);
+  }
+
+  @Override
+  public MemorySegment map() {
+    return file.map();
   }
 
   @Override

@@ -26,8 +26,9 @@ final class ExtentLog implements Rows, AutoCloseable {
     this.appendable = appendable;
   }
 
-  static ExtentLog create(long extent, DiskFile empty) {
-    return new ExtentLog(extent, empty, LogIndex.EMPTY, true);
+  /** Starts a log at the beginning of a file, over whatever that holds. */
+  static ExtentLog create(long extent, DiskFile file) {
+    return new ExtentLog(extent, file, LogIndex.EMPTY, true);
   }
 
   /**

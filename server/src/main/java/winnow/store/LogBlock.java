@@ -16,7 +16,8 @@ import winnow.row.WinnowException;
 
 /**
  * The format of a log, which is nothing but blocks, end to end. The writer makes them, and every
- * holder stores the same bytes.
+ * holder stores the same bytes. A file may go on past its log, with a torn block or with the rest
+ * of an earlier log.
  *
  * <pre>
  * u32 "WLG" and the version, 1

@@ -26,12 +26,14 @@ public final class Shelf {
   private static final Logger LOG = LoggerFactory.getLogger(Shelf.class);
 
   private final Disk disk;
+  private final Spares spares;
   private final Map<FileId, SharedFile> files = new ConcurrentHashMap<>();
   private final Set<FileId> damaged = ConcurrentHashMap.newKeySet();
   private final AtomicLong drafts = new AtomicLong();
 
   Shelf(Disk disk) {
     this.disk = disk;
+    this.spares = new Spares(disk);
     disk.list(Draft.FOLDER).forEach(name -> disk.delete(Draft.FOLDER + "/" + name));
     for (FileId id : onDisk()) {
       files.put(id, new SharedFile(disk, id, null));
@@ -103,7 +105,7 @@ public final class Shelf {
 
   /** Durably makes a draft this file, in place of any it had. */
   public void install(Draft draft, FileId id) {
-    draft.file().sync();
+    draft.sync();
     synchronized (this) {
       disk.rename(draft.path(), id.path());
     }
@@ -122,13 +124,31 @@ public final class Shelf {
   }
 
   /** Those who are reading it can finish. */
-  public synchronized void delete(FileId id) {
-    SharedFile old = files.remove(id);
-    damaged.remove(id);
-    disk.delete(id.path());
-    if (old != null) {
+  public void delete(FileId id) {
+    String discarded = Draft.FOLDER + "/" + drafts.incrementAndGet();
+    synchronized (this) {
+      SharedFile old = files.remove(id);
+      boolean sound = !damaged.remove(id);
+      if (old == null) {
+        return;
+      }
       old.retire();
+      if ((sound && !id.segment() && spares.offer(id, old)) || !disk.exists(id.path())) {
+        return;
+      }
+      disk.rename(id.path(), discarded);
     }
+    // Freeing a large file is slow, and new logs wait for the lock.
+    disk.delete(discarded);
+  }
+
+  /** Deletes the spare files that have not been needed during the last few calls. */
+  public void trimSpares() {
+    List<String> expired;
+    synchronized (this) {
+      expired = spares.expire();
+    }
+    expired.forEach(disk::delete);
   }
 
   /**
@@ -186,7 +206,8 @@ public final class Shelf {
       synchronized (this) {
         // A copy that is being installed has the name before it is in the map.
         if (!files.containsKey(id) && !disk.exists(id.path())) {
-          ExtentLog log = ExtentLog.create(id.extent(), disk.create(id.path()));
+          DiskFile file = spares.renameTo(id) ? disk.open(id.path()) : disk.create(id.path());
+          ExtentLog log = ExtentLog.create(id.extent(), file);
           files.put(id, new SharedFile(disk, id, log));
         }
       }

@@ -103,6 +103,19 @@ class ExtentLogTest {
   }
 
   @Test
+  void whatIsLeftOfAnOverwrittenLogDoesNotContinueTheNewOne() {
+    write(3, 3, 3).close();
+    byte[] sameSize = blocks(0, 3).getFirst();
+    new LogBlock(sameSize, 0).place(EXTENT + 1, 0);
+    try (ExtentLog log = ExtentLog.create(EXTENT + 1, disk.open("log"))) {
+      log.append(List.of(sameSize));
+    }
+    try (ExtentLog log = ExtentLog.recover(EXTENT + 1, disk.open("log"))) {
+      assertThat(log.rows()).isEqualTo(3);
+    }
+  }
+
+  @Test
   void aRecoveredLogTakesNoMoreRows() {
     write(3).close();
     try (ExtentLog log = recover()) {
