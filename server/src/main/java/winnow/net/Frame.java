@@ -3,6 +3,9 @@ package winnow.net;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.lang.reflect.Type;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import winnow.host.Network;
 import winnow.row.SqlState;
@@ -42,6 +45,11 @@ record Frame(Kind kind, long call, int tag, long cluster, int from, int to) {
   }
 
   private static final Kind[] KINDS = Kind.values();
+  private static final int LEAST_BYTES = 256;
+  private static final int MOST_PRESIZED_BYTES = 512 << 10;
+
+  /** The size of the last frame of each type, so that the next is not copied as it grows. */
+  private static final Map<Type, AtomicInteger> USUAL_BYTES = new ConcurrentHashMap<>();
 
   /** Reads a header that follows the length. */
   static Frame read(ByteBuf in) {
@@ -65,7 +73,8 @@ record Frame(Kind kind, long call, int tag, long cluster, int from, int to) {
   }
 
   ByteBuf with(Type bodyType, Object body) {
-    ByteBuf out = ByteBufAllocator.DEFAULT.ioBuffer(512);
+    AtomicInteger usualBytes = USUAL_BYTES.computeIfAbsent(bodyType, _ -> new AtomicInteger());
+    ByteBuf out = ByteBufAllocator.DEFAULT.ioBuffer(LEAST_BYTES + usualBytes.getPlain());
     try {
       out.writeInt(0).writeByte(VERSION).writeByte(kind.ordinal());
       out.writeLong(call).writeInt(tag).writeLong(cluster).writeInt(from).writeInt(to);
@@ -75,6 +84,7 @@ record Frame(Kind kind, long call, int tag, long cluster, int from, int to) {
             SqlState.LIMIT_EXCEEDED,
             "a message of " + out.readableBytes() + " bytes is too large to send between nodes");
       }
+      usualBytes.setPlain(Math.min(out.readableBytes(), MOST_PRESIZED_BYTES));
       return out.setInt(0, out.readableBytes() - Integer.BYTES).retain();
     } finally {
       out.release();

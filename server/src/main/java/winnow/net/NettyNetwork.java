@@ -62,7 +62,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   /** Starts listening at HOST:PORT. */
   public NettyNetwork(String address, @Nullable Credentials credentials, MeterRegistry meters) {
-    int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+    int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 3);
     threads =
         new MultiThreadIoEventLoopGroup(
             count, new DefaultThreadFactory("link", true), NioIoHandler.newFactory());

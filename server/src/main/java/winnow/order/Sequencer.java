@@ -39,11 +39,6 @@ public final class Sequencer {
   private static final long PROPOSAL_PATIENCE_MILLIS = 500;
   private static final long RECHECK_MILLIS = 20;
 
-  /** Under load each round waits a little longer, which spreads its fixed cost over more rows. */
-  private static final int ROWS_PER_EXTRA_MILLI = 1_000;
-
-  private static final int MAX_EXTRA_MILLIS = 10;
-
   private static final class Entry {
     final Tally tally = new Tally();
     final long sinceMillis;
@@ -221,13 +216,8 @@ public final class Sequencer {
       return;
     }
     List<Round> uncovered = state.order().uncovered();
-    int recentRows = uncovered.isEmpty() ? 0 : uncovered.getLast().rows();
     proposedMillis = now;
-    nextEntryMillis =
-        now
-            + Math.max(
-                paceMillis,
-                Math.min(MAX_EXTRA_MILLIS, paceMillis + recentRows / ROWS_PER_EXTRA_MILLI));
+    nextEntryMillis = now + Pace.underLoad(paceMillis, uncovered);
     proposal = ledger.propose(new OrderCommand.Advance(coverage, lengths));
     proposal.whenComplete((_, _) -> loop.execute(() -> wakeAt(nextEntryMillis)));
     wakeAt(now + PROPOSAL_PATIENCE_MILLIS);

@@ -1,0 +1,18 @@
+#!/usr/bin/env bash
+# Builds target/winnow-VERSION.tar.gz, which runs anywhere with only a JDK 25.
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+rm -rf {server,lab}/target/lib lab/target/built
+./winnow --help >/dev/null
+name=winnow-$(sed -n 's/^version=//p' server/target/maven-archiver/pom.properties)
+out=target/$name
+rm -rf "$out"
+mkdir -p "$out"/{lib,lab,scripts}
+cp -r winnow README.md docs "$out"
+cp scripts/jdk.sh "$out/scripts"
+cp server/target/winnow-server.jar server/target/lib/*.jar "$out/lib"
+for jar in lab/target/winnow-lab.jar lab/target/lib/*.jar; do
+  [ -e "$out/lib/$(basename "$jar")" ] || cp "$jar" "$out/lab"
+done
+tar -C target -czf "$out.tar.gz" "$name"
+echo "$out.tar.gz"
