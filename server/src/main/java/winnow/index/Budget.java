@@ -14,7 +14,7 @@ record Budget(long bytes) {
   private static final int FILTER_GROWTH = 4;
 
   /** Below this, so many new keys pass the filter that fewer runs are worth more merging. */
-  private static final double WEAK_FILTER_BYTES_PER_KEY = 0.75;
+  private static final double WEAK_FILTER_BYTES_PER_KEY = 0.4;
 
   int memtableBytes() {
     return Math.clamp(bytes / 16, MIN_MEMTABLE_BYTES, MAX_MEMTABLE_BYTES);
@@ -22,7 +22,6 @@ record Budget(long bytes) {
 
   /**
    * The size the filter should have, which is the present size unless a new one is worth its build.
-   * A filter goes straight to its limit once near it, so the old one beside it is small.
    */
   Filter.Size filterSize(Filter.Size present, long keys) {
     long wanted = filterBytes(present.bytes(), keys);

@@ -6,6 +6,7 @@ package winnow.index;
  */
 final class Entry {
   static final int FINGERPRINT_BITS = 36;
+  static final long FINGERPRINTS = 1L << FINGERPRINT_BITS;
   static final int PAGE_BITS = 27;
   static final int MAX_PAGE = (1 << PAGE_BITS) - 1;
   static final long NONE = 0;

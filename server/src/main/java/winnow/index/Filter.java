@@ -1,11 +1,20 @@
 package winnow.index;
 
+import java.util.Arrays;
+
 /**
  * A Bloom filter over all of an index's fingerprints, each within one word, so that a test and the
- * insertion after it cost one cache miss between them. It is never stored: words keep the order of
- * fingerprints, so one sequential pass over the checksummed runs builds it at any size.
+ * insertion after it cost one cache miss between them.
+ *
+ * <p>It is never stored: words keep the order of fingerprints, so one sequential pass over the
+ * checksummed runs builds it at any size. It is built a part at a time, so a new size never needs
+ * room for two filters. A part that is not built yet lets everything pass.
  */
 final class Filter {
+  private static final int PART_BITS = 4;
+  static final int PARTS = 1 << PART_BITS;
+
+  private static final int PART_SHIFT = Entry.FINGERPRINT_BITS - PART_BITS;
   private static final int MAX_PROBES = 6;
   private static final int BITS_PER_PROBE = 6;
 
@@ -20,54 +29,84 @@ final class Filter {
     }
   }
 
-  private final Size size;
-  private final long[] words;
-  private final int probes;
+  /** The filter of one slice of the fingerprints. */
+  static final class Part {
+    private final long[] words;
+    private final int probes;
 
-  Filter(Size size) {
-    this.size = size;
-    this.words = new long[(int) Math.clamp(size.bytes / Long.BYTES, 1, 1 << 30)];
-    this.probes = size.probes;
+    Part(Size whole) {
+      words = new long[Math.clamp(whole.bytes / PARTS / Long.BYTES, 1, 1 << 30)];
+      probes = whole.probes;
+    }
+
+    /** Adds the fingerprint, and tells whether it may have been there already. */
+    boolean add(long fingerprint) {
+      int word = word(fingerprint);
+      long before = words[word];
+      long after = before | mask(fingerprint);
+      words[word] = after;
+      return after == before;
+    }
+
+    void addAll(Entries entries) {
+      long[] chunk = new long[Entries.CHUNK];
+      for (int count; (count = entries.next(chunk)) > 0; ) {
+        for (int i = 0; i < count; i++) {
+          add(Entry.fingerprint(chunk[i]));
+        }
+      }
+    }
+
+    private int word(long fingerprint) {
+      return (int) (((fingerprint & ((1L << PART_SHIFT) - 1)) * words.length) >>> PART_SHIFT);
+    }
+
+    private long mask(long fingerprint) {
+      long bits = fingerprint * 0xD6E8FEB86659FD93L;
+      bits ^= bits >>> 32;
+      long mask = 0;
+      for (int probe = 0; probe < MAX_PROBES; probe++) {
+        mask |= (long) ((probe - probes) >>> 31) << (bits >>> (probe * BITS_PER_PROBE));
+      }
+      return mask;
+    }
   }
 
-  Size size() {
-    return size;
+  private final Part[] parts = new Part[PARTS];
+
+  Filter() {
+    Arrays.fill(parts, new Part(Size.NONE));
+  }
+
+  /** The first fingerprint of a part, or the end of the one before. */
+  static long start(int part) {
+    return (long) part << PART_SHIFT;
+  }
+
+  void replace(int part, Part built) {
+    parts[part] = built;
+  }
+
+  long bytes() {
+    return Arrays.stream(parts).mapToLong(part -> part.words.length).sum() * Long.BYTES;
   }
 
   /** Reads the fingerprint's word, so that many cache misses can overlap. */
   long touch(long fingerprint) {
-    return words[(int) Entry.home(fingerprint, words.length)];
+    Part part = partOf(fingerprint);
+    return part.words[part.word(fingerprint)];
   }
 
   boolean mayContain(long fingerprint) {
-    return (mask(fingerprint) & ~touch(fingerprint)) == 0;
+    return (partOf(fingerprint).mask(fingerprint) & ~touch(fingerprint)) == 0;
   }
 
   /** Adds the fingerprint, and tells whether it may have been there already. */
   boolean add(long fingerprint) {
-    int word = (int) Entry.home(fingerprint, words.length);
-    long before = words[word];
-    long after = before | mask(fingerprint);
-    words[word] = after;
-    return after == before;
+    return partOf(fingerprint).add(fingerprint);
   }
 
-  void addAll(Entries entries) {
-    long[] chunk = new long[Entries.CHUNK];
-    for (int count; (count = entries.next(chunk)) > 0; ) {
-      for (int i = 0; i < count; i++) {
-        add(Entry.fingerprint(chunk[i]));
-      }
-    }
-  }
-
-  private long mask(long fingerprint) {
-    long bits = fingerprint * 0xD6E8FEB86659FD93L;
-    bits ^= bits >>> 32;
-    long mask = 0;
-    for (int probe = 0; probe < MAX_PROBES; probe++) {
-      mask |= (long) ((probe - probes) >>> 31) << (bits >>> (probe * BITS_PER_PROBE));
-    }
-    return mask;
+  private Part partOf(long fingerprint) {
+    return parts[(int) (fingerprint >>> PART_SHIFT) & (PARTS - 1)];
   }
 }

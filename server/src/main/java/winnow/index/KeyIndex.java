@@ -4,26 +4,25 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.row.BytesColumn;
-import winnow.row.SqlState;
 import winnow.row.WinnowException;
 
 /**
  * The exact index of the winners in one range of hashes, on disk and within a memory budget.
  *
- * <p>One thread at a time judges, one does the upkeep ({@link #tidy} and {@link #checkpoint}), and
- * any may read. The lock is fair and held for a few hundred keys at most, so none waits long. After
- * any failure, above all DATA_CORRUPTED, every call fails until the index is opened again.
+ * <p>One thread at a time judges, one does the upkeep (tidying, scrubbing and checkpoints), and any
+ * may read. The lock is fair and held for a few hundred keys at most, so none waits long. After any
+ * failure, above all DATA_CORRUPTED, every call fails until the index is opened again.
  */
 public final class KeyIndex implements AutoCloseable {
-  static final int CHUNK_ROWS = 256;
+  private static final int CHUNK_ROWS = 512;
+  private static final int SCATTERED_SEARCHES = 3;
   private static final int MAX_STRETCH_RECORDS = 1 << 20;
 
   private final IndexFiles files;
@@ -32,10 +31,11 @@ public final class KeyIndex implements AutoCloseable {
   private final long salt;
   private final KeyLog log;
   private final Runs runs;
-  private final ReentrantLock lock = new ReentrantLock(true);
-  private final KeyLog.Cursor judgeCursor;
-  private final KeyLog.Cursor lookupCursor;
-  private final Pages nominated = new Pages();
+  private final Guard guard = new Guard();
+  private final Upkeep upkeep;
+  private final Search judging;
+  private final Search lookingUp;
+  private final ReadAhead readAhead;
   private final long[] fingerprints = new long[CHUNK_ROWS];
   private final boolean[] maybeKnown = new boolean[CHUNK_ROWS];
   private final Map<Long, Long> keysByTable = new ConcurrentSkipListMap<>();
@@ -44,11 +44,14 @@ public final class KeyIndex implements AutoCloseable {
   private volatile long judged;
   private volatile long checkpointed;
   private volatile boolean untidy = true;
-  private volatile @Nullable WinnowException failure;
+
   private int indexedPage = KeyLog.FIRST_PAGE;
 
-  /** Whether the judge's cursor is on the winner of the key that it judged last. */
+  /** Whether {@code judging} is on the winner of the key that was judged last. */
   private boolean following;
+
+  private int searchesInRow;
+  private boolean readAheadToEnd;
 
   private KeyIndex(
       IndexFiles files, KeyHash hash, int bits, long salt, KeyLog log, long memoryBytes) {
@@ -59,8 +62,10 @@ public final class KeyIndex implements AutoCloseable {
     this.log = log;
     this.budget = new Budget(memoryBytes);
     this.runs = new Runs(files, salt, budget);
-    this.judgeCursor = log.new Cursor();
-    this.lookupCursor = log.new Cursor();
+    this.upkeep = new Upkeep(guard, runs, log);
+    this.judging = new Search(runs, log);
+    this.lookingUp = new Search(runs, log);
+    this.readAhead = new ReadAhead(runs, log, CHUNK_ROWS);
   }
 
   /**
@@ -77,7 +82,7 @@ public final class KeyIndex implements AutoCloseable {
       files.delete();
       KeyLog log = KeyLog.create(files.disk(), files.log(), salt);
       KeyIndex index = new KeyIndex(files, hash, bits, salt, log, memoryBytes);
-      index.resizeFilter();
+      index.tidy();
       return index;
     }
     Manifest manifest = Manifest.read(files.disk(), files.manifest());
@@ -110,7 +115,7 @@ public final class KeyIndex implements AutoCloseable {
   }
 
   public long memoryBytes() {
-    return lockedGet(runs::memoryBytes);
+    return guard.get(runs::memoryBytes);
   }
 
   /** Changes the budget, which the next {@link #tidy} keeps to. */
@@ -123,7 +128,7 @@ public final class KeyIndex implements AutoCloseable {
 
   /** What stopped this index, if anything has. */
   public @Nullable WinnowException failure() {
-    return failure;
+    return guard.failure();
   }
 
   /**
@@ -138,27 +143,25 @@ public final class KeyIndex implements AutoCloseable {
       for (int i = 0; i < count; i++) {
         fingerprints[i] = fingerprint(hash.of(piece.table(), piece.keys(), from + i));
       }
-      locked(() -> judgeChunk(piece, first, count, losers));
+      guard.locked(() -> judgeChunk(piece, first, count, losers));
     }
   }
 
   /** Notes that the range has no more rows below this number. */
   public void advance(long seq) {
-    locked(() -> judged = Math.max(judged, seq));
+    guard.locked(() -> judged = Math.max(judged, seq));
   }
 
   /** The winner of one key, whatever its number, or null if none is judged yet. */
   public @Nullable Winner find(long table, BytesColumn wanted, int row) {
     long fingerprint = fingerprint(hash.of(table, wanted, row));
-    Winner[] found = new Winner[1];
-    KeyLog.Cursor at = lookupCursor;
-    locked(
-        () -> {
-          if (runs.mayContain(fingerprint) && search(at, fingerprint, table, wanted, row)) {
-            found[0] = new Winner(at.seq(), at.extent, at.offset);
-          }
-        });
-    return found[0];
+    return guard
+        .get(
+            () ->
+                runs.mayContain(fingerprint) && lookingUp.find(fingerprint, table, wanted, row)
+                    ? Optional.of(lookingUp.winner())
+                    : Optional.<Winner>empty())
+        .orElse(null);
   }
 
   /**
@@ -172,9 +175,9 @@ public final class KeyIndex implements AutoCloseable {
     long endSeq = Math.min(untilSeq, judged);
     StretchBuilder stretch = new StretchBuilder();
     KeyLog.Cursor at = log.new Cursor();
-    locked(() -> at.seek(fromSeq));
+    guard.locked(() -> at.seek(fromSeq));
     for (int scanned = 0;
-        lockedGet(() -> copyChunk(at, range, fromSeq, endSeq, tables, stretch)); ) {
+        guard.get(() -> copyChunk(at, range, fromSeq, endSeq, tables, stretch)); ) {
       scanned += CHUNK_ROWS;
       if (at.seq() >= fromSeq
           && (stretch.sizeBytes() >= maxBytes || scanned >= MAX_STRETCH_RECORDS)) {
@@ -197,18 +200,29 @@ public final class KeyIndex implements AutoCloseable {
   /** Sizes the filter and merges runs, as far as that is due. Judging goes on meanwhile. */
   public void tidy() {
     untidy = false;
-    guarded(
+    guard.unlocked(
         () -> {
-          resizeFilter();
-          mergeRuns();
+          upkeep.resizeFilter(budget, keys());
+          List<Run> replaced = upkeep.mergeRuns(budget, keys());
+          if (replaced.stream().anyMatch(Run::isSynced)) {
+            checkpoint();
+          }
+          replaced.forEach(run -> files.disk().delete(run.name()));
         });
+  }
+
+  /**
+   * Checks a little more of the files, so that damage is found before the other copies have any.
+   */
+  public void scrub() {
+    guard.unlocked(() -> upkeep.scrub(keys()));
   }
 
   /** Makes everything judged so far survive a crash. */
   public void checkpoint() {
     List<Run> named = new ArrayList<>();
     Manifest manifest =
-        lockedGet(
+        guard.get(
             () -> {
               log.flush();
               named.addAll(runs.list());
@@ -222,7 +236,7 @@ public final class KeyIndex implements AutoCloseable {
                   named.stream().map(Run::shape).toList(),
                   new TreeMap<>(keysByTable));
             });
-    guarded(
+    guard.unlocked(
         () -> {
           log.sync();
           named.forEach(Run::sync);
@@ -235,14 +249,12 @@ public final class KeyIndex implements AutoCloseable {
   /** Closes the files, without a checkpoint. No upkeep may be running. */
   @Override
   public void close() {
-    lock.lock();
-    try {
-      failure = new WinnowException(SqlState.UNAVAILABLE, "the key index is closed");
-      runs.close();
-      log.close();
-    } finally {
-      lock.unlock();
-    }
+    guard.always(
+        () -> {
+          guard.close();
+          runs.close();
+          log.close();
+        });
   }
 
   private void recover(Manifest manifest) {
@@ -254,7 +266,7 @@ public final class KeyIndex implements AutoCloseable {
     checkpointed = manifest.judged();
     indexedPage = manifest.indexedPage();
     keysByTable.putAll(manifest.keysByTable());
-    KeyLog.Cursor at = judgeCursor;
+    KeyLog.Cursor at = log.new Cursor();
     for (at.load(indexedPage); at.next(); ) {
       enter(fingerprint(hash.of(at.table, at.key, 0, at.keyLength)), at.page());
     }
@@ -262,13 +274,15 @@ public final class KeyIndex implements AutoCloseable {
 
   private void judgeChunk(Piece piece, int first, int count, LongConsumer losers) {
     runs.screen(fingerprints, count, maybeKnown);
+    readAhead.forPassers(fingerprints, maybeKnown, count);
+    readAheadToEnd = false;
     long judgedBefore = judged;
     long added = 0;
     for (int i = 0; i < count; i++) {
       int row = first + i;
-      following = maybeKnown[i] && findWinner(fingerprints[i], piece.table(), piece.keys(), row);
+      following = maybeKnown[i] && findWinner(piece, first, i, count);
       if (following) {
-        if (judgeCursor.seq() < piece.seq(row)) {
+        if (judging.winnerSeq() < piece.seq(row)) {
           losers.accept(piece.seq(row));
         }
       } else if (piece.seq(row) >= judgedBefore) {
@@ -281,41 +295,18 @@ public final class KeyIndex implements AutoCloseable {
     judged = Math.max(judgedBefore, piece.seq(first + count - 1) + 1);
   }
 
-  /**
-   * Puts the judge's cursor on a key's winner. After a duplicate it first tries the same record and
-   * the next, so a hot key costs no read, and a replay reads the log in order and the runs hardly.
-   */
-  private boolean findWinner(long fingerprint, long table, BytesColumn wanted, int row) {
-    KeyLog.Cursor at = judgeCursor;
-    int from = wanted.offsets()[row];
-    int to = wanted.offsets()[row + 1];
-    if (following
-        && (at.isOn(table, wanted.data(), from, to)
-            || (at.next() && at.isOn(table, wanted.data(), from, to)))) {
+  /** Puts {@code judging} on the winner of the chunk's row {@code i}, if it has one. */
+  private boolean findWinner(Piece piece, int first, int i, int count) {
+    if (following && judging.follow(piece.table(), piece.keys(), first + i)) {
+      searchesInRow = 0;
       return true;
     }
-    return search(at, fingerprint, table, wanted, row);
-  }
-
-  private boolean search(
-      KeyLog.Cursor at, long fingerprint, long table, BytesColumn wanted, int row) {
-    runs.nominateRecent(fingerprint, nominated);
-    if (confirm(at, table, wanted, row)) {
-      return true;
+    searchesInRow = following ? searchesInRow + 1 : 0;
+    if (searchesInRow >= SCATTERED_SEARCHES && !readAheadToEnd) {
+      readAheadToEnd = true;
+      readAhead.forDuplicates(fingerprints, maybeKnown, i, count);
     }
-    runs.nominateOld(fingerprint, nominated);
-    return confirm(at, table, wanted, row);
-  }
-
-  /** A fingerprint only nominates blocks: the table and the full key bytes decide. */
-  private boolean confirm(KeyLog.Cursor at, long table, BytesColumn wanted, int row) {
-    for (int i = 0; i < nominated.count(); i++) {
-      at.load(nominated.get(i));
-      if (at.find(table, wanted.data(), wanted.offsets()[row], wanted.offsets()[row + 1])) {
-        return true;
-      }
-    }
-    return false;
+    return judging.find(fingerprints[i], piece.table(), piece.keys(), first + i);
   }
 
   private void enter(long fingerprint, int page) {
@@ -352,87 +343,7 @@ public final class KeyIndex implements AutoCloseable {
     return true;
   }
 
-  private void resizeFilter() {
-    Filter.Size present = lockedGet(runs::filterSize);
-    Filter.Size wanted = budget.filterSize(present, keys());
-    if (wanted.equals(present)) {
-      return;
-    }
-    Filter filter = new Filter(wanted);
-    int included = 0;
-    // The second pass takes the runs written during the first, so little is left for the lock.
-    for (int pass = 0; pass < 2; pass++) {
-      for (List<Run> seen = lockedGet(runs::list); included < seen.size(); included++) {
-        filter.addAll(seen.get(included).entries());
-      }
-    }
-    int complete = included;
-    locked(() -> runs.install(filter, complete));
-  }
-
-  private void mergeRuns() {
-    List<Run> seen = lockedGet(runs::list);
-    int first = budget.firstToMerge(seen, keys());
-    if (first < 0) {
-      return;
-    }
-    List<Run> inputs = seen.subList(first, seen.size());
-    Run merged = runs.merge(lockedGet(runs::takeId), inputs);
-    lock.lock();
-    try {
-      runs.replace(first, inputs.size(), merged);
-    } finally {
-      lock.unlock();
-    }
-    boolean named = inputs.stream().anyMatch(Run::isSynced);
-    inputs.forEach(Run::close);
-    if (named) {
-      checkpoint();
-    }
-    inputs.forEach(run -> files.disk().delete(run.name()));
-  }
-
   private long fingerprint(long keyHash) {
     return Entry.fingerprintOfHash(keyHash, fingerprintBits);
-  }
-
-  private void locked(Runnable work) {
-    lockedGet(
-        () -> {
-          work.run();
-          return this;
-        });
-  }
-
-  private void guarded(Runnable work) {
-    guardedGet(
-        () -> {
-          work.run();
-          return this;
-        });
-  }
-
-  private <T> T lockedGet(Supplier<T> work) {
-    lock.lock();
-    try {
-      return guardedGet(work);
-    } finally {
-      lock.unlock();
-    }
-  }
-
-  private <T> T guardedGet(Supplier<T> work) {
-    WinnowException stopped = failure;
-    if (stopped != null) {
-      throw stopped;
-    }
-    try {
-      return work.get();
-    } catch (RuntimeException | InternalError thrown) {
-      // InternalError is how the JVM reports a mapped page that cannot be read.
-      stopped = WinnowException.of(thrown);
-      failure = stopped;
-      throw stopped;
-    }
   }
 }

@@ -1,5 +1,6 @@
 package winnow.index;
 
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -7,6 +8,7 @@ import java.util.Arrays;
 import java.util.zip.CRC32C;
 import winnow.host.Disk;
 import winnow.host.DiskFile;
+import winnow.host.Prefetch;
 
 /**
  * The winners' full keys, in sequence order. Not safe from several threads, except {@link #sync}.
@@ -33,6 +35,7 @@ final class KeyLog implements AutoCloseable {
       pagesOf(HEADER_BYTES + MAX_ROW_BYTES + 4 + PackedKeys.MAX_BYTES);
   private static final int MAX_BLOCK_BYTES = MAX_BLOCK_PAGES * PAGE_BYTES;
   private static final int BUFFER_BYTES = 64 * PAGE_BYTES;
+  private static final int MIN_MAPPED_BYTES = 1 << 20;
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final VarHandle INTS =
@@ -47,6 +50,9 @@ final class KeyLog implements AutoCloseable {
 
   /** Pages from {@code bufferedPage} on. The open block is {@code [blockStart, end)} of it. */
   private final byte[] buffer = new byte[BUFFER_BYTES + 2 * MAX_BLOCK_BYTES];
+
+  /** Most of the file, mapped only to give the kernel hints. */
+  private MemorySegment mapped = MemorySegment.NULL;
 
   private int bufferedPage;
   private int blockStart;
@@ -143,6 +149,20 @@ final class KeyLog implements AutoCloseable {
     drain();
   }
 
+  /** Whether the page that this fingerprint picks, as any random number would, is in memory. */
+  boolean isCached(long fingerprint) {
+    MemorySegment written = written();
+    return !written.isMapped()
+        || written.asSlice(Entry.home(fingerprint, written.byteSize()), 1).isLoaded();
+  }
+
+  /** Asks the disk for a block, without waiting for it. */
+  void willRead(int page) {
+    if (position(page) < mapped.byteSize()) {
+      Prefetch.page(mapped, position(page));
+    }
+  }
+
   void sync() {
     file.sync();
   }
@@ -150,6 +170,14 @@ final class KeyLog implements AutoCloseable {
   @Override
   public void close() {
     file.close();
+  }
+
+  /** Mappings last until the file is closed, so a new one is made only for a quarter more. */
+  private MemorySegment written() {
+    if (position(bufferedPage) > mapped.byteSize() * 5 / 4 + MIN_MAPPED_BYTES) {
+      mapped = file.mapForProbes();
+    }
+    return mapped;
   }
 
   private void drain() {
@@ -248,6 +276,13 @@ final class KeyLog implements AutoCloseable {
       if (!tryLoad(blockPage)) {
         throw Damage.in(name, "page " + blockPage + " fails its checksum");
       }
+    }
+
+    /** Reads a sealed block afresh, and returns the page after it. */
+    int verify(int blockPage) {
+      page = 0;
+      load(blockPage);
+      return blockPage + pagesOf(length);
     }
 
     /** Moves to the start of a block before which every record is numbered below {@code seq}. */

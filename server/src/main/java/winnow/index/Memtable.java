@@ -58,10 +58,15 @@ final class Memtable {
     }
   }
 
-  void addTo(Filter filter) {
-    for (long entry : slots) {
-      if (entry != Entry.NONE) {
-        filter.add(Entry.fingerprint(entry));
+  /** Adds the fingerprints {@code [from, to)}. */
+  void addTo(Filter.Part filter, long from, long to) {
+    int lastHome = (int) Entry.home(to - 1, homes);
+    for (int slot = (int) Entry.home(from, homes);
+        slot <= lastHome || slots[slot] != Entry.NONE;
+        slot++) {
+      long fingerprint = Entry.fingerprint(slots[slot]);
+      if (slots[slot] != Entry.NONE && from <= fingerprint && fingerprint < to) {
+        filter.add(fingerprint);
       }
     }
   }

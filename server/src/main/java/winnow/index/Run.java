@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.zip.CRC32C;
 import winnow.host.Disk;
 import winnow.host.DiskFile;
+import winnow.host.Prefetch;
 
 /**
  * An immutable file of sorted entries, laid out as an ordered hash table so that it is searched
@@ -101,18 +102,26 @@ final class Run implements AutoCloseable {
     }
   }
 
-  /** Reads both ends of the fingerprint's home block, so that many cache misses can overlap. */
-  long touch(long fingerprint) {
-    long at = Entry.home(fingerprint, shape.homes) / SLOTS * BLOCK_BYTES;
-    return mapped.get(ValueLayout.JAVA_BYTE, at) ^ mapped.get(ValueLayout.JAVA_BYTE, at + SEAL_AT);
-  }
-
+  /** Reads both ends of some fingerprints' home blocks, so that the cache misses overlap. */
   long touch(long[] fingerprints, int count) {
     long read = 0;
     for (int i = 0; i < count; i++) {
-      read += touch(fingerprints[i]);
+      long at = homeBlock(fingerprints[i]) * BLOCK_BYTES;
+      read +=
+          mapped.get(ValueLayout.JAVA_BYTE, at) ^ mapped.get(ValueLayout.JAVA_BYTE, at + SEAL_AT);
     }
     return read;
+  }
+
+  boolean isCached(long fingerprint) {
+    return !mapped.isMapped() || mapped.asSlice(homeBlock(fingerprint) * BLOCK_BYTES, 1).isLoaded();
+  }
+
+  /** Asks the disk for some fingerprints' home blocks, without waiting for them. */
+  void willRead(long[] fingerprints, int count) {
+    for (int i = 0; i < count; i++) {
+      Prefetch.page(mapped, homeBlock(fingerprints[i]) * BLOCK_BYTES);
+    }
   }
 
   /** Adds the blocks that the fingerprint nominates. One thread at a time may call it. */
@@ -135,14 +144,18 @@ final class Run implements AutoCloseable {
     }
   }
 
-  /** All entries, checked as they are read. Any thread may take such a stream. */
-  Entries entries() {
-    return new Reader();
+  /** The entries of fingerprints {@code [from, to)}, checked as they are read, for any thread. */
+  Entries entries(long from, long to) {
+    return new Reader(from, to);
   }
 
   @Override
   public void close() {
     file.close();
+  }
+
+  private long homeBlock(long fingerprint) {
+    return Entry.home(fingerprint, shape.homes) / SLOTS;
   }
 
   private void check(CRC32C crc, byte[] bytes, int at, long block) {
@@ -158,26 +171,40 @@ final class Run implements AutoCloseable {
   }
 
   private final class Reader implements Entries {
-    private final byte[] buffer =
-        new byte[(int) Math.min(BUFFER_BLOCKS, shape.blocks) * BLOCK_BYTES];
+    private final long lowest;
+    private final long highest;
+    private final long lastHomeBlock;
+    private final byte[] buffer;
     private final CRC32C crc = new CRC32C();
     private long block;
+    private int at;
+    private boolean ended;
+
+    Reader(long from, long to) {
+      lowest = Entry.of(from, KeyLog.FIRST_PAGE);
+      highest = Entry.of(to - 1, Entry.MAX_PAGE);
+      block = homeBlock(from);
+      lastHomeBlock = homeBlock(to - 1);
+      buffer = new byte[(int) Math.min(BUFFER_BLOCKS, lastHomeBlock - block + 2) * BLOCK_BYTES];
+    }
 
     @Override
     public int next(long[] into) {
       int count = 0;
-      for (; count + SLOTS <= CHUNK && block < shape.blocks; block++) {
-        int at = (int) (block % BUFFER_BLOCKS) * BLOCK_BYTES;
+      for (; count + SLOTS <= CHUNK && block < shape.blocks && !ended; block++) {
         if (at == 0) {
-          int blocks = (int) Math.min(BUFFER_BLOCKS, shape.blocks - block);
-          file.read(block * BLOCK_BYTES, buffer, 0, blocks * BLOCK_BYTES);
+          int bytes = (int) Math.min(buffer.length, (shape.blocks - block) * BLOCK_BYTES);
+          file.read(block * BLOCK_BYTES, buffer, 0, bytes);
         }
         check(crc, buffer, at, block);
+        long entry = Entry.NONE;
         for (int slot = 0; slot < SLOTS; slot++) {
-          long entry = (long) LONGS.get(buffer, at + slot * Long.BYTES);
+          entry = (long) LONGS.get(buffer, at + slot * Long.BYTES);
           into[count] = entry;
-          count += (int) (-entry >>> 63);
+          count += (int) (~((entry - lowest) | (highest - entry)) >>> 63);
         }
+        ended = block >= lastHomeBlock && (entry == Entry.NONE || entry > highest);
+        at = at + BLOCK_BYTES == buffer.length ? 0 : at + BLOCK_BYTES;
       }
       return count;
     }

@@ -2,7 +2,6 @@ package winnow.index;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that leads from a fingerprint to blocks of the key log: the filter, the memtable and
@@ -12,12 +11,9 @@ final class Runs implements AutoCloseable {
   private final IndexFiles files;
   private final long salt;
   private List<Run> runs = List.of();
-  private final long[] passers = new long[KeyIndex.CHUNK_ROWS];
+  private final Filter filter = new Filter();
   private int nextId;
   private Memtable memtable;
-
-  /** Null from a restart until it is built again. Every key is then looked for in the runs. */
-  private @Nullable Filter filter;
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping reads that warm the cache.
   private long touched;
@@ -40,12 +36,8 @@ final class Runs implements AutoCloseable {
     return runs;
   }
 
-  Filter.Size filterSize() {
-    return filter == null ? Filter.Size.NONE : filter.size();
-  }
-
   long memoryBytes() {
-    return filterSize().bytes() + memtable.bytes();
+    return filter.bytes() + memtable.bytes();
   }
 
   /**
@@ -53,42 +45,23 @@ final class Runs implements AutoCloseable {
    * {@link #add} each one that it does not find.
    */
   void screen(long[] fingerprints, int count, boolean[] maybeKnown) {
-    Filter screen = filter;
+    long read = 0;
     for (int i = 0; i < count; i++) {
-      touched += memtable.touch(fingerprints[i]);
-      touched += screen == null ? 0 : screen.touch(fingerprints[i]);
+      read += memtable.touch(fingerprints[i]) + filter.touch(fingerprints[i]);
     }
-    int passed = 0;
+    touched = read;
     for (int i = 0; i < count; i++) {
-      maybeKnown[i] = screen == null || screen.add(fingerprints[i]);
-      passers[passed] = fingerprints[i];
-      passed += maybeKnown[i] ? 1 : 0;
-    }
-    // When nearly all pass it is a replay, which mostly needs no run, so none is read ahead.
-    for (int run = 0; run < runs.size() && passed < count * 7 / 8; run++) {
-      touched += runs.get(run).touch(passers, passed);
+      maybeKnown[i] = filter.add(fingerprints[i]);
     }
   }
 
   boolean mayContain(long fingerprint) {
-    return filter == null || filter.mayContain(fingerprint);
+    return filter.mayContain(fingerprint);
   }
 
-  /** Sets {@code into} to the blocks that the memtable nominates. */
+  /** Adds the blocks that the memtable nominates. */
   void nominateRecent(long fingerprint, Pages into) {
-    into.clear();
     memtable.nominate(fingerprint, into);
-  }
-
-  /** Sets {@code into} to the blocks that the runs nominate. */
-  void nominateOld(long fingerprint, Pages into) {
-    into.clear();
-    for (int i = 0; i < runs.size(); i++) {
-      touched += runs.get(i).touch(fingerprint);
-    }
-    for (int i = 0; i < runs.size(); i++) {
-      runs.get(i).nominate(fingerprint, into);
-    }
   }
 
   /** Adds an entry. Returns true if that wrote all entries so far to a run. */
@@ -113,7 +86,8 @@ final class Runs implements AutoCloseable {
 
   /** Writes the run that stands for these. Needs no lock. */
   Run merge(int id, List<Run> inputs) {
-    Entries merged = Entries.merge(inputs.stream().map(Run::entries).toList());
+    Entries merged =
+        Entries.merge(inputs.stream().map(run -> run.entries(0, Entry.FINGERPRINTS)).toList());
     return write(id, merged, inputs.stream().mapToLong(Run::count).sum());
   }
 
@@ -124,13 +98,17 @@ final class Runs implements AutoCloseable {
     runs = List.copyOf(changed);
   }
 
-  /** Completes a filter that has the first {@code included} runs, and starts to use it. */
-  void install(Filter built, int included) {
+  /**
+   * Completes a part of the filter that has the first {@code included} runs, and starts to use it.
+   */
+  void install(int part, Filter.Part built, int included) {
+    long from = Filter.start(part);
+    long to = Filter.start(part + 1);
     for (Run run : runs.subList(included, runs.size())) {
-      built.addAll(run.entries());
+      built.addAll(run.entries(from, to));
     }
-    memtable.addTo(built);
-    filter = built;
+    memtable.addTo(built, from, to);
+    filter.replace(part, built);
   }
 
   @Override

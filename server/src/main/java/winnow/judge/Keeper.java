@@ -40,6 +40,7 @@ final class Keeper {
   private boolean discarded;
   private long openAfterMillis = Long.MIN_VALUE;
   private long checkpointMillis;
+  private long scrubMillis;
 
   Keeper(Context context, IndexFiles files, KeyHash hash, Workers workers, Runnable onChange) {
     this.context = context;
@@ -48,6 +49,7 @@ final class Keeper {
     this.workers = workers;
     this.onChange = onChange;
     this.checkpointMillis = context.now();
+    this.scrubMillis = context.now();
   }
 
   @Nullable KeyIndex index() {
@@ -122,9 +124,11 @@ final class Keeper {
   private void maintain(KeyIndex open) {
     if (open.isAheadOfCheckpoint()
         && context.now() - checkpointMillis >= context.tuning().checkpointMillis()) {
-      upkeep(open::checkpoint, _ -> checkpointMillis = context.now());
+      upkeep(open::checkpoint, () -> checkpointMillis = context.now());
     } else if (open.isUntidy()) {
-      upkeep(open::tidy, _ -> {});
+      upkeep(open::tidy, () -> {});
+    } else if (context.now() - scrubMillis >= context.tuning().scrubMillis()) {
+      upkeep(open::scrub, () -> scrubMillis = context.now());
     }
   }
 
@@ -187,14 +191,14 @@ final class Keeper {
   }
 
   /** The index itself remembers a failure of its upkeep. */
-  private void upkeep(Runnable task, Consumer<@Nullable WinnowException> then) {
+  private void upkeep(Runnable task, Runnable then) {
     inUpkeep = true;
     run(
         workers.upkeep,
         task,
-        failure -> {
+        _ -> {
           inUpkeep = false;
-          then.accept(failure);
+          then.run();
         });
   }
 

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -173,18 +174,22 @@ class KeyIndexTest {
         byte[] flipped = whole.clone();
         flipped[random.nextInt(whole.length)] ^= (byte) (1 << random.nextInt(8));
         write(disk, name, flipped, whole.length);
-        refused += isRefused() ? 1 : 0;
+        boolean needed = isRefused(this::assertFindsAll);
+        if (needed) {
+          assertThat(isRefused(KeyIndex::scrub)).as("the scrubber finds it too").isTrue();
+        }
+        refused += needed ? 1 : 0;
       }
       assertThat(refused).as(name).isGreaterThan(15);
       write(disk, name, whole, whole.length - 1);
-      assertThat(isRefused()).isTrue();
+      assertThat(isRefused(this::assertFindsAll)).isTrue();
       if (!name.endsWith(".manifest")) {
         disk.delete(name);
-        assertThat(isRefused()).isTrue();
+        assertThat(isRefused(this::assertFindsAll)).isTrue();
       }
       write(disk, name, whole, whole.length);
     }
-    assertThat(isRefused()).isFalse();
+    assertThat(isRefused(this::assertFindsAll)).isFalse();
   }
 
   @Test
@@ -195,9 +200,9 @@ class KeyIndexTest {
     assertThatThrownBy(() -> open("a", 9)).hasMessageContaining("another hash");
   }
 
-  private boolean isRefused() {
+  private boolean isRefused(Consumer<KeyIndex> use) {
     try (KeyIndex index = open("a", 64)) {
-      assertFindsAll(index);
+      use.accept(index);
       return false;
     } catch (WinnowException refusal) {
       assertThat(refusal.state()).isEqualTo(SqlState.DATA_CORRUPTED);

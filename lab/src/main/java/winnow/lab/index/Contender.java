@@ -10,6 +10,9 @@ interface Contender extends AutoCloseable {
   /** Finishes the work that it has put off, so that its CPU is counted. */
   void settle() throws Exception;
 
+  /** Lets go of its mapped pages, so that the kernel can drop them. */
+  default void unmap() {}
+
   @Override
   void close();
 }

@@ -10,9 +10,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import winnow.host.LocalDisk;
-import winnow.index.FingerprintTrial;
-import winnow.index.FollowerTrial;
 import winnow.lab.cluster.Count;
 import winnow.lab.cluster.Folders;
 import winnow.lab.index.KeyStream.Traffic;
@@ -26,13 +23,12 @@ import winnow.lab.larchmere.Shape;
     footer = {"", "Example:", "  winnow bench index --rows 100M --keys venue --bytes-per-key 2"})
 public final class IndexBench implements Callable<Integer> {
   private static final int TENTHS = 10;
+  private static final int COLD_ROWS = 20_000;
 
   /** What can be measured. */
   enum Store {
     WINNOW,
-    ROCKSDB,
-    FINGERPRINTS,
-    FOLLOWER
+    ROCKSDB
   }
 
   /** Rows judged, the time that took, and the process's CPU without the making of keys. */
@@ -58,7 +54,7 @@ public final class IndexBench implements Callable<Integer> {
   double bytesPerKey = 2;
 
   @Option(names = "--stores", split = ",", description = "Which to run: winnow, rocksdb.")
-  List<Store> stores = List.of(Store.WINNOW, Store.ROCKSDB);
+  List<Store> stores = List.of(Store.values());
 
   @Option(names = "--seed", description = "Repeats a run's keys. New for each run.")
   long seed = ThreadLocalRandom.current().nextLong(1_000_000_000);
@@ -96,16 +92,6 @@ public final class IndexBench implements Callable<Integer> {
   private Contender open(Store store, Path folder, long memoryBytes) throws Exception {
     return switch (store) {
       case WINNOW -> new IndexContender(folder, memoryBytes, seed);
-      case FINGERPRINTS ->
-          new TrialContender(
-              new FingerprintTrial(
-                  new LocalDisk(folder),
-                  new LocalDisk(folder.resolve("raw")),
-                  memoryBytes,
-                  KeyStream.EXTENT_ROWS),
-              false);
-      case FOLLOWER ->
-          new TrialContender(new FollowerTrial(new LocalDisk(folder), memoryBytes), true);
       case ROCKSDB -> new RocksContender(folder, memoryBytes);
     };
   }
@@ -122,12 +108,27 @@ public final class IndexBench implements Callable<Integer> {
     }
     all.print("whole run");
     System.out.printf(
-        "  %-12s %13.1f bytes a key%n",
-        "disk",
-        (double) (Folders.bytes(folder) - Folders.bytes(folder.resolve("raw"))) / stream.keys());
+        "  %-12s %13.1f bytes a key%n", "disk", (double) Folders.bytes(folder) / stream.keys());
     run(contender, stream, Traffic.REPLAY, rows / TENTHS, false).print("replay");
     run(contender, stream, Traffic.SCATTERED, rows / 50, false).print("scattered");
     run(contender, stream, Traffic.HOT, rows / TENTHS, false).print("one hot key");
+    evict(contender, folder);
+    run(contender, stream, Traffic.REPLAY, rows / 50, false).print("cold replay");
+    evict(contender, folder);
+    run(contender, stream, Traffic.SCATTERED, COLD_ROWS, false).print("cold scatter");
+    evict(contender, folder);
+    run(contender, stream, Traffic.FRESH, rows / 50, false).print("cold new");
+  }
+
+  /** Drops a store's files from the page cache, which the JDK has no method for. */
+  private static void evict(Contender contender, Path folder) throws Exception {
+    contender.unmap();
+    for (Path file : Folders.files(folder)) {
+      new ProcessBuilder("dd", "if=" + file, "iflag=nocache", "count=0", "status=none")
+          .inheritIO()
+          .start()
+          .waitFor();
+    }
   }
 
   private Cost run(
@@ -140,9 +141,6 @@ public final class IndexBench implements Callable<Integer> {
     for (; done < count; done += KeyStream.PIECE_ROWS) {
       long makingNanos = -threads.getCurrentThreadCpuTime();
       KeyStream.Batch batch = stream.next(traffic);
-      if (contender instanceof TrialContender other) {
-        other.trial().prepare(batch.piece(), batch.loses());
-      }
       makingNanos += threads.getCurrentThreadCpuTime();
       wallNanos -= makingNanos;
       cpuNanos -= makingNanos;

@@ -6,6 +6,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import winnow.host.LocalDisk;
 import winnow.index.IndexFiles;
 import winnow.index.KeyHash;
@@ -17,14 +18,16 @@ import winnow.index.Piece;
 final class IndexContender implements Contender {
   private static final long CHECKPOINT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  private final KeyIndex index;
+  private final Supplier<KeyIndex> opener;
+  private KeyIndex index;
   private final ExecutorService background = Executors.newSingleThreadExecutor();
   private CompletableFuture<Void> upkeep = CompletableFuture.completedFuture(null);
   private long checkpointNanos = System.nanoTime();
 
   IndexContender(Path folder, long memoryBytes, long seed) {
     IndexFiles files = new IndexFiles(new LocalDisk(folder), "bench");
-    index = KeyIndex.open(files, new KeyHash(seed), Long.SIZE, memoryBytes, seed);
+    opener = () -> KeyIndex.open(files, new KeyHash(seed), Long.SIZE, memoryBytes, seed);
+    index = opener.get();
   }
 
   @Override
@@ -53,6 +56,14 @@ final class IndexContender implements Contender {
     upkeep.join();
     index.tidy();
     index.checkpoint();
+  }
+
+  @Override
+  public void unmap() {
+    settle();
+    index.close();
+    index = opener.get();
+    index.tidy();
   }
 
   @Override

@@ -16,7 +16,7 @@ final class KeyStream {
   private static final long TABLE = 1;
   private static final int FEEDS = 200;
   private static final int STATEMENT_ROWS = 200;
-  static final int EXTENT_ROWS = 1_000_000;
+  private static final int EXTENT_ROWS = 1_000_000;
   private static final int RESEND_EVERY = 200;
   private static final int RECENT_KEYS = 10_000;
   private static final int MAX_KEY_BYTES = 80;
@@ -36,7 +36,7 @@ final class KeyStream {
   }
 
   /** A piece, and the sum of the numbers, each plus one, of the rows that lose. */
-  record Batch(Piece piece, long loserSum, boolean[] loses) {}
+  record Batch(Piece piece, long loserSum) {}
 
   private final Shape.Keys shape;
   private final long seed;
@@ -61,22 +61,19 @@ final class KeyStream {
     int[] offsets = new int[PIECE_ROWS];
     long extent = seq / EXTENT_ROWS;
     long loserSum = 0;
-    boolean[] loses = new boolean[PIECE_ROWS];
     for (int row = 0; row < PIECE_ROWS; row++) {
       long ordinal = ordinal(traffic);
       if (ordinal == keys) {
         keys++;
       } else {
         loserSum += seq + 1;
-        loses[row] = true;
       }
       starts[row + 1] = spell(ordinal, data, starts[row]);
       offsets[row] = (int) (seq++ % EXTENT_ROWS);
     }
     BytesColumn column =
         new BytesColumn(Arrays.copyOf(data, starts[PIECE_ROWS]), starts, null, PIECE_ROWS);
-    return new Batch(
-        new Piece(TABLE, extent, extent * EXTENT_ROWS, offsets, column), loserSum, loses);
+    return new Batch(new Piece(TABLE, extent, extent * EXTENT_ROWS, offsets, column), loserSum);
   }
 
   private long ordinal(Traffic traffic) {
