@@ -2,6 +2,7 @@ package winnow.exchange;
 
 import java.util.function.UnaryOperator;
 import winnow.exec.Execution;
+import winnow.exec.vector.Dictionaries;
 import winnow.exec.vector.Held;
 import winnow.exec.vector.Partitioner;
 import winnow.plan.Expr;
@@ -9,16 +10,17 @@ import winnow.row.Batch;
 
 /** One thread's way into an output. It gathers enough rows to give each bucket a fair block. */
 final class Scatter {
-  private static final int ROWS_PER_BLOCK = 2048;
-  private static final long MAX_HELD_BYTES = 2 << 20;
+  private static final int ROWS_PER_BLOCK = 16_384;
 
   private final Output output;
   private final int buckets;
+  private final long maxHeldBytes;
   private final UnaryOperator<Batch> keys;
   private final Partitioner partitioner;
   private final Held held;
 
-  Scatter(Step.Start stage, Execution execution, Output output) {
+  Scatter(Step.Start stage, Execution execution, Output output, long maxHeldBytes) {
+    this.maxHeldBytes = maxHeldBytes;
     this.output = output;
     this.buckets = stage.bucketCount();
     this.keys = execution.projection(stage.keys());
@@ -29,7 +31,7 @@ final class Scatter {
 
   void add(Batch batch) {
     held.add(batch);
-    if (held.rows() >= buckets * ROWS_PER_BLOCK || held.sizeBytes() >= MAX_HELD_BYTES) {
+    if (held.rows() >= buckets * ROWS_PER_BLOCK || held.sizeBytes() >= maxHeldBytes) {
       flush();
     }
   }
@@ -42,7 +44,7 @@ final class Scatter {
     int[][] rows = partitioner.split(keys.apply(all));
     for (int bucket = 0; bucket < buckets; bucket++) {
       if (rows[bucket].length > 0) {
-        output.add(bucket, all.gather(rows[bucket], rows[bucket].length));
+        output.add(bucket, Dictionaries.compact(all.gather(rows[bucket], rows[bucket].length)));
       }
     }
   }

@@ -29,7 +29,7 @@ import winnow.row.WinnowException;
 /** One node's share of one stage, which several threads work on together. */
 final class Share {
   /** What a thread holds of blocks on their way in and out. */
-  private static final long BUFFER_BYTES = 4 << 20;
+  private static final long BUFFER_BYTES = 8 << 20;
 
   private final long bufferBytes;
   private final Step.Start stage;
@@ -45,7 +45,7 @@ final class Share {
   private int unfinished;
 
   Share(Step.Start stage, Execution execution, Network network, Reads reads, long poolBytes) {
-    this.bufferBytes = Math.min(BUFFER_BYTES, poolBytes / 64);
+    this.bufferBytes = Math.min(BUFFER_BYTES, poolBytes / 40);
     this.stage = stage;
     this.execution = execution;
     this.network = network;
@@ -105,8 +105,8 @@ final class Share {
   }
 
   private void produce(Reservation buffers) {
-    buffers.require(bufferBytes, "a shuffle");
-    Scatter scatter = new Scatter(stage, execution, output);
+    buffers.require(stage.keys().isEmpty() ? bufferBytes / 4 : bufferBytes, "a shuffle");
+    Scatter scatter = new Scatter(stage, execution, output, bufferBytes);
     if (read != null) {
       Streams.drain(() -> pull(read), scatter::add);
     }

@@ -23,6 +23,7 @@ public final class Execution implements AutoCloseable {
   private final Compiler compiler;
   private final Constants constants;
   private final Scratch scratch;
+  private final JoinTables tables = new JoinTables();
 
   Execution(Bindings bindings, Scratch scratch) {
     this.compiler = new Compiler(new Context(bindings));
@@ -39,9 +40,12 @@ public final class Execution implements AutoCloseable {
     return bound instanceof Plan.Aggregate aggregate ? Distincts.rewrite(aggregate) : bound;
   }
 
-  /** Runs a plan as its rows are pulled. A leaf's rows must already have passed its filter. */
+  /**
+   * Runs a plan as its rows are pulled. A leaf's rows must already have passed its filter. If one
+   * plan is run again, its inputs must give the same rows, except those with negative ids.
+   */
   public Batches run(Plan plan, Function<Plan.Leaf, Batches> leaves) {
-    return new Run(compiler, scratch, leaves).start(plan);
+    return new Run(compiler, scratch, tables, leaves).start(plan);
   }
 
   public RowFilter filter(Expr condition) {

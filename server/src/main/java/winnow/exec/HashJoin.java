@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import winnow.exec.function.Compiler;
 import winnow.exec.memory.Reservation;
 import winnow.exec.memory.Scratch;
@@ -32,10 +31,12 @@ final class HashJoin {
   private final Plan.Join plan;
   private final Compiler compiler;
   private final Scratch scratch;
+  private final JoinTables tables;
   private final List<Expr> leftColumns;
   private final List<Expr> rightColumns;
 
-  HashJoin(Plan.Join plan, Compiler compiler, Scratch scratch) {
+  HashJoin(Plan.Join plan, Compiler compiler, Scratch scratch, JoinTables tables) {
+    this.tables = tables;
     this.plan = plan;
     this.compiler = compiler;
     this.scratch = scratch;
@@ -60,12 +61,22 @@ final class HashJoin {
     Batches joined =
         Streams.lazy(
             () -> {
-              if (fill(held, right, memory)) {
+              JoinTable built = tables.borrow(plan);
+              if (built != null || fill(held, right, memory)) {
+                JoinTable table = built != null ? built : new JoinTable(held.take(), plan.keys());
                 boolean nothing =
-                    held.rows() == 0
+                    table.rows().rows() == 0
                         && EnumSet.of(Plan.JoinKind.INNER, Plan.JoinKind.RIGHT, Plan.JoinKind.SEMI)
                             .contains(plan.kind());
-                return nothing ? Batches.of(List.of()) : pass(held, null, true).run(left);
+                return nothing
+                    ? Batches.of(List.of())
+                    : Streams.closing(
+                        new JoinPass(plan, table, compiler, null, true).run(left),
+                        () -> {
+                          if (depth == 0) {
+                            tables.giveBack(plan, table);
+                          }
+                        });
               }
               return plan.keys().isEmpty()
                       || depth >= SpilledParts.MAX_DEPTH
@@ -92,10 +103,6 @@ final class HashJoin {
       }
     }
     return true;
-  }
-
-  private JoinPass pass(Held held, @Nullable BitSet matchedLeft, boolean last) {
-    return new JoinPass(plan, new JoinTable(held.take(), plan.keys()), compiler, matchedLeft, last);
   }
 
   private Batches inParts(Batches left, Batches right, Held held, Reservation memory, int depth) {
@@ -128,7 +135,13 @@ final class HashJoin {
                 return null;
               }
               ended.set(held.rows() == 0 && fill(held, right, memory));
-              return pass(held, matchedLeft, ended.get()).run(lefts.read());
+              return new JoinPass(
+                      plan,
+                      new JoinTable(held.take(), plan.keys()),
+                      compiler,
+                      matchedLeft,
+                      ended.get())
+                  .run(lefts.read());
             }),
         lefts::close);
   }

@@ -23,12 +23,14 @@ import winnow.row.Batches;
 final class Run {
   private final Compiler compiler;
   private final Scratch scratch;
+  private final JoinTables tables;
   private final Function<Plan.Leaf, Batches> leaves;
   private final Map<Integer, Spool> shared = new HashMap<>();
 
-  Run(Compiler compiler, Scratch scratch, Function<Plan.Leaf, Batches> leaves) {
+  Run(Compiler compiler, Scratch scratch, JoinTables tables, Function<Plan.Leaf, Batches> leaves) {
     this.compiler = compiler;
     this.scratch = scratch;
+    this.tables = tables;
     this.leaves = leaves;
   }
 
@@ -54,7 +56,8 @@ final class Run {
               case Plan.Sort sort -> sort(sort.input(), sort.keys(), Long.MAX_VALUE);
               case Plan.Limit limit -> limit(limit);
               case Plan.Join join ->
-                  new HashJoin(join, compiler, scratch).run(open(join.left()), open(join.right()));
+                  new HashJoin(join, compiler, scratch, tables)
+                      .run(open(join.left()), open(join.right()));
               case Plan.Union union ->
                   Streams.concat(union.inputs().size(), i -> open(union.inputs().get(i)));
               case Plan.Window window ->

@@ -105,38 +105,26 @@ public final class Appender {
     return appender.build();
   }
 
-  /** Chains the pieces' dictionaries if that is less to copy than their rows' values. */
   private static Column concatBytes(List<Column> parts, int rows) {
-    List<BytesColumn> sources = new ArrayList<>();
-    long entries = 0;
-    for (Column part : parts) {
-      BytesColumn source = Vectors.bytes(part);
-      if (sources.isEmpty() || sources.getLast() != source) {
-        sources.add(source);
-        entries += source.size();
-      }
+    boolean[] nulls = concatNulls(parts, rows);
+    if (parts.isEmpty() || !parts.stream().allMatch(part -> part instanceof DictColumn)) {
+      return chain(parts.stream().map(DictColumn::plain).toList(), nulls);
     }
-    if (entries >= rows) {
-      return chain(parts.stream().map(DictColumn::plain).toList(), concatNulls(parts, rows));
+    List<DictColumn> coded = parts.stream().map(DictColumn.class::cast).toList();
+    BytesColumn dictionary = coded.getFirst().dictionary();
+    if (coded.stream().anyMatch(part -> part.dictionary() != dictionary)) {
+      return Dictionaries.concat(coded, nulls, rows);
     }
     int[] codes = new int[rows];
     int at = 0;
-    int base = 0;
-    int source = 0;
-    for (Column part : parts) {
-      if (sources.get(source) != Vectors.bytes(part)) {
-        base += sources.get(source++).size();
-      }
-      int[] own = Vectors.entries(part);
-      for (int row = 0; row < part.size(); row++) {
-        codes[at++] = base + own[row];
-      }
+    for (DictColumn part : coded) {
+      System.arraycopy(part.codes(), 0, codes, at, part.size());
+      at += part.size();
     }
-    BytesColumn dictionary = sources.size() == 1 ? sources.getFirst() : chain(sources, null);
-    return new DictColumn(codes, dictionary, concatNulls(parts, rows), rows);
+    return new DictColumn(codes, dictionary, nulls, rows);
   }
 
-  private static BytesColumn chain(List<BytesColumn> parts, boolean @Nullable [] nulls) {
+  static BytesColumn chain(List<BytesColumn> parts, boolean @Nullable [] nulls) {
     int rows = 0;
     int length = 0;
     for (BytesColumn part : parts) {

@@ -1,8 +1,10 @@
 package winnow.exec.vector;
 
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import winnow.row.Batch;
+import winnow.row.BytesColumn;
 import winnow.row.Column;
 import winnow.row.DictColumn;
 import winnow.row.Type;
@@ -13,7 +15,9 @@ public final class Held {
 
   private final List<Type> types;
   private final List<Batch> batches = new ArrayList<>();
+  private final IdentityHashMap<BytesColumn, Boolean> dictionaries = new IdentityHashMap<>();
   private long bytes;
+  private long plainBytes;
   private int rows;
 
   public Held(List<Type> types) {
@@ -23,31 +27,29 @@ public final class Held {
   public void add(Batch batch) {
     List<Column> columns = new ArrayList<>(batch.columns());
     for (int i = 0; i < columns.size(); i++) {
-      if (columns.get(i) instanceof DictColumn coded && !isLastDictionary(i, coded)) {
-        if (coded.dictionary().size() > 4L * coded.size()) {
+      if (columns.get(i) instanceof DictColumn coded
+          && !dictionaries.containsKey(coded.dictionary())) {
+        if (coded.dictionary().size() > (long) Dictionaries.SPARSE * coded.size()) {
           columns.set(i, DictColumn.plain(coded));
         } else {
           bytes += coded.dictionary().sizeBytes();
+          dictionaries.put(coded.dictionary(), true);
         }
       }
       bytes += columns.get(i).sizeBytes() + BATCH_OVERHEAD_BYTES;
     }
+    plainBytes += Vectors.rowBytes(batch) * batch.rows();
     batches.add(new Batch(batch.rows(), columns));
     rows = Math.addExact(rows, batch.rows());
-  }
-
-  private boolean isLastDictionary(int position, DictColumn column) {
-    return !batches.isEmpty()
-        && batches.getLast().column(position) instanceof DictColumn last
-        && last.dictionary() == column.dictionary();
   }
 
   public int rows() {
     return rows;
   }
 
+  /** Joining the batches may write their dictionary values out, so that size counts if larger. */
   public long sizeBytes() {
-    return bytes;
+    return Math.max(bytes, plainBytes);
   }
 
   public List<Batch> batches() {
@@ -58,7 +60,9 @@ public final class Held {
   public List<Batch> takeEach() {
     List<Batch> taken = batches();
     batches.clear();
+    dictionaries.clear();
     bytes = 0;
+    plainBytes = 0;
     rows = 0;
     return taken;
   }
