@@ -3,9 +3,12 @@ package winnow.raft;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -21,40 +24,52 @@ import winnow.row.WinnowException;
 
 /** How a node gets its member id, and how one that has moved or lost touch finds the others. */
 final class Admission {
-  /** The cluster id is 0 from a node that has not joined. */
-  record Hello(long clusterId, long identity, Member.Place place) implements Request<Welcome> {}
+  record Hello(boolean joined, long identity, Member.Place place) implements Request<Welcome> {}
 
   /** The caller's member id, and the answering node's {@link Roster}. */
   record Welcome(int member, long index, Cluster cluster, Map<Integer, String> announced) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
   private static final long HELLO_MILLIS = Refusals.PATIENCE_MILLIS + 1000;
-  private static final long RETRY_MILLIS = 100;
+  private static final long RETRY_MILLIS = 150;
   private static final long COMPLAINT_MILLIS = 10_000;
 
   private Admission() {}
 
-  /** Asks the seeds in turn until one admits this node. */
+  /**
+   * Asks the seeds in turn until one admits this node. It does not wait for each answer, since
+   * every restarted voter should soon hear that the member at this address is gone.
+   */
   static Papers join(Host host, Papers blank, Member.Place place, List<String> seeds) {
-    Hello hello = new Hello(0, blank.identity(), place);
+    Hello hello = new Hello(false, blank.identity(), place);
     long complainAt = host.nowMillis() + COMPLAINT_MILLIS;
-    for (int attempt = 0; ; attempt++) {
+    CompletableFuture<Welcome> welcomed = new CompletableFuture<>();
+    Set<String> asking = ConcurrentHashMap.newKeySet();
+    AtomicReference<String> trouble = new AtomicReference<>("no answer");
+    for (int attempt = 0; !welcomed.isDone(); attempt++) {
       String seed = seeds.get(attempt % seeds.size());
-      try {
-        Welcome welcome = WinnowException.await(host.network().call(seed, hello, HELLO_MILLIS));
-        return new Papers(
-            blank.identity(), welcome.member(), welcome.index(), welcome.cluster(), blank.tip());
-      } catch (WinnowException failure) {
-        if (failure.state().equals(SqlState.CANCELED)) {
-          throw failure;
-        }
-        if (host.nowMillis() >= complainAt) {
-          complainAt = host.nowMillis() + COMPLAINT_MILLIS;
-          LOG.warn("Still trying to join through {}: {}", seed, failure.getMessage());
-        }
+      if (asking.add(seed)) {
+        host.network()
+            .call(seed, hello, HELLO_MILLIS)
+            .whenComplete(
+                (welcome, failure) -> {
+                  if (failure == null) {
+                    welcomed.complete(welcome);
+                  } else {
+                    trouble.set(seed + ": " + WinnowException.of(failure).getMessage());
+                    asking.remove(seed);
+                  }
+                });
       }
-      pause(RETRY_MILLIS / seeds.size() + 1);
+      if (host.nowMillis() >= complainAt) {
+        complainAt = host.nowMillis() + COMPLAINT_MILLIS;
+        LOG.warn("Still trying to join. {}", trouble.get());
+      }
+      pause(RETRY_MILLIS);
     }
+    Welcome welcome = welcomed.join();
+    return new Papers(
+        blank.identity(), welcome.member(), welcome.index(), welcome.cluster(), blank.tip());
   }
 
   /** For the thread that starts the node. An interrupt cancels the start. */
@@ -96,25 +111,23 @@ final class Admission {
 
   private static CompletableFuture<Welcome> answer(
       Roster roster, Hello hello, Function<Command, CompletableFuture<Long>> propose) {
-    if (hello.clusterId() == 0) {
+    Optional<Member> known = find(roster, hello);
+    if (!hello.joined() && known.isEmpty()) {
+      roster.noteNewcomer(hello.place().link(), hello.identity());
       return propose
           .apply(new MemberCommand.Join(hello.identity(), hello.place()))
-          .thenApply(_ -> roster.welcome(find(roster, hello).id()));
+          .thenApply(_ -> roster.welcome(find(roster, hello).orElseThrow().id()));
     }
-    if (hello.clusterId() != roster.cluster().id()) {
-      throw new WinnowException(SqlState.WRONG_STATE, "that node belongs to another cluster");
+    if (known.isEmpty()) {
+      throw new WinnowException(SqlState.UNAVAILABLE, "that node does not know this one");
     }
-    Member member = find(roster, hello);
-    roster.announce(member.id(), hello.place().link());
-    return CompletableFuture.completedFuture(roster.welcome(member.id()));
+    roster.announce(known.get().id(), hello.place().link());
+    return CompletableFuture.completedFuture(roster.welcome(known.get().id()));
   }
 
-  private static Member find(Roster roster, Hello hello) {
-    Optional<Member> found =
-        roster.cluster().members().values().stream()
-            .filter(member -> member.identity() == hello.identity())
-            .findAny();
-    return found.orElseThrow(
-        () -> new WinnowException(SqlState.UNAVAILABLE, "that node does not know this one yet"));
+  private static Optional<Member> find(Roster roster, Hello hello) {
+    return roster.cluster().members().values().stream()
+        .filter(member -> member.identity() == hello.identity())
+        .findAny();
   }
 }

@@ -53,7 +53,7 @@ final class LeaderWatch {
     if (server.leads()) {
       heard(server.self());
     }
-    if (leader == Network.NOBODY || !isLeaderless()) {
+    if (!isLeaderless()) {
       loop.after(CHECK_MILLIS, this::check);
       return;
     }
@@ -70,9 +70,8 @@ final class LeaderWatch {
 
   private void decide(Succession succession) {
     if (server.trouble() == null && succession.falls(own.get())) {
-      server.stand(leader);
-      // From here on Ratis's own timers take over, until there is a leader again.
-      leader = Network.NOBODY;
+      server.stand();
+      heard(server.self());
     }
     loop.after(silentMillis() < 4 * silenceMillis ? 0 : ASK_MILLIS, this::check);
   }

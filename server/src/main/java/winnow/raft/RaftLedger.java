@@ -140,7 +140,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
   }
 
   private void resume(List<String> seeds) {
-    Admission.Hello hello = new Admission.Hello(papers.cluster().id(), papers.identity(), place);
+    Admission.Hello hello = new Admission.Hello(true, papers.identity(), place);
     admitOthers();
     core.start(false);
     loop.after(hasMoved() ? 0 : GREET_MILLIS, () -> greetUntilLed(hello, seeds));

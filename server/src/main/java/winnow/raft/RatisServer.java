@@ -3,6 +3,7 @@ package winnow.raft;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -102,14 +103,16 @@ final class RatisServer {
   }
 
   /** Starts an election now, as if the leader had handed over. On the voter's loop only. */
-  void stand(int leader) {
-    LOG.info("Member {} no longer leads, and this node stands for election", leader);
+  void stand() {
+    LOG.info("A majority hears no leader, so this node stands for election");
+    RaftPeerId leader =
+        Objects.requireNonNullElse(division.getInfo().getLeaderId(), division.getId());
     LogEnd end = end();
     StartLeaderElectionRequestProto request =
         StartLeaderElectionRequestProto.newBuilder()
             .setServerRequest(
                 RaftRpcRequestProto.newBuilder()
-                    .setRequestorId(Peers.id(leader).toByteString())
+                    .setRequestorId(leader.toByteString())
                     .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(GROUP)))
             .setLeaderLastEntry(TermIndex.valueOf(end.term(), end.index()).toProto())
             .build();

@@ -3,6 +3,7 @@ package winnow.raft;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import winnow.host.Network;
@@ -19,6 +20,7 @@ final class Roster implements Network.Directory {
   /** Addresses that members gave themselves, and that the ledger does not show yet. */
   private final Map<Integer, String> announced = new ConcurrentHashMap<>();
 
+  private final Set<Integer> replaced = ConcurrentHashMap.newKeySet();
   private volatile Cluster cluster;
   private long index;
 
@@ -63,6 +65,19 @@ final class Roster implements Network.Directory {
     } else {
       announced.put(member, link);
     }
+  }
+
+  /** A node with an empty disk is at this address, so whoever was there is gone. */
+  void noteNewcomer(String link, long identity) {
+    cluster.members().values().stream()
+        .filter(
+            member ->
+                member.identity() != identity && addressOf(member.id()).equals(Optional.of(link)))
+        .forEach(member -> replaced.add(member.id()));
+  }
+
+  Set<Integer> replaced() {
+    return replaced;
   }
 
   /** Every other member that might answer. */

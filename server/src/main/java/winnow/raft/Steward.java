@@ -54,7 +54,11 @@ final class Steward {
     this.formerLeader = formerLeader;
     this.ping = ping;
     liveness = new Liveness(self, host.nowMillis());
-    awayMillis = host.settings().getLong("ledger.voter_away_ms", 10_000);
+    awayMillis = awayMillis(host);
+  }
+
+  static long awayMillis(Host host) {
+    return host.settings().getLong("ledger.voter_away_ms", 10_000);
   }
 
   Reign reign() {

@@ -1,9 +1,12 @@
 package winnow.raft;
 
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -23,6 +26,7 @@ final class Survey {
   private final long graceMillis;
   private final SortedMap<Integer, Standing> answers = new TreeMap<>();
   private final NavigableSet<Integer> asked = new TreeSet<>();
+  private final Set<Integer> awaited = new HashSet<>();
   private long graceEndsAtMillis = Long.MAX_VALUE;
 
   Survey(int self, Standing own, long graceMillis) {
@@ -33,6 +37,16 @@ final class Survey {
 
   void ask(Iterable<Integer> members) {
     members.forEach(asked::add);
+  }
+
+  /** Waits for these as for the voters. A lone voter cannot know who else votes by now. */
+  void await(Collection<Integer> members) {
+    ask(members);
+    awaited.addAll(members);
+  }
+
+  void giveUpOn(int member) {
+    answers.putIfAbsent(member, Standing.EMPTY);
   }
 
   void add(int member, Standing standing) {
@@ -67,7 +81,9 @@ final class Survey {
     }
     graceEndsAtMillis = Math.min(graceEndsAtMillis, nowMillis + graceMillis);
     boolean certain = voters.meetsEveryMajority(atLeast(Trust.CURRENT));
-    if (!certain && !answers.keySet().containsAll(asked) && nowMillis < graceEndsAtMillis) {
+    boolean complete =
+        answers.keySet().containsAll(voters.all()) && answers.keySet().containsAll(awaited);
+    if (!certain && !complete && nowMillis < graceEndsAtMillis) {
       return Optional.empty();
     }
     long term = answers.values().stream().mapToLong(Standing::term).max().orElseThrow();

@@ -43,7 +43,6 @@ final class Voter {
   private static final long SURVEY_MILLIS = 100;
   private static final long ASK_MILLIS = 1000;
   private static final long REST_MILLIS = 2000;
-  private static final long UNWANTED_MILLIS = 5000;
 
   /** How long a lone voter listens for members that its disk is too old to know of. */
   private static final long LISTEN_MILLIS = 1200;
@@ -124,7 +123,7 @@ final class Voter {
     if (running == null || running.trouble() != null) {
       wake();
       if (survey != null) {
-        survey.ask(List.of(from));
+        survey.await(List.of(from));
       }
       throw new WinnowException(SqlState.UNAVAILABLE, "node " + self + " does not vote yet");
     }
@@ -199,7 +198,11 @@ final class Voter {
     if (survey != polled) {
       return;
     }
-    polled.ask(isAlone() ? roster.others() : roster.cluster().voters());
+    polled.ask(roster.cluster().voters());
+    if (isAlone()) {
+      polled.await(roster.others());
+    }
+    roster.replaced().forEach(polled::giveUpOn);
     for (int voter : polled.others()) {
       host.network()
           .call(voter, new Testimony.Ask(), ASK_MILLIS)
@@ -291,7 +294,7 @@ final class Voter {
       // The floor may have been an uncommitted entry, on a voter that has since gone.
       beginSurvey();
     }
-    if (!votes && host.nowMillis() - calledAtMillis > UNWANTED_MILLIS && folder.exists()) {
+    if (!votes && host.nowMillis() - calledAtMillis > Steward.awayMillis(host) && folder.exists()) {
       confirmUnwanted();
     }
   }
@@ -302,7 +305,10 @@ final class Voter {
     sink.read()
         .thenAcceptAsync(
             state -> {
-              if (calledAtMillis == askedAt && !closed && !votes(state.cluster().member(self))) {
+              Member member = state.cluster().member(self);
+              boolean needed =
+                  member == null || member.voter() || (server != null && server.leads());
+              if (!needed && calledAtMillis == askedAt && !closed) {
                 LOG.info("This node no longer votes, and drops its Raft log");
                 stop();
                 folder.discard();

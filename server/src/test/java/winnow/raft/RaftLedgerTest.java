@@ -2,12 +2,14 @@ package winnow.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static winnow.raft.TestCluster.await;
 import static winnow.raft.TestCluster.awaitState;
 import static winnow.raft.TestCluster.nextChange;
 import static winnow.raft.TestCluster.retry;
 import static winnow.raft.TestCluster.version;
 import static winnow.raft.TestCluster.write;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -139,6 +141,20 @@ class RaftLedgerTest {
   }
 
   @Test
+  void aFounderThatIsSlowToStartKeepsItsLog() throws InterruptedException {
+    try (TestCluster cluster = new TestCluster(folder, Map.of("ledger.voter_away_ms", "100"))) {
+      TestNode founder = cluster.node(0);
+      CompletableFuture<Void> disk = founder.stallDisk();
+      founder.start(List.of(), new RaftLedger.Founding(0));
+      Thread.sleep(1500);
+      disk.complete(null);
+
+      assertThat(write(founder, 20)).isPositive();
+      assertThat(founder.files("log_")).isNotEmpty();
+    }
+  }
+
+  @Test
   void aVoterThatStaysAwayIsReplaced() {
     try (TestCluster cluster =
         new TestCluster(folder, 4, 1, Map.of("ledger.voter_away_ms", "1500"))) {
@@ -148,6 +164,9 @@ class RaftLedgerTest {
 
       Cluster after = awaitState(other, s -> !s.cluster().member(leader.id()).voter()).cluster();
       assertThat(after.voters()).hasSize(3);
+      leader.start();
+      await("the old log to go", () -> !Files.exists(leader.folder.resolve(RaftFolder.ROOT)));
+      assertThat(write(leader, 1)).isEqualTo(version(other));
     }
   }
 

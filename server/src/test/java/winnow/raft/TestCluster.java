@@ -33,11 +33,16 @@ final class TestCluster implements AutoCloseable {
   private volatile BiPredicate<Integer, Message> muted = (_, _) -> false;
   private volatile BiPredicate<Integer, Integer> cut = (_, _) -> false;
 
-  /** Starts all nodes at once, and waits for their voters. */
-  TestCluster(Path folder, int size, int tolerance, Map<String, String> settings) {
+  /** One node, not started. */
+  TestCluster(Path folder, Map<String, String> settings) {
     this.folder = folder;
     this.settings = new Settings(settings);
     nodes.add(new TestNode(this, folder.resolve("node-0"), ""));
+  }
+
+  /** Starts all nodes at once, and waits for their voters. */
+  TestCluster(Path folder, int size, int tolerance, Map<String, String> settings) {
+    this(folder, settings);
     node(0).start(List.of(), new RaftLedger.Founding(tolerance));
     for (int i = 1; i < size; i++) {
       add("");

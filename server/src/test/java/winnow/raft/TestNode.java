@@ -1,5 +1,7 @@
 package winnow.raft;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -7,14 +9,17 @@ import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import winnow.host.Disk;
 import winnow.host.LocalDisk;
 import winnow.host.Machine;
 import winnow.ledger.Member;
@@ -148,23 +153,28 @@ final class TestNode {
     }
   }
 
-  /** The Raft files whose names start so, oldest first. */
+  /** The ledger's files whose names start so, oldest first. */
   List<Path> files(String prefix) {
-    try (Stream<Path> paths = Files.walk(folder)) {
-      return paths
-          .filter(path -> path.getFileName().toString().startsWith(prefix))
-          .sorted(Comparator.comparingLong(path -> path.toFile().lastModified()))
-          .toList();
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
+    Disk disk = new LocalDisk(folder);
+    return Stream.of("ledger", RaftFolder.LOG, RaftFolder.SNAPSHOTS)
+        .flatMap(
+            parent ->
+                disk.list(parent).stream()
+                    .filter(name -> name.startsWith(prefix))
+                    .map(folder.resolve(parent)::resolve))
+        .sorted(Comparator.comparingLong(path -> path.toFile().lastModified()))
+        .toList();
   }
 
+  /** A running node may rename a file in the meantime. */
   private static void copy(Path from, Path to) {
-    try (Stream<Path> paths = Files.walk(from)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, to.resolve(from.relativize(path).toString()));
+    try {
+      Files.copy(from, to);
+      for (String name : Objects.requireNonNullElse(from.toFile().list(), new String[0])) {
+        copy(from.resolve(name), to.resolve(name));
       }
+    } catch (NoSuchFileException gone) {
+      assertThat(from).doesNotExist();
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
