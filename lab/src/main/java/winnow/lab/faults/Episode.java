@@ -34,12 +34,13 @@ public record Episode(
   /** Stands for a fault that the cluster never came back from. */
   public static Episode neverHealed(long began) {
     long now = System.nanoTime();
-    return new Episode(
-        Fault.KILL_ALL, Aim.FOLLOWER, List.of(), false, began, began, began, now, now);
+    return new Episode(Fault.CHAOS, Aim.FOLLOWER, List.of(), false, began, began, began, now, now);
   }
 
   @Override
   public String toString() {
-    return fault + " of " + victims + (hitLeader ? "*" : "") + " at " + aim;
+    return victims.isEmpty()
+        ? "the last fault, never healed"
+        : fault + " of " + victims + (hitLeader ? "*" : "") + " at " + aim;
   }
 }

@@ -29,7 +29,8 @@ final class ClickHouse implements Contender {
   ClickHouse(Path dir) throws IOException {
     Path scripts = Path.of(System.getProperty("winnow.home", "."), "lab", "peers");
     if (!Files.exists(scripts.resolve("node_modules/chdb"))) {
-      ProcessCluster.run(List.of("npm", "ci", "--prefix", scripts.toString()), Map.of());
+      ProcessCluster.run(
+          List.of("npm", "install", "--no-save", "--prefix", scripts.toString()), Map.of());
     }
     Path config =
         Files.writeString(

@@ -19,6 +19,7 @@ final class Service {
   private static final long SECOND = 1_000_000_000L;
   private static final long READABLE_NANOS = 5 * SECOND;
   private static final long REFUSAL_NANOS = 15 * SECOND;
+  private static final double OUTAGE_SECONDS = 15;
   private static final String DAMAGED = "XX001";
 
   private final History history;
@@ -88,6 +89,12 @@ final class Service {
   }
 
   private void checkService(Episode episode, IntToLongFunction lastSeq, Findings findings) {
+    double stall = stallSeconds(episode.struck(), episode.healed());
+    if (stall > OUTAGE_SECONDS) {
+      findings.broke(
+          Promise.A_MAJORITY_SERVES,
+          "the watermark stood still for %.1f s during %s".formatted(stall, episode));
+    }
     long highest =
         live.stream()
             .filter(read -> isWithin(read, episode))
