@@ -20,9 +20,7 @@ public final class SimNode {
   SimNode(World world, int position) {
     this.world = world;
     String name = "n" + position;
-    this.place =
-        new Member.Place(
-            name + ":1", name + ":2", name + ":3", name + ":4", "z" + position % ZONES);
+    this.place = new Member.Place(name + ":1", name + ":2", name + ":3", "z" + position % ZONES);
     this.disk = new SimDisk(world.random().split());
   }
 

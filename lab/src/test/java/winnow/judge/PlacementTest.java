@@ -97,6 +97,6 @@ class PlacementTest {
 
   private static Member.Place place(int node, int zones) {
     String host = "n" + node;
-    return new Member.Place(host + ":1", host + ":2", host + ":3", host + ":4", "z" + node % zones);
+    return new Member.Place(host + ":1", host + ":2", host + ":3", "z" + node % zones);
   }
 }

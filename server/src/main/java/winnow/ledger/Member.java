@@ -11,7 +11,7 @@ package winnow.ledger;
 public record Member(
     int id, long identity, Place place, Phase phase, boolean up, boolean writable, boolean voter) {
   /** Where a node is. Addresses are HOST:PORT. */
-  public record Place(String sql, String link, String raft, String http, String zone) {}
+  public record Place(String sql, String link, String http, String zone) {}
 
   public enum Phase {
     ACTIVE,

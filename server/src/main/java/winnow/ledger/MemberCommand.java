@@ -87,7 +87,10 @@ public sealed interface MemberCommand extends Command {
       return put(state, find(state, member).in(Member.Phase.RETIRED));
     }
 
-    /** Whether the member is draining, and holds no vote, key range or rows. */
+    /**
+     * Whether the member is draining, and holds no vote, key range or rows. Extents that it only
+     * writes do not count, since its clients would keep opening more.
+     */
     public boolean isDue(LedgerState state) {
       Member drained = find(state, member);
       return drained.phase() == Member.Phase.DRAINING
@@ -95,7 +98,7 @@ public sealed interface MemberCommand extends Command {
           && !judges(state.keyMap())
           && state.order().uncovered().stream().noneMatch(round -> judges(round.keyMap()))
           && state.extents().unfrozen().values().stream()
-              .noneMatch(e -> e.holders().contains(member) || (!e.closed() && e.writer() == member))
+              .noneMatch(e -> e.holders().contains(member))
           && state.extents().frozen().values().stream()
               .flatMap(table -> table.values().stream())
               .noneMatch(segment -> segment.holders().contains(member));

@@ -59,8 +59,7 @@ public record NodeConfig(
 
   Member.Place place() {
     String sql = Addresses.of(advertisedHost, Addresses.port(listen));
-    return new Member.Place(
-        sql, shift(sql, LINK_PORT_OFFSET), "", shift(sql, HTTP_PORT_OFFSET), zone);
+    return new Member.Place(sql, shift(sql, LINK_PORT_OFFSET), shift(sql, HTTP_PORT_OFFSET), zone);
   }
 
   private static String shift(String address, int portOffset) {

@@ -101,7 +101,7 @@ final class TestNode {
   }
 
   static Member.Place place(String link, String zone) {
-    return new Member.Place("sql", link, "raft", "http", zone);
+    return new Member.Place("sql", link, "http", zone);
   }
 
   boolean serves() {
