@@ -79,12 +79,7 @@ final class ExcludedRows implements Batches {
     int own = scan.columns().size();
     Batch key =
         rows.project(table.key().stream().mapToInt(c -> own + compared.indexOf(c)).toArray());
-    KeyLookup.Winners winners =
-        WinnowException.await(
-            query
-                .shared()
-                .keys()
-                .find(query.state(), query.watermark(), table.id(), KeyEncoding.encode(key)));
+    KeyLookup.Winners winners = query.winners(table.id(), KeyEncoding.encode(key));
     if (Arrays.stream(winners.seqs()).anyMatch(seq -> seq == KeyLookup.ABSENT)) {
       throw noWinner();
     }

@@ -53,6 +53,9 @@ final class Explanation {
           PlanText.lines(remote.fragment().plan()).forEach(line -> lines.add("  " + line));
           addCosts(remote, lines);
         }
+        case OneRow row ->
+            lines.add(
+                input + "one row of " + row.scan().table().name() + ", through the key index");
         case ExcludedRows _ -> lines.add(input + "input " + (id - 1) + ", with each row's winner");
         case Pulled side ->
             lines.add(

@@ -22,10 +22,14 @@ final class KeySearch {
 
   /** The encoded keys that a scan of winners is limited to, or null if it is not. */
   static @Nullable BytesColumn keysOf(Plan.Scan scan) {
+    return keysOf(scan, Pushdown.of(scan));
+  }
+
+  static @Nullable BytesColumn keysOf(Plan.Scan scan, Pushdown pushdown) {
     if (scan.mode() != Plan.Mode.WINNERS) {
       return null;
     }
-    List<Condition> conditions = Pushdown.of(scan).conditions();
+    List<Condition> conditions = pushdown.conditions();
     List<Column> choices = new ArrayList<>();
     long keys = 1;
     for (int column : scan.table().key()) {

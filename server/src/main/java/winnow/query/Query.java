@@ -6,13 +6,17 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.exec.Execution;
+import winnow.judge.KeyLookup;
 import winnow.ledger.LedgerState;
 import winnow.plan.Bindings;
 import winnow.plan.Plan;
 import winnow.read.Fragment;
+import winnow.read.ReadPlan;
 import winnow.row.Batch;
 import winnow.row.Batches;
+import winnow.row.BytesColumn;
 import winnow.row.Type;
+import winnow.row.WinnowException;
 
 /** One execution of a statement on its coordinator, with all that it has open. For one thread. */
 final class Query {
@@ -76,6 +80,12 @@ final class Query {
   Plan.Input input(List<Type> types, Batches rows) {
     inputs.add(rows);
     return new Plan.Input(inputs.size() - 1, types);
+  }
+
+  /** Where the winners of some keys are, at the query's watermark. */
+  KeyLookup.Winners winners(long table, BytesColumn keys) {
+    ReadPlan.requireReadable(state(), watermark(), table);
+    return WinnowException.await(shared.keys().find(state(), watermark(), table, keys));
   }
 
   /** What a fragment makes on the holders. It is closed with the query, if not before. */

@@ -82,9 +82,7 @@ final class RemoteRows implements Batches {
     if (keys.size() == 0) {
       return Batches.of(List.of());
     }
-    KeyLookup.Winners winners =
-        WinnowException.await(
-            query.shared().keys().find(query.state(), query.watermark(), table, keys));
+    KeyLookup.Winners winners = query.winners(table, keys);
     return read(ReadPlan.of(query.state(), query.watermark(), table, winners));
   }
 

@@ -44,6 +44,7 @@ final class Splitter {
   private Plan place(Plan plan) {
     return switch (plan) {
       case Plan.Scan scan when ExcludedRows.isNeededFor(scan) -> ExcludedRows.plan(query, scan);
+      case Plan.Scan scan -> OneRow.plan(query, scan);
       case Plan.Filter _, Plan.Project _ -> plan.mapChildren(this::place);
       case Plan.Aggregate aggregate -> placeAggregate(aggregate);
       case Plan.Limit limit -> placeLimit(limit);

@@ -57,7 +57,7 @@ final class Cutoff {
   int select(LongColumn values, int[] places) {
     int rows = values.size();
     boolean changed = false;
-    for (int i = 0; i < rows; i++) {
+    for (int i = mayChange(values) ? 0 : rows; i < rows; i++) {
       // Times tend to ascend, and the heap works least when the best come first.
       long rank = rank(values, key.descending() ? rows - 1 - i : i);
       if (size < heap.length || rank >= heap[0]) {
@@ -72,6 +72,20 @@ final class Cutoff {
       }
     }
     return count;
+  }
+
+  /** A quick test that most batches fail. */
+  private boolean mayChange(LongColumn column) {
+    if (size < heap.length || column.nulls() != null) {
+      return true;
+    }
+    long[] values = column.values();
+    long flip = key.descending() ? 0 : -1;
+    long best = Long.MIN_VALUE;
+    for (int row = 0, rows = column.size(); row < rows; row++) {
+      best = Math.max(best, values[row] ^ flip);
+    }
+    return best >= heap[0];
   }
 
   /** Greater for an earlier row. NULL may tie with a value, which only keeps more rows. */

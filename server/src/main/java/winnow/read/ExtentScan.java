@@ -18,6 +18,7 @@ import winnow.segment.Condition;
 import winnow.segment.Segment;
 import winnow.segment.Selection;
 import winnow.segment.Sieve;
+import winnow.segment.Supply;
 import winnow.store.Copy;
 import winnow.store.Store;
 
@@ -97,12 +98,17 @@ final class ExtentScan implements AutoCloseable {
   }
 
   /** The scan's columns at these places of its list, hidden ones and later additions included. */
-  Batch read(Source open, int[] places, Selection rows) {
+  Batch read(Source open, int[] places, Selection rows, Supply supply) {
     List<Integer> columns = pipeline.scan().columns();
     int held = open.copy.rows().columnCount();
-    int[] stored =
-        Arrays.stream(places).map(columns::get).filter(c -> c >= 0 && c < held).toArray();
-    Batch values = guarded(() -> open.sieve.read(stored, rows));
+    int[] wanted = new int[places.length];
+    int count = 0;
+    for (int place : places) {
+      wanted[count] = columns.get(place);
+      count += wanted[count] >= 0 && wanted[count] < held ? 1 : 0;
+    }
+    int[] stored = Arrays.copyOf(wanted, count);
+    Batch values = guarded(() -> open.sieve.read(stored, rows, supply));
     if (stored.length == places.length) {
       return values;
     }

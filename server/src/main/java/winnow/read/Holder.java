@@ -32,7 +32,7 @@ final class Holder {
     lookups = new Scheduler(host, "lookup", Math.max(1, threads / 2));
   }
 
-  static void start(Host host, Ledger ledger, Store store, Workspace workspace, Loop loop) {
+  static RowFetch start(Host host, Ledger ledger, Store store, Workspace workspace, Loop loop) {
     Holder holder = new Holder(host, ledger, store, workspace);
     host.network().serve(ScanRequest.class, Runnable::run, (_, request) -> holder.answer(request));
     host.network()
@@ -42,6 +42,13 @@ final class Holder {
             (_, ask) -> new Relay(holder.shared, holder.scans, ask).start(loop));
     host.network()
         .serve(Probe.class, Runnable::run, (_, _) -> CompletableFuture.completedFuture(true));
+    RowFetch rows = new RowFetch(host.network(), ledger, store);
+    host.network()
+        .serve(
+            RowFetch.Ask.class,
+            work -> holder.lookups.submit(0, work),
+            (_, ask) -> rows.answer(ask));
+    return rows;
   }
 
   /** With an older state, the live sets would lack losers that the watermark covers. */

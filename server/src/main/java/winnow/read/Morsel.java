@@ -17,6 +17,7 @@ import winnow.row.LongColumn;
 import winnow.row.Type;
 import winnow.segment.Segment;
 import winnow.segment.Selection;
+import winnow.segment.Supply;
 
 /**
  * The rows that one worker scans in one step. In each window it drops the losers, tests the pushed
@@ -39,9 +40,11 @@ final class Morsel implements Batches {
   private final int to;
   private final boolean pruned;
 
+  private final boolean pushed;
   private final int[] tested;
   private BooleanSupplier pageIsFull = () -> false;
   private @Nullable Cutoff cutoff;
+  private Supply supply = Supply.FRESH;
   private @Nullable RowFilter residual;
   private @Nullable PeekableIntIterator losers;
   private int[] windowLosers = {};
@@ -72,6 +75,7 @@ final class Morsel implements Batches {
     this.to = to;
     this.pruned = pruned;
 
+    this.pushed = pipeline.pushdown().residual().equals(Expr.Literal.TRUE);
     this.tested = pipeline.pushdown().residual().columns().stream().toArray();
     if (mayBeWide()) {
       batchRows = FIRST_WIDE_ROWS;
@@ -79,7 +83,8 @@ final class Morsel implements Batches {
   }
 
   /** Its rows, for a worker. They end early when the page is full. */
-  Batches until(BooleanSupplier full, @Nullable Cutoff best) {
+  Batches until(BooleanSupplier full, @Nullable Cutoff best, Supply arrays) {
+    supply = arrays;
     pageIsFull = full;
     cutoff = best;
     return this;
@@ -117,13 +122,14 @@ final class Morsel implements Batches {
         break;
       }
       begun = true;
+      supply.takeBack();
       pending = pending.count() > 0 ? pending : extent.guarded(this::selectMore);
       if (pending.count() == 0) {
         break;
       }
       Selection rows = pending.slice(0, Math.min(batchRows, pending.count()));
       pending = pending.slice(rows.count(), pending.count());
-      boolean pushed = pipeline.pushdown().residual().equals(Expr.Literal.TRUE);
+
       Batch batch = pushed ? readPassed(rows) : readFiltered(rows);
       if (batch != null) {
         passed += batch.rows();
@@ -206,7 +212,7 @@ final class Morsel implements Batches {
     Selection best = rows;
     if (cutoff != null) {
       int[] places = new int[rows.count()];
-      Batch keys = extent.read(source, new int[] {cutoff.place()}, rows);
+      Batch keys = extent.read(source, new int[] {cutoff.place()}, rows, supply);
       best = rows.pick(places, cutoff.select((LongColumn) keys.column(0), places));
       batchRows = best.count() == 0 ? Math.min(2 * batchRows, Segment.WINDOW_ROWS) : batchRows;
     }
@@ -247,7 +253,7 @@ final class Morsel implements Batches {
 
   /** Also sizes the next batch by the widths in this one. */
   private Batch read(int[] places, Selection rows) {
-    Batch batch = extent.read(source, places, rows);
+    Batch batch = extent.read(source, places, rows, supply);
     long fitting = (long) BATCH_BYTES * rows.count() / Math.max(1, batch.sizeBytes());
     batchRows = Math.clamp(fitting, 1, Segment.WINDOW_ROWS);
     return batch;

@@ -10,6 +10,7 @@ import winnow.plan.Expr;
 import winnow.plan.Plan;
 import winnow.row.Batch;
 import winnow.row.Batches;
+import winnow.segment.Supply;
 
 /** A fragment made ready on a holder: what the scan has to yield, and what follows it. */
 final class Pipeline {
@@ -65,6 +66,11 @@ final class Pipeline {
                 && !(rows instanceof Plan.Sort)
             ? wanted
             : Long.MAX_VALUE);
+  }
+
+  /** Arrays are reused where each batch is summed up before the next is read. */
+  Supply supply() {
+    return fragment.aggregates() ? Supply.reusing() : Supply.FRESH;
   }
 
   /** Takes scanned rows through the operators below the sink. */

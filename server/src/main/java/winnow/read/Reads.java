@@ -29,18 +29,24 @@ public final class Reads {
   }
 
   private final Shared shared;
+  private final RowFetch rowFetch;
 
-  private Reads(Shared shared) {
+  private Reads(Shared shared, RowFetch rowFetch) {
+    this.rowFetch = rowFetch;
     this.shared = shared;
   }
 
   public static Reads start(Host host, Ledger ledger, Store store, Workspace workspace) {
     Loop loop = host.loop("read");
-    Holder.start(host, ledger, store, workspace, loop);
+    RowFetch rowFetch = Holder.start(host, ledger, store, workspace, loop);
     Buffers buffers = new Buffers(host.memoryBytes() * BUFFER_PERCENT / 100);
     int directNodes = host.settings().getInt("read.directNodes", DIRECT_NODES);
     Counter retries = host.meters().counter("winnow.read.retries");
-    return new Reads(new Shared(host, ledger, loop, buffers, retries, directNodes));
+    return new Reads(new Shared(host, ledger, loop, buffers, retries, directNodes), rowFetch);
+  }
+
+  public RowFetch rowFetch() {
+    return rowFetch;
   }
 
   /** A read of the planned rows, which the caller closes. It starts at its first pull. */

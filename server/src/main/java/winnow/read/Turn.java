@@ -11,6 +11,7 @@ import winnow.ledger.LedgerState;
 import winnow.row.Batch;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
+import winnow.segment.Supply;
 
 /**
  * A holder's work on one request. Workers take morsels of its pieces until none is left, the page
@@ -25,6 +26,7 @@ final class Turn {
   /** One thread's share. What it made counts only together with the rows it covered. */
   private final class Worker {
     final Sink sink = pipeline.sink();
+    final Supply supply = pipeline.supply();
     final @Nullable Cutoff cutoff = Cutoff.of(request.fragment().plan());
     final List<Piece> covered = new ArrayList<>();
     ScanStats stats = ScanStats.ZERO;
@@ -116,7 +118,7 @@ final class Turn {
         boolean real = morsel.mayYield();
         if (real) {
           enlist();
-          pipeline.feed(morsel.until(worker::fillsPage, worker.cutoff), worker.sink);
+          pipeline.feed(morsel.until(worker::fillsPage, worker.cutoff, worker.supply), worker.sink);
         }
         worker.covered.add(morsel.covered());
         worker.stats = worker.stats.plus(morsel.stats());

@@ -44,23 +44,23 @@ final class ColumnReader {
     return in;
   }
 
-  Column read(Selection rows) {
+  Column read(Selection rows, Supply supply) {
     if (!index.isBytes()) {
-      return readLongs(rows);
+      return readLongs(rows, supply);
     }
     if (rows.count() >= ROWS_WORTH_A_DICTIONARY
         && rows.end() <= index.codedRows()
         && index.entries() > 0) {
       BytesColumn entries = dictionary();
-      int[] codes = new int[rows.count()];
+      int[] codes = supply.ints(rows.count());
       return new DictColumn(codes, entries, readCodes(rows, codes), rows.count());
     }
     return readBytes(rows);
   }
 
   /** The values of a column of longs, or the codes of coded rows. */
-  LongColumn readLongs(Selection rows) {
-    long[] values = new long[rows.count()];
+  LongColumn readLongs(Selection rows, Supply supply) {
+    long[] values = supply.longs(rows.count());
     if (rows.isRuns()) {
       boolean[] nulls =
           forEachRun(rows, (block, from, to, at) -> block.unpack(from, to, values, at));
@@ -139,7 +139,7 @@ final class ColumnReader {
         (position, block, from, to) -> {
           if (position < index.codedBlocks()) {
             int[] offsets = Arrays.copyOfRange(rows.offsets(), from, to);
-            addCoded(readLongs(Selection.of(offsets, to - from)), values, from);
+            addCoded(readLongs(Selection.of(offsets, to - from), Supply.FRESH), values, from);
           } else {
             values.add(in.borrow(block.chunk()), block.first(), block.rows(), from, to);
           }

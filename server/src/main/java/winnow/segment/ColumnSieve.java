@@ -11,6 +11,7 @@ import winnow.segment.ColumnIndex.Block;
 /** One condition, prepared for one column of a segment. A test of bytes becomes one of codes. */
 final class ColumnSieve {
   private static final int MAX_FILTER_PROBES = 64;
+  private static final int RARE_AMONG_CODES = 16;
   private static final int[] NONE = {};
   private static final ThreadLocal<int[]> PLACES =
       ThreadLocal.withInitial(() -> new int[Segment.WINDOW_ROWS]);
@@ -58,7 +59,9 @@ final class ColumnSieve {
     return new ColumnSieve(
         column,
         condition,
-        new Condition.AnyLong(condition.column(), codes),
+        codes.length == 1
+            ? new Condition.Between(condition.column(), codes[0], codes[0])
+            : new Condition.AnyLong(condition.column(), codes),
         wanted.stream().mapToLong(value -> ValueFilter.hash(value, 0, value.length)).toArray());
   }
 
@@ -81,7 +84,7 @@ final class ColumnSieve {
     int position = index.blockAt(rows.first());
     Block block = index.blocks().get(position);
     if (rows.end() > block.end()) {
-      return keep(rows, condition, column.read(rows));
+      return keep(rows, condition, column.read(rows, Supply.FRESH));
     }
     if (!isPacked(position)) {
       Selection likely = rows;
@@ -91,7 +94,7 @@ final class ColumnSieve {
             BytesBlock.candidates(
                 bytes, block.first(), block.rows(), values.getFirst(), rows, PLACES.get());
       }
-      return keep(likely, condition, column.read(likely));
+      return keep(likely, condition, column.read(likely, Supply.FRESH));
     }
     if (!onPacked.passesAny(block.min(), block.max())) {
       int[] listed = passingOutliers;
@@ -104,17 +107,23 @@ final class ColumnSieve {
     if (index.isBytes()
         && !block.hasNulls()
         && rows.isRuns()
-        && onPacked instanceof Condition.AnyLong(_, long[] codes)
-        && codes.length == 1) {
+        && block.max() - block.min() >= RARE_AMONG_CODES
+        && onPacked instanceof Condition.Between(_, long code, long high)
+        && code == high) {
       int[] found = PLACES.get();
       int first = block.first();
       int count =
-          column
-              .load(block)
-              .findCode(codes[0], rows.first() - first, rows.end() - first, first, found);
+          column.load(block).findCode(code, rows.first() - first, rows.end() - first, first, found);
       return rows.only(found, 0, count);
     }
-    return keep(rows, onPacked, column.readLongs(rows));
+    if (!block.hasNulls() && onPacked instanceof Condition.Between(_, long low, long high)) {
+      long[] marks =
+          column
+              .load(block)
+              .markBetween(low, high, rows.first() - block.first(), rows.end() - block.first());
+      return rows.marked(marks, block.first());
+    }
+    return keep(rows, onPacked, column.readLongs(rows, Supply.FRESH));
   }
 
   private boolean isPacked(int block) {

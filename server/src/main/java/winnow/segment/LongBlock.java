@@ -163,6 +163,48 @@ final class LongBlock {
     return count;
   }
 
+  /**
+   * Sets a bit for each row of {@code [from, to)} whose value is in {@code [low, high]}, and maybe
+   * for other rows, by comparing packed numbers. The block has no NULLs.
+   */
+  long[] markBetween(long low, long high, int from, int to) {
+    long[] marks = new long[Segment.WINDOW_ROWS / Long.SIZE];
+    // Distances from the base are unsigned.
+    long least = low <= base ? 0 : Long.divideUnsigned(low - base - 1, step) + 1;
+    long most = Long.divideUnsigned(high - base, step);
+    most = Long.compareUnsigned(most, mask) > 0 ? mask : most;
+    if (high >= base && Long.compareUnsigned(least, most) <= 0) {
+      for (int row = from - from % Long.SIZE; row < to; row += Long.SIZE) {
+        marks[row / Long.SIZE] = markWord(row, Math.min(Long.SIZE, to - row), least, most);
+      }
+    }
+    for (int i = 0; i < outliers; i++) {
+      int row = outlierRow(i);
+      long passes = low <= outlierValue(i) && outlierValue(i) <= high ? 1 : 0;
+      marks[row / Long.SIZE] = (marks[row / Long.SIZE] & ~(1L << row)) | (passes << row);
+    }
+    return marks;
+  }
+
+  private long markWord(int first, int count, long least, long most) {
+    byte[] packed = bytes;
+    int bits = width;
+    long low = mask;
+    long failing = 0;
+    if (bits == Long.SIZE) {
+      for (int i = 0; i < count; i++) {
+        failing |=
+            (Long.compareUnsigned(packed(first + i) - least, most - least) > 0 ? 1L : 0L) << i;
+      }
+      return ~failing;
+    }
+    for (int i = 0, bit = first * bits; i < count; i++, bit += bits) {
+      long value = BitPacking.bitsAt(packed, HEADER_BYTES, bit) & low;
+      failing = (failing >>> 1) | (((value - least) | (most - value)) & Long.MIN_VALUE);
+    }
+    return ~failing >>> (Long.SIZE - count);
+  }
+
   private static void unpack(
       byte[] bytes,
       int bit,

@@ -16,7 +16,7 @@ record PlainSieve(Rows source, List<Condition> conditions) implements Sieve {
     for (Condition condition : conditions) {
       if (passing.count() > 0) {
         int[] places = new int[passing.count()];
-        Batch values = read(new int[] {condition.column()}, passing);
+        Batch values = read(new int[] {condition.column()}, passing, Supply.FRESH);
         passing = passing.pick(places, condition.test(values.column(0), places));
       }
     }
@@ -24,9 +24,12 @@ record PlainSieve(Rows source, List<Condition> conditions) implements Sieve {
   }
 
   @Override
-  public Batch read(int[] columns, Selection rows) {
+  public Batch read(int[] columns, Selection rows, Supply supply) {
     if (columns.length == 0) {
       return new Batch(rows.count(), List.of());
+    }
+    if (source instanceof Segment segment) {
+      return segment.read(columns, rows, supply);
     }
     return rows.end() - rows.first() == rows.count()
         ? source.read(columns, rows.first(), rows.end())

@@ -75,12 +75,12 @@ public final class Segment implements Rows, AutoCloseable {
 
   @Override
   public Batch read(int[] wanted, int from, int to) {
-    return read(wanted, Selection.range(from, to));
+    return read(wanted, Selection.range(from, to), Supply.FRESH);
   }
 
   @Override
   public Batch fetch(int[] wanted, int[] offsets, int count) {
-    return read(wanted, Selection.of(offsets, count));
+    return read(wanted, Selection.of(offsets, count), Supply.FRESH);
   }
 
   /** Reads every byte of the file again, and raises DATA_CORRUPTED if any is wrong. */
@@ -99,13 +99,13 @@ public final class Segment implements Rows, AutoCloseable {
     file.close();
   }
 
-  Batch read(int[] wanted, Selection rows) {
+  Batch read(int[] wanted, Selection rows, Supply supply) {
     if (rows.count() > 0 && (rows.first() < 0 || rows.end() > rows())) {
       throw new IllegalArgumentException("row " + (rows.end() - 1) + " of " + rows());
     }
     List<Column> values = new ArrayList<>(wanted.length);
     for (int column : wanted) {
-      values.add(column(column).read(rows));
+      values.add(column(column).read(rows, supply));
     }
     return new Batch(rows.count(), values);
   }

@@ -47,8 +47,8 @@ final class SegmentSieve implements Sieve {
   }
 
   @Override
-  public Batch read(int[] columns, Selection rows) {
-    return segment.read(columns, rows);
+  public Batch read(int[] columns, Selection rows, Supply supply) {
+    return segment.read(columns, rows, supply);
   }
 
   private boolean anyMayPass() {

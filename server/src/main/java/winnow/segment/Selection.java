@@ -135,6 +135,47 @@ public final class Selection {
     return of(kept, size);
   }
 
+  /** Those of these offsets whose bits are set, counted from {@code base}. It changes the marks. */
+  Selection marked(long[] marks, int base) {
+    long[] own = new long[marks.length];
+    for (int run = 0; bounds != null && run < bounds.length; run += 2) {
+      for (int at = bounds[run] - base, end = bounds[run + 1] - base;
+          at < end;
+          at = (at | 63) + 1) {
+        own[at / Long.SIZE] |= BitPacking.mask(Math.min(Long.SIZE, end - at)) << at;
+      }
+    }
+    for (int i = 0; bounds == null && i < count; i++) {
+      own[(offsets()[i] - base) / Long.SIZE] |= 1L << (offsets()[i] - base);
+    }
+    int size = 0;
+    int edges = 0;
+    long carry = 0;
+    for (int word = 0; word < own.length; word++) {
+      own[word] &= marks[word];
+      marks[word] = own[word] ^ ((own[word] << 1) | carry);
+      carry = own[word] >>> 63;
+      size += Long.bitCount(own[word]);
+      edges += Long.bitCount(marks[word]);
+    }
+    if (edges / 2 * SHORTEST_AVERAGE_RUN >= size - SHORTEST_AVERAGE_RUN) {
+      return of(setBits(own, base, new int[size]), size);
+    }
+    int[] runs = new int[edges + (int) carry];
+    runs[runs.length - 1] = base + own.length * Long.SIZE;
+    return new Selection(setBits(marks, base, runs), null, size);
+  }
+
+  private static int[] setBits(long[] words, int base, int[] into) {
+    int at = 0;
+    for (int word = 0; word < words.length; word++) {
+      for (long bits = words[word]; bits != 0; bits &= bits - 1) {
+        into[at++] = base + word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+      }
+    }
+    return into;
+  }
+
   /** The offsets at {@code places[0..size)} of this selection. */
   public Selection pick(int[] places, int size) {
     if (size == count) {

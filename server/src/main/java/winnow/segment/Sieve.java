@@ -23,5 +23,5 @@ public interface Sieve {
   /** Those of the rows that meet every condition. They lie in one window. */
   Selection select(Selection rows);
 
-  Batch read(int[] columns, Selection rows);
+  Batch read(int[] columns, Selection rows, Supply supply);
 }

@@ -79,7 +79,8 @@ class SegmentTest {
         Selection picked = Selection.range(from, rows).without(holes, 0, holes.length);
         int[] expected =
             IntStream.range(from, rows).filter(r -> Arrays.binarySearch(holes, r) < 0).toArray();
-        assertSame(segment.read(all, picked), batch.gather(expected, expected.length));
+        assertSame(
+            segment.read(all, picked, Supply.reusing()), batch.gather(expected, expected.length));
       }
       System.gc();
       int[] one = {random.nextInt(rows)};
