@@ -37,7 +37,6 @@ class ImportsTest {
           "read",
           "exchange",
           "query",
-          "catalog",
           "copy",
           "session",
           "pgwire",

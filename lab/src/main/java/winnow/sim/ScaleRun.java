@@ -10,6 +10,7 @@ import org.HdrHistogram.Histogram;
 import winnow.host.Settings;
 import winnow.judge.Placement;
 import winnow.ledger.CatalogCommand;
+import winnow.ledger.LedgerState;
 import winnow.row.Batch;
 import winnow.row.Field;
 import winnow.row.LongColumn;
@@ -63,6 +64,14 @@ final class ScaleRun {
                   }
                   return readable;
                 }));
+  }
+
+  LedgerState state() {
+    return world.consensus().state();
+  }
+
+  Table table() {
+    return table;
   }
 
   /** Each node pauses once in {@code pauseGapSeconds} on average, or never if that is 0. */

@@ -12,6 +12,7 @@ import picocli.CommandLine.Option;
 /** {@code winnow simulate}. */
 @Command(
     name = "simulate",
+    subcommands = SimulateScale.class,
     description = "Runs seeded simulations of a cluster under faults, and checks its invariants.",
     footer = {"%nExamples:", "  winnow simulate --seeds 10000", "  winnow simulate --from 4711"})
 public final class Simulate implements Callable<Integer> {

@@ -73,6 +73,7 @@ final class SysTables {
             .number("winners", s -> s.watermark() - s.order().excluded())
             .number("excluded", s -> s.order().excluded())
             .number("ledger_index", LedgerState::index)
+            .number("cluster_id", s -> s.cluster().id())
             .number("tolerance", s -> s.cluster().tolerance())
             .number("copies", s -> s.cluster().copies())
             .number("missing_copies", Health::missingCopies)

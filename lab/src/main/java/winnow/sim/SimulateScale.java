@@ -1,0 +1,98 @@
+package winnow.sim;
+
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.TreeMap;
+import org.pcollections.TreePMap;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import winnow.ledger.Extents;
+import winnow.ledger.Frozen;
+import winnow.ledger.LedgerState;
+import winnow.ledger.Order;
+import winnow.plan.Expr;
+import winnow.plan.Plan;
+import winnow.read.ReadPlan;
+import winnow.row.Table;
+import winnow.wire.Codec;
+
+/** {@code winnow simulate scale}. */
+@Command(
+    name = "scale",
+    description = "Simulates rounds on many nodes, and sizes the ledger for many rows.",
+    footer = {"%nExample:", "  winnow simulate scale --nodes 2000 --billions 400"})
+final class SimulateScale implements Runnable {
+  private static final int SEGMENT_ROWS = 1_000_000;
+  private static final int PLANS_TIMED = 20;
+
+  @Option(names = "--nodes", description = "Default: 600.")
+  int nodes = 600;
+
+  @Option(names = "--billions", description = "Rows in the catalogue. Default: 40.")
+  int billions = 40;
+
+  @Option(names = "--seconds", description = "Simulated time. Default: 10.")
+  int seconds = 10;
+
+  @Option(
+      names = "--pause-every",
+      description = "Mean seconds between one node's pauses of up to 1 s; 0 for none. Default: 30.")
+  int pauseGapSeconds = 30;
+
+  @Option(names = "--seed", description = "Default: 1.")
+  long seed = 1;
+
+  @Override
+  public void run() {
+    System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "off");
+    ScaleRun run = new ScaleRun(seed, nodes);
+    System.out.print(catalogue(run.state(), run.table()));
+    System.out.print(run.run(seconds, pauseGapSeconds));
+  }
+
+  /** The segments have no files, so they are measured beside the rounds and not under them. */
+  private String catalogue(LedgerState empty, Table table) {
+    byte[] snapshot = Codec.encode(LedgerState.class, withSegments(empty, table));
+    long heapBefore = heapInUse();
+    LedgerState state = Codec.decode(LedgerState.class, snapshot);
+    long heapBytes = heapInUse() - heapBefore;
+    Plan.Scan scan = new Plan.Scan(table, Plan.Mode.WINNERS, List.of(), Expr.Literal.TRUE);
+    long bestNanos = Long.MAX_VALUE;
+    int parts = 0;
+    for (int i = 0; i < PLANS_TIMED; i++) {
+      long start = System.nanoTime();
+      parts = ReadPlan.of(state, 0, state.watermark(), scan).parts().size();
+      bestNanos = Math.min(bestNanos, System.nanoTime() - start);
+    }
+    return """
+    segments                         %,d
+    ledger state on the heap         %.1f MB
+    snapshot                         %.1f MB
+    listing them for a read          %.1f ms
+    """
+        .formatted(parts, heapBytes / 1e6, snapshot.length / 1e6, bestNanos / 1e6);
+  }
+
+  private LedgerState withSegments(LedgerState empty, Table table) {
+    List<List<Integer>> holderSets =
+        empty.keyMap().ranges().stream().map(range -> range.copies()).toList();
+    TreeMap<Long, Frozen> segments = new TreeMap<>();
+    long rows = billions * 1_000_000_000L;
+    for (long seq = 0; seq < rows; seq += SEGMENT_ROWS) {
+      long id = table.id() + 1 + seq / SEGMENT_ROWS * 10;
+      List<Integer> holders = holderSets.get(segments.size() % holderSets.size());
+      long checksum = id * 0x9E3779B97F4A7C15L;
+      segments.put(
+          id, new Frozen(id, holders, SEGMENT_ROWS, 5_000, seq, seq + SEGMENT_ROWS, checksum));
+    }
+    return empty
+        .with(
+            new Extents(TreePMap.empty(), TreePMap.singleton(table.id(), TreePMap.from(segments))))
+        .with(new Order(rows, rows, 0, 0, List.of(), TreePMap.empty()));
+  }
+
+  private static long heapInUse() {
+    ManagementFactory.getMemoryMXBean().gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+  }
+}
