@@ -57,7 +57,7 @@ final class Chaser {
         return;
       }
       if (!arrivals.isComplete(range) && judged.test(arrivals.round)) {
-        for (Round.Slice slice : arrivals.round.slices()) {
+        for (int slice = 0; slice < arrivals.round.slices().size(); slice++) {
           // The head round is never held up by the requests of later ones.
           if (inFlight >= (arrivals == head ? 2 * MAX_IN_FLIGHT : MAX_IN_FLIGHT)) {
             return;
@@ -70,7 +70,8 @@ final class Chaser {
     }
   }
 
-  private void ask(LedgerState state, Arrivals arrivals, Round.Slice slice) {
+  private void ask(LedgerState state, Arrivals arrivals, int position) {
+    Round.Slice slice = arrivals.round.slices().get(position);
     Chase chase = chases.computeIfAbsent(slice.firstSeq(), _ -> new Chase());
     Source source = context.now() < chase.againMillis ? null : Source.of(state, slice);
     if (source == null) {
@@ -89,7 +90,7 @@ final class Chaser {
         context.network().call(holder, request, TIMEOUT_MILLIS),
         stretch -> {
           inFlight--;
-          arrivals.put(range.from(), slice.extent(), stretch.pieces());
+          arrivals.put(range, position, stretch.pieces());
           onArrival.run();
         },
         _ -> {
@@ -105,7 +106,7 @@ final class Chaser {
     List<Integer> holders = context.byPromise(state, source.holders());
     Extent log = state.extents().unfrozen().get(source.span().extent());
     if (log != null) {
-      Integer sender = Shuffle.sender(context, state, log);
+      Integer sender = Shuffle.senders(context, state, log).getFirst();
       int live = (int) holders.stream().filter(node -> context.seemsUp(state, node)).count();
       if (sender != context.self() && live > 0 && holders.remove(/* element */ sender)) {
         holders.add(live - 1, sender);

@@ -1,7 +1,9 @@
 package winnow.judge;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,58 +25,100 @@ final class Inbox {
   private static final long KEEP_COVERED_MILLIS = 5000;
   private static final int KEEP_COVERED_ROUNDS = 4096;
 
-  /** One round's keys so far. A slice with no keys in a range is there as an empty list. */
+  /** One round's keys so far. Slices are named by their position in the round. */
   final class Arrivals {
     final Round round;
     final long seenMillis;
-    private final Map<Long, Map<Long, List<Piece>>> byRangeAndExtent = new HashMap<>();
+    private final Map<Long, Slots> byRange = new HashMap<>();
+
+    /** Of the ranges that this node is a copy of in the round, which deliveries are for. */
+    private final List<Slots> own = new ArrayList<>();
+
+    private final BitSet delivered = new BitSet();
     private long heldBytes;
 
-    private Arrivals(Round round, long seenMillis) {
+    private Arrivals(Round round, List<KeyMap.Range> ownRanges) {
       this.round = round;
-      this.seenMillis = seenMillis;
+      this.seenMillis = context.now();
+      ownRanges.forEach(range -> own.add(of(range.from())));
     }
 
-    boolean has(HashRange range, Round.Slice slice) {
-      return of(range.from()).containsKey(slice.extent());
+    boolean has(HashRange range, int slice) {
+      return of(range.from()).present.get(slice);
     }
 
     boolean isComplete(HashRange range) {
-      return of(range.from()).size() == round.slices().size();
+      return of(range.from()).present.cardinality() == round.slices().size();
+    }
+
+    /** Whether a slice should have been delivered to this node, and has not been. */
+    boolean awaits(int slice) {
+      return !own.isEmpty() && !delivered.get(slice);
     }
 
     /** Adds all of a slice's keys in a range, unless they are here already. */
-    void put(long hashFrom, long extent, List<Piece> pieces) {
-      if (rounds.get(round.firstSeq()) == this
-          && of(hashFrom).putIfAbsent(extent, pieces) == null) {
-        count(pieces, 1);
+    void put(HashRange range, int slice, List<Piece> pieces) {
+      Slots slots = of(range.from());
+      if (rounds.get(round.firstSeq()) == this && !slots.present.get(slice)) {
+        slots.present.set(slice);
+        pieces.forEach(piece -> hold(slots, piece));
       }
     }
 
     /** Removes a complete range's keys, and returns them in sequence order. */
     List<Piece> take(HashRange range) {
-      Map<Long, List<Piece>> byExtent = of(range.from());
-      List<Piece> ordered = new ArrayList<>();
-      for (Round.Slice slice : round.slices()) {
-        List<Piece> pieces = byExtent.remove(slice.extent());
-        if (pieces == null) {
-          throw new IllegalStateException("round " + round.number() + " lacks a slice");
+      if (!isComplete(range)) {
+        throw new IllegalStateException("round " + round.number() + " lacks a slice");
+      }
+      Slots slots = of(range.from());
+      List<Piece> pieces = slots.pieces;
+      slots.pieces = new ArrayList<>(0);
+      slots.present.clear();
+      pieces.sort(Comparator.comparingLong(piece -> piece.seq(0)));
+      pieces.forEach(piece -> count(-piece.sizeBytes()));
+      return pieces;
+    }
+
+    private void put(Delivery delivery) {
+      if (delivered.get(delivery.slice())) {
+        return;
+      }
+      delivered.set(delivery.slice());
+      for (Slots slots : own) {
+        if (!slots.present.get(delivery.slice())) {
+          slots.present.set(delivery.slice());
+          for (Part part : delivery.parts()) {
+            if (part.hashFrom() == slots.hashFrom) {
+              hold(slots, part.piece());
+            }
+          }
         }
-        ordered.addAll(pieces);
       }
-      count(ordered, -1);
-      return ordered;
     }
 
-    private Map<Long, List<Piece>> of(long hashFrom) {
-      return byRangeAndExtent.computeIfAbsent(hashFrom, _ -> new HashMap<>());
+    private Slots of(long hashFrom) {
+      return byRange.computeIfAbsent(hashFrom, Slots::new);
     }
 
-    private void count(List<Piece> pieces, int sign) {
-      for (Piece piece : pieces) {
-        heldBytes += sign * piece.sizeBytes();
-        bytes += sign * piece.sizeBytes();
-      }
+    private void hold(Slots slots, Piece piece) {
+      slots.pieces.add(piece);
+      count(piece.sizeBytes());
+    }
+
+    private void count(long change) {
+      heldBytes += change;
+      bytes += change;
+    }
+  }
+
+  /** One range's keys of one round, and the slices that are here, with keys or without. */
+  private static final class Slots {
+    final long hashFrom;
+    final BitSet present = new BitSet();
+    List<Piece> pieces = new ArrayList<>();
+
+    Slots(long hashFrom) {
+      this.hashFrom = hashFrom;
     }
   }
 
@@ -101,7 +145,7 @@ final class Inbox {
   void observe(LedgerState state) {
     for (Round round : state.order().uncovered()) {
       if (round.number() >= nextRound) {
-        Arrivals arrivals = new Arrivals(round, context.now());
+        Arrivals arrivals = new Arrivals(round, ownRanges(round.keyMap()));
         rounds.put(round.firstSeq(), arrivals);
         roundsByNumber.put(round.number(), arrivals);
       }
@@ -170,22 +214,16 @@ final class Inbox {
 
   private void unpack(Delivery delivery) {
     Arrivals arrivals = roundsByNumber.get(delivery.round());
-    if (arrivals == null) {
-      return;
+    if (arrivals != null) {
+      arrivals.put(delivery);
     }
-    KeyMap map = arrivals.round.keyMap();
+  }
+
+  private List<KeyMap.Range> ownRanges(KeyMap map) {
     if (map.version() != ownRangesVersion) {
       ownRangesVersion = map.version();
       ownRanges = map.ranges().stream().filter(r -> r.copies().contains(context.self())).toList();
     }
-    for (KeyMap.Range range : ownRanges) {
-      List<Piece> pieces = new ArrayList<>(0);
-      for (Part part : delivery.parts()) {
-        if (part.hashFrom() == range.from()) {
-          pieces.add(part.piece());
-        }
-      }
-      arrivals.put(range.from(), delivery.extent(), pieces);
-    }
+    return ownRanges;
   }
 }

@@ -22,7 +22,7 @@ public final class Judging {
     shards.start();
     router.start();
     lookups.start();
-    new Shuffle(context, reader, router).start(sending);
+    new Shuffle(context, reader, router, shards, sending).start();
     new Supply(context, reader, shards, sending).start();
     new Placer(context, host.loop("judge-placer")).start();
     Gauge.builder("winnow.judge.keys", shards::keys).register(host.meters());

@@ -18,8 +18,10 @@ final class Messages {
   /**
    * All the keys of one slice for every range that {@code node} is a copy of in the round. So it
    * also says which of those ranges have none.
+   *
+   * @param slice its position in the round
    */
-  record Delivery(int node, long round, long extent, List<Part> parts) {
+  record Delivery(int node, long round, int slice, List<Part> parts) {
     long sizeBytes() {
       long bytes = 64;
       for (Part part : parts) {

@@ -2,6 +2,7 @@ package winnow.judge;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -59,12 +60,21 @@ final class Router {
 
   /** Sends deliveries on their first hop. One thread at a time may call it. */
   void send(LedgerState state, List<Delivery> deliveries) {
+    Grid now = grid(state);
+    boolean direct = isDirect(state);
+    post(state, deliveries, node -> direct ? node : relay(state, now, node));
+  }
+
+  /** Whether deliveries take one hop. Only the thread that sends may call it. */
+  boolean isDirect(LedgerState state) {
+    return grid(state).nodes.length <= context.tuning().directNodes();
+  }
+
+  private Grid grid(LedgerState state) {
     if (grid == null || grid.cluster != state.cluster()) {
       grid = Grid.of(state.cluster());
     }
-    Grid now = grid;
-    boolean direct = now.nodes.length <= context.tuning().directNodes();
-    post(state, deliveries, node -> direct ? node : relay(state, now, node));
+    return grid;
   }
 
   /** The node of the destination's column in this node's row, or the next below that seems up. */
@@ -110,11 +120,14 @@ final class Router {
 
   private void post(LedgerState state, List<Delivery> deliveries, IntUnaryOperator nextHop) {
     Map<Integer, List<Delivery>> byHop = new TreeMap<>();
+    Map<Integer, Integer> hops = new HashMap<>();
     for (Delivery delivery : deliveries) {
-      if (context.seemsUp(state, delivery.node())) {
-        byHop
-            .computeIfAbsent(nextHop.applyAsInt(delivery.node()), _ -> new ArrayList<>())
-            .add(delivery);
+      int hop =
+          hops.computeIfAbsent(
+              delivery.node(),
+              node -> context.seemsUp(state, node) ? nextHop.applyAsInt(node) : Network.NOBODY);
+      if (hop != Network.NOBODY) {
+        byHop.computeIfAbsent(hop, _ -> new ArrayList<>()).add(delivery);
       }
     }
     byHop.forEach(this::pack);

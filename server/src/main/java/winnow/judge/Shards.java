@@ -90,6 +90,12 @@ final class Shards {
     return keys;
   }
 
+  /** Whether this node is still waiting for a slice to be delivered. */
+  boolean awaits(Round round, int slice) {
+    Inbox.Arrivals arrivals = inbox.at(round.firstSeq());
+    return arrivals != null && arrivals.awaits(slice);
+  }
+
   void deliver(List<Delivery> deliveries) {
     deliveries.forEach(inbox::add);
     stepSoon();

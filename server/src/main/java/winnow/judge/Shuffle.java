@@ -1,6 +1,7 @@
 package winnow.judge;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -16,6 +17,9 @@ import winnow.ledger.Round;
 /**
  * Sends the keys of each new round's slices to the shards, from one holder of each. It promises
  * nothing: a shard asks for whatever does not arrive.
+ *
+ * <p>In a large cluster that would be every node calling a few holders. So there a second holder
+ * stands by, and sends a slice to all if it has not had its own share of it in time.
  */
 final class Shuffle {
   private static final Logger LOG = LoggerFactory.getLogger(Shuffle.class);
@@ -23,30 +27,38 @@ final class Shuffle {
   private final Context context;
   private final KeyReader reader;
   private final Router router;
+  private final Shards shards;
+  private final Loop loop;
   private @Nullable Layout layout;
   private long nextRound;
 
-  Shuffle(Context context, KeyReader reader, Router router) {
+  Shuffle(Context context, KeyReader reader, Router router, Shards shards, Loop loop) {
     this.context = context;
     this.reader = reader;
     this.router = router;
+    this.shards = shards;
+    this.loop = loop;
   }
 
-  void start(Loop loop) {
+  void start() {
     context.ledger().subscribe(loop, _ -> sendNewRounds());
   }
 
-  /** The holder that is to send an extent's slices: its writer, unless that seems to be down. */
-  static int sender(Context context, LedgerState state, Extent extent) {
-    if (extent.holders().contains(extent.writer()) && context.seemsUp(state, extent.writer())) {
-      return extent.writer();
-    }
-    for (int holder : extent.holders()) {
+  /**
+   * An extent's holders in their order of duty: the writer first, and those that seem down last.
+   */
+  static List<Integer> senders(Context context, LedgerState state, Extent extent) {
+    List<Integer> holders = new ArrayList<>(extent.holders());
+    holders.sort(Comparator.comparing(node -> node != extent.writer()));
+    List<Integer> senders = new ArrayList<>(holders.size());
+    for (Integer holder : holders) {
       if (context.seemsUp(state, holder)) {
-        return holder;
+        senders.add(holder);
       }
     }
-    return extent.holders().getFirst();
+    holders.removeAll(senders);
+    senders.addAll(holders);
+    return senders;
   }
 
   /** Looks at the newest state only, since a round that is covered needs no sending. */
@@ -57,29 +69,61 @@ final class Shuffle {
     }
     for (Round round : state.order().uncovered()) {
       if (round.number() >= nextRound) {
-        List<Delivery> deliveries = new ArrayList<>();
-        for (Round.Slice slice : round.slices()) {
-          Extent extent = state.extents().unfrozen().get(slice.extent());
-          if (extent != null
-              && extent.holders().contains(context.self())
-              && sender(context, state, extent) == context.self()) {
-            split(state, round, slice, extent, deliveries);
-          }
+        send(state, round, slicesOnDuty(state, round, 0));
+        if (!router.isDirect(state)) {
+          standBy(state, round, slicesOnDuty(state, round, 1));
         }
-        router.send(state, deliveries);
       }
     }
     nextRound = state.order().nextRound();
   }
 
+  /** The positions of the slices among whose senders this node has that rank. */
+  private List<Integer> slicesOnDuty(LedgerState state, Round round, int rank) {
+    List<Integer> slices = new ArrayList<>();
+    for (int slice = 0; slice < round.slices().size(); slice++) {
+      Extent extent = state.extents().unfrozen().get(round.slices().get(slice).extent());
+      if (extent != null
+          && extent.holders().contains(context.self())
+          && senders(context, state, extent).indexOf(context.self()) == rank) {
+        slices.add(slice);
+      }
+    }
+    return slices;
+  }
+
+  private void standBy(LedgerState state, Round round, List<Integer> slices) {
+    Runnable check =
+        () -> {
+          slices.removeIf(slice -> !shards.awaits(round, slice));
+          if (!slices.isEmpty() && round.firstSeq() >= context.ledger().state().watermark()) {
+            loop.execute(() -> send(context.ledger().state(), round, slices));
+          }
+        };
+    if (!slices.isEmpty()) {
+      context.loop().after(Chaser.overdueMillis(context, state) / 2, check);
+    }
+  }
+
+  private void send(LedgerState state, Round round, List<Integer> slices) {
+    List<Delivery> deliveries = new ArrayList<>();
+    for (int slice : slices) {
+      Extent extent = state.extents().unfrozen().get(round.slices().get(slice).extent());
+      if (extent != null) {
+        split(state, round, slice, extent, deliveries);
+      }
+    }
+    router.send(state, deliveries);
+  }
+
   private void split(
-      LedgerState state, Round round, Round.Slice slice, Extent extent, List<Delivery> into) {
+      LedgerState state, Round round, int slice, Extent extent, List<Delivery> into) {
     if (layout == null || layout.map().version() != round.keyMap().version()) {
       layout = new Layout(round.keyMap());
     }
     List<List<Piece>> byRange;
     try {
-      byRange = reader.split(state, slice, extent.key(), layout);
+      byRange = reader.split(state, round.slices().get(slice), extent.key(), layout);
     } catch (RuntimeException failure) {
       LOG.warn("cannot send the keys of extent {}: {}", extent.id(), failure.toString());
       return;
@@ -94,7 +138,7 @@ final class Shuffle {
                   parts.add(new Part(round.keyMap().ranges().get(range).from(), piece));
                 }
               }
-              into.add(new Delivery(node, round.number(), slice.extent(), parts));
+              into.add(new Delivery(node, round.number(), slice, parts));
             });
   }
 }
