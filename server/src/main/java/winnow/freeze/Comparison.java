@@ -8,12 +8,16 @@ import winnow.row.LongColumn;
 import winnow.row.SeqMap;
 import winnow.segment.Segment;
 import winnow.store.Copy;
+import winnow.store.LogReader;
 
 /** Checks that a segment, read as queries will read it, says exactly what a log says. */
 final class Comparison {
+  private static final long READ_BYTES = 4 << 20;
+
   private Comparison() {}
 
   static boolean agree(Copy log, Copy segment) {
+    LogReader source = (LogReader) log.rows();
     int rows = log.seqs().rows();
     SeqMap.Runs expected = log.seqs().toWire();
     SeqMap.Runs found = segment.seqs().toWire();
@@ -25,8 +29,9 @@ final class Comparison {
             && Arrays.equals(log.losers().toArray(), segment.losers().toArray());
     for (int column = 0; same && column < log.rows().columnCount(); column++) {
       int[] one = {column};
-      for (int from = 0; same && from < rows; from += Segment.WINDOW_ROWS) {
-        int to = Math.min(rows, from + Segment.WINDOW_ROWS);
+      for (int from = 0, to; same && from < rows; from = to) {
+        int windowEnd = (from / Segment.WINDOW_ROWS + 1) * Segment.WINDOW_ROWS;
+        to = Math.min(Math.min(rows, windowEnd), source.endWithin(from, READ_BYTES));
         same =
             agree(
                 log.rows().read(one, from, to).column(0),

@@ -41,6 +41,12 @@ public final class ColumnDecoder {
       return least + LittleEndian.get(bytes, packedAt + row * width, width);
     }
 
+    /** The first row, up to {@code to}, whose value cannot be loaded as a whole word. */
+    int wordsEnd(byte[] bytes, int to) {
+      int room = bytes.length - Long.BYTES - packedAt;
+      return room < 0 ? 0 : room >= to * width ? to : room / width;
+    }
+
     int sum(byte[] bytes, int from, int to) {
       long sum = least * (to - from);
       for (int row = from; width > 0 && row < to; row++) {
@@ -128,7 +134,16 @@ public final class ColumnDecoder {
   private void addLongs(byte[] bytes, Layout layout, int from, int to) {
     long[] out = longs;
     int shift = size - from;
-    for (int row = from; row < to; row++) {
+    long least = layout.least;
+    long mask = LittleEndian.mask(layout.width);
+    int width = layout.width;
+    int row = from;
+    for (int end = layout.wordsEnd(bytes, to), at = layout.packedAt + from * width;
+        row < end;
+        row++, at += width) {
+      out[row + shift] = least + (LittleEndian.getLong(bytes, at) & mask);
+    }
+    for (; row < to; row++) {
       out[row + shift] = layout.value(bytes, row);
     }
     addNulls(bytes, layout, from, to);
@@ -139,9 +154,22 @@ public final class ColumnDecoder {
     int shift = size - from + 1;
     int start = out[size];
     int end = start;
-    for (int row = from; row < to; row++) {
-      end = Math.addExact(end, (int) layout.value(bytes, row));
-      out[row + shift] = end;
+    int least = (int) layout.least;
+    if (layout.width <= 1) {
+      boolean fixed = layout.width == 0;
+      int base = layout.packedAt;
+      for (int row = from; row < to; row++) {
+        end += least + (fixed ? 0 : bytes[base + row] & 0xFF);
+        out[row + shift] = end;
+      }
+    } else {
+      for (int row = from; row < to; row++) {
+        end += (int) layout.value(bytes, row);
+        out[row + shift] = end;
+      }
+    }
+    if (end < start) {
+      throw new WinnowException(SqlState.LIMIT_EXCEEDED, "a batch's column exceeds 2 GB");
     }
     addNulls(bytes, layout, from, to);
     if (end > data.length) {

@@ -52,7 +52,7 @@ public final class LittleEndian {
     }
   }
 
-  private static long mask(int width) {
+  static long mask(int width) {
     return width == Long.BYTES ? -1 : (1L << (Byte.SIZE * width)) - 1;
   }
 }

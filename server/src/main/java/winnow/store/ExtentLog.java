@@ -4,8 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import winnow.host.DiskFile;
 import winnow.row.Batch;
-import winnow.row.Column;
-import winnow.row.ColumnDecoder;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
 import winnow.segment.Rows;
@@ -87,7 +85,7 @@ final class ExtentLog implements Rows, AutoCloseable {
 
   /** Checks every byte of the first rows. */
   void verify(int rows) {
-    LogCursor cursor = new LogCursor(file, extent, index);
+    LogCursor cursor = cursor();
     for (int row = 0; row < rows; ) {
       row = cursor.seek(row).endRow();
       for (int column = 0; column < columnCount(); column++) {
@@ -98,7 +96,7 @@ final class ExtentLog implements Rows, AutoCloseable {
 
   /** Checked blocks from the one that holds row {@code from}, until about {@code maxBytes}. */
   List<byte[]> blocks(int from, int to, int maxBytes) {
-    LogCursor cursor = new LogCursor(file, extent, index);
+    LogCursor cursor = cursor();
     List<byte[]> blocks = new ArrayList<>();
     long bytes = 0;
     for (int row = from; row < to && bytes < maxBytes; ) {
@@ -128,45 +126,20 @@ final class ExtentLog implements Rows, AutoCloseable {
 
   @Override
   public Batch read(int[] columns, int from, int to) {
-    LogCursor cursor = new LogCursor(file, extent, index);
-    ColumnDecoder[] decoders = decoders(columns.length, to - from);
-    // Even a read of no rows visits a block, which shows the columns' forms.
-    int row = from == to ? 0 : from;
-    int end = from == to ? 0 : to;
-    do {
-      LogBlock block = cursor.seek(row);
-      int first = block.firstRow();
-      int stop = Math.min(end, block.endRow());
-      for (int i = 0; i < columns.length; i++) {
-        int start = cursor.load(columns[i]);
-        decoders[i].add(cursor.bytes(), start, block.rows(), row - first, stop - first);
-      }
-      row = stop;
-    } while (row < end);
-    return batch(decoders, to - from);
+    return new LogReader(this).read(columns, from, to);
   }
 
   @Override
   public Batch fetch(int[] columns, int[] offsets, int count) {
-    if (count == 0) {
-      return read(columns, 0, 0);
-    }
-    LogCursor cursor = new LogCursor(file, extent, index);
-    ColumnDecoder[] decoders = decoders(columns.length, count);
-    for (int next = 0; next < count; ) {
-      LogBlock block = cursor.seek(offsets[next]);
-      int stop = next;
-      while (stop < count && offsets[stop] < block.endRow()) {
-        stop++;
-      }
-      for (int i = 0; i < columns.length; i++) {
-        int start = cursor.load(columns[i]);
-        decoders[i].pick(
-            cursor.bytes(), start, block.rows(), offsets, next, stop, block.firstRow());
-      }
-      next = stop;
-    }
-    return batch(decoders, count);
+    return new LogReader(this).fetch(columns, offsets, count);
+  }
+
+  int endWithin(int from, long bytes) {
+    return index.endWithin(from, bytes);
+  }
+
+  LogCursor cursor() {
+    return new LogCursor(file, extent, index);
   }
 
   @Override
@@ -192,21 +165,5 @@ final class ExtentLog implements Rows, AutoCloseable {
     byte[] bytes = new byte[(int) Math.min(length, fileSize - position)];
     file.read(position, bytes, 0, bytes.length);
     return bytes;
-  }
-
-  private static ColumnDecoder[] decoders(int columns, int rows) {
-    ColumnDecoder[] decoders = new ColumnDecoder[columns];
-    for (int i = 0; i < columns; i++) {
-      decoders[i] = new ColumnDecoder(rows);
-    }
-    return decoders;
-  }
-
-  private static Batch batch(ColumnDecoder[] decoders, int rows) {
-    List<Column> columns = new ArrayList<>(decoders.length);
-    for (ColumnDecoder decoder : decoders) {
-      columns.add(decoder.build());
-    }
-    return new Batch(rows, columns);
   }
 }

@@ -15,12 +15,8 @@ import winnow.segment.Segment;
 
 /** This node as a holder: it takes appends, opens copies for readers, and lends them to others. */
 public final class LocalStore implements Store {
-  private record Opened(SharedFile.Lease lease, SeqMap seqs, RoaringBitmap losers) implements Copy {
-    @Override
-    public Rows rows() {
-      return lease.rows();
-    }
-
+  private record Opened(SharedFile.Lease lease, Rows rows, SeqMap seqs, RoaringBitmap losers)
+      implements Copy {
     @Override
     public void close() {
       lease.close();
@@ -65,7 +61,7 @@ public final class LocalStore implements Store {
     SharedFile.Lease lease = shelf.tryLease(FileId.log(table, extent));
     if (lease != null) {
       if (lease.rows().rows() >= unfrozen.rows()) {
-        return new Opened(lease, unfrozen.seqs(), unfrozen.losers());
+        return new Opened(lease, new LogReader(lease.log()), unfrozen.seqs(), unfrozen.losers());
       }
       lease.close();
     }
@@ -87,7 +83,7 @@ public final class LocalStore implements Store {
       throw lacks(file.extent());
     }
     Segment segment = (Segment) lease.rows();
-    return new Opened(lease, segment.seqs(), segment.losers());
+    return new Opened(lease, segment, segment.seqs(), segment.losers());
   }
 
   private Copy openSegment(LedgerState state, long table, long extent) {

@@ -6,16 +6,23 @@ import winnow.host.DiskFile;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
 
-/** Moves forward through a log's blocks, and checks all that it hands out. For one thread. */
+/**
+ * Moves through a log's blocks, and checks all that it hands out. It keeps the last bytes of each
+ * column, since reads in windows cut across blocks. For one thread at a time, and not to be used
+ * again after a failure.
+ */
 final class LogCursor {
   private static final byte[] NOTHING = {};
 
   private final DiskFile file;
   private final long extent;
   private final LogIndex index;
+  private final byte[][] bodies;
+  private final int[] bodySpans;
   private byte[] head = NOTHING;
-  private byte[] body = NOTHING;
+  private byte[] current = NOTHING;
   private int span = -1;
+  private boolean run;
   private int loaded;
   private LogBlock block = new LogBlock(NOTHING, 0);
 
@@ -23,6 +30,15 @@ final class LogCursor {
     this.file = file;
     this.extent = extent;
     this.index = index;
+    this.bodies = new byte[index.columns()][];
+    this.bodySpans = new int[index.columns()];
+    Arrays.fill(bodies, NOTHING);
+    Arrays.fill(bodySpans, -1);
+  }
+
+  /** How many rows the log had when this cursor was made. */
+  int rows() {
+    return index.rows();
   }
 
   /** Moves to the block that holds this row. */
@@ -30,9 +46,12 @@ final class LogCursor {
     if (row < 0 || row >= index.rows()) {
       throw LogBlock.damaged(extent);
     }
-    if (span < 0 || (span + 1 < index.spans() && row >= index.firstRows()[span + 1])) {
+    if (span < 0
+        || row < block.firstRow()
+        || (span + 1 < index.spans() && row >= index.firstRows()[span + 1])) {
       span = index.spanOf(row);
-      loaded = isRun() ? index.spanBytes(span) : LogBlock.headerBytes(index.columns());
+      run = index.spanBytes(span) <= LogIndex.MAX_RUN_BYTES;
+      loaded = run ? index.spanBytes(span) : LogBlock.headerBytes(index.columns());
       head = read(head, 0, loaded);
       enter(0, index.firstRows()[span]);
     }
@@ -48,31 +67,38 @@ final class LogCursor {
       throw new IllegalArgumentException("extent " + extent + " has no column " + column);
     }
     int start = block.at() + block.columnStart(column);
-    if (!isRun()) {
-      body = read(body, start, block.columnEnd(column) - start);
-      start = 0;
+    if (run) {
+      current = head;
+      return checked(column, start);
     }
-    if (!block.isSoundColumn(column, bytes(), start)) {
-      throw LogBlock.damaged(extent);
+    if (bodySpans[column] == span) {
+      current = bodies[column];
+      return 0;
     }
-    return start;
+    current = read(bodies[column], start, block.columnEnd(column) - start);
+    bodies[column] = current;
+    bodySpans[column] = span;
+    return checked(column, 0);
   }
 
   byte[] bytes() {
-    return isRun() ? head : body;
+    return current;
   }
 
   /** This block, in an array of its own. */
   byte[] copy() {
     byte[] whole =
-        isRun()
+        run
             ? Arrays.copyOfRange(head, block.at(), block.at() + block.size())
             : read(NOTHING, 0, block.size());
     return LogBlock.checked(extent, whole).bytes();
   }
 
-  private boolean isRun() {
-    return index.spanBytes(span) <= LogIndex.MAX_RUN_BYTES;
+  private int checked(int column, int start) {
+    if (!block.isSoundColumn(column, current, start)) {
+      throw LogBlock.damaged(extent);
+    }
+    return start;
   }
 
   private void enter(int at, int firstRow) {

@@ -36,6 +36,16 @@ record LogIndex(int[] firstRows, long[] positions, int spans, int rows, int colu
     return found >= 0 ? found : -found - 2;
   }
 
+  int endWithin(int from, long bytes) {
+    int first = spanOf(from);
+    if (size - positions[first] <= bytes) {
+      return rows;
+    }
+    int found = Arrays.binarySearch(positions, first, spans, positions[first] + bytes);
+    int end = Math.max(first + 1, found >= 0 ? found : -found - 2);
+    return end < spans ? firstRows[end] : rows;
+  }
+
   int spanBytes(int span) {
     return (int) ((span + 1 < spans ? positions[span + 1] : size) - positions[span]);
   }

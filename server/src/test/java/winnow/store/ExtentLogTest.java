@@ -39,12 +39,13 @@ class ExtentLogTest {
     write(sizes).close();
     try (ExtentLog log = recover()) {
       assertThat(log.rows()).isEqualTo(IntStream.of(sizes).sum());
+      LogReader reader = new LogReader(log);
       for (int trial = 0; trial < 100; trial++) {
         int from = random.nextInt(log.rows());
         int to = Math.min(log.rows(), from + random.nextInt(trial % 2 == 0 ? 3 : 10_000));
-        assertRows(log.read(BOTH, from, to), IntStream.range(from, to).toArray());
+        assertRows(reader.read(BOTH, from, to), IntStream.range(from, to).toArray());
         int[] offsets = random.ints(trial, 0, log.rows()).sorted().toArray();
-        assertRows(log.fetch(BOTH, offsets, offsets.length), offsets);
+        assertRows(reader.fetch(BOTH, offsets, offsets.length), offsets);
       }
     }
   }
@@ -112,6 +113,16 @@ class ExtentLogTest {
     }
     try (ExtentLog log = ExtentLog.recover(EXTENT + 1, disk.open("log"))) {
       assertThat(log.rows()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void aReadCanBeSizedByBytes() {
+    try (ExtentLog log = write(4096, 4096, 4096)) {
+      assertThat(log.endWithin(10, 1)).isEqualTo(4096);
+      assertThat(log.endWithin(10, blocks(0, 4096).getFirst().length * 5L / 2)).isEqualTo(8192);
+      assertThat(log.endWithin(9000, 1)).isEqualTo(log.rows());
+      assertThat(log.endWithin(0, 1 << 30)).isEqualTo(log.rows());
     }
   }
 
