@@ -24,11 +24,12 @@ public final class Target {
   private final Table table;
   private final int[] positions;
   private final boolean[] inKey;
+  private final long overheadBytes;
 
   /**
    * Looks the columns up.
    *
-   * @param verb COPY, INSERT or POST, for messages
+   * @param verb such as COPY or INSERT, for messages
    * @param names none for all the table's columns
    */
   public Target(String verb, Table table, List<String> names) {
@@ -40,6 +41,11 @@ public final class Target {
     for (int position : table.key()) {
       inKey[position] = true;
     }
+    long bytes = 0;
+    for (Field field : table.fields()) {
+      bytes += Long.BYTES + (field.type().kind() == Kind.CHAR ? field.type().precision() : 0);
+    }
+    overheadBytes = bytes;
   }
 
   private static int[] find(Table table, List<String> names) {
@@ -90,11 +96,7 @@ public final class Target {
 
   /** The most that a stored row takes beyond the length of its input. */
   public long overheadBytes() {
-    long bytes = 0;
-    for (Field field : table.fields()) {
-      bytes += Long.BYTES + (field.type().kind() == Kind.CHAR ? field.type().precision() : 0);
-    }
-    return bytes;
+    return overheadBytes;
   }
 
   /** The error, with the line or row, and the column if known, where it was met. */

@@ -6,10 +6,10 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import winnow.copy.ByteSource;
 import winnow.copy.ClientMemory;
 import winnow.copy.CopyOptions;
 import winnow.copy.CopyWriter;
@@ -67,11 +67,13 @@ record Asking(Session session, Exchange exchange, ClientMemory memory, List<Noti
     }
   }
 
-  private ByteSink readBody(MemoryPool.Claim claim) throws IOException {
-    InputStream in = exchange.body();
+  private ByteSink readBody(MemoryPool.Claim claim) {
+    ByteSource in = exchange.body();
     ByteSink body = new ByteSink(0);
     byte[] part = new byte[2 << 10];
-    for (int count = in.read(part); count >= 0; count = in.read(part)) {
+    for (int count = in.read(part, 0, part.length);
+        count >= 0;
+        count = in.read(part, 0, part.length)) {
       if (body.size() + count > Script.MAX_QUERY_BYTES) {
         throw Target.tooLarge("statement", Script.MAX_QUERY_BYTES);
       }

@@ -19,6 +19,8 @@ import java.io.InputStream;
 import java.util.Locale;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
+import winnow.copy.ByteSource;
+import winnow.copy.SourceStream;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
 import winnow.session.door.Pipe;
@@ -35,6 +37,7 @@ final class Exchange implements AutoCloseable {
   private final HttpRequest request;
   private final ByteSink out = new ByteSink(512);
   private @Nullable HttpContent content;
+  private @Nullable InputStream unpacker;
   private boolean bodyEnded;
   private boolean awaitsContinue;
   private boolean keepAlive;
@@ -72,24 +75,28 @@ final class Exchange implements AutoCloseable {
     return type.split(";", -1)[0].strip();
   }
 
-  InputStream body() throws IOException {
-    InputStream raw =
-        new InputStream() {
-          @Override
-          public int read() {
-            byte[] one = new byte[1];
-            return readBody(one, 0, 1) < 0 ? -1 : one[0] & 0xff;
-          }
-
-          @Override
-          public int read(byte[] into, int from, int length) {
-            return readBody(into, from, length);
-          }
-        };
+  /** The body, unpacked if it is gzipped. */
+  ByteSource body() {
     return switch (header(HttpHeaderNames.CONTENT_ENCODING)) {
-      case "", "identity" -> raw;
-      case "gzip" -> new GZIPInputStream(raw, 8 << 10);
+      case "", "identity" -> this::readBody;
+      case "gzip" -> unpacked();
       default -> throw new WinnowException(SqlState.NOT_SUPPORTED, "only gzip bodies are unpacked");
+    };
+  }
+
+  private ByteSource unpacked() {
+    try {
+      unpacker = new GZIPInputStream(new SourceStream(this::readBody), 8 << 10);
+    } catch (IOException damaged) {
+      throw unreadable(damaged);
+    }
+    InputStream in = unpacker;
+    return (into, from, length) -> {
+      try {
+        return in.read(into, from, length);
+      } catch (IOException damaged) {
+        throw unreadable(damaged);
+      }
     };
   }
 
@@ -110,7 +117,7 @@ final class Exchange implements AutoCloseable {
   }
 
   private boolean nextContent() {
-    close();
+    releaseContent();
     if (bodyEnded) {
       return false;
     }
@@ -206,6 +213,18 @@ final class Exchange implements AutoCloseable {
 
   @Override
   public void close() {
+    releaseContent();
+    try {
+      if (unpacker != null) {
+        // Its buffers are outside the heap.
+        unpacker.close();
+      }
+    } catch (IOException impossible) {
+      throw unreadable(impossible);
+    }
+  }
+
+  private void releaseContent() {
     if (content != null) {
       content.release();
       content = null;

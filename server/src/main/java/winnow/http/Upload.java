@@ -1,16 +1,14 @@
 package winnow.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.io.IOException;
-import java.io.InputStream;
 import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import winnow.copy.ByteSource;
 import winnow.copy.ClientMemory;
 import winnow.copy.CopyOptions;
 import winnow.copy.CopyReader;
+import winnow.copy.JsonRows;
 import winnow.copy.Target;
 import winnow.row.Batches;
 import winnow.row.SqlState;
@@ -21,7 +19,7 @@ import winnow.session.Session;
 record Upload(Session session, Exchange exchange, ClientMemory memory) {
   /** Stores the rows. The options are COPY's, for CSV. */
   void run(String table, Map<String, List<String>> options) {
-    long rows = session.load(table, target -> rows(target, options));
+    long rows = session.load("POST", table, List.of(), target -> rows(target, options));
     session.sync();
     exchange.out().putText("{\"rows\":" + rows + "}\n");
     exchange.finish(HttpResponseStatus.OK, Json.TYPE);
@@ -35,7 +33,7 @@ record Upload(Session session, Exchange exchange, ClientMemory memory) {
         if (!given.isEmpty()) {
           throw Exchange.badRequest("JSON rows do not take the options " + given.keySet());
         }
-        yield new JsonRows(body(), target, zone, memory);
+        yield new JsonRows(exchange.body(), target, zone, memory);
       }
       case "text/csv", "text/tab-separated-values" -> {
         Map<String, List<String>> options = new HashMap<>(given);
@@ -43,31 +41,13 @@ record Upload(Session session, Exchange exchange, ClientMemory memory) {
         options.putIfAbsent("header", List.of("names"));
         options.putIfAbsent("delimiter", List.of(type.equals("text/csv") ? "," : "\t"));
         CopyOptions checked = CopyOptions.of(options);
-        yield new CopyReader(source(body()), target, checked, zone, memory);
+        yield new CopyReader(exchange.body(), target, checked, zone, memory);
       }
       default ->
           throw new WinnowException(
               SqlState.NOT_SUPPORTED,
               "rows cannot be read from Content-Type \"" + type + "\"",
               "Send text/csv, text/tab-separated-values or application/x-ndjson.");
-    };
-  }
-
-  private InputStream body() {
-    try {
-      return exchange.body();
-    } catch (IOException damaged) {
-      throw Exchange.unreadable(damaged);
-    }
-  }
-
-  private static ByteSource source(InputStream body) {
-    return (into, from, length) -> {
-      try {
-        return body.read(into, from, length);
-      } catch (IOException damaged) {
-        throw Exchange.unreadable(damaged);
-      }
     };
   }
 }

@@ -9,6 +9,7 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.security.GeneralSecurityException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -18,6 +19,7 @@ import winnow.host.Host;
 import winnow.host.LocalDisk;
 import winnow.host.Machine;
 import winnow.http.HttpServer;
+import winnow.kafka.Subscribers;
 import winnow.ledger.Ledger;
 import winnow.net.Addresses;
 import winnow.net.Credentials;
@@ -27,6 +29,7 @@ import winnow.order.Lag;
 import winnow.pgwire.PgServer;
 import winnow.query.Queries;
 import winnow.query.QueryEngine;
+import winnow.query.QueryEngine.SystemTable;
 import winnow.raft.RaftLedger;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
@@ -83,14 +86,20 @@ public final class Node {
       NodeConfig config, Host host, Ledger ledger, @Nullable Credentials credentials) {
     DataPath data = DataPath.start(host, ledger);
     Lag lag = new Lag(host, ledger);
-    QueryEngine engine =
-        Queries.start(
-            host,
-            ledger,
-            data.store(),
-            data.lookup(),
-            SysTables.all(ledger, new Health(host, ledger, lag)));
+    Subscribers subscribers = new Subscribers(host, ledger);
+    List<SystemTable> system =
+        new ArrayList<>(SysTables.all(ledger, new Health(host, ledger, lag)));
+    system.add(
+        new Listing<>("subscriptions", subscribers::statuses)
+            .text("name", status -> status.subscription().name())
+            .text("topic", status -> status.subscription().topic())
+            .text("table_name", status -> status.subscription().table())
+            .text("consumer_group", status -> status.subscription().group())
+            .text("nodes", Subscribers.Status::nodes)
+            .text("this_node", Subscribers.Status::here));
+    QueryEngine engine = Queries.start(host, ledger, data.store(), data.lookup(), system);
     Sessions sessions = Sessions.start(host, ledger, lag, data.ingest(), engine);
+    subscribers.start(sessions);
     SslContext tls = credentials == null ? null : credentials.forAcceptingClients();
     HttpServer.start(
         host, sessions, Addresses.resolve(config.listenAt(NodeConfig.HTTP_PORT_OFFSET)), tls);

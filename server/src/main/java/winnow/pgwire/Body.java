@@ -44,9 +44,7 @@ final class Body {
   /** A text that ends with a zero byte. */
   Sql text() {
     int from = at;
-    while (at < end && bytes[at] != 0) {
-      at++;
-    }
+    at = Bytes.indexOf(bytes, from, end, (byte) 0);
     return new Sql(bytes, from, skip(1));
   }
 

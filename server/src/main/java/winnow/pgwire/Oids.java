@@ -3,6 +3,7 @@ package winnow.pgwire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.ZoneOffset;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,9 +32,11 @@ final class Oids {
   private static final int FIRST_ARRAY = 1000;
   private static final int MODIFIER_BASE = 4;
   private static final Map<Integer, Type> TYPES = new HashMap<>();
+  private static final BitSet KNOWN = new BitSet();
 
   static {
     for (Kind kind : Kind.values()) {
+      KNOWN.set(kind.oid());
       TYPES.put(kind.oid(), Type.of(kind));
     }
   }
@@ -51,7 +54,7 @@ final class Oids {
   /** A binary argument in a form that the type from {@link #declared} reads. */
   static Argument readable(int oid, Argument argument) {
     byte[] bytes = argument.bytes();
-    if (bytes == null || oid == NAME || TYPES.containsKey(oid)) {
+    if (bytes == null || oid == NAME || KNOWN.get(Math.max(0, oid))) {
       return argument;
     }
     if (oid < FIRST_ARRAY) {

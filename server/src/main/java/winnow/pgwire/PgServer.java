@@ -33,7 +33,7 @@ public final class PgServer implements Door.Protocol {
    */
   public static Door start(
       Host host, Sessions node, InetSocketAddress address, @Nullable SslContext tls) {
-    int ioThreads = Math.clamp(host.cores() / 8, 1, 4);
+    int ioThreads = Math.clamp(host.cores() / 3, 1, 4);
     return new Door(host, "sql", ioThreads, address, tls != null, new PgServer(host, node, tls));
   }
 

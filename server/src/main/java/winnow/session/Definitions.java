@@ -4,6 +4,7 @@ import java.util.EnumSet;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import winnow.copy.Target;
 import winnow.ledger.Catalog;
 import winnow.ledger.CatalogCommand;
 import winnow.ledger.Cluster;
@@ -30,7 +31,7 @@ final class Definitions {
     this.node = node;
     this.session = session;
     changes = session.transaction().changes();
-    state = WinnowException.await(node.ledger().read());
+    state = session.transaction().catchUp();
   }
 
   /** Returns the statement's tag. */
@@ -50,6 +51,8 @@ final class Definitions {
       case Statement.DropRoles drop -> dropRoles(drop);
       case Statement.Grant grant -> grant(grant);
       case Statement.RemoveNode remove -> alterCluster(removal(remove));
+      case Statement.CreateSubscription create -> createSubscription(create);
+      case Statement.DropSubscription drop -> dropSubscription(drop);
       case Statement.Tolerate set -> alterCluster(new MemberCommand.SetTolerance(set.nodes()));
     };
   }
@@ -85,6 +88,7 @@ final class Definitions {
     for (String name : drop.names()) {
       Table table = table(name, drop.ifExists());
       if (table != null) {
+        refuseIfFed(name);
         changes.add(new CatalogCommand.DropTable(table.id()), name, SqlState.UNDEFINED_TABLE);
       }
     }
@@ -128,6 +132,52 @@ final class Definitions {
       throw new WinnowException(
           new SqlState("54011"), "tables can have at most " + MAX_COLUMNS + " columns");
     }
+  }
+
+  private void refuseIfFed(String table) {
+    for (Subscription subscription : Subscription.all(catalog())) {
+      if (table.equals(subscription.table()) || table.equals(subscription.rejectedTable())) {
+        throw new WinnowException(
+            new SqlState("2BP01"),
+            "subscription \"" + subscription.name() + "\" writes to table \"" + table + "\"",
+            "Use DROP SUBSCRIPTION first.");
+      }
+    }
+  }
+
+  private String createSubscription(Statement.CreateSubscription create) {
+    String name = create.name();
+    if (hasSubscription(name)) {
+      throw new WinnowException(
+          SqlState.DUPLICATE_OBJECT, "subscription \"" + name + "\" already exists");
+    }
+    Target target = session.target("MESSAGE", create.table(), create.columns());
+    String group = "winnow-%x-%d-%s".formatted(state.cluster().id(), state.index(), name);
+    Subscription subscription = Subscription.of(create, group, target, session.variables());
+    Statement.CreateTable rejected = subscription.rejectedTableDefinition();
+    Table existing = catalog().tables().get(rejected.name());
+    if (existing == null || !existing.fields().equals(rejected.fields())) {
+      createTable(rejected);
+    }
+    changes.add(subscription.store(), name, null);
+    return "CREATE SUBSCRIPTION";
+  }
+
+  private String dropSubscription(Statement.DropSubscription drop) {
+    String name = drop.name();
+    if (hasSubscription(name)) {
+      changes.add(Subscription.remove(name), name, null);
+    } else {
+      skipOrFail(
+          drop.ifExists(),
+          SqlState.UNDEFINED_OBJECT,
+          "subscription \"" + name + "\" does not exist");
+    }
+    return "DROP SUBSCRIPTION";
+  }
+
+  private boolean hasSubscription(String name) {
+    return Subscription.all(catalog()).stream().anyMatch(each -> each.name().equals(name));
   }
 
   private String createRole(Statement.CreateRole create) {

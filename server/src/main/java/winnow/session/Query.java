@@ -82,7 +82,7 @@ public final class Query {
   /** A linearizable state that covers the rows this session was told are stored. */
   private LedgerState current() {
     Transaction transaction = session.transaction();
-    LedgerState state = WinnowException.await(node.ledger().read());
+    LedgerState state = transaction.catchUp();
     long asOf = session.variables().asOf();
     long needed =
         asOf == Variables.LIVE

@@ -28,7 +28,6 @@ import winnow.session.syntax.Statement;
  */
 public final class Session implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
-  private static final long CATALOG_TRUST_MILLIS = 1000;
   private static final Set<SqlState> MAYBE_STALE =
       Set.of(SqlState.UNDEFINED_TABLE, SqlState.UNDEFINED_COLUMN);
 
@@ -47,7 +46,6 @@ public final class Session implements AutoCloseable {
   private final PreparedStatements preparedStatements;
   private final Cancellation cancellation;
   private final Transaction transaction;
-  private long catalogTrustedUntil = Long.MIN_VALUE;
   private @Nullable Catalog roleCatalog;
   private Roles.@Nullable Role role;
 
@@ -146,9 +144,10 @@ public final class Session implements AutoCloseable {
   }
 
   /** Adds rows that a door has read itself, as one statement, and returns how many there are. */
-  public long load(String table, Function<Target, Batches> checkedRows) {
+  public long load(
+      String verb, String table, List<String> columns, Function<Target, Batches> checkedRows) {
     requireFeed();
-    Target target = target("POST", table, List.of());
+    Target target = target(verb, table, columns);
     return new Writes(node, this).load(target.table(), checkedRows.apply(target));
   }
 
@@ -230,7 +229,7 @@ public final class Session implements AutoCloseable {
 
   void require(Right right, String action) {
     if (!may(right)) {
-      refreshCatalog();
+      transaction.catchUp();
       if (!may(right)) {
         throw new WinnowException(
             SqlState.INSUFFICIENT_PRIVILEGE,
@@ -249,6 +248,7 @@ public final class Session implements AutoCloseable {
   }
 
   void requireFeed() {
+    transaction.catchUpOnce();
     requireWriter(Right.FEED, "write rows");
   }
 
@@ -263,24 +263,19 @@ public final class Session implements AutoCloseable {
       if (!MAYBE_STALE.contains(error.state())) {
         throw error;
       }
-      refreshCatalog();
+      transaction.catchUp();
       return lookUp.apply(catalog());
     }
   }
 
-  /**
-   * A table to write to. The ledger refuses rows for a dropped table, so an old catalog is safe;
-   * refreshing it now and then just spares a new connection that error.
-   */
+  /** A table to write to, with every change that was made to it before this transaction. */
   Table table(String name) {
-    if (node.host().nowMillis() > catalogTrustedUntil) {
-      refreshCatalog();
-    }
+    transaction.catchUpOnce();
     return withCatalog(catalog -> find(catalog, name));
   }
 
   Target target(String verb, String table, List<String> columns) {
-    table(table);
+    transaction.catchUpOnce();
     return withCatalog(catalog -> new Target(verb, find(catalog, table), columns));
   }
 
@@ -295,10 +290,5 @@ public final class Session implements AutoCloseable {
 
   private Catalog catalog() {
     return transaction.changes().over(node.ledger().state()).catalog();
-  }
-
-  private void refreshCatalog() {
-    WinnowException.await(node.ledger().read());
-    catalogTrustedUntil = node.host().nowMillis() + CATALOG_TRUST_MILLIS;
   }
 }

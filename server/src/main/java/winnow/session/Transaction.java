@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import winnow.ledger.CatalogCommand;
+import winnow.ledger.LedgerState;
 import winnow.row.SqlState;
 import winnow.row.Table;
 import winnow.row.WinnowException;
@@ -24,6 +25,7 @@ final class Transaction {
   private long watermark = UNPINNED;
   private long startMicros;
   private long acknowledged;
+  private boolean caughtUp;
 
   private record Savepoint(
       String name, Map<Long, Integer> rows, int changes, Variables.Mark variables, long portals) {}
@@ -55,6 +57,19 @@ final class Transaction {
   /** One more than the last sequence number of this session's acknowledged rows. */
   long acknowledged() {
     return acknowledged;
+  }
+
+  /** A linearizable read, which also brings this node's own state up to date. */
+  LedgerState catchUp() {
+    LedgerState state = WinnowException.await(node.ledger().read());
+    caughtUp = true;
+    return state;
+  }
+
+  void catchUpOnce() {
+    if (!caughtUp) {
+      catchUp();
+    }
   }
 
   /** The watermark to read at: after BEGIN, the first that was offered. */
@@ -150,6 +165,7 @@ final class Transaction {
   void finish(boolean committed) {
     discard();
     savepoints.clear();
+    caughtUp = false;
     status = Session.Status.IDLE;
     watermark = UNPINNED;
     session.variables().endTransaction(committed);

@@ -14,6 +14,7 @@ public final class Bytes {
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final long LOW_BITS = 0x7f7f7f7f7f7f7f7fL;
   private static final int MAX_QUOTED_BYTES = 100;
 
   private Bytes() {}
@@ -40,6 +41,23 @@ public final class Bytes {
 
   public static void setLong(byte[] bytes, int at, long value) {
     LONGS.set(bytes, at, value);
+  }
+
+  /** Where a byte first occurs in a range, or {@code to} if it does not. */
+  public static int indexOf(byte[] bytes, int from, int to, byte sought) {
+    long pattern = (sought & 0xffL) * 0x0101010101010101L;
+    int at = from;
+    for (; at + Long.BYTES <= to; at += Long.BYTES) {
+      long differences = getLong(bytes, at) ^ pattern;
+      long equal = ~(((differences & LOW_BITS) + LOW_BITS) | differences | LOW_BITS);
+      if (equal != 0) {
+        return at + Long.numberOfLeadingZeros(equal) / Byte.SIZE;
+      }
+    }
+    while (at < to && bytes[at] != sought) {
+      at++;
+    }
+    return at;
   }
 
   /** The range in double quotes for an error message, cut short if it is long. */

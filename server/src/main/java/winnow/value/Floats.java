@@ -1,6 +1,8 @@
 package winnow.value;
 
 import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.util.Locale;
 import winnow.row.Kind;
 import winnow.row.Type;
@@ -75,9 +77,7 @@ final class Floats {
     }
     boolean single = type.kind() == Kind.FLOAT4;
     double size = Math.abs(value);
-    BigDecimal shortest =
-        new BigDecimal(single ? Float.toString((float) size) : Double.toString(size))
-            .stripTrailingZeros();
+    BigDecimal shortest = shortest(size, single);
     int exponent = shortest.precision() - shortest.scale() - 1;
     if (exponent >= -4 && exponent < (single ? 6 : EXACT_DIGITS)) {
       out.putText(shortest.toPlainString());
@@ -86,5 +86,25 @@ final class Floats {
     out.putText(shortest.scaleByPowerOfTen(-exponent).toPlainString());
     out.putText(exponent < 0 ? "e-" : "e+");
     out.putDecimal(Math.abs(exponent), 2);
+  }
+
+  /** Java may choose digits exactly halfway to a neighbouring value. PostgreSQL never does. */
+  private static BigDecimal shortest(double size, boolean single) {
+    BigDecimal shown =
+        new BigDecimal(single ? Float.toString((float) size) : Double.toString(size));
+    if (size >= (single ? 0x1p24 : 0x1p53)) {
+      BigDecimal exact = new BigDecimal(size);
+      double below = single ? Math.nextDown((float) size) : Math.nextDown(size);
+      BigDecimal gapBelow = new BigDecimal(size - below);
+      BigDecimal gapAbove = new BigDecimal(single ? Math.ulp((float) size) : Math.ulp(size));
+      for (int digits = shown.stripTrailingZeros().precision(); ; ) {
+        BigDecimal twiceOff = shown.subtract(exact).multiply(BigDecimal.TWO);
+        if (twiceOff.compareTo(gapAbove) < 0 && twiceOff.negate().compareTo(gapBelow) < 0) {
+          break;
+        }
+        shown = exact.round(new MathContext(++digits, RoundingMode.HALF_EVEN));
+      }
+    }
+    return shown.stripTrailingZeros();
   }
 }

@@ -98,8 +98,11 @@ final class TimeReader implements ValueReader {
     int at = from + 9;
     if (at < to && bytes[at] == '.') {
       int first = ++at;
-      long fraction = 0;
-      for (; at < to && at - first < 6 && bytes[at] >= '0' && bytes[at] <= '9'; at++) {
+      long fraction = to - at == 6 ? Digits.parse(bytes, at, to) : Digits.INVALID;
+      if (fraction >= 0) {
+        return inZone(micros + fraction, zone);
+      }
+      for (fraction = 0; at < to && at - first < 6 && bytes[at] >= '0' && bytes[at] <= '9'; at++) {
         fraction = fraction * 10 + bytes[at] - '0';
       }
       micros += fraction * Numerics.powerOfTen(6 - (at - first));

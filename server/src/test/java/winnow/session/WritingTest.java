@@ -104,6 +104,16 @@ class WritingTest {
   }
 
   @Test
+  void stringsAndCommentsNeverEndAStatement() throws SQLException {
+    run(db, "CREATE TABLE w (k int PRIMARY KEY, a text, b text, c text)");
+    run(
+        db,
+        "INSERT INTO w VALUES (1, 'a'',);', E'\\',);', $$',);$$), (2, -1, -- ',);\n 'e', /* ,' */ 'x');"
+            + " INSERT INTO w VALUES (3, date'2024-01-05', ',', '')");
+    assertThat(node.rows()).containsExactly("1|a',);|',);|',);", "2|-1|e|x", "3|2024-01-05|,|");
+  }
+
+  @Test
   void aBadRowStoresNothingOfItsStatement() {
     assertThat(refused("22P02", db, "INSERT INTO t VALUES (1, 'a'), ('x', 'b')"))
         .contains("row 2, column k: \"x\"");

@@ -1,9 +1,11 @@
 package winnow.session.syntax;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import winnow.row.Field;
@@ -37,6 +39,13 @@ final class DefinitionGrammar {
     if (verb.equals("alter") && in.take("cluster")) {
       return grammar.alterCluster();
     }
+    if (verb.equals("create") && in.take("subscription")) {
+      return grammar.createSubscription();
+    }
+    if (verb.equals("drop") && in.take("subscription")) {
+      boolean ifExists = in.takeAll("if", "exists");
+      return new Statement.DropSubscription(in.name(), ifExists);
+    }
     boolean role = in.takeAny("role", "user");
     if (!role && !in.take("table")) {
       String hint = in.lexer.is("index") ? "The primary key is indexed already." : null;
@@ -47,6 +56,28 @@ final class DefinitionGrammar {
       case "alter" -> role ? grammar.alterRole() : grammar.alterTable();
       default -> grammar.drop(role);
     };
+  }
+
+  private Statement createSubscription() {
+    String name = in.name();
+    in.expect("connection");
+    String brokers = in.string();
+    in.expect("topic");
+    String topic = in.string();
+    in.expect("into");
+    String table = in.table();
+    List<String> columns = in.columns();
+    Map<String, String> options = new HashMap<>();
+    if (in.take("with")) {
+      in.expect('(');
+      do {
+        String option = in.name();
+        in.take('=');
+        in.require(options.put(option, in.value()) == null);
+      } while (in.take(','));
+      in.expect(')');
+    }
+    return new Statement.CreateSubscription(name, brokers, topic, table, columns, options);
   }
 
   private Statement alterCluster() {

@@ -165,12 +165,17 @@ final class Lexer {
 
   void advance() {
     previousEnd = end;
-    start = skipBlanks(end);
+    start =
+        end < limit && sql[end] > ' ' && sql[end] != '-' && sql[end] != '/' ? end : skipBlanks(end);
     if (start == limit) {
       found(Token.END, limit);
       return;
     }
     byte c = sql[start];
+    if (c == ',') {
+      found(Token.SYMBOL, start + 1);
+      return;
+    }
     int next = peek(start + 1);
     if (c == '\'' || c == '"') {
       quoted(1);
@@ -189,6 +194,26 @@ final class Lexer {
     } else {
       found(Token.SYMBOL, start + (c == ':' && next == ':' ? 2 : 1));
     }
+  }
+
+  /**
+   * From a comma, goes on to the last comma before anything but words, numbers and plain strings.
+   * That is far quicker than finding each token between.
+   */
+  void skipPlainValues() {
+    int comma = start;
+    for (int at = end; at < limit; at++) {
+      byte c = sql[at];
+      if (c == ',') {
+        comma = at;
+      } else if (c == '\'' && lower(sql[at - 1]) != 'e') {
+        at = Bytes.indexOf(sql, at + 1, limit, c);
+      } else if (c == '-' ? peek(at + 1) == '-' : c == '/' || c == ';' || (c > ' ' && c <= ')')) {
+        break;
+      }
+    }
+    start = comma;
+    end = comma + 1;
   }
 
   WinnowException syntaxError() {
@@ -245,7 +270,8 @@ final class Lexer {
     escaped = false;
     byte quote = sql[start + opener - 1];
     byte escape = opener == 2 ? (byte) '\\' : quote;
-    for (int at = start + opener; at < limit; at++) {
+    int first = opener == 2 ? start + opener : Bytes.indexOf(sql, start + 1, limit, quote);
+    for (int at = first; at < limit; at++) {
       if (sql[at] == quote || sql[at] == escape) {
         if (sql[at] == quote && peek(at + 1) != quote) {
           found(quote == '"' ? Token.QUOTED_NAME : Token.STRING, at + 1);

@@ -1,6 +1,7 @@
 package winnow.session.syntax;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import winnow.copy.CopyOptions;
 import winnow.row.Field;
@@ -31,7 +32,7 @@ public sealed interface Statement {
 
   record CopyOut(String sql, CopyOptions options) implements Statement {}
 
-  /** A change to tables, roles or the cluster. */
+  /** A change to tables, roles, subscriptions or the cluster. */
   sealed interface Definition extends Statement {}
 
   record CreateTable(String name, List<Field> fields, List<Integer> key, boolean ifNotExists)
@@ -56,6 +57,18 @@ public sealed interface Statement {
 
   /** ALTER CLUSTER DRAIN NODE, or RETIRE NODE when {@code retire}. */
   record RemoveNode(int node, boolean retire) implements Definition {}
+
+  /** Options are by lower-case name. */
+  record CreateSubscription(
+      String name,
+      String brokers,
+      String topic,
+      String table,
+      List<String> columns,
+      Map<String, String> options)
+      implements Definition {}
+
+  record DropSubscription(String name, boolean ifExists) implements Definition {}
 
   record Tolerate(int nodes) implements Definition {}
 

@@ -49,6 +49,8 @@ final class WriteGrammar {
         values = false;
       } else if (lexer.token() == Lexer.Token.PARAMETER) {
         parameters = Math.max(parameters, lexer.parameter());
+      } else if (depth > 0 && lexer.is(',')) {
+        lexer.skipPlainValues();
       } else {
         depth += lexer.is('(') ? 1 : lexer.is(')') ? -1 : 0;
       }

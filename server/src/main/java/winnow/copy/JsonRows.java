@@ -1,4 +1,4 @@
-package winnow.http;
+package winnow.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -6,20 +6,15 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
-import java.io.FilterInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.CharBuffer;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import winnow.copy.ClientMemory;
-import winnow.copy.CopyReader;
-import winnow.copy.MemoryPool;
-import winnow.copy.OpenRows;
-import winnow.copy.Target;
 import winnow.row.Batch;
 import winnow.row.Batches;
 import winnow.row.ColumnBuilder;
@@ -34,7 +29,7 @@ import winnow.value.ValueReader;
  * Reads JSON objects, one after another or in one array, as checked rows. A value is read from its
  * text, as in COPY, so a number never passes through floating point.
  */
-final class JsonRows implements Batches {
+public final class JsonRows implements Batches {
   private static final JsonFactory JSON = new JsonFactory();
   private static final int BATCH_BYTES = 128 << 10;
   private static final int UNCOUNTED_BYTES = 256 << 10;
@@ -46,13 +41,21 @@ final class JsonRows implements Batches {
   private final Map<String, Integer> positions = new HashMap<>();
   private final ByteSink value = new ByteSink(64);
   private final MemoryPool.Claim longRow;
-  private final InputStream body;
+  private final Iterator<byte[]> documents;
+  private @Nullable ByteSource stream;
   private @Nullable JsonParser parser;
   private long rowInputBytes;
   private int[] lines = new int[16];
 
-  JsonRows(InputStream body, Target target, ZoneId zone, ClientMemory memory) {
-    this.body = body;
+  /** Reads one stream. */
+  public JsonRows(ByteSource stream, Target target, ZoneId zone, ClientMemory memory) {
+    this(List.of(), target, zone, memory);
+    this.stream = stream;
+  }
+
+  /** Reads documents, each of which must be whole in itself. */
+  public JsonRows(List<byte[]> documents, Target target, ZoneId zone, ClientMemory memory) {
+    this.documents = documents.iterator();
     this.target = target;
     readers =
         target.table().types().stream()
@@ -65,11 +68,15 @@ final class JsonRows implements Batches {
   public @Nullable Batch next() {
     OpenRows open = new OpenRows(target.table());
     try {
-      if (parser == null) {
-        parser = JSON.createParser(new Metered());
-      }
       long overheadBytes = target.overheadBytes();
-      while (open.bytes < BATCH_BYTES && atRow(parser)) {
+      while (open.bytes < BATCH_BYTES) {
+        if (parser == null || !atRow(parser)) {
+          parser = nextDocument();
+          if (parser == null) {
+            break;
+          }
+          continue;
+        }
         if (open.rows == lines.length) {
           lines = Arrays.copyOf(lines, open.rows * 2);
         }
@@ -81,7 +88,7 @@ final class JsonRows implements Batches {
       int line = parser == null ? 1 : parser.currentLocation().getLineNr();
       throw target.locate(invalid(malformed.getOriginalMessage()), line, null);
     } catch (IOException unreadable) {
-      throw Exchange.unreadable(unreadable);
+      throw invalid(String.valueOf(unreadable.getMessage()));
     }
     if (open.rows == 0) {
       return null;
@@ -89,6 +96,15 @@ final class JsonRows implements Batches {
     Batch rows = open.batch();
     target.check(rows, 0, row -> lines[row]);
     return rows;
+  }
+
+  private @Nullable JsonParser nextDocument() throws IOException {
+    ByteSource source = stream;
+    stream = null;
+    if (source != null) {
+      return JSON.createParser(new Metered(source));
+    }
+    return documents.hasNext() ? JSON.createParser(documents.next()) : null;
   }
 
   private boolean atRow(JsonParser json) throws IOException {
@@ -169,13 +185,13 @@ final class JsonRows implements Batches {
   }
 
   /** Bounds, and pays for, what the parser may hold of one row. */
-  private final class Metered extends FilterInputStream {
-    Metered() {
-      super(body);
+  private final class Metered extends SourceStream {
+    Metered(ByteSource source) {
+      super(source);
     }
 
     @Override
-    public int read(byte[] into, int from, int length) throws IOException {
+    public int read(byte[] into, int from, int length) {
       if (rowInputBytes > 2L * Target.MAX_ROW_BYTES) {
         throw Target.tooLarge("row", Target.MAX_ROW_BYTES);
       }

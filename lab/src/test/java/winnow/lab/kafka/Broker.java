@@ -1,0 +1,122 @@
+package winnow.lab.kafka;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.ExecutionException;
+import kafka.server.KafkaConfig;
+import kafka.server.KafkaRaftServer;
+import kafka.tools.StorageTool;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.common.utils.Time;
+import winnow.net.Credentials;
+
+/** A real Kafka broker in this process, with a plain port and one that needs TLS and a password. */
+final class Broker implements AutoCloseable {
+  static final String PASSWORD = "open-sesame";
+
+  final String plain;
+  final String secured;
+  private final KafkaRaftServer server;
+  private final Admin admin;
+  private final KafkaProducer<String, String> producer;
+
+  /** Uses three ports from the one given. */
+  Broker(Path folder, int port, Credentials credentials) throws Exception {
+    plain = "127.0.0.1:" + port;
+    secured = "127.0.0.1:" + (port + 1);
+    String controller = "127.0.0.1:" + (port + 2);
+    Properties settings = new Properties();
+    settings.put("process.roles", "broker,controller");
+    settings.put("node.id", "1");
+    settings.put("log.dirs", folder.resolve("log").toString());
+    settings.put(
+        "listeners",
+        "PLAINTEXT://%s,SASL_SSL://%s,CONTROLLER://%s".formatted(plain, secured, controller));
+    settings.put(
+        "listener.security.protocol.map",
+        "PLAINTEXT:PLAINTEXT,SASL_SSL:SASL_SSL,CONTROLLER:PLAINTEXT");
+    settings.put("controller.listener.names", "CONTROLLER");
+    settings.put("controller.quorum.voters", "1@" + controller);
+    settings.put("offsets.topic.replication.factor", "1");
+    settings.put("offsets.topic.num.partitions", "1");
+    settings.put("group.initial.rebalance.delay.ms", "0");
+    settings.put("sasl.enabled.mechanisms", "PLAIN");
+    settings.put(
+        "listener.name.sasl_ssl.plain.sasl.jaas.config",
+        "org.apache.kafka.common.security.plain.PlainLoginModule required user_winnow=\""
+            + PASSWORD
+            + "\";");
+    settings.put("ssl.keystore.type", "PEM");
+    settings.put("ssl.keystore.key", pem("PRIVATE KEY", credentials.key().getEncoded()));
+    settings.put(
+        "ssl.keystore.certificate.chain",
+        pem("CERTIFICATE", credentials.certificate().getEncoded()));
+    format(folder, settings);
+    server = new KafkaRaftServer(KafkaConfig.fromProps(settings), Time.SYSTEM);
+    server.startup();
+    Map<String, Object> client = Map.of("bootstrap.servers", plain);
+    admin = Admin.create(client);
+    producer = new KafkaProducer<>(client, new StringSerializer(), new StringSerializer());
+  }
+
+  static String pem(String kind, byte[] encoded) {
+    return "-----BEGIN %1$s-----\n%2$s\n-----END %1$s-----"
+        .formatted(kind, Base64.getMimeEncoder().encodeToString(encoded));
+  }
+
+  private static void format(Path folder, Properties settings) throws IOException {
+    Path file = Files.createDirectories(folder).resolve("server.properties");
+    try (Writer out = Files.newBufferedWriter(file)) {
+      settings.store(out, null);
+    }
+    String[] arguments = {"format", "-c", file.toString(), "--cluster-id=" + Uuid.randomUuid()};
+    StorageTool.execute(arguments, new PrintStream(OutputStream.nullOutputStream()));
+  }
+
+  void createTopic(String name, int partitions) throws ExecutionException, InterruptedException {
+    admin.createTopics(List.of(new NewTopic(name, partitions, (short) 1))).all().get();
+  }
+
+  /** The key chooses the partition. */
+  void send(String topic, String key, String value) {
+    producer.send(new ProducerRecord<>(topic, key, value));
+  }
+
+  void flush() {
+    producer.flush();
+  }
+
+  /** How many messages a group has committed. */
+  long committed(String group) throws ExecutionException, InterruptedException {
+    return admin
+        .listConsumerGroupOffsets(group)
+        .partitionsToOffsetAndMetadata()
+        .get()
+        .values()
+        .stream()
+        .mapToLong(OffsetAndMetadata::offset)
+        .sum();
+  }
+
+  @Override
+  public void close() {
+    producer.close();
+    admin.close();
+    server.shutdown();
+    server.awaitShutdown();
+  }
+}

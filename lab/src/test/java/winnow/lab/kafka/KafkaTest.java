@@ -1,0 +1,157 @@
+package winnow.lab.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static winnow.lab.cluster.Sql.execute;
+import static winnow.lab.cluster.Sql.rows;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.lab.cluster.ProcessCluster;
+import winnow.net.Credentials;
+import winnow.net.Secrets;
+
+class KafkaTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  private static Credentials credentials;
+  private static Broker broker;
+  private static ProcessCluster cluster;
+  private static Connection db;
+
+  @BeforeAll
+  static void start(@TempDir Path folder) throws Exception {
+    Secrets secrets = new Secrets(folder.resolve("secrets"));
+    secrets.create();
+    credentials = secrets.issue(List.of("127.0.0.1"));
+    broker = new Broker(folder.resolve("kafka"), ProcessCluster.freePort(3), credentials);
+    cluster = ProcessCluster.start(folder.resolve("cluster"), 3);
+    db = cluster.connect(0);
+  }
+
+  @AfterAll
+  static void stop() throws SQLException {
+    db.close();
+    cluster.close();
+    broker.close();
+  }
+
+  @Test
+  void offsetsWaitForTheAcknowledgementAndConsumersOutliveTheirNodes() throws Exception {
+    broker.createTopic("trades", 6);
+    execute(db, "CREATE TABLE trades (id bigint PRIMARY KEY, amount numeric(18,2))");
+    execute(
+        db,
+        "CREATE SUBSCRIPTION feed CONNECTION '%s' TOPIC 'trades' INTO trades"
+            .formatted(broker.plain));
+    String group =
+        rows(db, "SELECT consumer_group FROM sys.subscriptions WHERE name = 'feed'").getFirst();
+    for (int node = 0; node < 3; node++) {
+      try (Connection each = cluster.connect(node)) {
+        await(
+            each,
+            "SELECT this_node FROM sys.subscriptions WHERE name = 'feed'",
+            "consuming 2 partitions");
+      }
+    }
+    sendTrades(0, 20_000);
+    await(() -> broker.committed(group), 20_000L);
+
+    cluster.kill(1, 2);
+    sendTrades(10_000, 50_000);
+    await(db, "SELECT this_node LIKE 'retrying%' FROM sys.subscriptions WHERE name = 'feed'", "t");
+    assertThat(broker.committed(group)).isEqualTo(20_000);
+
+    cluster.start(1);
+    await(() -> broker.committed(group), 60_000L);
+    await(db, "SELECT count(*), sum(amount) FROM trades", "50000|1249975500.00");
+    cluster.start(2);
+  }
+
+  @Test
+  void aBadMessageIsKeptAndBlocksNothing() throws Exception {
+    broker.createTopic("notes", 1);
+    // The two unterminated quotes would pair up if the messages were read as one text.
+    for (String message :
+        Arrays.asList("a;1", "b;x", "\"c;3", "d\";4", null, "e;5\nf;6\n", "g;7\nh")) {
+      broker.send("notes", "", message);
+    }
+    execute(db, "CREATE TABLE notes (id int PRIMARY KEY, note text)");
+    execute(
+        db,
+        """
+        CREATE SUBSCRIPTION lines CONNECTION '%s' TOPIC 'notes' INTO notes (note, id) WITH (format csv,
+          delimiter ';', consumers 1, sasl plain, username 'winnow', password '%s', ca_certificate '%s')
+        """
+            .formatted(
+                broker.secured,
+                Broker.PASSWORD,
+                Broker.pem("CERTIFICATE", credentials.authority().getEncoded())));
+    await(db, "SELECT * FROM notes ORDER BY id", "1|a", "5|e", "6|f");
+    await(
+        db,
+        "SELECT kafka_offset, message FROM lines_rejected ORDER BY 1",
+        "1|b;x",
+        "2|\"c;3",
+        "3|d\";4",
+        "4|",
+        "6|g;7\nh");
+    assertThat(rows(db, "SELECT error FROM lines_rejected WHERE kafka_offset = 1").getFirst())
+        .contains("column id: \"x\"");
+
+    assertThatThrownBy(() -> execute(db, "DROP TABLE notes"))
+        .hasMessageContaining("DROP SUBSCRIPTION");
+    execute(db, "DROP SUBSCRIPTION lines; DROP TABLE notes");
+  }
+
+  @Test
+  void aMissingTopicShowsInTheStatusAndUnknownOptionsAreRefused() throws Exception {
+    execute(db, "CREATE TABLE waiting (id int PRIMARY KEY)");
+    String create =
+        "CREATE SUBSCRIPTION early CONNECTION '%s' TOPIC 'later' INTO waiting"
+            .formatted(broker.plain);
+    assertThatThrownBy(() -> execute(db, create + " WITH (\"group.id\" 'x')"))
+        .hasMessageContaining("unknown");
+    execute(db, create);
+    await(
+        db,
+        "SELECT this_node FROM sys.subscriptions WHERE name = 'early'",
+        "retrying: topic later does not exist");
+    broker.createTopic("later", 1);
+    for (String message : List.of("{\"id\":1", "}", "[{\"id\":2},{\"id\":3}]")) {
+      broker.send("later", "", message);
+    }
+    await(db, "SELECT id FROM waiting ORDER BY id", "2", "3");
+    await(db, "SELECT count(*) FROM early_rejected", "2");
+    execute(db, "DROP SUBSCRIPTION early");
+  }
+
+  private static void sendTrades(int from, int to) {
+    for (int id = from; id < to; id++) {
+      broker.send("trades", "key" + id, "{\"id\":%d,\"amount\":%d.01}".formatted(id, id));
+    }
+    broker.flush();
+  }
+
+  private static void await(Connection connection, String sql, String... expected)
+      throws Exception {
+    await(() -> rows(connection, sql), List.of(expected));
+  }
+
+  private static <T> void await(Callable<T> actual, T expected) throws Exception {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    while (!expected.equals(actual.call()) && System.nanoTime() < deadline) {
+      Thread.sleep(200);
+    }
+    assertThat(actual.call()).isEqualTo(expected);
+  }
+}
