@@ -32,6 +32,7 @@ final class Appender extends LogAppenderBase {
   private static final long HEARTBEAT_MILLIS = 125;
   private static final long LINGER_MILLIS = 30;
   private static final long RETRY_MILLIS = 50;
+  private static final long START_MILLIS = 15_000;
   private static final long NEARBY_ENTRIES = 100;
 
   private final LinkRpc rpc;
@@ -51,6 +52,7 @@ final class Appender extends LogAppenderBase {
     this.rpc = rpc;
     this.machine = machine;
     term = server.getInfo().getCurrentTerm();
+    rpc.noteAnswer(follower.getId());
   }
 
   @Override
@@ -81,6 +83,9 @@ final class Appender extends LogAppenderBase {
           machine.fail(failure);
         }
         answering = false;
+        if (isNewcomer()) {
+          askAfterFollower();
+        }
         Thread.sleep(RETRY_MILLIS);
       }
     }
@@ -103,7 +108,7 @@ final class Appender extends LogAppenderBase {
     request = withRareCommitIndex(request);
     follower.updateLastRpcSendTime(request.getEntriesCount() == 0);
     AppendEntriesReplyProto reply = rpc.appendEntries(request, this::askAfterFollower);
-    follower.updateLastRpcResponseTime();
+    noteAnswer();
     long previous = request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1;
     switch (reply.getResult()) {
       case SUCCESS -> matched(previous + request.getEntriesCount());
@@ -130,7 +135,7 @@ final class Appender extends LogAppenderBase {
   private boolean wasSpare(long index) {
     long[] followers = getServer().getInfo().getFollowerMatchIndices();
     return followers != null
-        && !getLeaderState().isFollowerBootstrapping(getFollower())
+        && !isNewcomer()
         && getRaftLog().getNextIndex() - index < NEARBY_ENTRIES
         && 2 * (1 + Arrays.stream(followers).filter(match -> match >= index).count())
             > followers.length + 1;
@@ -142,17 +147,30 @@ final class Appender extends LogAppenderBase {
     if (index >= follower.getNextIndex()) {
       follower.setNextIndex(index + 1);
     }
-    if (follower.updateMatchIndex(index) || getLeaderState().isFollowerBootstrapping(follower)) {
+    if (follower.updateMatchIndex(index) || isNewcomer()) {
       getLeaderState().onFollowerSuccessAppendEntries(follower);
     }
   }
 
-  /** A follower that waits for its disk still follows, so the leader need not step down. */
+  private boolean isNewcomer() {
+    return getLeaderState().isFollowerBootstrapping(getFollower());
+  }
+
+  private void noteAnswer() {
+    getFollower().updateLastRpcResponseTime();
+    rpc.noteAnswer(getFollowerId());
+  }
+
+  /**
+   * A follower that waits for its disk still follows, so the leader need not step down. Nor need it
+   * give up on a newcomer that is alive and still starting Ratis.
+   */
   private void askAfterFollower() {
     rpc.termOf(getFollowerId())
         .thenAccept(
             followerTerm -> {
-              if (followerTerm == term) {
+              boolean starting = !rpc.isSilentFor(Peers.member(getFollowerId()), START_MILLIS);
+              if (isNewcomer() ? starting : followerTerm == term) {
                 getFollower().updateLastRpcResponseTime();
               }
             });
@@ -167,7 +185,7 @@ final class Appender extends LogAppenderBase {
     for (InstallSnapshotRequestProto chunk :
         newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
       InstallSnapshotReplyProto reply = rpc.installSnapshot(chunk);
-      follower.updateLastRpcResponseTime();
+      noteAnswer();
       if (reply.getResult() == InstallSnapshotResult.ALREADY_INSTALLED) {
         break;
       } else if (reply.getResult() != InstallSnapshotResult.SUCCESS) {

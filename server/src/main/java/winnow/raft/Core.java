@@ -127,7 +127,7 @@ final class Core implements Voter.Sink {
   /** Safe from any thread. */
   private Answer answerRead() {
     RatisServer server = voter.server();
-    if (server == null) {
+    if (server == null || server.trouble() != null) {
       return Answer.ABSTAIN;
     }
     Steward office = steward;

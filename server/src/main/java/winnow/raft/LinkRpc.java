@@ -1,14 +1,13 @@
 package winnow.raft;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Collection;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -41,6 +40,7 @@ final class LinkRpc implements RaftServerRpc, ServerFactory {
   private final Network network;
   private final Ballots ballots;
   private final LogMachine machine;
+  private final Map<Integer, Long> answeredAtNanos = new ConcurrentHashMap<>();
 
   LinkRpc(Network network, Ballots ballots, LogMachine machine) {
     this.network = network;
@@ -58,15 +58,14 @@ final class LinkRpc implements RaftServerRpc, ServerFactory {
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
-    return appendEntries(request, () -> {});
+    return appendEntries(request, Waiting.IDLY);
   }
 
-  /** Runs the second argument now and then while the answer is late. */
-  AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request, Runnable whileLate)
+  AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request, Waiting waiting)
       throws IOException {
     CompletableFuture<byte[]> answer =
         send(RaftCall.Kind.APPEND, request.getServerRequest(), request);
-    return AppendEntriesReplyProto.parseFrom(await(answer, whileLate));
+    return AppendEntriesReplyProto.parseFrom(Waiting.await(answer, waiting));
   }
 
   @Override
@@ -99,23 +98,18 @@ final class LinkRpc implements RaftServerRpc, ServerFactory {
   }
 
   private static byte[] await(CompletableFuture<byte[]> answer) throws IOException {
-    return await(answer, () -> {});
+    return Waiting.await(answer, Waiting.IDLY);
   }
 
-  private static byte[] await(CompletableFuture<byte[]> answer, Runnable whileLate)
-      throws IOException {
-    while (true) {
-      try {
-        return answer.get(Pulse.BEAT_MILLIS, TimeUnit.MILLISECONDS);
-      } catch (TimeoutException late) {
-        whileLate.run();
-      } catch (ExecutionException failure) {
-        throw new IOException(failure.getMessage(), failure);
-      } catch (InterruptedException stopped) {
-        Thread.currentThread().interrupt();
-        throw new InterruptedIOException("stopped while waiting for a voter");
-      }
-    }
+  /** A follower has taken a call to its end, or has only now been given an appender. */
+  void noteAnswer(RaftPeerId follower) {
+    answeredAtNanos.put(Peers.member(follower), System.nanoTime());
+  }
+
+  boolean isSilentFor(int follower, long millis) {
+    Long answeredAt = answeredAtNanos.get(follower);
+    return answeredAt == null
+        || System.nanoTime() - answeredAt >= TimeUnit.MILLISECONDS.toNanos(millis);
   }
 
   @Override

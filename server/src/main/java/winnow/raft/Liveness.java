@@ -26,6 +26,9 @@ final class Liveness {
   private static final long SILENCE_MILLIS = 3 * Pulse.BEAT_MILLIS;
   private static final long STALL_MILLIS = 3 * Pulse.BEAT_MILLIS;
 
+  /** The silence it takes while more than F members have fallen silent at once. */
+  private static final long SWAMPED_MILLIS = 4000;
+
   private final int self;
   private final Map<Integer, Watch> watches = new HashMap<>();
   private long beatAtMillis;
@@ -59,7 +62,9 @@ final class Liveness {
       if (watch == null) {
         watch = new Watch();
         watch.up = member.up();
-        watch.heardAtMillis = nowMillis - (member.id() == formerLeader ? SILENCE_MILLIS : 0);
+        long assumedSilence =
+            !member.up() ? SWAMPED_MILLIS : member.id() == formerLeader ? SILENCE_MILLIS : 0;
+        watch.heardAtMillis = nowMillis - assumedSilence;
         watches.put(member.id(), watch);
       }
       if (member.id() == self) {
@@ -99,14 +104,25 @@ final class Liveness {
               Watch watch = watches.get(voter);
               return watch != null && nowMillis - watch.heardAtMillis < SILENCE_MILLIS / 3 * 2;
             });
+    // Marking nodes down sets off repairs, which is the last thing that an overloaded cluster
+    // needs.
+    boolean swamped =
+        watches.values().stream().filter(watch -> isNewlyMissed(watch, nowMillis)).count()
+            > Math.max(1, cluster.tolerance());
     List<SetUp> changes = new ArrayList<>();
     for (Member member : cluster.members().values()) {
       Watch watch = watches.get(member.id());
-      if (watch != null && watch.up != member.up() && (watch.up || inTouch)) {
+      if (watch != null
+          && watch.up != member.up()
+          && (watch.up || (inTouch && !(swamped && isNewlyMissed(watch, nowMillis))))) {
         changes.add(new SetUp(member.id(), watch.up));
       }
     }
     return changes;
+  }
+
+  private static boolean isNewlyMissed(Watch watch, long nowMillis) {
+    return !watch.up && nowMillis - watch.heardAtMillis < SWAMPED_MILLIS;
   }
 
   /** A ping that timed out while this node itself stood still proves nothing. */

@@ -1,10 +1,7 @@
 package winnow.raft;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -23,8 +20,6 @@ import org.apache.ratis.util.LifeCycle;
  * is never weighed against a log that is still being appended to.
  */
 final class RaftCalls {
-  private static final long STUCK_SECONDS = 60;
-
   private final RaftServer.Division division;
   private final RaftServerProtocol ratis;
   private final RaftFolder folder;
@@ -68,16 +63,20 @@ final class RaftCalls {
       throw new IOException("a later append has overtaken this one");
     }
     latestAppend = call.reaches(latestAppend) ? call : latestAppend;
+    CompletableFuture<AppendEntriesReplyProto> reply =
+        ((RaftServerAsynchronousProtocol) division).appendEntriesAsync(request);
     try {
-      return ((RaftServerAsynchronousProtocol) division)
-          .appendEntriesAsync(request)
-          .get(STUCK_SECONDS, TimeUnit.SECONDS);
-    } catch (ExecutionException | TimeoutException failure) {
+      return Waiting.await(reply, this::requireWorking);
+    } catch (IOException failure) {
       machine.fail(failure);
-      throw new IOException(failure);
-    } catch (InterruptedException stopped) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("stopped while appending");
+      throw failure;
+    }
+  }
+
+  /** After some failures of its log, Ratis never answers at all. */
+  private void requireWorking() throws IOException {
+    if (machine.failure() != null || !division.getInfo().isAlive()) {
+      throw new IOException("the log has failed", machine.failure());
     }
   }
 

@@ -31,7 +31,7 @@ final class RatisOptions {
     elections(options, silenceMillis(settings) * 3 / 2, alone);
     log(options, settings.getLong("ledger.snapshot_entries", 10_000));
     RaftServerConfigKeys.setStagingCatchupGap(options, 100);
-    RaftServerConfigKeys.setStagingTimeout(options, millis(10_000));
+    RaftServerConfigKeys.setStagingTimeout(options, millis(6 * silenceMillis(settings)));
     LeaderElection.setMemberMajorityAdd(options, true);
     // Sessions catch repeated proposals, so Ratis need not keep a minute of replies.
     RaftServerConfigKeys.RetryCache.setExpiryTime(options, millis(1000));

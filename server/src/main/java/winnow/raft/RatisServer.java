@@ -51,6 +51,7 @@ final class RatisServer {
   private final int self;
   private final Executor loop;
   private final LogMachine machine;
+  private final LinkRpc rpc;
   private final RaftServer server;
   private final RaftServer.Division division;
   private final RaftCalls calls;
@@ -71,8 +72,8 @@ final class RatisServer {
     this.loop = loop;
     this.machine = machine;
     Parameters transport = new Parameters();
-    transport.put(
-        LinkRpcType.PARAMETER, new LinkRpc(host.network(), ballots, machine), LinkRpc.class);
+    rpc = new LinkRpc(host.network(), ballots, machine);
+    transport.put(LinkRpcType.PARAMETER, rpc, LinkRpc.class);
     boolean alone = founder || known.all().equals(List.of(self));
     server =
         RaftServer.newBuilder()
@@ -186,10 +187,7 @@ final class RatisServer {
 
   /** The followers that have not answered this leader for so long. */
   List<Integer> silentFor(long millis) {
-    return division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
-        .filter(follower -> follower.getLastRpcElapsedTimeMs() >= millis)
-        .map(follower -> Peers.member(RaftPeerId.valueOf(follower.getId().getId())))
-        .toList();
+    return voters().all().stream().filter(id -> id != self && rpc.isSilentFor(id, millis)).toList();
   }
 
   /** Puts an entry in the log if this server leads. Only its being applied tells that it worked. */

@@ -1,5 +1,6 @@
 package winnow.raft;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
@@ -10,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.host.Disk;
-import winnow.host.DiskFile;
 import winnow.raft.Standing.Trust;
 
 /**
@@ -26,6 +26,8 @@ final class Salvage {
 
   private static final Logger LOG = LoggerFactory.getLogger(Salvage.class);
   private static final Pattern SEGMENT = Pattern.compile("log_(?:(\\d+)-(\\d+)|inprogress_(\\d+))");
+
+  private static final String DRAFT = RaftFolder.INCOMING + "/segment";
 
   private final RaftFolder folder;
   private final Disk disk;
@@ -105,8 +107,8 @@ final class Salvage {
       disk.delete(segment.file());
       return false;
     }
-    SegmentScan scan =
-        SegmentScan.of(disk.readAll(segment.file()), segment.first(), segment.last());
+    byte[] bytes = disk.readAll(segment.file());
+    SegmentScan scan = SegmentScan.of(bytes, segment.first(), segment.last());
     long last = segment.first() + scan.entries().size() - 1;
     long reached = Math.max(last, snapshotEnd.index());
     boolean whole =
@@ -125,8 +127,10 @@ final class Salvage {
       return false;
     }
     scan.entries().forEach(this::keep);
-    try (DiskFile file = disk.open(segment.file())) {
-      file.truncate(scan.validBytes());
+    if (segment.isOpen() || scan.validBytes() < bytes.length) {
+      // Written anew, since after a failed sync the kernel may show bytes that it will never write.
+      disk.replace(DRAFT, Arrays.copyOf(bytes, scan.validBytes()));
+      disk.rename(DRAFT, segment.file());
     }
     String name = RaftFolder.LOG + "/log_" + segment.first() + "-" + last;
     if (!name.equals(segment.file())) {

@@ -111,7 +111,8 @@ final class Steward {
   private boolean adjustVoters(Cluster cluster, List<Integer> voters) {
     Set<Integer> away = new HashSet<>(server.silentFor(awayMillis));
     away.addAll(failedAtMillis.keySet());
-    List<Integer> next = new VoterPlan(cluster, self, away).next(voters);
+    Set<Integer> silent = Set.copyOf(server.silentFor(REPEAT_MILLIS));
+    List<Integer> next = new VoterPlan(cluster, self, away, silent).next(voters);
     if (next.equals(voters)) {
       return false;
     }

@@ -35,6 +35,8 @@ final class Succession {
             .getKey();
     return best == self
         && own.leaderless()
+        // Ratis takes over only from the leader that wrote its last entry.
+        && standing.end().term() == standing.term()
         && answers.values().stream().allMatch(answer -> answer.standing().term() <= standing.term())
         && standing
             .voters()

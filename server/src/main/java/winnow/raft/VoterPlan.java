@@ -11,20 +11,25 @@ import winnow.ledger.Member;
 
 /**
  * The next step towards 2F + 1 healthy voters, spread over the zones. A step adds all that are
- * missing, or else drops or replaces one.
+ * missing, or else replaces all that are retired, or else drops or replaces one.
  *
  * @param away voters that have long been silent, and others that lately failed to become voters
+ * @param silent voters that are not answering just now
  */
-record VoterPlan(Cluster cluster, int leader, Set<Integer> away) {
+record VoterPlan(Cluster cluster, int leader, Set<Integer> away, Set<Integer> silent) {
   /** The same list if there is nothing to do. */
   List<Integer> next(List<Integer> voters) {
     List<Integer> next = new ArrayList<>(voters);
     int wanted = cluster.wantedVoters();
-    if (voters.size() < wanted) {
-      for (int missing = wanted - voters.size(); missing > 0; missing--) {
-        bestCandidate(next).ifPresent(candidate -> next.add(candidate.id()));
+    for (int missing = wanted - voters.size(); missing > 0; missing--) {
+      bestCandidate(next).ifPresent(candidate -> next.add(candidate.id()));
+    }
+    for (int voter : voters) {
+      if (member(voter).phase() == Member.Phase.RETIRED && next.size() <= wanted) {
+        bestCandidate(next).ifPresent(candidate -> next.set(next.indexOf(voter), candidate.id()));
       }
-    } else {
+    }
+    if (next.equals(voters) && voters.size() >= wanted) {
       Member worst = worstVoter(voters);
       next.remove(Integer.valueOf(worst.id()));
       if (voters.size() == wanted) {
@@ -36,7 +41,7 @@ record VoterPlan(Cluster cluster, int leader, Set<Integer> away) {
         next.add(candidate.get().id());
       }
     }
-    boolean works = Voters.of(next).hasMajority(id -> cluster.isUp(id) && !away.contains(id));
+    boolean works = Voters.of(next).hasMajority(this::answers);
     return works ? next.stream().sorted().toList() : voters;
   }
 
@@ -54,12 +59,16 @@ record VoterPlan(Cluster cluster, int leader, Set<Integer> away) {
         .map(this::member)
         .max(
             Comparator.comparing((Member member) -> !isFit(member))
-                .thenComparing(member -> !isFit(member) && !cluster.isUp(member.id()))
+                .thenComparing(member -> !isFit(member) && !answers(member.id()))
                 .thenComparingLong(member -> inZone(voters, member))
-                .thenComparing(member -> !member.up())
+                .thenComparing(member -> !answers(member.id()))
                 .thenComparing(member -> member.id() != leader)
                 .thenComparingInt(Member::id))
         .orElseThrow();
+  }
+
+  private boolean answers(int id) {
+    return cluster.isUp(id) && !away.contains(id) && !silent.contains(id);
   }
 
   private boolean isFit(Member member) {

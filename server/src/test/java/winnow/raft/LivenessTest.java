@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import winnow.host.Network;
 import winnow.ledger.Cluster;
+import winnow.ledger.MemberCommand.SetTolerance;
 import winnow.ledger.MemberCommand.SetUp;
 
 class LivenessTest {
@@ -51,6 +52,16 @@ class LivenessTest {
     liveness.pinged(3, true, now);
 
     assertThat(corrections()).isEmpty();
+  }
+
+  @Test
+  void moreThanFMembersThatFallSilentAtOnceAreGivenLonger() {
+    cluster = Clusters.after(Clusters.inZones("aaaaa"), new SetTolerance(1));
+    beats(4, 2, 3).forEach(member -> liveness.pinged(member, false, now));
+    assertThat(corrections()).isEmpty();
+    beats(25, 2, 3);
+
+    assertThat(corrections()).containsExactly(new SetUp(4, false), new SetUp(5, false));
   }
 
   @Test

@@ -9,6 +9,7 @@ import static winnow.raft.TestCluster.retry;
 import static winnow.raft.TestCluster.version;
 import static winnow.raft.TestCluster.write;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -137,6 +138,21 @@ class RaftLedgerTest {
 
       assertThat(write(other, 2)).isGreaterThan(before);
       assertThat(other.ledger().leader()).isNotEqualTo(stuck.id());
+    }
+  }
+
+  @Test
+  void aVoterWhoseLogFailsVotesAgainSoonAfterItsDiskRecovers() {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      TestNode leader = cluster.leader();
+      TestNode failing = cluster.others(leader).get(0);
+      failing.stallDisk().completeExceptionally(new IOException("No space left on device"));
+      await("the failure", () -> write(leader, 1) > 0 && failing.hasHitGate());
+      failing.stallDisk().complete(null);
+      cluster.others(leader).get(1).stop();
+
+      assertThat(CompletableFuture.supplyAsync(() -> write(failing, 1)))
+          .succeedsWithin(Duration.ofSeconds(30));
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -40,6 +41,7 @@ final class TestNode {
   private CutNetwork cuts;
   private Machine machine;
   private Thread starter;
+  private volatile boolean hitGate;
   private volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
   private volatile CompletableFuture<RaftLedger> ledger;
 
@@ -49,14 +51,25 @@ final class TestNode {
     this.zone = zone;
   }
 
-  /** Holds up every sync of the Raft log until the result is completed. */
+  /**
+   * Holds up every sync of the Raft log until the result is completed, and fails it if that fails.
+   */
   CompletableFuture<Void> stallDisk() {
     gate = new CompletableFuture<>();
     return gate;
   }
 
   private void passGate() {
-    gate.join();
+    try {
+      gate.join();
+    } catch (CompletionException failed) {
+      hitGate = true;
+      throw new UncheckedIOException((IOException) failed.getCause());
+    }
+  }
+
+  boolean hasHitGate() {
+    return hitGate;
   }
 
   String link() {

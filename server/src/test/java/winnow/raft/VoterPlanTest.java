@@ -15,7 +15,7 @@ import winnow.ledger.MemberCommand.SetUp;
 
 class VoterPlanTest {
   private static List<Integer> next(Cluster cluster, Set<Integer> away, Integer... voters) {
-    return new VoterPlan(cluster, 1, away).next(List.of(voters));
+    return new VoterPlan(cluster, 1, away, Set.of()).next(List.of(voters));
   }
 
   @Test
@@ -46,6 +46,22 @@ class VoterPlanTest {
 
     assertThat(next(cluster, Set.of(), 1, 2, 3)).containsExactly(1, 2, 3);
     assertThat(next(cluster, Set.of(2), 1, 2, 3)).containsExactly(1, 3, 4);
+  }
+
+  @Test
+  void allRetiredVotersAreReplacedInOneStep() {
+    Cluster cluster =
+        after(inZones("aaaaaaa"), new SetPhase(2, Phase.RETIRED), new SetPhase(3, Phase.RETIRED));
+
+    assertThat(next(cluster, Set.of(), 1, 2, 3, 4, 5)).containsExactly(1, 4, 5, 6, 7);
+  }
+
+  @Test
+  void aDrainWaitsWhileTheRemainingVotersAreUpButDoNotAnswer() {
+    Cluster cluster = after(inZones("aaaaa"), new SetPhase(5, Phase.DRAINING));
+    List<Integer> voters = List.of(1, 2, 3, 4, 5);
+
+    assertThat(new VoterPlan(cluster, 1, Set.of(), Set.of(2, 3)).next(voters)).isEqualTo(voters);
   }
 
   @Test
