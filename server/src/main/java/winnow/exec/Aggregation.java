@@ -14,7 +14,7 @@ public interface Aggregation extends AutoCloseable {
    */
   void add(Batch batch, int @Nullable [] rows, int count);
 
-  /** About how much heap or disk its groups take so far. */
+  /** About how many bytes its groups would yield, without the index that finds them. */
   long sizeBytes();
 
   /** The groups. Nothing may be added afterwards. Closing them closes this. */

@@ -80,7 +80,7 @@ final class HashAggregation implements Aggregation {
 
   private void reserve() {
     // Half as much again, for the copies that the next growth of the arrays makes.
-    long bytes = (table.sizeBytes() + calculator.sizeBytes()) * 3 / 2;
+    long bytes = (table.indexBytes() + table.valueBytes() + calculator.sizeBytes()) * 3 / 2;
     if (bytes <= reserved) {
       return;
     }
@@ -111,7 +111,7 @@ final class HashAggregation implements Aggregation {
 
   @Override
   public long sizeBytes() {
-    return spilledBytes + table.sizeBytes() + calculator.sizeBytes();
+    return spilledBytes + table.valueBytes() + calculator.sizeBytes();
   }
 
   private Batches inMemory(boolean states) {

@@ -93,3 +93,13 @@ SELECT x FROM generate_series(timestamp '2024-01-31',timestamp '2024-04-30',inte
   --> timestamp (2024-01-31 00:00:00)(2024-02-29 00:00:00)(2024-03-29 00:00:00)(2024-04-29 00:00:00)
 SELECT x FROM generate_series(2147483646,2147483647) x UNION ALL SELECT x FROM generate_series(5,1,-3) x
   --> int4 (2147483646)(2147483647)(5)(2)
+SELECT i, round(m,1), round(m), trunc(m,1), ceil(m), floor(m), m::numeric(4,1), m::int, m::float8, (m*m*m*m)::float8 FROM t ORDER BY 1
+  --> int4,numeric,numeric,numeric,numeric,numeric,numeric,int4,float8,float8 9000 rows 76fa8f0780238307
+SELECT i, s LIKE '%1', s LIKE 'k1%', s LIKE '%11%', repeat(s,4)||'é' LIKE '%7k_7k%_', repeat(s,5) LIKE '%12k12k12k1%2', s ILIKE 'K%1%2%', substring('é'||s,3,2), length(s||'é') FROM t ORDER BY 1
+  --> int4,bool,bool,bool,bool,bool,bool,text,int4 9000 rows f68b61cb451ba07d
+SELECT CASE WHEN i>6000 AND i%2=0 THEN w*1 WHEN i%3=0 THEN 4611686018427387.904+g ELSE g*1.000 END AS k, count(*) FROM t GROUP BY 1 ORDER BY 1
+  --> numeric,int8 49 rows 75df8a903548d0e2
+SELECT i/7-900, CASE WHEN i>8500 THEN i::bigint*i*i ELSE -i/3000 END, count(*) FROM t GROUP BY 1, 2 ORDER BY 1, 2
+  --> int4,int8,int8 1717 rows 40ae2fc12ca049d4
+SELECT i, j FROM t JOIN u ON i-4500=j%100-50 AND t.c::text='c'||j%9 ORDER BY 1, 2
+  --> int4,int4 557 rows d622d01ce84a8762

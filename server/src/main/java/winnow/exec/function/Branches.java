@@ -116,11 +116,11 @@ final class Branches {
         for (int i = 0; i < left; i++) {
           int row = open[i];
           open[still] = row;
-          if (nulls != null && nulls[row]) {
-            unknown = Vectors.mark(unknown, row, open.length);
-            still++;
-          } else {
-            still += (int) (values[row] ^ decisive);
+          still += nulls != null && nulls[row] ? 1 : (int) (values[row] ^ decisive);
+        }
+        for (int i = 0; nulls != null && i < still; i++) {
+          if (nulls[open[i]]) {
+            unknown = Vectors.mark(unknown, open[i], open.length);
           }
         }
         left = still;

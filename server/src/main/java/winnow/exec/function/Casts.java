@@ -13,6 +13,7 @@ import winnow.row.Column;
 import winnow.row.ColumnBuilder;
 import winnow.row.DictColumn;
 import winnow.row.Kind;
+import winnow.row.LongColumn;
 import winnow.row.Type;
 import winnow.value.Numerics;
 import winnow.value.Times;
@@ -169,6 +170,12 @@ public final class Casts {
     if (type.precision() == Type.ANY) {
       return column;
     }
+    if (column instanceof LongColumn longs
+        && type.precision() <= Type.MAX_LONG_DIGITS
+        && (1L << Math.min(62, Arithmetic.magnitudeBits(longs.values(), longs.size())))
+            < Numerics.powerOfTen(type.precision())) {
+      return column;
+    }
     for (int row = 0; row < column.size(); row++) {
       if (!column.isNull(row) && Numerics.get(type, column, row).precision() > type.precision()) {
         throw ValueErrors.numericOverflow(type);
@@ -180,15 +187,26 @@ public final class Casts {
   private static Kernel toFloat(Type from, Type to, Context context) {
     boolean single = to.kind() == Kind.FLOAT4;
     if (from.kind() == Kind.NUMERIC) {
-      return byRow(
-          from,
-          to,
-          context,
-          row -> {
-            BigDecimal value = row.decimal(0);
-            return Arithmetic.checked(
-                single ? value.floatValue() : value.doubleValue(), false, value.signum() == 0);
-          });
+      Kernel exact =
+          byRow(
+              from,
+              to,
+              context,
+              row -> {
+                BigDecimal value = row.decimal(0);
+                return Arithmetic.checked(
+                    single ? value.floatValue() : value.doubleValue(), false, value.signum() == 0);
+              });
+      if (single || from.scale() == Type.ANY || from.scale() > Type.MAX_LONG_DIGITS) {
+        return exact;
+      }
+      // When both are exact as doubles, their quotient is the nearest double to the value.
+      double divisor = (double) Numerics.powerOfTen(from.scale());
+      return (arguments, rows) ->
+          arguments[0] instanceof LongColumn longs
+                  && Arithmetic.magnitudeBits(longs.values(), rows) < Double.PRECISION
+              ? Kernel.map(longs, value -> Double.doubleToRawLongBits((double) value / divisor))
+              : exact.apply(arguments, rows);
     }
     if (from.kind().isInteger()) {
       return Kernel.unary(

@@ -1,7 +1,7 @@
 package winnow.exec.function;
 
-import java.util.Arrays;
 import java.util.List;
+import winnow.exec.vector.ByteRanges;
 import winnow.exec.vector.Decimals;
 import winnow.exec.vector.KeyTable;
 import winnow.exec.vector.Order;
@@ -102,13 +102,9 @@ final class Comparisons {
       int i = inA[row];
       int j = inB[row];
       out[row] =
-          (Arrays.equals(
-                      a.data(),
-                      a.offsets()[i],
-                      a.offsets()[i + 1],
-                      b.data(),
-                      b.offsets()[j],
-                      b.offsets()[j + 1])
+          (a.length(i) == b.length(j)
+                      && ByteRanges.equal(
+                          a.data(), a.offsets()[i], b.data(), b.offsets()[j], a.length(i))
                   ? 1
                   : 0)
               ^ negated;

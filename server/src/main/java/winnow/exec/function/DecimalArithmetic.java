@@ -192,6 +192,12 @@ public final class DecimalArithmetic {
         return longs;
       }
     }
+    int fewer = type.scale() - scale;
+    if (fewer > 0
+        && fewer <= Type.MAX_LONG_DIGITS
+        && Decimals.narrow(column, type.scale()) instanceof LongColumn longs) {
+      return dropDigits(longs, Numerics.powerOfTen(fewer), mode);
+    }
     return Row.map(
         new Column[] {column},
         List.of(type),
@@ -200,6 +206,21 @@ public final class DecimalArithmetic {
         Context.NONE,
         true,
         row -> row.decimal(0).setScale(scale, mode));
+  }
+
+  private static Column dropDigits(LongColumn column, long divisor, RoundingMode mode) {
+    // A quotient moves by one when its remainder is above the first of these or below the second.
+    long above =
+        mode == RoundingMode.HALF_UP ? divisor / 2 - 1 : mode == RoundingMode.CEILING ? 0 : divisor;
+    long below =
+        mode == RoundingMode.HALF_UP ? 1 - divisor / 2 : mode == RoundingMode.FLOOR ? 0 : -divisor;
+    long[] out = new long[column.size()];
+    for (int row = 0; row < out.length; row++) {
+      long quotient = column.values()[row] / divisor;
+      long remainder = column.values()[row] - quotient * divisor;
+      out[row] = quotient + Comparisons.less(above, remainder) - Comparisons.less(remainder, below);
+    }
+    return new LongColumn(out, column.nulls(), out.length);
   }
 
   /** The value within PostgreSQL's limits, with a scale that is not negative. */

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import winnow.exec.vector.ByteRanges;
 import winnow.exec.vector.Vectors;
 import winnow.plan.Expr;
 import winnow.row.BytesColumn;
@@ -16,8 +18,28 @@ import winnow.row.LongColumn;
 final class Like {
   private static final int ONE = -1;
 
-  /** The pieces between the percent signs: bytes, and ONE for an underscore. */
-  private final List<int[]> pieces = new ArrayList<>();
+  private final List<Piece> pieces = new ArrayList<>();
+
+  /**
+   * What lies between two percent signs.
+   *
+   * @param units bytes, and ONE for an underscore
+   * @param literal the bytes with a word of padding, if there is no underscore
+   */
+  private record Piece(int[] units, byte @Nullable [] literal) {
+    static Piece of(IntStream.Builder built, boolean anyCase) {
+      int[] units =
+          built
+              .build()
+              .map(unit -> anyCase && unit >= 'A' && unit <= 'Z' ? unit - 'A' + 'a' : unit)
+              .toArray();
+      byte[] literal = new byte[units.length + Long.BYTES];
+      for (int i = 0; i < units.length; i++) {
+        literal[i] = (byte) units[i];
+      }
+      return new Piece(units, Arrays.stream(units).anyMatch(unit -> unit == ONE) ? null : literal);
+    }
+  }
 
   static void define(Library library) {
     for (String parameters :
@@ -31,7 +53,7 @@ final class Like {
     }
   }
 
-  private Like(String pattern, String escape) {
+  private Like(String pattern, String escape, boolean anyCase) {
     if (TextFunctions.length(escape) > 1) {
       throw Errors.coded("22025", "invalid escape string");
     }
@@ -41,7 +63,7 @@ final class Like {
       if (!escaped && !escape.isEmpty() && character == escape.codePointAt(0)) {
         escaped = true;
       } else if (!escaped && character == '%') {
-        pieces.add(piece.build().toArray());
+        pieces.add(Piece.of(piece, anyCase));
         piece = IntStream.builder();
       } else if (!escaped && character == '_') {
         piece.add(ONE);
@@ -55,19 +77,14 @@ final class Like {
     if (escaped) {
       throw Errors.coded("22025", "LIKE pattern must not end with escape character");
     }
-    pieces.add(piece.build().toArray());
+    pieces.add(Piece.of(piece, anyCase));
   }
 
   private static Like compile(Column[] arguments, int row, boolean anyCase) {
-    Like like =
-        new Like(
-            string(arguments[1], row), arguments.length > 2 ? string(arguments[2], row) : "\\");
-    for (int[] piece : like.pieces) {
-      Arrays.setAll(
-          piece,
-          i -> anyCase && piece[i] >= 'A' && piece[i] <= 'Z' ? piece[i] - 'A' + 'a' : piece[i]);
-    }
-    return like;
+    return new Like(
+        string(arguments[1], row),
+        arguments.length > 2 ? string(arguments[2], row) : "\\",
+        anyCase);
   }
 
   private static String string(Column column, int row) {
@@ -108,15 +125,20 @@ final class Like {
       at = find(pieces.get(i), text, at, to, false);
     }
     return at >= 0
-        && (pieces.getLast().length == 0 || find(pieces.getLast(), text, at, to, true) >= 0);
+        && (pieces.getLast().units.length == 0 || find(pieces.getLast(), text, at, to, true) >= 0);
   }
 
-  private static int find(int[] piece, byte[] text, int from, int to, boolean atEnd) {
-    int first = piece.length == 0 ? ONE : piece[0];
-    for (int start = from; start + piece.length <= to; start++) {
-      if (first == ONE
-          ? start == to || (text[start] & 0xc0) != 0x80
-          : first == (text[start] & 0xff)) {
+  /** Where the first occurrence of a piece ends, or -1. */
+  private static int find(Piece piece, byte[] text, int from, int to, boolean atEnd) {
+    int length = piece.units.length;
+    if (piece.literal != null) {
+      int start =
+          ByteRanges.indexOf(
+              piece.literal, length, text, atEnd ? Math.max(from, to - length) : from, to);
+      return start < 0 ? -1 : start + length;
+    }
+    for (int start = from; start + length <= to; start++) {
+      if ((text[start] & 0xc0) != 0x80) {
         int end = match(piece, text, start, to);
         if (atEnd ? end == to : end >= 0) {
           return end;
@@ -127,9 +149,13 @@ final class Like {
   }
 
   /** Where a piece ends if it matches at a position, or -1. */
-  private static int match(int[] piece, byte[] text, int from, int to) {
+  private static int match(Piece piece, byte[] text, int from, int to) {
+    if (piece.literal != null) {
+      int end = from + piece.units.length;
+      return end <= to && ByteRanges.equal(piece.literal, 0, text, from, end - from) ? end : -1;
+    }
     int at = from;
-    for (int unit : piece) {
+    for (int unit : piece.units) {
       if (at == to || (unit != ONE && unit != (text[at] & 0xff))) {
         return -1;
       }

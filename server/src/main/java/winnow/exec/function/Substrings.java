@@ -2,6 +2,7 @@ package winnow.exec.function;
 
 import java.util.Arrays;
 import java.util.List;
+import winnow.exec.vector.ByteRanges;
 import winnow.exec.vector.Vectors;
 import winnow.row.BytesColumn;
 import winnow.row.Column;
@@ -116,6 +117,10 @@ final class Substrings {
 
   /** The position after some characters, or the end. */
   static int skip(byte[] data, int from, int to, long characters) {
+    int ifAscii = from + Math.clamp(characters, 0, to - from);
+    if (ByteRanges.isAscii(data, from, ifAscii)) {
+      return ifAscii;
+    }
     int at = from;
     for (long left = characters; left > 0 && at < to; left--) {
       do {
@@ -126,6 +131,9 @@ final class Substrings {
   }
 
   private static int characters(byte[] data, int from, int to) {
+    if (ByteRanges.isAscii(data, from, to)) {
+      return to - from;
+    }
     int count = 0;
     for (int at = from; at < to; at++) {
       count += isContinuation(data[at]) ? 0 : 1;

@@ -18,6 +18,8 @@ import winnow.row.Type;
 
 /** Puts a key column in a form in which equal values have equal bits. */
 final class Canonical {
+  private static final int SMALL_BITS = 62;
+
   private Canonical() {}
 
   /** Whether values of the type can be read back from their canonical form. */
@@ -30,7 +32,24 @@ final class Canonical {
     };
   }
 
-  /** Longs for a type whose form is LONG, and otherwise bytes. */
+  /** Whether the type is a numeric whose values usually fit a long, but need not. */
+  static boolean isMostlyLong(Type type) {
+    return type.kind() == Kind.NUMERIC && type.scale() != Type.ANY && type.form() != Type.Form.LONG;
+  }
+
+  /** The long that a mostly long value's bytes hold, or a stand-in if it is too large for one. */
+  static long wordOr(BytesColumn column, int row, long standIn) {
+    return column.length(row) == Long.BYTES
+        ? LittleEndian.getLong(column.data(), column.offsets()[row])
+        : standIn;
+  }
+
+  /** The longs near the ends of the range are kept free for stand-ins. */
+  private static boolean isSmall(long value) {
+    return value >> SMALL_BITS == value >> 63;
+  }
+
+  /** Longs for a type whose form is LONG or a batch of small numerics, and otherwise bytes. */
   static Column of(Column column, Type type) {
     if (isLossless(type)) {
       return type.kind() == Kind.NUMERIC ? Decimals.narrow(column, type.scale()) : column;
@@ -42,9 +61,13 @@ final class Canonical {
       }
       return new LongColumn(values, Vectors.nulls(column), values.length);
     }
-    ColumnBuilder builder = new ColumnBuilder(Type.Form.BYTES, column.size());
     Column values =
         type.kind() == Kind.CHAR ? DictColumn.plain(column) : Decimals.narrow(column, type.scale());
+    if (values instanceof LongColumn longs
+        && Arrays.stream(longs.values(), 0, longs.size()).allMatch(Canonical::isSmall)) {
+      return longs;
+    }
+    ColumnBuilder builder = new ColumnBuilder(Type.Form.BYTES, column.size());
     for (int row = 0; row < values.size(); row++) {
       if (values.isNull(row)) {
         builder.addNull();
@@ -65,11 +88,9 @@ final class Canonical {
   }
 
   private static byte[] decimal(Column column, int row, int scale) {
-    if (column instanceof LongColumn longs) {
-      return word(longs.values()[row]);
-    }
+
     BigDecimal value = Decimals.get(column, row, scale);
-    if (scale != Type.ANY && value.unscaledValue().bitLength() < Long.SIZE) {
+    if (scale != Type.ANY && value.unscaledValue().bitLength() <= SMALL_BITS) {
       return word(value.unscaledValue().longValue());
     }
     BigDecimal stripped = value.stripTrailingZeros();

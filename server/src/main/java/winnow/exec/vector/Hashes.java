@@ -15,33 +15,22 @@ public final class Hashes {
     return (Math.multiplyHigh(value, ODD) ^ (value * ODD)) * 0xD6E8FEB86659FD93L;
   }
 
-  /** Up to eight bytes as a little-endian long. */
-  static long word(byte[] data, int from, int length) {
-    if (from + Long.BYTES <= data.length) {
-      return length == 0
-          ? 0
-          : LittleEndian.getLong(data, from) & (-1L >>> (Long.SIZE - 8 * length));
-    }
-    long word = 0;
-    for (int i = 0; i < length; i++) {
-      word |= (data[from + i] & 0xffL) << (8 * i);
-    }
-    return word;
-  }
-
-  static long of(byte[] data, int from, int to) {
+  static long of(BytesColumn column, int row) {
+    byte[] data = column.data();
+    int from = column.offsets()[row];
+    int to = column.offsets()[row + 1];
     long hash = (to - from) * ODD;
     int at = from;
     for (; to - at > Long.BYTES; at += Long.BYTES) {
       hash = mix(hash ^ LittleEndian.getLong(data, at));
     }
-    return mix(hash ^ word(data, at, to - at));
+    return mix(hash ^ ByteRanges.word(data, at, to - at));
   }
 
   static long[] ofEach(BytesColumn column) {
     long[] hashes = new long[column.size()];
     for (int row = 0; row < hashes.length; row++) {
-      hashes[row] = of(column.data(), column.offsets()[row], column.offsets()[row + 1]);
+      hashes[row] = of(column, row);
     }
     return hashes;
   }

@@ -16,6 +16,7 @@ final class Interner {
   private final Slots index = new Slots();
   private byte[] data = new byte[64];
   private int[] offsets = new int[16];
+  private final long[] hashes = new long[Slots.CHUNK];
   private int size;
   private int nullId = KeyTable.ABSENT;
   private @Nullable BytesColumn values;
@@ -44,7 +45,9 @@ final class Interner {
         }
         int id = cache[codes[row]];
         if (id == UNSEEN) {
-          id = of(coded.dictionary(), codes[row], add) + SHIFT;
+          id =
+              of(coded.dictionary(), codes[row], Hashes.of(coded.dictionary(), codes[row]), add)
+                  + SHIFT;
           cache[codes[row]] = id;
         }
         ids[i] = id - SHIFT;
@@ -53,13 +56,32 @@ final class Interner {
     }
     BytesColumn bytes = Vectors.bytes(column);
     int[] codes = column instanceof DictColumn coded ? coded.codes() : null;
-    for (int i = 0; i < count; i++) {
-      int row = rows[i];
-      ids[i] =
-          nulls != null && nulls[row]
-              ? ofNull(add)
-              : of(bytes, codes == null ? row : codes[row], add);
+    for (int from = 0; from < count; from += Slots.CHUNK) {
+      int chunk = Math.min(Slots.CHUNK, count - from);
+      for (int i = 0; i < chunk; i++) {
+        int entry = codes == null ? rows[from + i] : codes[rows[from + i]];
+        hashes[i] = Hashes.of(bytes, entry);
+        ids[from + i] = entry;
+      }
+      if (index.isLarge()) {
+        warm(chunk);
+      }
+      for (int i = 0; i < chunk; i++) {
+        ids[from + i] =
+            nulls != null && nulls[rows[from + i]]
+                ? ofNull(add)
+                : of(bytes, ids[from + i], hashes[i], add);
+      }
     }
+  }
+
+  private void warm(int count) {
+    int[] likely = index.likelyEntries(hashes, count);
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += data[Math.min(offsets[likely[i]], data.length - 1)];
+    }
+    index.touched = sum;
   }
 
   private boolean remember(BytesColumn entries, int rows, boolean add) {
@@ -81,17 +103,18 @@ final class Interner {
     return nullId;
   }
 
-  private int of(BytesColumn column, int row, boolean add) {
+  private int of(BytesColumn column, int row, long hash, boolean add) {
     byte[] source = column.data();
     int from = column.offsets()[row];
     int to = column.offsets()[row + 1];
-    long hash = Hashes.of(source, from, to);
+
     long[] slots = index.slots;
     int at = (int) (hash >>> index.shift);
     for (; slots[at] != 0; at = (at + 1) & (slots.length - 1)) {
       int id = Slots.entry(slots[at]);
       if (((slots[at] ^ hash) & Slots.TAG) == 0
-          && Arrays.equals(data, offsets[id], offsets[id + 1], source, from, to)) {
+          && offsets[id + 1] - offsets[id] == to - from
+          && ByteRanges.equal(data, offsets[id], source, from, to - from)) {
         return id;
       }
     }
@@ -131,7 +154,11 @@ final class Interner {
     return new DictColumn(ids, values, nulls, ids.length);
   }
 
-  long sizeBytes() {
-    return index.sizeBytes() + data.length + 4L * offsets.length + 4L * known.length;
+  long indexBytes() {
+    return index.sizeBytes() + 4L * known.length;
+  }
+
+  long valueBytes() {
+    return data.length + 4L * offsets.length;
   }
 }

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.row.Batch;
+import winnow.row.BytesColumn;
 import winnow.row.Column;
 import winnow.row.LongColumn;
 import winnow.row.Type;
@@ -38,21 +39,26 @@ public final class KeyTable {
     this.shiftOf = new int[types.size()];
     int words = 0;
     int halfFull = -1;
+    List<Grid.Field> fields = new ArrayList<>();
     for (int k = 0; k < types.size(); k++) {
       Type type = types.get(k);
       originals[k] = Canonical.isLossless(type) ? null : new Appender(type, 16);
-      if (type.form() == Type.Form.LONG) {
+      if (type.form() == Type.Form.LONG || Canonical.isMostlyLong(type)) {
         wordOf[k] = words++;
+        interners[k] = type.form() == Type.Form.LONG ? null : new Interner();
+        fields.add(new Grid.Field(wordOf[k], 0, -1));
       } else {
         interners[k] = new Interner();
         shiftOf[k] = halfFull < 0 ? 0 : Integer.SIZE;
         wordOf[k] = halfFull < 0 ? words++ : halfFull;
         halfFull = halfFull < 0 ? wordOf[k] : -1;
+        fields.add(new Grid.Field(wordOf[k], shiftOf[k], 0xffffffffL));
       }
     }
     this.valueWords = words;
-    this.tuples = new Tuples(words);
-    this.only = types.size() == 1 ? interners[0] : null;
+    this.tuples = new Tuples(words, fields);
+    this.only =
+        types.size() == 1 && !Canonical.isMostlyLong(types.getFirst()) ? interners[0] : null;
   }
 
   public int size() {
@@ -108,8 +114,20 @@ public final class KeyTable {
     for (int k = 0; k < types.size(); k++) {
       Column column = keys.column(k);
       Interner interner = interners[k];
-      if (interner == null) {
-        putLongs(k, (LongColumn) column, rows, count);
+      if (interner == null || column instanceof LongColumn) {
+        long[] values = Vectors.longs(column);
+        long[] part = parts[wordOf[k]];
+        for (int i = 0; i < count; i++) {
+          part[i] = values[rows[i]];
+        }
+        flagNulls(k, column, rows, count);
+      } else if (Canonical.isMostlyLong(types.get(k))) {
+        interner.number(column, rows, count, scratch, add);
+        for (int i = 0; i < count; i++) {
+          parts[wordOf[k]][i] =
+              Canonical.wordOr((BytesColumn) column, rows[i], Long.MAX_VALUE - 1 - scratch[i]);
+        }
+        flagNulls(k, column, rows, count);
       } else {
         interner.number(column, rows, count, scratch, add);
         long[] part = parts[wordOf[k]];
@@ -122,13 +140,9 @@ public final class KeyTable {
     tuples.number(parts, count, ids, add);
   }
 
-  private void putLongs(int key, LongColumn column, int[] rows, int count) {
+  private void flagNulls(int key, Column column, int[] rows, int count) {
     long[] part = parts[wordOf[key]];
-    long[] values = column.values();
-    for (int i = 0; i < count; i++) {
-      part[i] = values[rows[i]];
-    }
-    boolean[] nulls = column.nulls();
+    boolean[] nulls = Vectors.nulls(column);
     for (int i = 0; nulls != null && i < count; i++) {
       if (nulls[rows[i]]) {
         while (tuples.width() <= flagWord(key)) {
@@ -183,13 +197,22 @@ public final class KeyTable {
     return new LongColumn(values, nulls, values.length);
   }
 
-  public long sizeBytes() {
-    long bytes = tuples.sizeBytes();
+  /** The heap that only serves to find keys. */
+  public long indexBytes() {
+    long bytes = tuples.indexBytes();
+    for (Interner interner : interners) {
+      bytes += interner == null ? 0 : interner.indexBytes();
+    }
+    return bytes;
+  }
+
+  public long valueBytes() {
+    long bytes = tuples.valueBytes();
     for (int k = 0; k < types.size(); k++) {
       Interner interner = interners[k];
       Appender original = originals[k];
       bytes +=
-          (interner == null ? 0 : interner.sizeBytes())
+          (interner == null ? 0 : interner.valueBytes())
               + (original == null ? 0 : original.build().sizeBytes());
     }
     return bytes;

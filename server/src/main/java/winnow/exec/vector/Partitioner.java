@@ -53,6 +53,11 @@ public final class Partitioner {
     if (column instanceof LongColumn longs) {
       return longs.values();
     }
+    if (Canonical.isMostlyLong(types.get(key))) {
+      long[] words = Hashes.ofEach((BytesColumn) column);
+      Arrays.setAll(words, row -> Canonical.wordOr((BytesColumn) column, row, words[row]));
+      return words;
+    }
     if (!(column instanceof DictColumn coded)
         || (coded.dictionary() != dictionaries[key]
             && coded.dictionary().size() > 16L * coded.size())) {

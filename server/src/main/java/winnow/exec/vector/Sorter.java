@@ -151,7 +151,8 @@ public final class Sorter {
       int entry = codes == null ? rows[i] : codes[rows[i]];
       int start = bytes.offsets()[entry] + depth;
       int left = Order.end(type, bytes, entry) - start;
-      long chunk = Long.reverseBytes(Hashes.word(bytes.data(), start, Math.min(left, CHUNK_BYTES)));
+      long chunk =
+          Long.reverseBytes(ByteRanges.word(bytes.data(), start, Math.min(left, CHUNK_BYTES)));
       // The last byte orders a value before its extensions, and tells whether more follows.
       ranks[i] = (chunk | Math.min(left, CHUNK_BYTES + 1)) ^ Long.MIN_VALUE ^ flip;
     }

@@ -1,20 +1,21 @@
 package winnow.exec.vector;
 
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Numbers distinct tuples of longs from 0. */
+/** Numbers distinct tuples of longs from 0: through a grid while they fit one, then by hashing. */
 final class Tuples {
   private final Slots index = new Slots();
+  private @Nullable Grid grid;
   private int width;
   private long[] words = {};
-  private long[] hashes = {};
   private int size;
+  private final long[] hashes = new long[Slots.CHUNK];
 
-  /** Keeps the loads that warm the cache from being optimised away. */
-  long touched;
-
-  Tuples(int width) {
+  Tuples(int width, List<Grid.Field> fields) {
     this.width = width;
+    this.grid = new Grid(fields);
   }
 
   int size() {
@@ -31,6 +32,7 @@ final class Tuples {
 
   /** Adds a last word to every tuple, which is 0 in those numbered so far. */
   void widen() {
+    leaveGrid();
     long[] wider = new long[size * (width + 1)];
     for (int id = 0; id < size; id++) {
       System.arraycopy(words, id * width, wider, id * (width + 1), width);
@@ -41,78 +43,107 @@ final class Tuples {
 
   /** Numbers the tuples {@code (parts[0][i], parts[1][i], ...)}. */
   void number(long[][] parts, int count, int[] ids, boolean add) {
-    if (add) {
-      index.reserve(size + count);
-      if ((long) (size + count) * width > words.length) {
-        words = Arrays.copyOf(words, Math.toIntExact((size + size / 2L + count) * width));
+    if (count == 0) {
+      return;
+    }
+    if (add && (long) (size + count) * width > words.length) {
+      words = Arrays.copyOf(words, Math.toIntExact((size + size / 2L + count) * width));
+    }
+    if (add && grid != null && !grid.cover(parts, count, this)) {
+      leaveGrid();
+    }
+    if (grid == null) {
+      index.reserve(add ? size + count : 0);
+      for (int from = 0; from < count; from += Slots.CHUNK) {
+        probe(parts, from, Math.min(Slots.CHUNK, count - from), ids, add);
+      }
+    } else if (add) {
+      grid.add(parts, count, ids, this);
+    } else {
+      grid.find(parts, count, ids);
+    }
+  }
+
+  private void leaveGrid() {
+    if (grid != null) {
+      grid = null;
+      index.reserve(size);
+      for (int id = 0; id < size; id++) {
+        long hash = 0;
+        for (int position = 0; position < width; position++) {
+          hash += hash(word(id, position), position);
+        }
+        index.put((hash & Slots.TAG) | (id + 1));
       }
     }
-    hash(parts, count);
+  }
+
+  /** A word's share of a tuple's hash. That of 0 is 0, so {@link #widen} moves nothing. */
+  private static long hash(long word, int position) {
+    return Hashes.mix(word * (2L * position + 0x2545F4914F6CDD1DL));
+  }
+
+  private void probe(long[][] parts, int from, int count, int[] ids, boolean add) {
+    Arrays.fill(hashes, 0, count, 0);
+    for (int position = 0; position < width; position++) {
+      long[] part = parts[position];
+      for (int i = 0; i < count; i++) {
+        hashes[i] += hash(part[from + i], position);
+      }
+    }
+    if (index.isLarge()) {
+      int[] likely = index.likelyEntries(hashes, count);
+      long sum = 0;
+      for (int i = 0; i < count; i++) {
+        sum += words[likely[i] * width];
+      }
+      index.touched = sum;
+    }
     long[] slots = index.slots;
     int shift = index.shift;
     int mask = slots.length - 1;
-    if (size > 1 << 14) {
-      // Independent loads overlap their cache misses; the branches of the probe loop would not.
-      long sum = 0;
-      for (int i = 0; i < count; i++) {
-        sum += slots[(int) (hashes[i] >>> shift)];
-      }
-      touched = sum;
-    }
-    long[] first = parts[0];
     for (int i = 0; i < count; i++) {
       long hash = hashes[i];
       for (int at = (int) (hash >>> shift); ; at = (at + 1) & mask) {
         long slot = slots[at];
         if (slot == 0) {
-          ids[i] = add ? insert(parts, i, at, hash) : KeyTable.ABSENT;
+          ids[from + i] = add ? append(parts, from + i) : KeyTable.ABSENT;
+          slots[at] = add ? (hash & Slots.TAG) | size : 0;
           break;
         }
-        int id = Slots.entry(slot);
-        if (((slot ^ hash) & Slots.TAG) == 0
-            && words[id * width] == first[i]
-            && restMatches(id, parts, i)) {
-          ids[i] = id;
+        if (((slot ^ hash) & Slots.TAG) == 0 && matches(Slots.entry(slot), parts, from + i)) {
+          ids[from + i] = Slots.entry(slot);
           break;
         }
       }
     }
   }
 
-  /** A last word of 0 leaves the hash as it was, so {@link #widen} moves nothing. */
-  private void hash(long[][] parts, int count) {
-    if (hashes.length < count) {
-      hashes = new long[count];
+  private boolean matches(int id, long[][] parts, int i) {
+    if (width == 1) {
+      return words[id] == parts[0][i];
     }
-    for (int i = 0; i < count; i++) {
-      hashes[i] = Hashes.mix(parts[0][i]);
-    }
-    for (int position = 1; position < width; position++) {
-      long[] part = parts[position];
-      for (int i = 0; i < count; i++) {
-        hashes[i] += Hashes.mix(part[i] * (2L * position + 0x2545F4914F6CDD1DL));
-      }
-    }
-  }
-
-  private boolean restMatches(int id, long[][] parts, int i) {
-    for (int position = 1; position < width; position++) {
-      if (words[id * width + position] != parts[position][i]) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private int insert(long[][] parts, int i, int at, long hash) {
+    long difference = 0;
     for (int position = 0; position < width; position++) {
+      difference |= words[id * width + position] ^ parts[position][i];
+    }
+    return difference == 0;
+  }
+
+  /** Stores a new tuple, and gives its number. */
+  int append(long[][] parts, int i) {
+    words[size * width] = parts[0][i];
+    for (int position = 1; position < width; position++) {
       words[size * width + position] = parts[position][i];
     }
-    index.slots[at] = (hash & Slots.TAG) | ++size;
-    return size - 1;
+    return size++;
   }
 
-  long sizeBytes() {
-    return index.sizeBytes() + 8L * words.length;
+  long indexBytes() {
+    return index.sizeBytes() + (grid == null ? 0 : grid.sizeBytes());
+  }
+
+  long valueBytes() {
+    return 8L * words.length;
   }
 }
