@@ -42,9 +42,10 @@ for patch in "$@"; do
   test=$(sed -n 's/^Caught by: \([^ ]*\).*/\1/p' "$patch")
   expect_failure "${test:?$name has no Caught by line}" 'Tests run: [0-9]+, (Failures: [1-9]|Failures: 0, Errors: [1-9])[0-9]*' \
     mvn -B -q test "-Dtest=$test"
-  read -r -a options <<<"$(sed -n "s/^$name //p" "$root/lab/planted/promises.txt")"
-  if [ ${#options[@]} -gt 0 ]; then
-    expect_failure "winnow promises" 'BROKEN [A-Z_]+' ./winnow promises --dir "$scratch/copy" "${options[@]}"
+  read -r -a words <<<"$(sed -n "s/^$name //p" "$root/lab/planted/promises.txt")"
+  if [ ${#words[@]} -gt 0 ]; then
+    expect_failure "winnow promises" "BROKEN (${words[0]})" \
+      ./winnow promises --dir "$scratch/copy" "${words[@]:1}"
   fi
 done
 exit "$status"

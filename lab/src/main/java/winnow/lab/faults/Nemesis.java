@@ -32,6 +32,15 @@ public final class Nemesis {
           Fault.SLOW_DISK);
   private static final int SMALLEST_CLUSTER = 3;
 
+  /** A node ended although nothing had struck it, as it does when an invariant breaks. */
+  public static final class NodeStopped extends IllegalStateException {
+    private static final long serialVersionUID = 1;
+
+    NodeStopped(List<Integer> nodes) {
+      super("nodes " + nodes + " stopped by themselves");
+    }
+  }
+
   private final Rig rig;
   private final RandomGenerator random;
   private final long holdMillis;
@@ -121,7 +130,7 @@ public final class Nemesis {
   public void requireAllRunning(List<Integer> excused) {
     List<Integer> stopped = rig.stopped().stream().filter(node -> !excused.contains(node)).toList();
     if (!stopped.isEmpty()) {
-      throw new IllegalStateException("nodes " + stopped + " stopped by themselves");
+      throw new NodeStopped(stopped);
     }
   }
 
@@ -260,7 +269,8 @@ public final class Nemesis {
   /**
    * A bare majority commits for a while. One of it is then restored, and for a moment shorter than
    * the grace period it hears only the minority that fell behind. Together they are a majority that
-   * lacks committed entries.
+   * lacks committed entries. Next it hears both sides, which cannot hear each other and so compete
+   * for its vote.
    */
   private void tempt() throws IOException, SQLException {
     List<Integer> nodes = choose(Fault.STALE_VOTE, Aim.FOLLOWER, true);
@@ -276,6 +286,8 @@ public final class Nemesis {
     behind.forEach(node -> rig.network.mend(restored, node));
     rig.network.hangUp();
     rig.launch(List.of(restored));
+    Pause.millis(TEMPTATION_MILLIS);
+    current.forEach(node -> rig.network.mend(restored, node));
     Pause.millis(TEMPTATION_MILLIS);
     rig.network.heal();
   }

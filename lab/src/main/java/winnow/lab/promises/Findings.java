@@ -27,7 +27,9 @@ final class Findings {
     A_MAJORITY_SERVES,
     A_MINORITY_REFUSES,
     ERRORS_SAY_WHETHER_TO_RETRY,
-    THE_CLUSTER_RECOVERS
+    NO_NODE_STOPS,
+    THE_CLUSTER_RECOVERS,
+    THE_TABLE_CAN_BE_READ
   }
 
   private final Map<Promise, List<String>> cases = new EnumMap<>(Promise.class);

@@ -194,7 +194,9 @@ public final class Promises implements Callable<Integer> {
       nemesis.requireAllRunning(List.of());
     } catch (IOException | SQLException | RuntimeException failure) {
       log("Stopping: " + failure);
-      findings.broke(Promise.THE_CLUSTER_RECOVERS, failure.toString());
+      boolean stopped = failure instanceof Nemesis.NodeStopped;
+      findings.broke(
+          stopped ? Promise.NO_NODE_STOPS : Promise.THE_CLUSTER_RECOVERS, failure.toString());
       history.episodes.add(Episode.neverHealed(began));
     }
   }
@@ -220,8 +222,7 @@ public final class Promises implements Callable<Integer> {
       service.check(safety::lastSeq, own, findings);
       log("Checked %,d stored rows".formatted(stored.truth().size()));
     } catch (SQLException failure) {
-      findings.broke(
-          Promise.THE_CLUSTER_RECOVERS, "the final read failed: " + Clients.error(failure));
+      findings.broke(Promise.THE_TABLE_CAN_BE_READ, Clients.error(failure));
     }
   }
 }
