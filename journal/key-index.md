@@ -53,3 +53,35 @@ Old keys in no order miss the 10x: each costs a search of the runs, a read call 
 - Transparent huge pages changed nothing that could be told from noise: 2.05 against 2.12 M, side by side.
 - A new filter was first built beside the old. A node's shards fill at the same rate, so all would have
   doubled their memory at once. It is now built in 16 parts.
+
+## When the filter no longer fits
+
+80 M `venue` keys, side by side, at commit 203672a. "Cold" is after the files were dropped from the page cache.
+
+| Bytes of memory a key | 2 | 0.8 | 0.2 |
+|---|---|---|---|
+| Keys per CPU-second, whole run | 2,283,552 | 2,018,374 | 1,213,629 |
+| Keys a second, second tenth | 5,116,571 | 3,340,563 | 3,198,914 |
+| Keys a second, ninth tenth | 2,972,160 | 2,752,045 | 1,367,715 |
+| New keys a second, cold | 475,054 | 302,149 | 114,335 |
+
+Ten times the keys for each byte cost 1.9 times the CPU while the runs are cached. One shard alone does slow down
+as it grows: at 2 bytes a key the ninth tenth ran at 58% of the second, and at 85% in a run beside it.
+Merges get deeper, and the filter leaves the processor's cache. A shard of the 5-node cluster needs 300,000 keys
+a second at the target rate.
+
+## Cold reads
+
+A search faults in a page of each run, one after another, so one thread kept the disk at a queue depth of one.
+The index now samples whether its files are cached (`mincore`), and if not asks for the pages of 512 keys at once
+(`MADV_WILLNEED`). Keys that look like duplicates go to one run at a time, largest first, which saves most reads.
+Helper threads would have done the same, but cost CPU when the files are cached, and need the lock.
+
+| Keys a second, cold, 2 bytes a key | Without | With |
+|---|---|---|
+| old keys in no order | 1,731 | 16,670 |
+| a replay in order | 748,844 | 1,287,337 |
+| new keys | 281,200 | 475,054 |
+
+The first row is still the weak spot. The sequencer lets about 330,000 rows wait on 5 nodes, and at that rate five
+ranges need 4 s for them, if the disk serves all copies that fast.

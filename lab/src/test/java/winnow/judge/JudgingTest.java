@@ -123,6 +123,24 @@ class JudgingTest {
   }
 
   @Test
+  void anIndexFromAHistoryThatTheLedgerLacksIsRebuilt() {
+    Court later = new Court(14, 1);
+    later.stream(later.createTable("t"), 1500, 100);
+    later.world.runFor(1500);
+    Court court = new Court(14, 1);
+    long table = court.createTable("t");
+    SimNode node = court.world.member(1);
+    node.kill();
+    for (String file : Court.indexFiles(later.world.member(1))) {
+      node.disk().mount().replace(file, later.world.member(1).disk().mount().readAll(file));
+    }
+    node.start();
+    List<String> keys = IntStream.range(0, 200).mapToObj(i -> "other" + i).toList();
+    court.number(table, List.of(keys, keys));
+    court.verifyEveryCopyJudges(table);
+  }
+
+  @Test
   void anOutvotedCopyIsRebuilt() {
     Court court = new Court(8, 3);
     long table = court.createTable("t");

@@ -135,16 +135,20 @@ public final class KeyIndex implements AutoCloseable {
    * Judges rows. The caller has passed every earlier row of the range, and may pass any again.
    *
    * @param losers takes the number of each row whose key is held at a lower number
+   * @return false if a row that was passed before has no winner at or below its number. Unless its
+   *     table was dropped, the index is then not of this sequence, and must not be used.
    */
-  public void judge(Piece piece, LongConsumer losers) {
+  public boolean judge(Piece piece, LongConsumer losers) {
+    boolean consistent = true;
     for (int from = 0; from < piece.rows(); from += CHUNK_ROWS) {
       int first = from;
       int count = Math.min(CHUNK_ROWS, piece.rows() - from);
       for (int i = 0; i < count; i++) {
         fingerprints[i] = fingerprint(hash.of(piece.table(), piece.keys(), from + i));
       }
-      guard.locked(() -> judgeChunk(piece, first, count, losers));
+      consistent &= guard.get(() -> judgeChunk(piece, first, count, losers));
     }
+    return consistent;
   }
 
   /** Notes that the range has no more rows below this number. */
@@ -272,27 +276,32 @@ public final class KeyIndex implements AutoCloseable {
     }
   }
 
-  private void judgeChunk(Piece piece, int first, int count, LongConsumer losers) {
+  private boolean judgeChunk(Piece piece, int first, int count, LongConsumer losers) {
     runs.screen(fingerprints, count, maybeKnown);
     readAhead.forPassers(fingerprints, maybeKnown, count);
     readAheadToEnd = false;
     long judgedBefore = judged;
     long added = 0;
+    boolean consistent = true;
     for (int i = 0; i < count; i++) {
       int row = first + i;
       following = maybeKnown[i] && findWinner(piece, first, i, count);
       if (following) {
+        consistent &= judging.winnerSeq() <= piece.seq(row);
         if (judging.winnerSeq() < piece.seq(row)) {
           losers.accept(piece.seq(row));
         }
       } else if (piece.seq(row) >= judgedBefore) {
-        // An earlier row is absent only if its table is dropped, and would break the log's order.
+
         enter(fingerprints[i], log.append(piece, row));
         added++;
+      } else {
+        consistent = false;
       }
     }
     keysByTable.merge(piece.table(), added, Long::sum);
     judged = Math.max(judgedBefore, piece.seq(first + count - 1) + 1);
+    return consistent;
   }
 
   /** Puts {@code judging} on the winner of the chunk's row {@code i}, if it has one. */

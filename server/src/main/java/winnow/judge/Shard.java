@@ -18,6 +18,8 @@ import winnow.ledger.KeyMap;
 import winnow.ledger.LedgerState;
 import winnow.ledger.Round;
 import winnow.order.Report;
+import winnow.row.SqlState;
+import winnow.row.WinnowException;
 
 /**
  * This node's copy of one range, whose bounds never change. It judges rounds in order once it has
@@ -223,7 +225,11 @@ final class Shard {
     RoaringBitmap losers = new RoaringBitmap();
     int rows = 0;
     for (Piece piece : work.pieces) {
-      index.judge(piece, seq -> losers.add((int) (seq - round.firstSeq())));
+      if (!index.judge(piece, seq -> losers.add((int) (seq - round.firstSeq())))
+          && !Shards.isDropped(context.ledger().state(), piece.table())) {
+        throw new WinnowException(
+            SqlState.DATA_CORRUPTED, "the index differs from round " + round.number());
+      }
       rows += piece.rows();
     }
     index.advance(round.endSeq());
