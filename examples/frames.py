@@ -22,8 +22,10 @@ def main(url: str) -> None:
     )
     frame.to_sql("trades", engine, if_exists="append", index=False, dtype={"amount": sa.Numeric})
     print(sa.inspect(engine).get_pk_constraint("trades")["constrained_columns"])
-    trades = pd.read_sql_table("trades", engine, coerce_float=False)
-    print(len(trades), trades["amount"].sum(), trades["business_time"].max())
+    trades = pd.read_sql_table("trades", engine)
+    # read_sql_table turns money into floating point; a query can keep it exact.
+    amounts = pd.read_sql_query("SELECT amount FROM trades", engine, coerce_float=False)
+    print(len(trades), amounts["amount"].sum(), trades["business_time"].max())
 
 
 if __name__ == "__main__":

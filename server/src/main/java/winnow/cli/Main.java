@@ -16,6 +16,10 @@ import winnow.row.WinnowException;
     subcommands = {
       ClusterCommand.class,
       NodeCommand.class,
+      LoadCommand.class,
+      ExportCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       SecretsCommand.class,
       StatusCommand.class,
       VerifyCommand.class

@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.plan.Expr;
 import winnow.row.Type;
+import winnow.sql.rel.Exprs;
 
 /** The types of $1, $2 and so on. An undeclared one takes the type that its first use asks for. */
 final class Parameters {
@@ -35,7 +36,7 @@ final class Parameters {
   private void learn(Expr expr, int levels) {
     if (expr instanceof Expr.Parameter(int index, Type type) && types.get(index) == null) {
       types.set(index, Type.of(type.kind()));
-    } else if (levels > 0) {
+    } else if (levels > 0 && !Exprs.isCall(expr, "is null") && !Exprs.isCall(expr, "is not null")) {
       expr.operands().forEach(operand -> learn(operand, levels - 1));
     }
   }

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
@@ -84,6 +85,7 @@ public final class PlanText {
                   + (limit.offset() == null ? "" : " offset " + text(limit.offset(), in)),
               in);
       case Plan.Join join -> join(join, in, inputs.getLast());
+      case Plan.Input input -> new Step("Input " + input.id(), in);
       case Plan.Window window -> window(window, in);
       default -> new Step(plan.getClass().getSimpleName(), in);
     };
@@ -101,11 +103,22 @@ public final class PlanText {
   }
 
   private static Step aggregate(Plan.Aggregate aggregate, List<String> in) {
-    List<String> keys = texts(aggregate.keys(), in);
-    List<String> calls = aggregate.calls().stream().map(call -> text(call, in)).toList();
+    boolean merges = aggregate.phase().takesStates();
+    List<String> keys =
+        merges ? in.subList(0, aggregate.keys().size()) : texts(aggregate.keys(), in);
+    List<String> calls = new ArrayList<>();
+    List<String> columns = new ArrayList<>(keys);
+    for (AggregateCall call : aggregate.calls()) {
+      calls.add(merges ? call.function() + "(...)" : text(call, in));
+      columns.addAll(
+          Collections.nCopies(
+              aggregate.phase().yieldsStates() ? call.state().size() : 1, calls.getLast()));
+    }
+    String phase =
+        aggregate.phase() == Plan.Phase.COMPLETE ? "" : "(" + lower(aggregate.phase()) + ") ";
     String line =
-        ("Aggregate " + list(calls)).strip() + (keys.isEmpty() ? "" : " by " + list(keys));
-    return new Step(line, Rel.concat(keys, calls));
+        ("Aggregate " + phase + list(calls)).strip() + (keys.isEmpty() ? "" : " by " + list(keys));
+    return new Step(line, columns);
   }
 
   private static Step join(Plan.Join join, List<String> left, List<String> right) {

@@ -57,7 +57,8 @@ FROM pg_catalog._tables, (VALUES
 
 CREATE VIEW pg_catalog.pg_attribute AS
 SELECT attrelid, attname, atttypid, -1 AS attstattarget, length AS attlen, attnum::int2, 0 AS attndims,
-  atttypmod, CASE WHEN length < 0 THEN 'x' ELSE 'p' END AS attstorage, '' AS attcompression, attnotnull,
+  atttypmod, CASE WHEN atttypid = 1700 THEN 'm' WHEN length < 0 THEN 'x' ELSE 'p' END AS attstorage,
+  '' AS attcompression, attnotnull,
   false AS atthasdef, '' AS attidentity, '' AS attgenerated, false AS attisdropped, true AS attislocal,
   0 AS attinhcount, 0::int8 AS attcollation, NULL AS attacl, NULL AS attoptions, NULL AS attfdwoptions
 FROM (
@@ -215,6 +216,8 @@ CREATE FUNCTION current_catalog() RETURN 'winnow';
 CREATE FUNCTION current_schema() RETURN 'public';
 CREATE FUNCTION current_schemas(implicit) RETURN
   CASE WHEN $1 THEN '{pg_catalog,public}' ELSE '{public}' END;
+CREATE FUNCTION quote_ident(name) RETURN CASE WHEN $1 ~ '^[a-z_][a-z0-9_]*$' AND NOT _is_keyword($1)
+  THEN $1::text ELSE '"' || replace($1, '"', '""') || '"' END;
 CREATE FUNCTION pg_is_in_recovery() RETURN false;
 CREATE FUNCTION pg_encoding_to_char(encoding) RETURN CASE $1 WHEN 6 THEN 'UTF8' ELSE '' END;
 CREATE FUNCTION pg_get_userbyid(role) RETURN (SELECT rolname FROM pg_catalog.pg_roles WHERE oid = $1);

@@ -7,15 +7,15 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import winnow.lab.cluster.Sql;
 import winnow.lab.oracle.Queries.Case;
 
-/** Asks Winnow and PostgreSQL the same queries on the same winners, and keeps the differences. */
+/** Asks Winnow and PostgreSQL the same queries on the same winners, and reports the differences. */
 final class Oracle {
   /** How one comparison ended. */
   enum Verdict {
@@ -35,9 +35,10 @@ final class Oracle {
   private final Connection winnow;
   private final Connection postgres;
   private final Map<Verdict, Integer> counts = new TreeMap<>();
-  private final List<String> differences = new ArrayList<>();
+  private final Consumer<String> onDifference;
 
-  Oracle(Connection winnow, Connection postgres) {
+  Oracle(Connection winnow, Connection postgres, Consumer<String> onDifference) {
+    this.onDifference = onDifference;
     this.winnow = winnow;
     this.postgres = postgres;
   }
@@ -59,7 +60,7 @@ final class Oracle {
     for (Connection server : List.of(winnow, postgres)) {
       Sql.execute(server, "SET TIME ZONE '" + ZONES.get(Math.floorMod(seed, ZONES.size())) + "'");
     }
-    Sql.execute(postgres, "SET statement_timeout = '3s'; SET jit = off");
+    Sql.execute(postgres, "SET statement_timeout = '1s'; SET jit = off");
     Sql.execute(winnow, "SET statement_timeout = '20s'");
     Dataset.load(winnow, postgres, seed);
   }
@@ -107,15 +108,11 @@ final class Oracle {
   private void note(Verdict verdict, String sql, String difference) {
     counts.merge(verdict, 1, Integer::sum);
     if (verdict == Verdict.DIFFERENT) {
-      differences.add(sql + "\n    " + difference);
+      onDifference.accept(sql + "\n    " + difference);
     }
   }
 
   Map<Verdict, Integer> counts() {
     return counts;
-  }
-
-  List<String> differences() {
-    return differences;
   }
 }

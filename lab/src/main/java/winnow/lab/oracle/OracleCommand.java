@@ -3,7 +3,6 @@ package winnow.lab.oracle;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Comparator;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -34,18 +33,14 @@ public final class OracleCommand implements Callable<Integer> {
     try (Postgres reference = Postgres.start("fsync=off");
         Connection postgres = reference.endpoints().connect(0);
         Connection winnow = Endpoints.parse(url).connect(0)) {
-      Oracle oracle = new Oracle(winnow, postgres);
+      Oracle oracle = new Oracle(winnow, postgres, System.out::println);
       for (long each = seed; each < seed + seeds; each++) {
         oracle.load(each);
         oracle.compareWritten();
         oracle.compareGenerated(each, queries);
+        System.out.println("after seed " + each + ": " + oracle.counts());
       }
-      oracle.differences().stream()
-          .distinct()
-          .sorted(Comparator.comparingInt(String::length))
-          .forEach(System.out::println);
-      System.out.println(oracle.counts());
-      return oracle.differences().isEmpty() ? 0 : 1;
+      return oracle.counts().containsKey(Oracle.Verdict.DIFFERENT) ? 1 : 0;
     }
   }
 }

@@ -1,7 +1,9 @@
 package winnow.lab.oracle;
 
+import com.google.common.io.MoreFiles;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,6 +24,8 @@ public final class Postgres implements AutoCloseable {
 
   private final Path dir;
   private final int port = ProcessCluster.freePort(1);
+
+  private final Thread cleanUp = new Thread(this::stop);
 
   private Postgres(Path dir) {
     this.dir = dir;
@@ -52,6 +56,7 @@ public final class Postgres implements AutoCloseable {
       options.append(" -c ").append(setting);
     }
     server.run("pg_ctl", "start", "--log=" + server.dir.resolve("log"), "-o", options.toString());
+    Runtime.getRuntime().addShutdownHook(server.cleanUp);
     return server;
   }
 
@@ -90,12 +95,17 @@ public final class Postgres implements AutoCloseable {
   }
 
   @Override
-  public void close() throws IOException {
-    run("pg_ctl", "stop", "--mode=immediate");
-    try (Stream<Path> files = Files.walk(dir)) {
-      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(file);
-      }
+  public void close() {
+    Runtime.getRuntime().removeShutdownHook(cleanUp);
+    stop();
+  }
+
+  private void stop() {
+    try {
+      run("pg_ctl", "stop", "--mode=immediate");
+      MoreFiles.deleteRecursively(dir);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
   }
 }

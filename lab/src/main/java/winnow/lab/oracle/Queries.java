@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import winnow.lab.oracle.Dataset.Table;
@@ -145,7 +146,7 @@ final class Queries {
         keys.isEmpty()
             ? ""
             : " group by "
-                + (dice.percent(15)
+                + (dice.percent(20) && areDistinctColumns(keys)
                     ? dice.pick("rollup", "cube") + "(" + positions + ")"
                     : positions);
     if (dice.percent(25)) {
@@ -162,6 +163,13 @@ final class Queries {
         outer,
         concat(keys, outermost ? results : results.stream().map(Terms::asKey).toList()),
         rest);
+  }
+
+  /** Before version 18, PostgreSQL mixes up constant or repeated keys of grouping sets. */
+  private static boolean areDistinctColumns(List<Value> keys) {
+    return Set.copyOf(keys).size() == keys.size()
+        && keys.stream()
+            .allMatch(key -> key.sql().matches("(round)?\\(?a\\d+\\.\\w+(, 2\\)|\\)::text)?"));
   }
 
   private Value aggregate(Terms terms) {

@@ -101,8 +101,7 @@ class ClientsTest {
             metadata -> metadata.getBestRowIdentifier(null, "public", "trades", 0, false),
             metadata -> metadata.getImportedKeys(null, "public", "trades"),
             metadata -> metadata.getProcedures(null, "public", "%"),
-            metadata -> metadata.getFunctions(null, "public", "%"),
-            metadata -> metadata.getUDTs(null, "public", "%", null));
+            metadata -> metadata.getFunctions(null, "public", "%"));
     for (Lookup lookup : lookups) {
       assertThat(Sql.rows(lookup.in(winnow.getMetaData())))
           .isEqualTo(renamed(Sql.rows(lookup.in(reference.getMetaData()))));
@@ -115,6 +114,7 @@ class ClientsTest {
     assertThat(Sql.rows(metadata.getSchemas())).contains("public|winnow", "raw|winnow");
     assertThat(Sql.rows(metadata.getCatalogs())).containsExactly("winnow");
     assertThat(Sql.rows(metadata.getTypeInfo())).anyMatch(row -> row.startsWith("numeric|2|"));
+    assertThat(Sql.rows(metadata.getUDTs(null, "public", "%", null))).isEmpty();
     assertThat(metadata.getSQLKeywords()).contains("ilike");
     assertThat(metadata.getMaxColumnNameLength()).isEqualTo(63);
   }

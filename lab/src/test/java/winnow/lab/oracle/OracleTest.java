@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -30,8 +32,8 @@ class OracleTest {
   }
 
   @Test
-  void threeNodesAnswerAsPostgresDoesOverSegmentsAndTail() throws Exception {
-    compare(1, 3, "extent.rows=200");
+  void threeNodesThatExchangeRowsAnswerAsPostgresDoes() throws Exception {
+    compare(1, 3, "extent.rows=200", "exchange.minRows=0");
   }
 
   @Test
@@ -43,13 +45,14 @@ class OracleTest {
     try (ProcessCluster cluster = ProcessCluster.start(dir, nodes, settings);
         Connection winnow = cluster.connect(0);
         Connection reference = postgres.endpoints().connect(0)) {
-      Oracle oracle = new Oracle(winnow, reference);
+      List<String> differences = new ArrayList<>();
+      Oracle oracle = new Oracle(winnow, reference, differences::add);
       oracle.load(seed);
       oracle.compareWritten();
       int written = oracle.counts().get(Verdict.SAME_ROWS);
       oracle.compareGenerated(seed, QUERIES);
 
-      assertThat(oracle.differences()).isEmpty();
+      assertThat(differences).isEmpty();
       assertThat(oracle.counts().get(Verdict.SAME_ROWS) - written).isGreaterThan(QUERIES * 3 / 4);
     }
   }

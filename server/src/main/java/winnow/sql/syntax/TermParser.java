@@ -220,7 +220,10 @@ final class TermParser {
     return switch (word) {
       case "between" -> negatedIf(negated, between(left));
       case "in" -> negatedIf(negated, membership(left));
-      case "similar" -> throw Tokens.unsupported("SIMILAR TO");
+      case "similar" -> {
+        in.expect("to");
+        yield negatedIf(negated, like(left, "similar to"));
+      }
       default -> like(left, (negated ? "!" : "") + (word.equals("like") ? "~~" : "~~*"));
     };
   }

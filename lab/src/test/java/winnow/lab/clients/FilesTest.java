@@ -1,0 +1,289 @@
+package winnow.lab.clients;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import winnow.cli.Main;
+import winnow.lab.cluster.Pause;
+import winnow.lab.cluster.ProcessCluster;
+import winnow.lab.cluster.Sql;
+
+/** The commands load, export, backup and restore, against real nodes. */
+class FilesTest {
+  private static final String TRADES =
+      "DROP TABLE IF EXISTS trades; CREATE TABLE trades (trade_id text PRIMARY KEY, day date, note text, amount numeric(18,2))";
+  private static final String HEADER = "trade_id,day,note,amount\n";
+  private static final String CLEAN = HEADER + "a,2026-01-02,Zürich,1234.50\nb,2026-01-03,,-7.00\n";
+  private static final List<String> CLEAN_ROWS =
+      List.of("a|2026-01-02|Zürich|1234.50", "b|2026-01-03||-7.00");
+  private static final String ALL_TYPES =
+      """
+      DROP TABLE IF EXISTS every, again;
+      CREATE TABLE every (id bigint PRIMARY KEY, b boolean, i2 smallint, i4 integer, n numeric(18,4),
+        wide numeric(38,10), f4 real, f8 double precision, "A text" text, u uuid, d date, ts timestamp,
+        tz timestamptz, bin bytea);
+      INSERT INTO every (id) VALUES (1);
+      INSERT INTO every (id, "A text") VALUES (2, ''), (3, '\\N'), (4, '\\.');
+      INSERT INTO every VALUES (5, true, -32768, 2147483647, -0.0001,
+        -1234567890123456789012345678.0123456789, 0.1, 1e-300, E' a,"b"\\t\\\\\\r\\n日本😀',
+        'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11', '0044-03-15 BC', '1969-12-31 23:59:59.999999',
+        '2026-03-08 02:30:00-05', '\\x00ff5c')""";
+
+  private static ProcessCluster cluster;
+  private static Connection winnow;
+
+  @TempDir Path dir;
+
+  @BeforeAll
+  static void start(@TempDir Path data) throws IOException, SQLException {
+    cluster = ProcessCluster.start(data, 3);
+    winnow = cluster.connect(1);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void emptyTheTable() throws SQLException {
+    Sql.execute(winnow, TRADES);
+  }
+
+  static Stream<Arguments> savedForms() {
+    return Stream.of(
+        form(CLEAN, ""),
+        form("\uFEFF" + CLEAN.replace("\n", "\r\n"), ""),
+        form(CLEAN.replace(',', '\t').replace("\n", "\r"), ""),
+        form(CLEAN.substring(HEADER.length()), ""),
+        form(
+            "Trades of January,,,\n,,,\n" + CLEAN.replace("\nb", "\n\n" + HEADER + "b") + ",,,\n",
+            ""),
+        form(
+            "sep=;\nAmount;Trade ID;Note;Day\n1.234,50;a;Zürich;02.01.2026\n-7;b;;03.01.2026",
+            "--date-order=dmy"),
+        form(
+            HEADER + "a,1/2/2026,Zürich,\"1,234.5\"\nb,3 Jan 2026,,\u22127.000",
+            "--date-order=mdy"),
+        form(HEADER + "a,1767312000,Zürich,1234.499\nb,1767398400,,-7", "--epoch=seconds --round"),
+        form(CLEAN.replace("\n", ",x\n"), "--skip-unknown-columns"),
+        form(
+            """
+            {"amount": 1234.50, "trade_id": "a", "day": "2026-01-02", "note": "Z\\u00fcrich"}
+            {"trade_id": "b", "day": "2026-01-03", "amount": "-7"}""",
+            ""),
+        Arguments.of(CLEAN.getBytes(UTF_16), ""),
+        Arguments.of(CLEAN.getBytes(ISO_8859_1), "--encoding=windows-1252"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("savedForms")
+  void filesAsPeopleSaveThemLoadLikeTheCleanOne(byte[] content, String options) throws Exception {
+    assertThat(run("load trades " + write(content) + " " + options))
+        .isEqualTo("2 rows sent: 2 new, 0 duplicate\n");
+    assertThat(Sql.rows(winnow, "TABLE trades ORDER BY 1")).isEqualTo(CLEAN_ROWS);
+  }
+
+  static Stream<Arguments> doubtfulForms() {
+    return Stream.of(
+        form(CLEAN + "c,01/02/2026,,1", "line 4, column day: \"01/02/2026\""),
+        form(CLEAN + "c,46024,,1", "is a number, not a date"),
+        form(CLEAN + "c,2026-01-02 09:30,,1", "has a time of day"),
+        form(CLEAN + "c,2026-02-30,,1", "line 4, column day"),
+        form(HEADER + "c,,,\"1,234\"", "--decimal-mark"),
+        form(HEADER.replace(',', ';') + "c;;;1.230", "--decimal-mark"),
+        form(CLEAN + "c,,,\"1,5\"", "does not fit the file's decimal mark"),
+        form(CLEAN + "c,,,1.005", "--round"),
+        form(CLEAN + "c,,\\N,1", "--null"),
+        form(CLEAN + "\"two\nlines\",,,1\nc,,,$5", "line 6, column amount"),
+        form(CLEAN + "1.23457E+15,,,1", "spreadsheet has shortened"),
+        form(CLEAN + "Total,,,1227.50", "row of totals"),
+        form(CLEAN + "c,,,1,5", "line 4 has 5 values"),
+        form("trade_id,note\na,\"open\nb,x\n", "quote"),
+        form(CLEAN.replace("note", "remark"), "no column \"remark\""),
+        form("day,note,amount\n2026-01-02,x,1", "no column trade_id"),
+        form("{\"trade_id\": \"a\", \"amount\": 1, \"amount\": 2}", "appears twice"),
+        form("{\"trade_id\": \"a\"}\n{\"trade_id\": ", "line 2 is not JSON"),
+        Arguments.of(CLEAN.getBytes(ISO_8859_1), "--encoding"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("doubtfulForms")
+  void aDoubtfulFileIsRefusedWithItsCauseAndStoresNothing(byte[] content, String cause)
+      throws Exception {
+    assertThat(run("load trades " + write(content)))
+        .contains("winnow: ", cause, "No rows were stored");
+    assertThat(Sql.number(winnow, "SELECT count(*) FROM raw.trades")).isZero();
+  }
+
+  @Test
+  void theFirstRowOfAKeyWinsAndLoadingAgainAddsNothing() throws Exception {
+    Path zipped = dir.resolve("trades.gz");
+    try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(zipped))) {
+      out.write((CLEAN + "a,2020-01-01,later,9\n").getBytes(UTF_8));
+    }
+    assertThat(run("load trades " + zipped)).isEqualTo("3 rows sent: 2 new, 1 duplicate\n");
+    assertThat(run("load trades " + zipped + " " + zipped))
+        .isEqualTo("6 rows sent: 0 new, 6 duplicate\n");
+    assertThat(Sql.rows(winnow, "TABLE trades ORDER BY 1")).isEqualTo(CLEAN_ROWS);
+
+    byte[] whole = Files.readAllBytes(zipped);
+    assertThat(run("load trades " + write(Arrays.copyOf(whole, whole.length - 12))))
+        .contains("cut short");
+  }
+
+  @Test
+  void aMissingTableIsOfferedAndMadeOnlyWithAKey() throws Exception {
+    Path file =
+        write("Order No,Code,Price,Booked\n1,007,1.25,2026-01-02T09:00:00Z\n".getBytes(UTF_8));
+    assertThat(run("load orders " + file))
+        .contains(
+            "order_no bigint",
+            "code text",
+            "price numeric(18,2)",
+            "booked timestamp with time zone",
+            "--key");
+    assertThat(run("load orders " + file + " --key order_no"))
+        .endsWith("1 rows sent: 1 new, 0 duplicate\n");
+  }
+
+  @Test
+  void aLoadGoesOnWhenItsNodeDies() throws Exception {
+    int rows = 400_000;
+    StringBuilder csv = new StringBuilder(HEADER);
+    for (int id = 0; id < rows; id++) {
+      csv.append(id).append(",2026-01-02,").append("x".repeat(100)).append(",0.01\n");
+    }
+    Path file = write(csv.toString().getBytes(UTF_8));
+    String url = cluster.endpoints().url() + "?loadBalanceHosts=false";
+    CompletableFuture<String> load =
+        CompletableFuture.supplyAsync(() -> run(url, "load trades " + file));
+    while (Sql.number(winnow, "SELECT count(*) FROM trades") == 0 && !load.isDone()) {
+      Pause.millis(5);
+    }
+    cluster.kill(0);
+    try {
+      assertThat(load.join()).contains("400,000 rows sent: 400,000 new");
+      assertThat(Sql.rows(winnow, "SELECT count(*), sum(amount) FROM trades"))
+          .containsExactly("400000|4000.00");
+    } finally {
+      cluster.start(0);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"every.csv", "every.tsv.gz", "every.parquet"})
+  void everyTypeSurvivesExportAndLoad(String name) throws Exception {
+    Sql.execute(winnow, ALL_TYPES);
+    Sql.execute(winnow, ALL_TYPES.split(";")[1].replace("every", "again"));
+    long watermark = Sql.number(winnow, "SELECT watermark()");
+    Sql.execute(winnow, "INSERT INTO every (id) VALUES (6)");
+
+    assertThat(run("export every " + dir.resolve(name) + " --as-of " + watermark))
+        .isEqualTo("5 rows at watermark " + watermark + "\n");
+    assertThat(run("load --null= again " + dir.resolve(name))).startsWith("5 rows sent: 5 new");
+    assertThat(Sql.rows(winnow, "SELECT * FROM every WHERE id < 6 EXCEPT TABLE again")).isEmpty();
+  }
+
+  @Test
+  void anIncrementalBackupRestoresTheSameWinnersAndLosersInANewCluster() throws Exception {
+    Path backup = dir.resolve("backup");
+    Sql.execute(winnow, ALL_TYPES);
+    Sql.copy(winnow, "trades", "a,,first,1\nb,,,2\na,,second,3\n");
+    assertThat(run("backup " + backup)).contains("from watermark 0 to");
+    Sql.execute(winnow, "ALTER TABLE trades ADD COLUMN desk integer; DROP TABLE every");
+    Sql.copy(winnow, "trades", "b,,third,4,7\nc,,,5,8\n");
+    assertThat(run("backup " + backup)).startsWith("2 rows added");
+
+    try (ProcessCluster fresh = ProcessCluster.start(dir.resolve("fresh"), 1);
+        Connection restored = fresh.connect(0)) {
+      String url = fresh.endpoints().url();
+      assertThat(run(url, "restore " + backup))
+          .contains("trades: 3 winners")
+          .doesNotContain("every");
+      String raw = "SELECT trade_id, note, amount, desk, _excluded FROM raw.trades ORDER BY _seq";
+      assertThat(Sql.rows(restored, raw)).hasSize(5).isEqualTo(Sql.rows(winnow, raw));
+
+      assertThat(run(url, "restore " + backup + " --table every")).contains("every: 5 winners");
+      Sql.execute(winnow, ALL_TYPES);
+      assertThat(
+              Sql.rows(
+                  restored, "SELECT id, \"A text\", wide, f8, tz, bin::text FROM every ORDER BY 1"))
+          .isEqualTo(
+              Sql.rows(
+                  winnow, "SELECT id, \"A text\", wide, f8, tz, bin::text FROM every ORDER BY 1"));
+      assertThat(run(url, "restore " + backup)).contains("exists already");
+      assertThat(run(url, "backup " + backup)).contains("another cluster");
+    }
+  }
+
+  @Test
+  void aBackupWithAnyDamagedFileIsRefused() throws Exception {
+    Path backup = dir.resolve("backup");
+    Sql.execute(winnow, "DROP TABLE IF EXISTS every, again, orders");
+    Sql.copy(winnow, "trades", "a,,,1\n");
+    run("backup " + backup);
+    assertThat(run("restore --check " + backup)).contains("is whole");
+    try (Stream<Path> files = Files.list(backup)) {
+      for (Path file : files.filter(each -> !each.endsWith("lock")).toList()) {
+        byte[] whole = Files.readAllBytes(file);
+        byte[] damaged = whole.clone();
+        damaged[damaged.length / 2] ^= 1;
+        Files.write(file, damaged);
+        assertThat(run("restore --check " + backup)).startsWith("winnow: ");
+        Files.write(file, whole);
+      }
+    }
+  }
+
+  private static Arguments form(String content, String second) {
+    return Arguments.of(content.getBytes(UTF_8), second);
+  }
+
+  private Path write(byte[] content) throws IOException {
+    return Files.write(dir.resolve("file"), content);
+  }
+
+  private static String run(String command) {
+    return run(cluster.endpoints().url(), command);
+  }
+
+  /** What the command printed; its errors too if it failed. */
+  private static String run(String url, String command) {
+    StringWriter out = new StringWriter();
+    StringWriter errors = new StringWriter();
+    List<String> words = new ArrayList<>(List.of(command.strip().split(" ")));
+    words.add("--url=" + url);
+    int status =
+        Main.commandLine()
+            .setOut(new PrintWriter(out, true))
+            .setErr(new PrintWriter(errors, true))
+            .execute(words.toArray(String[]::new));
+    return status == 0 ? out.toString() : out.toString() + errors;
+  }
+}

@@ -1,0 +1,148 @@
+package winnow.files;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import winnow.files.Records.Line;
+import winnow.row.Field;
+import winnow.row.Table;
+import winnow.row.WinnowException;
+import winnow.value.ByteSink;
+
+/** Matches one file's columns with a table's, and writes its rows in COPY's text form. */
+final class RowEncoder {
+  private static final String ESCAPED = "\\\t\n\r";
+  private static final String ESCAPES = "\\tnr";
+
+  private record Source(int cell, Field field, boolean key) {}
+
+  private final List<Source> sources = new ArrayList<>();
+  private final List<Integer> nameless = new ArrayList<>();
+  private final Reading reading;
+  private final Numbers numbers;
+
+  RowEncoder(Table table, Records records, List<Line> first, Reading reading) {
+    this.reading = reading;
+    this.numbers = new Numbers(reading, records.decimalMark());
+    List<String> names =
+        records.names().isEmpty() ? byPosition(table, first.getFirst()) : records.names();
+    for (int cell = 0; cell < names.size(); cell++) {
+      match(table, names.get(cell), cell);
+    }
+    for (Field field : table.fields()) {
+      if (field.notNull() && !fields().contains(field)) {
+        throw Problems.of(
+            "it has no column " + field.name() + ", which table " + table.name() + " needs",
+            "Its columns are " + names + ".");
+      }
+    }
+    for (Line line : first) {
+      for (Source source : sources) {
+        String value = line.cells()[source.cell()];
+        if (value != null && isNumber(source.field())) {
+          numbers.learn(value.strip());
+        }
+      }
+    }
+  }
+
+  private static List<String> byPosition(Table table, Line first) {
+    if (first.cells().length != table.fields().size()) {
+      throw Problems.of(
+          "line %d has %d values and does not name the columns, and table %s has %d"
+              .formatted(first.line(), first.cells().length, table.name(), table.fields().size()),
+          "Start the file with a line of names from: " + Schema.names(table.fields()));
+    }
+    return table.fields().stream().map(Field::name).toList();
+  }
+
+  private void match(Table table, String name, int cell) {
+    int column = Headers.column(table, name);
+    if (column >= 0) {
+      Field field = table.fields().get(column);
+      if (fields().contains(field)) {
+        throw Problems.of("two of its columns are named " + field.name());
+      }
+      sources.add(new Source(cell, field, table.key().contains(column)));
+    } else if (!reading.skipUnknownColumns) {
+      if (!name.isBlank()) {
+        throw Problems.of(
+            "table " + table.name() + " has no column \"" + name + "\"",
+            "Its columns are "
+                + Schema.names(table.fields())
+                + ". --skip-unknown-columns leaves others out.");
+      }
+      nameless.add(cell);
+    }
+  }
+
+  List<Field> fields() {
+    return sources.stream().map(Source::field).toList();
+  }
+
+  void write(Line line, ByteSink out) {
+    for (int cell : nameless) {
+      String value = line.cells()[cell];
+      if (value != null && !value.isBlank()) {
+        throw Problems.of(
+            "line " + line.line() + " has \"" + value + "\" in a column without a name",
+            "Name the column, or say --skip-unknown-columns.");
+      }
+    }
+    for (int i = 0; i < sources.size(); i++) {
+      Source source = sources.get(i);
+      try {
+        write(source, line.cells()[source.cell()], out);
+      } catch (WinnowException problem) {
+        throw Problems.at("line " + line.line() + ", column " + source.field().name(), problem);
+      }
+      out.put(i + 1 < sources.size() ? '\t' : '\n');
+    }
+  }
+
+  private void write(Source source, @Nullable String cell, ByteSink out) {
+    Field field = source.field();
+    boolean text = field.type().kind().isText();
+    if (cell == null || (!text && cell.isBlank())) {
+      out.put('\\');
+      out.put('N');
+      return;
+    }
+    if (text && source.key()) {
+      Numbers.refuseIfShortened(cell);
+    }
+    String value =
+        switch (field.type().kind()) {
+          case DATE, TIMESTAMP, TIMESTAMPTZ ->
+              Dates.clean(cell.strip(), field.type().kind(), reading);
+          default ->
+              isNumber(field)
+                  ? numbers.clean(cell.strip(), field.type())
+                  : text ? cell : cell.strip();
+        };
+    escape(value.getBytes(UTF_8), out);
+  }
+
+  private static boolean isNumber(Field field) {
+    return switch (field.type().kind()) {
+      case INT2, INT4, INT8, NUMERIC, FLOAT4, FLOAT8 -> true;
+      default -> false;
+    };
+  }
+
+  private static void escape(byte[] value, ByteSink out) {
+    int from = 0;
+    for (int at = 0; at < value.length; at++) {
+      int special = value[at] == '\\' || value[at] <= '\r' ? ESCAPED.indexOf(value[at]) : -1;
+      if (special >= 0) {
+        out.put(value, from, at - from);
+        out.put('\\');
+        out.put(ESCAPES.charAt(special));
+        from = at + 1;
+      }
+    }
+    out.put(value, from, value.length - from);
+  }
+}
