@@ -6,6 +6,7 @@ import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import winnow.row.Batch;
+import winnow.row.Column;
 import winnow.row.Field;
 import winnow.row.Kind;
 import winnow.value.ByteSink;
@@ -78,11 +79,12 @@ public final class CopyWriter {
       return;
     }
     for (int column = 0; column < forceQuote.length; column++) {
-      if (batch.column(column).isNull(row)) {
+      Column value = batch.column(column);
+      if (value.isNull(row)) {
         out.put(nullText);
       } else {
         int start = out.size();
-        values.writers()[column].write(batch.column(column), row, out);
+        values.writers()[column].write(value, row, out);
         if (!alwaysBare[column]) {
           protect(start, forceQuote[column], out);
         }

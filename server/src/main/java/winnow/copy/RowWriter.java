@@ -1,6 +1,7 @@
 package winnow.copy;
 
 import winnow.row.Batch;
+import winnow.row.Column;
 import winnow.value.ByteSink;
 import winnow.value.ValueWriter;
 
@@ -11,9 +12,10 @@ public record RowWriter(ValueWriter[] writers) {
     out.putShort(writers.length);
     for (int column = 0; column < writers.length; column++) {
       out.putInt(-1);
-      if (!batch.column(column).isNull(row)) {
+      Column value = batch.column(column);
+      if (!value.isNull(row)) {
         int start = out.size();
-        writers[column].write(batch.column(column), row, out);
+        writers[column].write(value, row, out);
         out.setInt(start - Integer.BYTES, out.size() - start);
       }
     }

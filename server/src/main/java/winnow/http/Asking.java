@@ -120,6 +120,7 @@ record Asking(Session session, Exchange exchange, ClientMemory memory, List<Noti
     ByteSink out = exchange.out();
     if (fields == null) {
       session.sync();
+      session.lingerUntilReadable();
       out.putText("{\"tag\":");
       Json.string(((Result.Done) portal.result()).tag(), out);
     } else {

@@ -21,6 +21,7 @@ record Upload(Session session, Exchange exchange, ClientMemory memory) {
   void run(String table, Map<String, List<String>> options) {
     long rows = session.load("POST", table, List.of(), target -> rows(target, options));
     session.sync();
+    session.lingerUntilReadable();
     exchange.out().putText("{\"rows\":" + rows + "}\n");
     exchange.finish(HttpResponseStatus.OK, Json.TYPE);
   }

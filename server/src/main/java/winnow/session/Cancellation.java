@@ -26,6 +26,13 @@ final class Cancellation {
     }
   }
 
+  /** For long work. Virtual threads are not preempted, so others get their turn only here. */
+  @SuppressWarnings("ThreadPriorityCheck")
+  static void checkAndYield() {
+    check();
+    Thread.yield();
+  }
+
   synchronized void begin(long timeoutMillis) {
     running = Thread.currentThread();
     reason = null;

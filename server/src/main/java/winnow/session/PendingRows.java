@@ -9,7 +9,6 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import winnow.copy.MemoryPool;
 import winnow.copy.OpenRows;
-import winnow.ingest.Ingest;
 import winnow.row.Batch;
 import winnow.row.BatchCodec;
 import winnow.row.SqlState;
@@ -23,6 +22,7 @@ final class PendingRows implements AutoCloseable {
 
   private static final int UNCOUNTED_BYTES = 4 << 10;
   private static final int BYTES_PER_COLUMN = 64;
+  private static final long MAX_HELD_BYTES = RowCommit.ATOMIC_BYTES + (1 << 20);
   private static final int MAX_CHUNKS = 1 << 20;
 
   private final Sessions node;
@@ -128,7 +128,7 @@ final class PendingRows implements AutoCloseable {
     }
     long bytes = rows.sizeBytes();
     long held = heldBytes + bytes + (long) BYTES_PER_COLUMN * rows.columns().size();
-    if (held <= Ingest.MAX_WRITE_BYTES && memory.tryResize(held)) {
+    if (held <= MAX_HELD_BYTES && memory.tryResize(held)) {
       heldBytes = held;
       list.add(new Chunk(rows, null, bytes, statementHasChunk));
       return;

@@ -9,6 +9,7 @@ import winnow.row.Field;
 
 /** A statement with its arguments, and how far its rows have been read. A cursor is one too. */
 public final class Portal implements AutoCloseable {
+  private final Session session;
   private final @Nullable List<Field> fields;
   private final boolean[] formats;
   private final Supplier<Result> start;
@@ -16,8 +17,10 @@ public final class Portal implements AutoCloseable {
   private @Nullable Batches batches;
   private @Nullable Batch current;
   private int offset;
+  private long readInStep = -1;
 
-  Portal(@Nullable List<Field> fields, boolean[] formats, Supplier<Result> start) {
+  Portal(Session session, @Nullable List<Field> fields, boolean[] formats, Supplier<Result> start) {
+    this.session = session;
     this.fields = fields;
     this.formats = formats;
     this.start = start;
@@ -57,6 +60,7 @@ public final class Portal implements AutoCloseable {
 
   /** From 1 to {@code most} rows, or null when there are no more or none are asked for. */
   public @Nullable Batch next(long most) {
+    readInStep = session.step();
     while (most > 0 && batches != null) {
       Cancellation.check();
       if (current != null && offset < current.rows()) {
@@ -71,6 +75,10 @@ public final class Portal implements AutoCloseable {
       }
     }
     return null;
+  }
+
+  boolean wasReadInThisStep() {
+    return readInStep == session.step();
   }
 
   /** The next rows, as FETCH takes them. Closing them leaves the portal open. */

@@ -65,6 +65,11 @@ public final class Portals {
     closeIf(entry -> true);
   }
 
+  /** After a failure: a portal that was being read has lost rows, so it must not go on. */
+  void closeInterrupted() {
+    closeIf(entry -> entry.portal().wasReadInThisStep());
+  }
+
   /** A mark for {@link #closeSince}. */
   long mark() {
     return nextSerial;

@@ -28,6 +28,7 @@ import winnow.session.syntax.Statement;
  */
 public final class Session implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
+  private static final long LINGER_MILLIS = 5_000;
   private static final Set<SqlState> MAYBE_STALE =
       Set.of(SqlState.UNDEFINED_TABLE, SqlState.UNDEFINED_COLUMN);
 
@@ -46,6 +47,7 @@ public final class Session implements AutoCloseable {
   private final PreparedStatements preparedStatements;
   private final Cancellation cancellation;
   private final Transaction transaction;
+  private long steps;
   private @Nullable Catalog roleCatalog;
   private Roles.@Nullable Role role;
 
@@ -74,11 +76,13 @@ public final class Session implements AutoCloseable {
    * the transaction.
    */
   public void run(Runnable step) {
+    steps++;
     cancellation.begin(variables.timeoutMillis());
     try {
       step.run();
     } catch (RuntimeException | StackOverflowError failure) {
       cancellation.end();
+      portals.closeInterrupted();
       transaction.fail();
       WinnowException error = cancellation.explain(coded(failure));
       if (error.state().equals(SqlState.INTERNAL)) {
@@ -107,6 +111,7 @@ public final class Session implements AutoCloseable {
     transaction.admit(prepared.statement());
     boolean asDeclared = prepared.statement() instanceof Statement.Fetch && formats.length == 0;
     return new Portal(
+        this,
         fields(prepared),
         asDeclared
             ? portals.get(((Statement.Fetch) prepared.statement()).name()).formats()
@@ -156,6 +161,18 @@ public final class Session implements AutoCloseable {
     transaction.sync();
   }
 
+  /**
+   * Gives the acknowledged rows a moment to become readable, for a client whose next read will come
+   * in another session. They are stored whatever happens to the wait.
+   */
+  public void lingerUntilReadable() {
+    long needed = transaction.acknowledged();
+    node.ledger()
+        .await(state -> state.watermark() >= needed, LINGER_MILLIS)
+        .handle((state, late) -> true)
+        .join();
+  }
+
   /** Cancels the running step, if there is one. Safe from any thread. */
   public void cancel() {
     cancellation.cancel("user request");
@@ -200,6 +217,10 @@ public final class Session implements AutoCloseable {
 
   long id() {
     return id;
+  }
+
+  long step() {
+    return steps;
   }
 
   String user() {

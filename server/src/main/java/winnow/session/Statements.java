@@ -77,6 +77,7 @@ final class Statements {
           }
           Portal cursor =
               new Portal(
+                  session,
                   query.fields(),
                   new boolean[] {declare.binary()},
                   () -> new Result.Rows("SELECT", query.fields(), query.start(arguments)));

@@ -118,7 +118,7 @@ final class ValuesInsert {
       target.check(open.batch(), first, index -> numberOfRowZero + index);
       if (open.bytes >= PendingRows.CHUNK_BYTES) {
         pending.seal(table);
-        Cancellation.check();
+        Cancellation.checkAndYield();
       }
     }
     session.transaction().rows().endStatement(table);

@@ -92,17 +92,16 @@ final class Writes {
   }
 
   /** Adds checked batches as one statement, and closes them. */
-  @SuppressWarnings("ThreadPriorityCheck")
   long load(Table table, Batches batches) {
     long count = 0;
     try (batches) {
       PendingRows pending = session.transaction().rows();
       for (Batch batch = batches.next(); batch != null; batch = batches.next()) {
         pending.add(table, batch);
+        if (count > 0) {
+          Cancellation.checkAndYield();
+        }
         count += batch.rows();
-        Cancellation.check();
-        // Virtual threads are not preempted, and a client may send faster than this reads.
-        Thread.yield();
       }
       pending.endStatement(table);
     }

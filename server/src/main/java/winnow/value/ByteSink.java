@@ -96,9 +96,13 @@ public final class ByteSink {
   private int extend(int length) {
     int at = size;
     if (length > bytes.length - at) {
-      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(at, length), bytes.length * 2));
+      grow(length);
     }
     size = at + length;
     return at;
+  }
+
+  private void grow(int length) {
+    bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, length), bytes.length * 2));
   }
 }

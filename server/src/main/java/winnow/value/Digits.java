@@ -63,6 +63,10 @@ final class Digits {
     return tens << 8 | (pairs - tens * 10) | ZEROS;
   }
 
+  static int trailingZeros(long characters) {
+    return Long.numberOfTrailingZeros(characters ^ ZEROS) / Byte.SIZE;
+  }
+
   /** How many of those characters are not leading zeros. */
   static int significant(long characters) {
     return Long.BYTES - Long.numberOfLeadingZeros(characters ^ ZEROS) / Byte.SIZE;

@@ -29,9 +29,9 @@ final class TimeWriter implements ValueWriter {
         LocalDate.ofEpochDay(
             kind == Kind.DATE ? value : Math.floorDiv(local, Times.MICROS_PER_DAY));
     int year = date.getYear();
-    out.putDecimal(year > 0 ? year : 1L - year, 4);
-    writePart('-', date.getMonthValue(), out);
-    writePart('-', date.getDayOfMonth(), out);
+    long shownYear = year > 0 ? year : 1L - year;
+    out.putDecimal(shownYear / 100, 2);
+    out.putLong(pairs(shownYear % 100, date.getMonthValue(), date.getDayOfMonth(), '-'));
     if (kind != Kind.DATE) {
       out.put(' ');
       writeClock(Math.floorMod(local, Times.MICROS_PER_DAY), out);
@@ -47,18 +47,24 @@ final class TimeWriter implements ValueWriter {
   /** Writes the size of a span as hours, minutes and seconds, without trailing zeros. */
   static void writeClock(long micros, ByteSink out) {
     long seconds = Math.abs(micros / Times.MICROS_PER_SECOND);
-    out.putDecimal(seconds / 3600, 2);
-    writePart(':', (int) (seconds / 60 % 60), out);
-    writePart(':', (int) (seconds % 60), out);
+    long hours = seconds / 3600;
+    if (hours >= 100) {
+      out.putDecimal(hours / 100, 1);
+    }
+    out.putLong(pairs(hours % 100, seconds / 60 % 60, seconds % 60, ':'));
     long fraction = Math.abs(micros % Times.MICROS_PER_SECOND);
     if (fraction != 0) {
-      int digits = 6;
-      for (; fraction % 10 == 0; fraction /= 10) {
-        digits--;
-      }
-      out.put('.');
-      out.putDecimal(fraction, digits);
+      // Seven digits, whose leading zero becomes the point.
+      long characters = Digits.characters(fraction * 10);
+      out.putLong(characters - ((long) ('0' - '.') << 56));
+      out.truncate(out.size() - Digits.trailingZeros(characters));
     }
+  }
+
+  /** The eight characters of three two-digit numbers with a separator between them. */
+  private static long pairs(long first, long second, long third, char separator) {
+    long gaps = 1L << 40 | 1L << 16;
+    return Digits.characters(first * 1_000_000 + second * 1000 + third) + (separator - '0') * gaps;
   }
 
   private static void writeOffset(int offsetSeconds, ByteSink out) {
@@ -74,6 +80,6 @@ final class TimeWriter implements ValueWriter {
 
   private static void writePart(char separator, int twoDigits, ByteSink out) {
     out.put(separator);
-    out.putShort((twoDigits / 10) << Byte.SIZE | twoDigits % 10 | 0x3030);
+    out.putDecimal(twoDigits, 2);
   }
 }

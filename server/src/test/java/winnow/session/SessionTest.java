@@ -28,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class WritingTest {
+class SessionTest {
   private LoneNode node;
   private Connection db;
 
@@ -265,6 +265,16 @@ class WritingTest {
     assertThat(refused("57014", db, "SELECT forever()")).contains("statement timeout");
     run(db, "RESET ALL", "INSERT INTO t VALUES (1)");
     assertThat(node.rows()).hasSize(1);
+  }
+
+  @Test
+  void aCursorWhoseFetchFailedGivesNoMoreRows() throws SQLException {
+    run(db, "DECLARE broken CURSOR WITH HOLD FOR SELECT forever()");
+    run(db, "DECLARE sound CURSOR WITH HOLD FOR SELECT watermark()", "SET statement_timeout = 200");
+    refused("57014", db, "FETCH broken");
+    run(db, "RESET ALL");
+    refused("34000", db, "FETCH broken");
+    assertThat(firstColumn(db, "FETCH sound")).hasSize(1);
   }
 
   @Test
