@@ -2,12 +2,14 @@ package winnow.cli;
 
 import java.io.File;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import winnow.host.LocalDisk;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
 
@@ -40,7 +42,8 @@ record LocalNode(Path clusterFolder, int position) {
             .redirectOutput(ProcessBuilder.Redirect.appendTo(file(".log").toFile()));
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
     Process process = builder.start();
-    Files.writeString(file(".pid"), process.pid() + "\n");
+    new LocalDisk(clusterFolder)
+        .replace(name(".pid"), (process.pid() + "\n").getBytes(StandardCharsets.UTF_8));
     return process;
   }
 
@@ -63,6 +66,10 @@ record LocalNode(Path clusterFolder, int position) {
   }
 
   private Path file(String suffix) {
-    return clusterFolder.resolve("node-" + position + suffix);
+    return clusterFolder.resolve(name(suffix));
+  }
+
+  private String name(String suffix) {
+    return "node-" + position + suffix;
   }
 }
