@@ -7,6 +7,8 @@ import winnow.plan.Plan;
 import winnow.plan.SortKey;
 import winnow.row.LongColumn;
 import winnow.row.Type;
+import winnow.segment.Selection;
+import winnow.segment.Supply;
 
 /**
  * Drops rows that cannot be among a top-N by their first sort key, before their other columns are
@@ -15,6 +17,7 @@ import winnow.row.Type;
 final class Cutoff {
   private final int place;
   private final SortKey key;
+  private final Supply supply = Supply.reusing();
 
   /** The best ranks so far, with the worst of them first. */
   private final long[] heap;
@@ -53,25 +56,34 @@ final class Cutoff {
     return place;
   }
 
-  /** Lists the rows that tie with the N-th best so far or beat it, and counts them. */
-  int select(LongColumn values, int[] places) {
+  /** Arrays for one batch of the sort key. */
+  Supply supply() {
+    supply.takeBack();
+    return supply;
+  }
+
+  /** Those of the rows with these values that tie with the N-th best so far, or beat it. */
+  Selection select(LongColumn values, Selection selection) {
+    if (!mayChange(values)) {
+      return Selection.NONE;
+    }
     int rows = values.size();
-    boolean changed = false;
-    for (int i = mayChange(values) ? 0 : rows; i < rows; i++) {
+
+    for (int i = 0; i < rows; i++) {
       // Times tend to ascend, and the heap works least when the best come first.
       long rank = rank(values, key.descending() ? rows - 1 - i : i);
-      if (size < heap.length || rank >= heap[0]) {
+      if (size < heap.length || rank > heap[0]) {
         offer(rank);
-        changed = true;
       }
     }
+    int[] places = new int[rows];
     int count = 0;
-    for (int row = 0; changed && row < rows; row++) {
+    for (int row = 0; row < rows; row++) {
       if (size < heap.length || rank(values, row) >= heap[0]) {
         places[count++] = row;
       }
     }
-    return count;
+    return selection.pick(places, count);
   }
 
   /** A quick test that most batches fail. */

@@ -6,7 +6,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.PeekableIntIterator;
 import winnow.exec.RowFilter;
 import winnow.plan.Expr;
 import winnow.plan.Plan;
@@ -20,9 +19,9 @@ import winnow.segment.Selection;
 import winnow.segment.Supply;
 
 /**
- * The rows that one worker scans in one step. In each window it drops the losers, tests the pushed
- * conditions, then the rest of the filter, and only then decodes what the query reads. So an
- * excluded row can raise no error.
+ * The rows that one worker scans in one step. In each window it tests the pushed conditions, drops
+ * the losers, and tests the rest of the filter, before it decodes what the query reads. No
+ * expression sees an excluded row, so none can raise an error for one.
  */
 final class Morsel implements Batches {
   /** Windows that leave fewer rows than this are gathered into one batch. */
@@ -41,13 +40,14 @@ final class Morsel implements Batches {
   private final boolean pruned;
 
   private final boolean pushed;
+  private final boolean mayReorder;
+  private final Losers losers;
   private final int[] tested;
   private BooleanSupplier pageIsFull = () -> false;
   private @Nullable Cutoff cutoff;
   private Supply supply = Supply.FRESH;
   private @Nullable RowFilter residual;
-  private @Nullable PeekableIntIterator losers;
-  private int[] windowLosers = {};
+
   private Selection pending = Selection.NONE;
   private Selection held = Selection.NONE;
   private int position;
@@ -76,6 +76,8 @@ final class Morsel implements Batches {
     this.pruned = pruned;
 
     this.pushed = pipeline.pushdown().residual().equals(Expr.Literal.TRUE);
+    this.mayReorder = pipeline.aggregates() && source.copy().rows() instanceof Segment;
+    this.losers = new Losers(source.copy().losers());
     this.tested = pipeline.pushdown().residual().columns().stream().toArray();
     if (mayBeWide()) {
       batchRows = FIRST_WIDE_ROWS;
@@ -130,7 +132,7 @@ final class Morsel implements Batches {
       Selection rows = pending.slice(0, Math.min(batchRows, pending.count()));
       pending = pending.slice(rows.count(), pending.count());
 
-      Batch batch = pushed ? readPassed(rows) : readFiltered(rows);
+      Batch batch = readWanted(rows);
       if (batch != null) {
         passed += batch.rows();
         return batch;
@@ -181,39 +183,32 @@ final class Morsel implements Batches {
     }
     Selection rows = Selection.within(piece.ranges(), from, position);
     examined += rows.count();
-    Plan.Mode mode = pipeline.scan().mode();
-    if (mode != Plan.Mode.RAW && rows.count() > 0) {
-      int count = listLosers(rows.first(), rows.end());
-      if (mode == Plan.Mode.EXCLUDED) {
-        rows = rows.only(windowLosers, 0, count);
-      } else {
-        excluded += rows.count();
-        rows = rows.without(windowLosers, 0, count);
-        excluded -= rows.count();
-      }
-    }
-    return source.sieve().select(rows);
+    boolean onlyLosers = pipeline.scan().mode() == Plan.Mode.EXCLUDED;
+    return source.sieve().select(onlyLosers ? losers.among(rows) : rows);
   }
 
-  private int listLosers(int from, int end) {
-    losers = losers == null ? source.copy().losers().getIntIterator() : losers;
-    losers.advanceIfNeeded(from);
-    int count = 0;
-    while (losers.hasNext() && losers.peekNext() < end) {
-      if (count == windowLosers.length) {
-        windowLosers = Arrays.copyOf(windowLosers, Math.max(16, 2 * count));
+  private @Nullable Batch readWanted(Selection rows) {
+    Selection left = rows;
+    if (pipeline.scan().mode() == Plan.Mode.WINNERS) {
+      if (pushed && mayReorder && rows.end() - rows.first() == rows.count()) {
+        Batch winners = losers.dropFrom(read(pipeline.yielded(), rows), rows);
+        excluded += rows.count() - winners.rows();
+        return winners.rows() == 0 ? null : winners;
       }
-      windowLosers[count++] = losers.next();
+      left = losers.dropFrom(rows);
+      excluded += rows.count() - left.count();
     }
-    return count;
+    if (left.count() == 0) {
+      return null;
+    }
+    return pushed ? readPassed(left) : readFiltered(left);
   }
 
   private @Nullable Batch readPassed(Selection rows) {
     Selection best = rows;
     if (cutoff != null) {
-      int[] places = new int[rows.count()];
-      Batch keys = extent.read(source, new int[] {cutoff.place()}, rows, supply);
-      best = rows.pick(places, cutoff.select((LongColumn) keys.column(0), places));
+      Batch keys = extent.read(source, new int[] {cutoff.place()}, rows, cutoff.supply());
+      best = cutoff.select((LongColumn) keys.column(0), rows);
       batchRows = best.count() == 0 ? Math.min(2 * batchRows, Segment.WINDOW_ROWS) : batchRows;
     }
     return best.count() == 0 ? null : read(pipeline.yielded(), best);

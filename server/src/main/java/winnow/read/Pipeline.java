@@ -68,6 +68,10 @@ final class Pipeline {
             : Long.MAX_VALUE);
   }
 
+  boolean aggregates() {
+    return fragment.aggregates();
+  }
+
   /** Arrays are reused where each batch is summed up before the next is read. */
   Supply supply() {
     return fragment.aggregates() ? Supply.reusing() : Supply.FRESH;

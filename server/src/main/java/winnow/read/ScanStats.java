@@ -5,7 +5,7 @@ package winnow.read;
  *
  * @param extentsPruned those that the summaries ruled out whole
  * @param rowsSkipped in windows that the summaries ruled out
- * @param rowsExcluded losers left out of the other windows
+ * @param rowsExcluded losers left out, of the rows that met the pushed conditions
  * @param rowsPassed those that met the scan's filter
  */
 public record ScanStats(

@@ -33,8 +33,17 @@ public record Sketch(int bits, boolean negated, boolean nullsFirst, long @Nullab
   /** The sketch that wants the counters above a bound. */
   public Sketch above(float[] counters, double bound) {
     long[] marks = new long[size() / Long.SIZE];
-    for (int i = 0; i < counters.length; i++) {
-      marks[i / Long.SIZE] |= (counters[i] > bound ? 1L : 0L) << i;
+    // Floats that are not negative are ordered as their bits are. Rounding down only wants more.
+    int limit =
+        Float.floatToRawIntBits(
+            (float) bound > bound ? Math.nextDown((float) bound) : (float) bound);
+    for (int word = 0; word < marks.length; word++) {
+      long above = 0;
+      for (int i = 0; i < Long.SIZE; i++) {
+        above |=
+            (long) ((limit - Float.floatToRawIntBits(counters[word * Long.SIZE + i])) >>> 31) << i;
+      }
+      marks[word] = above;
     }
     return new Sketch(bits, negated, nullsFirst, marks);
   }
@@ -58,10 +67,12 @@ public record Sketch(int bits, boolean negated, boolean nullsFirst, long @Nullab
     for (Batch batch : made) {
       BytesColumn levels = (BytesColumn) batch.column(0);
       byte[] data = levels.data();
-      for (int i = 0, at = levels.offsets()[0]; i < counters.length; i += 2, at += Integer.BYTES) {
-        int two = LittleEndian.getInt(data, at);
+      int half = counters.length / 2;
+      int at = levels.offsets()[0];
+      for (int i = 0; i < half; i++) {
+        int two = LittleEndian.getInt(data, at + Integer.BYTES * i);
         counters[i] = roundUp(counters[i] + valueOf(two & 0xFFFF));
-        counters[i + 1] = roundUp(counters[i + 1] + valueOf(two >>> Short.SIZE));
+        counters[half + i] = roundUp(counters[half + i] + valueOf(two >>> Short.SIZE));
       }
     }
     return counters;
@@ -69,9 +80,9 @@ public record Sketch(int bits, boolean negated, boolean nullsFirst, long @Nullab
 
   static Batch toBatch(float[] counters) {
     byte[] data = new byte[Short.BYTES * counters.length];
-    for (int i = 0; i < counters.length; i += 2) {
-      int two = levelOf(counters[i]) | (levelOf(counters[i + 1]) << Short.SIZE);
-      LittleEndian.putInt(data, Short.BYTES * i, two);
+    for (int i = 0, half = counters.length / 2; i < half; i++) {
+      int two = levelOf(counters[i]) | (levelOf(counters[half + i]) << Short.SIZE);
+      LittleEndian.putInt(data, Integer.BYTES * i, two);
     }
     return Batch.of(new BytesColumn(data, new int[] {0, data.length}, null, 1));
   }

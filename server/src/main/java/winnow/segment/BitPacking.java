@@ -13,6 +13,10 @@ import java.nio.ByteBuffer;
 final class BitPacking {
   static final int SLACK_BYTES = 8;
 
+  /** Whether {@link WideUnpacking} may be used. */
+  static final boolean WIDE =
+      ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent() && WideUnpacking.isFast();
+
   private static final int WIDEST_UNALIGNED = 56;
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);

@@ -11,7 +11,7 @@ import winnow.segment.ColumnIndex.Block;
 /** One condition, prepared for one column of a segment. A test of bytes becomes one of codes. */
 final class ColumnSieve {
   private static final int MAX_FILTER_PROBES = 64;
-  private static final int RARE_AMONG_CODES = 16;
+
   private static final int[] NONE = {};
   private static final ThreadLocal<int[]> PLACES =
       ThreadLocal.withInitial(() -> new int[Segment.WINDOW_ROWS]);
@@ -103,18 +103,6 @@ final class ColumnSieve {
     if (!block.hasNulls() && onPacked.passesAll(block.min(), block.max())) {
       int[] listed = failingOutliers;
       return rows.without(listed, before(listed, block.first()), before(listed, block.end()));
-    }
-    if (index.isBytes()
-        && !block.hasNulls()
-        && rows.isRuns()
-        && block.max() - block.min() >= RARE_AMONG_CODES
-        && onPacked instanceof Condition.Between(_, long code, long high)
-        && code == high) {
-      int[] found = PLACES.get();
-      int first = block.first();
-      int count =
-          column.load(block).findCode(code, rows.first() - first, rows.end() - first, first, found);
-      return rows.only(found, 0, count);
     }
     if (!block.hasNulls() && onPacked instanceof Condition.Between(_, long low, long high)) {
       long[] marks =

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class LongBlock {
   static final int HEADER_BYTES = 20;
   static final int OUTLIER_BYTES = 10;
-  private static final int LOAD_BITS = 56;
+  private static final int FEWEST_WIDE_ROWS = 8;
 
   private final byte[] bytes;
   private final int width;
@@ -56,7 +56,13 @@ final class LongBlock {
     if (width == 0) {
       Arrays.fill(out, at, end, base);
     } else {
-      unpack(bytes, from * width, width, mask, base, step, out, at, end);
+      int done =
+          isWide(to - from, WideUnpacking.MAX_LONG_BITS)
+              ? WideUnpacking.unpack(bytes, bitOf(from), width, base, step, out, at, to - from)
+              : 0;
+      for (int i = at + done, row = from + done; i < end; i++, row++) {
+        out[i] = base + step * packed(row);
+      }
     }
     for (int i = firstOutlierFrom(from); i < outliers && outlierRow(i) < to; i++) {
       out[at + outlierRow(i) - from] = outlierValue(i);
@@ -65,21 +71,12 @@ final class LongBlock {
 
   /** The same for dictionary codes, which have no step and no outliers. */
   void unpack(int from, int to, int[] out, int at) {
-    byte[] packed = bytes;
-    int bits = width;
-    int low = (int) mask;
-    int first = (int) base;
-    int bit = from * bits;
-    int i = at;
-    int end = at + to - from;
-    for (int bulk = 3 * bits <= LOAD_BITS ? end - 2 : i; i < bulk; i += 3, bit += 3 * bits) {
-      long three = BitPacking.bitsAt(packed, HEADER_BYTES, bit);
-      out[i] = first + ((int) three & low);
-      out[i + 1] = first + ((int) (three >>> bits) & low);
-      out[i + 2] = first + ((int) (three >>> (2 * bits)) & low);
-    }
-    for (; i < end; i++, bit += bits) {
-      out[i] = first + ((int) BitPacking.bitsAt(packed, HEADER_BYTES, bit) & low);
+    int done =
+        isWide(to - from, WideUnpacking.MAX_INT_BITS)
+            ? WideUnpacking.unpack(bytes, bitOf(from), width, (int) base, out, at, to - from)
+            : 0;
+    for (int i = at + done, row = from + done; row < to; i++, row++) {
+      out[i] = (int) (base + packed(row));
     }
   }
 
@@ -125,45 +122,6 @@ final class LongBlock {
   }
 
   /**
-   * Lists the rows of {@code [from, to)} that hold a dictionary code, without decoding the others.
-   * The block has no NULLs.
-   *
-   * @param found gets {@code first + row} for each
-   * @return how many there are
-   */
-  int findCode(long code, int from, int to, int first, int[] found) {
-    long wanted = code - base;
-    if (width == 0) {
-      int count = wanted == 0 ? to - from : 0;
-      for (int i = 0; i < count; i++) {
-        found[i] = first + from + i;
-      }
-      return count;
-    }
-    if (wanted < 0 || wanted > mask) {
-      return 0;
-    }
-    // Several codes are compared at once: a lane's top bit stays clear only if the lane is zero.
-    int lanes = LOAD_BITS / width;
-    long ones = BitPacking.mask(lanes * width) / mask;
-    long tops = ones << (width - 1);
-    long lows = tops - ones;
-    long pattern = ones * wanted;
-    int count = 0;
-    for (int row = from; row < to; row += lanes) {
-      long differences = BitPacking.bitsAt(bytes, HEADER_BYTES, row * width) ^ pattern;
-      long equal = ~(((differences & lows) + lows) | differences) & tops;
-      for (; equal != 0; equal &= equal - 1) {
-        int hit = row + Long.numberOfTrailingZeros(equal) / width;
-        if (hit < to) {
-          found[count++] = first + hit;
-        }
-      }
-    }
-    return count;
-  }
-
-  /**
    * Sets a bit for each row of {@code [from, to)} whose value is in {@code [low, high]}, and maybe
    * for other rows, by comparing packed numbers. The block has no NULLs.
    */
@@ -174,7 +132,13 @@ final class LongBlock {
     long most = Long.divideUnsigned(high - base, step);
     most = Long.compareUnsigned(most, mask) > 0 ? mask : most;
     if (high >= base && Long.compareUnsigned(least, most) <= 0) {
-      for (int row = from - from % Long.SIZE; row < to; row += Long.SIZE) {
+      int done = 0;
+      if (isWide(to - from, WideUnpacking.MAX_INT_BITS)) {
+        done = WideUnpacking.markInts(bytes, bitOf(0), width, (int) least, (int) most, marks, to);
+      } else if (isWide(to - from, WideUnpacking.MAX_LONG_BITS)) {
+        done = WideUnpacking.markLongs(bytes, bitOf(0), width, least, most, marks, to);
+      }
+      for (int row = Math.max(done, from - from % Long.SIZE); row < to; row += Long.SIZE) {
         marks[row / Long.SIZE] = markWord(row, Math.min(Long.SIZE, to - row), least, most);
       }
     }
@@ -205,26 +169,12 @@ final class LongBlock {
     return ~failing >>> (Long.SIZE - count);
   }
 
-  private static void unpack(
-      byte[] bytes,
-      int bit,
-      int width,
-      long mask,
-      long base,
-      long step,
-      long[] out,
-      int at,
-      int end) {
-    int next = bit;
-    int i = at;
-    for (int bulk = 2 * width <= LOAD_BITS ? end - 1 : i; i < bulk; i += 2, next += 2 * width) {
-      long two = BitPacking.bitsAt(bytes, HEADER_BYTES, next);
-      out[i] = base + step * (two & mask);
-      out[i + 1] = base + step * ((two >>> width) & mask);
-    }
-    for (; i < end; i++, next += width) {
-      out[i] = base + step * (BitPacking.bitsAt(bytes, HEADER_BYTES, next) & mask);
-    }
+  private boolean isWide(int count, int maxBits) {
+    return BitPacking.WIDE && width <= maxBits && count >= FEWEST_WIDE_ROWS;
+  }
+
+  private int bitOf(int row) {
+    return HEADER_BYTES * Byte.SIZE + row * width;
   }
 
   private long packed(int row) {

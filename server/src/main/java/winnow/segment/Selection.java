@@ -137,6 +137,13 @@ public final class Selection {
 
   /** Those of these offsets whose bits are set, counted from {@code base}. It changes the marks. */
   Selection marked(long[] marks, int base) {
+    long any = 0;
+    for (long word : marks) {
+      any |= word;
+    }
+    if (any == 0) {
+      return NONE;
+    }
     long[] own = new long[marks.length];
     for (int run = 0; bounds != null && run < bounds.length; run += 2) {
       for (int at = bounds[run] - base, end = bounds[run + 1] - base;
