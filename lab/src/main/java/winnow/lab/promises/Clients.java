@@ -53,7 +53,7 @@ final class Clients implements AutoCloseable {
     this.table = table;
     stations = Math.min(MAX_STATIONS, endpoints.size());
     restMillis = Runtime.getRuntime().availableProcessors() < 8 ? 200 : 40;
-    writer = new Writer(history, table);
+    writer = new Writer(history, table, endpoints.password().isEmpty());
     double feeds = FEEDS_PER_STATION * Math.min(stations, liveNodes);
     int meanRows = (int) (rate / feeds * restMillis / 1000);
     for (int station = 0; station < stations; station++) {
@@ -82,7 +82,7 @@ final class Clients implements AutoCloseable {
     Write write = writer.next(random, meanRows);
     long sent = System.nanoTime();
     writer.send(reader.connection(), reader.node(), write);
-    if (write.form().stores() && random.nextInt(4) == 0) {
+    if (write.form().stores() && write.form() != Write.Form.HTTP && random.nextInt(4) == 0) {
       int key = write.keys()[random.nextInt(write.keys().length)];
       reader.ask(new Query.LookUp(key), false, 0, -1, write.id());
       lastServed.accumulateAndGet(sent, Math::max);

@@ -212,7 +212,7 @@ public final class Promises implements Callable<Integer> {
           client.retrying(
               connection -> {
                 Write last = history.newWrite(Write.Form.COPY, new int[1]);
-                new Writer(history, table).send(connection, client.node(), last);
+                new Writer(history, table, false).send(connection, client.node(), last);
                 return new Reader(history, table, connection, client.node()).watermark();
               });
       Stored stored = new Stored(history.writes, findings);

@@ -3,6 +3,8 @@ package winnow.lab.promises;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,7 +72,7 @@ record Reader(History history, String table, Connection connection, int node) {
     long sent = System.nanoTime();
     List<String> rows;
     try {
-      rows = copy ? copyOut(query.sql(table)) : Sql.rows(connection, query.sql(table));
+      rows = copy ? copyOut(query.sql(table)) : select(query);
     } catch (SQLException failure) {
       history.reads.add(
           new Read(
@@ -105,6 +107,21 @@ record Reader(History history, String table, Connection connection, int node) {
         new Read(
             query, node, sent, ended, "", watermark, fixed, ownWrite, sample, Query.digest(rows)));
     return watermark;
+  }
+
+  /** Half of all look-ups have their key as parameters, which the server plans in another way. */
+  private List<String> select(Query query) throws SQLException {
+    if (!(query instanceof Query.LookUp(int key)) || key % 2 == 0) {
+      return Sql.rows(connection, query.sql(table));
+    }
+    try (PreparedStatement lookUp =
+        connection.prepareStatement(View.WINNERS.select(table) + " WHERE venue = ? AND id = ?")) {
+      lookUp.setString(1, Write.venue(key));
+      lookUp.setLong(2, key / Write.VENUES);
+      try (ResultSet result = lookUp.executeQuery()) {
+        return Sql.rows(result);
+      }
+    }
   }
 
   private List<String> copyOut(String sql) throws SQLException {

@@ -83,7 +83,7 @@ final class Safety {
         findings.broke(Promise.ACKNOWLEDGED_ROWS_SURVIVE, story);
       } else if (most > sent[id]) {
         findings.broke(Promise.NO_INVENTED_ROWS, story);
-      } else if (least < most) {
+      } else if (least < most && write.form() != Write.Form.BULK) {
         findings.broke(Promise.STATEMENTS_ARE_ATOMIC, story);
       }
     }
@@ -98,7 +98,8 @@ final class Safety {
               ? watermarks.length
               : Arrays.binarySearch(watermarks, firstSeq[write] + 1);
       int next = found < 0 ? -found - 1 : found;
-      if (next < watermarks.length && watermarks[next] <= lastSeq[write]) {
+      boolean small = history.writes.get(write).form() != Write.Form.BULK;
+      if (small && next < watermarks.length && watermarks[next] <= lastSeq[write]) {
         findings.broke(
             Promise.STATEMENTS_ARE_ATOMIC,
             "watermark " + watermarks[next] + " cuts through write " + write);

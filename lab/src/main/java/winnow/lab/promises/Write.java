@@ -23,6 +23,12 @@ record Write(int id, Form form, int[] keys) {
     INSERT,
     /** Two INSERTs and COMMIT. */
     TRANSACTION,
+    /** A prepared INSERT for each row, and COMMIT. */
+    BATCH,
+    /** CSV posted to the same node's HTTP port. */
+    HTTP,
+    /** A COPY too large to become readable all at once. */
+    BULK,
     /** Must store nothing. */
     ROLLBACK,
     /** A COPY that ends in a bad row, and must store nothing. */

@@ -1,12 +1,25 @@
 package winnow.lab.promises;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URL;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Types;
+import java.util.List;
 import java.util.Queue;
 import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import winnow.lab.cluster.Sql;
 import winnow.lab.promises.History.Attempt;
 import winnow.lab.promises.Write.Form;
@@ -20,12 +33,21 @@ final class Writer {
   /** About 1 MB, within which a statement becomes readable all at once. */
   private static final int MAX_ROWS = 20_000;
 
+  private static final int BULK_ROWS = 500_000;
+  private static final long BULK_EVERY_NANOS = 100_000_000_000L;
+  private static final int HTTP_OK = 200;
+  private static final Pattern ERROR_CODE = Pattern.compile("\"code\":\"(\\w+)\"");
+
   private final History history;
+  private final boolean plainHttp;
+  private final AtomicLong nextBulkNanos = new AtomicLong(System.nanoTime() + BULK_EVERY_NANOS / 2);
   private final String table;
   private final AtomicInteger keys = new AtomicInteger();
   private final Queue<Write> toResend = new ConcurrentLinkedQueue<>();
 
-  Writer(History history, String table) {
+  /** {@code plainHttp} says that the nodes take HTTP without TLS or a password. */
+  Writer(History history, String table, boolean plainHttp) {
+    this.plainHttp = plainHttp;
     this.history = history;
     this.table = table;
   }
@@ -47,10 +69,18 @@ final class Writer {
           case 1 -> Form.MALFORMED;
           case 2, 3, 4 -> Form.TRANSACTION;
           case 5, 6, 7, 8, 9, 10 -> Form.INSERT;
+          case 11, 12 -> Form.BATCH;
+          case 13, 14 -> plainHttp ? Form.HTTP : Form.COPY;
           default -> Form.COPY;
         };
     int rows = 1 + (int) (random.nextExponential() * meanRows);
-    int[] chosen = new int[Math.min(rows, form == Form.COPY ? MAX_ROWS : MAX_INSERT_ROWS)];
+    rows = Math.min(rows, form == Form.COPY ? MAX_ROWS : MAX_INSERT_ROWS);
+    long due = nextBulkNanos.get();
+    if (System.nanoTime() > due && nextBulkNanos.compareAndSet(due, due + BULK_EVERY_NANOS)) {
+      form = Form.BULK;
+      rows = BULK_ROWS;
+    }
+    int[] chosen = new int[rows];
     for (int line = 0; line < chosen.length; line++) {
       chosen[line] =
           switch (random.nextInt(20)) {
@@ -77,7 +107,9 @@ final class Writer {
       if (write.form() != Form.MALFORMED || !INVALID_TEXT.equals(failure.getSQLState())) {
         history.attempts.add(
             new Attempt(write.id(), node, sent, System.nanoTime(), Clients.error(failure)));
-        toResend.add(write);
+        if (write.form() != Form.BULK) {
+          toResend.add(write);
+        }
         throw failure;
       }
     }
@@ -86,7 +118,9 @@ final class Writer {
   private void execute(Connection connection, Write write) throws SQLException {
     int rows = write.keys().length;
     switch (write.form()) {
-      case COPY -> Sql.copy(connection, table, csv(write));
+      case COPY, BULK -> Sql.copy(connection, table, csv(write));
+      case BATCH -> batch(connection, write);
+      case HTTP -> post(Sql.rows(connection, "SELECT http FROM sys.nodes WHERE self"), write);
       case MALFORMED -> Sql.copy(connection, table, csv(write) + "V0,1,1,1,,much\n");
       case INSERT -> insert(connection, write, 0, rows);
       case TRANSACTION, ROLLBACK -> {
@@ -95,6 +129,52 @@ final class Writer {
         insert(connection, write, rows / 2, rows);
         Sql.execute(connection, write.form() == Form.ROLLBACK ? "ROLLBACK" : "COMMIT");
       }
+    }
+  }
+
+  private void batch(Connection connection, Write write) throws SQLException {
+    Sql.execute(connection, "BEGIN");
+    try (PreparedStatement insert =
+        connection.prepareStatement("INSERT INTO " + table + " VALUES (?, ?, ?, ?, ?, ?)")) {
+      for (int line = 0; line < write.keys().length; line++) {
+        String[] values = write.row(line).split("\\|");
+        for (int i = 0; i < values.length; i++) {
+          insert.setObject(i + 1, values[i].isEmpty() ? null : values[i], Types.OTHER);
+        }
+        insert.addBatch();
+      }
+      insert.executeBatch();
+    }
+    Sql.execute(connection, "COMMIT");
+  }
+
+  private void post(List<String> address, Write write) throws SQLException {
+    if (address.isEmpty()) {
+      throw new SQLException("this node is no longer a member", "08001");
+    }
+    try {
+      URL url =
+          URI.create("http://" + address.getFirst() + "/tables/" + table + "/rows?header=false")
+              .toURL();
+      HttpURLConnection request = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
+      byte[] body = csv(write).getBytes(StandardCharsets.UTF_8);
+      request.setRequestProperty("Content-Type", "text/csv");
+      request.setConnectTimeout(Clients.TIMEOUT_SECONDS * 1000);
+      request.setReadTimeout(Clients.TIMEOUT_SECONDS * 1000);
+      request.setDoOutput(true);
+      // Streaming also stops the JDK from silently posting a second time.
+      request.setFixedLengthStreamingMode(body.length);
+      request.getOutputStream().write(body);
+      boolean stored = request.getResponseCode() == HTTP_OK;
+      try (InputStream answer = stored ? request.getInputStream() : request.getErrorStream()) {
+        String text = new String(answer.readAllBytes(), StandardCharsets.UTF_8);
+        Matcher code = ERROR_CODE.matcher(text);
+        if (!stored) {
+          throw new SQLException(text, code.find() ? code.group(1) : "none");
+        }
+      }
+    } catch (IOException failure) {
+      throw new SQLException("HTTP failed", "08006", failure);
     }
   }
 
