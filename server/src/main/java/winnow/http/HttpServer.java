@@ -149,6 +149,7 @@ public final class HttpServer implements Door.Protocol {
       BiConsumer<Session, List<Notice>> work) {
     List<Notice> notices = new ArrayList<>();
     try (Session session = node.open(login, settings, notices::add)) {
+      pipe.weighBy(session::queryBytes);
       ChannelFutureListener cancel = closed -> session.cancel();
       pipe.channel().closeFuture().addListener(cancel);
       try {

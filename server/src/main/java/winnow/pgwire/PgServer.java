@@ -61,6 +61,7 @@ public final class PgServer implements Door.Protocol {
       keyData.putInt(key.secret());
       out.end();
       pipe.channel().closeFuture().addListener(closed -> session.cancel());
+      pipe.weighBy(session::queryBytes);
       new Conversation(session, pipe, in, out).run();
     } finally {
       keys.remove(key);

@@ -9,6 +9,9 @@ import winnow.row.Field;
 
 /** A statement with its arguments, and how far its rows have been read. A cursor is one too. */
 public final class Portal implements AutoCloseable {
+  /** A query holds one page of rows, and its pages grow to this size as it is read. */
+  private static final long MAX_PAGE_BYTES = 2 << 20;
+
   private final Session session;
   private final @Nullable List<Field> fields;
   private final boolean[] formats;
@@ -17,6 +20,8 @@ public final class Portal implements AutoCloseable {
   private @Nullable Batches batches;
   private @Nullable Batch current;
   private int offset;
+  private long pulledBytes;
+  private long heldBytes;
   private long readInStep = -1;
 
   Portal(Session session, @Nullable List<Field> fields, boolean[] formats, Supplier<Result> start) {
@@ -72,9 +77,17 @@ public final class Portal implements AutoCloseable {
       offset = 0;
       if (current == null) {
         close();
+      } else {
+        pulledBytes += current.sizeBytes();
+        weigh(Math.max(current.sizeBytes(), Math.min(MAX_PAGE_BYTES, 2 * pulledBytes)));
       }
     }
     return null;
+  }
+
+  private void weigh(long bytes) {
+    session.addQueryBytes(bytes - heldBytes);
+    heldBytes = bytes;
   }
 
   boolean wasReadInThisStep() {
@@ -96,6 +109,7 @@ public final class Portal implements AutoCloseable {
     Batches open = batches;
     batches = null;
     current = null;
+    weigh(0);
     if (open != null) {
       open.close();
     }

@@ -48,6 +48,7 @@ public final class Session implements AutoCloseable {
   private final Cancellation cancellation;
   private final Transaction transaction;
   private long steps;
+  private long queryBytes;
   private @Nullable Catalog roleCatalog;
   private Roles.@Nullable Role role;
 
@@ -192,6 +193,11 @@ public final class Session implements AutoCloseable {
     return status() == Status.IDLE ? 0 : variables.idleMillis();
   }
 
+  /** About how much heap the unfinished queries hold. */
+  public long queryBytes() {
+    return queryBytes;
+  }
+
   public Status status() {
     return transaction.status();
   }
@@ -217,6 +223,10 @@ public final class Session implements AutoCloseable {
 
   long id() {
     return id;
+  }
+
+  void addQueryBytes(long bytes) {
+    queryBytes += bytes;
   }
 
   long step() {

@@ -52,6 +52,7 @@ public final class Door implements AutoCloseable {
   private final long loginMillis;
   private final long stallMillis;
   private final long inputBudget;
+  private final PausedReaders pausedReaders;
   private final AtomicLong inputBytes = new AtomicLong();
   private final SequencedSet<Channel> strangers = new LinkedHashSet<>();
   private final Set<Channel> admitted = new HashSet<>();
@@ -80,6 +81,8 @@ public final class Door implements AutoCloseable {
     loginMillis = host.settings().getLong("client.login_millis", 20_000);
     stallMillis = host.settings().getLong("client.stall_millis", 600_000);
     inputBudget = host.memoryBytes() / 50;
+    pausedReaders =
+        new PausedReaders(host.settings().getLong("client.unread_bytes", host.memoryBytes() / 5));
     threads =
         new MultiThreadIoEventLoopGroup(
             ioThreads, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
@@ -170,6 +173,10 @@ public final class Door implements AutoCloseable {
 
   private synchronized int connections() {
     return admitted.size();
+  }
+
+  PausedReaders pausedReaders() {
+    return pausedReaders;
   }
 
   long stallMillis() {

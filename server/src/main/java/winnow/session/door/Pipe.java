@@ -12,7 +12,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +34,11 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
 
   private static final Logger LOG = LoggerFactory.getLogger(Pipe.class);
   private static final int READ_AHEAD_BYTES = 512 << 10;
+  private static final int UNWEIGHED_BYTES = 16 << 10;
+
+  /** Beside a write in flight, the buffer for the next one may be twice as large. */
+  private static final long HELD_PER_WRITTEN_BYTE = 3;
+
   private static final int BYTES_PER_MESSAGE = 256;
 
   private final Door door;
@@ -41,7 +48,9 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
   private final AtomicInteger queuedBytes = new AtomicInteger();
   private volatile boolean ended;
   private volatile boolean abandoned;
+  private LongSupplier queryBytes = () -> 0;
   private int takenBytes;
+  private int lastCopyBytes;
   private @Nullable ChannelFuture lastWrite;
 
   Pipe(Door door, Channel channel, Consumer<Pipe> conversation) {
@@ -72,25 +81,41 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
     return !arrived.isEmpty();
   }
 
+  /** Says how to learn how much the connection's unfinished queries hold. */
+  public void weighBy(LongSupplier heldBytes) {
+    queryBytes = heldBytes;
+  }
+
   /** The next thing that arrived, which the caller releases. An interrupt cancels the wait. */
   public Object take(long limitMillis) {
     count(-takenBytes);
     takenBytes = 0;
-    long since = 0;
-    while (true) {
-      boolean endedBefore = ended;
-      Object message = arrived.poll();
-      if (!channel.config().isAutoRead() && (message == null || queuedBytes.get() < room() / 2)) {
-        channel.config().setAutoRead(true);
-      }
-      if (message != null) {
-        takenBytes = size(message);
-        return message;
-      }
-      if (endedBefore) {
-        throw closed();
-      }
-      since = pause(since, limitMillis);
+    if (arrived.isEmpty()) {
+      await(this::hasNews, limitMillis, queryBytes.getAsLong());
+    }
+    Object message = arrived.poll();
+    if (message == null) {
+      throw closed();
+    }
+    if (queuedBytes.get() < room() / 2) {
+      resumeReading();
+    }
+    takenBytes = size(message);
+    return message;
+  }
+
+  /** If there is none, it also sees to it that more is read. */
+  private boolean hasNews() {
+    if (ended || !arrived.isEmpty()) {
+      return true;
+    }
+    resumeReading();
+    return false;
+  }
+
+  private void resumeReading() {
+    if (!channel.config().isAutoRead()) {
+      channel.config().setAutoRead(true);
     }
   }
 
@@ -99,9 +124,10 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
     ChannelFuture write = lastWrite;
     if (write != null && !write.isDone()) {
       write.addListener(done -> LockSupport.unpark(thread));
-      for (long since = 0; !write.isDone(); ) {
-        since = pause(since, stallMillis());
-      }
+      await(
+          write::isDone,
+          stallMillis(),
+          HELD_PER_WRITTEN_BYTE * lastCopyBytes + queryBytes.getAsLong());
     }
     if (write != null && !write.isSuccess()) {
       throw closed();
@@ -114,27 +140,41 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
   }
 
   public ByteBuf copy(byte[] bytes, int length) {
+    lastCopyBytes = length;
     return channel.alloc().ioBuffer(length).writeBytes(bytes, 0, length);
   }
 
-  /** Parks once, and returns when the wait began; {@code since} is 0 the first time. */
-  private long pause(long since, long limitMillis) {
-    if (Thread.interrupted()) {
-      throw new WinnowException(SqlState.CANCELED, "canceling statement");
+  private void await(BooleanSupplier done, long limitMillis, long heldBytes) {
+    boolean weighed = heldBytes > UNWEIGHED_BYTES;
+    if (weighed) {
+      door.pausedReaders().add(this, heldBytes);
     }
-    if (limitMillis == FOREVER) {
-      LockSupport.park();
-      return 0;
+    try {
+      long limitNanos = TimeUnit.MILLISECONDS.toNanos(limitMillis);
+      long start = limitMillis == FOREVER ? 0 : System.nanoTime();
+      while (!done.getAsBoolean()) {
+        if (Thread.interrupted()) {
+          throw new WinnowException(SqlState.CANCELED, "canceling statement");
+        }
+        if (limitMillis == FOREVER) {
+          LockSupport.park();
+        } else if (System.nanoTime() - start < limitNanos) {
+          LockSupport.parkNanos(limitNanos - (System.nanoTime() - start));
+        } else {
+          channel.close();
+          throw closed();
+        }
+      }
+    } finally {
+      if (weighed) {
+        door.pausedReaders().remove(this);
+      }
     }
-    long now = System.nanoTime();
-    long start = since == 0 ? now : since;
-    long left = TimeUnit.MILLISECONDS.toNanos(limitMillis) - (now - start);
-    if (left <= 0) {
-      channel.close();
-      throw closed();
-    }
-    LockSupport.parkNanos(left);
-    return start;
+  }
+
+  void evict() {
+    LOG.warn("Too many answers are unread, so {} loses its connection", channel.remoteAddress());
+    channel.close();
   }
 
   private static WinnowException closed() {
