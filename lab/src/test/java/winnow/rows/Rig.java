@@ -46,11 +46,18 @@ import winnow.store.LocalStore;
  */
 final class Rig {
   private static final int LOSER_EVERY = 7;
+  private static final int FEEDS = 3;
 
   private record Services(LocalStore store, Ingest ingest, Repair repair) {}
 
   /** Its rows have the ids from {@code firstId} on. */
-  record Write(SimNode node, SimHost process, long firstId, int rows, CompletableFuture<Long> ack) {
+  record Write(
+      SimNode node,
+      SimHost process,
+      int feed,
+      long firstId,
+      int rows,
+      CompletableFuture<Long> ack) {
     boolean acknowledged() {
       return ack.isDone() && !ack.isCompletedExceptionally();
     }
@@ -109,8 +116,9 @@ final class Rig {
     while (columns.size() < table.fields().size()) {
       columns.add(columns.getFirst());
     }
-    var ack = services.get(node.host()).ingest.write(1, table, new Batch(rows, columns));
-    writes.add(new Write(node, node.host(), nextId, rows, ack));
+    int feed = writes.size() % FEEDS;
+    var ack = services.get(node.host()).ingest.write(feed, table, new Batch(rows, columns));
+    writes.add(new Write(node, node.host(), feed, nextId, rows, ack));
     nextId += rows;
     return ack;
   }
@@ -152,7 +160,7 @@ final class Rig {
       agreed.forEach((id, seq) -> assertThat(seqById.put(id, seq)).as("stored twice").isNull());
     }
     assertThat(seqById).hasSize((int) state().order().numbered());
-    Map<SimHost, Long> lastSeqByFeed = new HashMap<>();
+    Map<List<Object>, Long> lastSeqByFeed = new HashMap<>();
     for (Write write : writes) {
       Long first = seqById.get(write.firstId);
       for (int i = 1; i < write.rows; i++) {
@@ -161,8 +169,9 @@ final class Rig {
       if (write.acknowledged()) {
         assertThat(first).as("an acknowledged row").isNotNull();
         assertThat(write.ack.join()).isGreaterThanOrEqualTo(first + write.rows);
-        assertThat(first).isGreaterThan(lastSeqByFeed.getOrDefault(write.process, -1L));
-        lastSeqByFeed.put(write.process, first);
+        List<Object> feed = List.of(write.process, write.feed);
+        assertThat(first).isGreaterThan(lastSeqByFeed.getOrDefault(feed, -1L));
+        lastSeqByFeed.put(feed, first);
       } else if (write.ack.isDone()) {
         SqlState refusal = WinnowException.of(write.ack.exceptionNow()).state();
         assertThat(first == null || refusal.equals(SqlState.OUTCOME_UNKNOWN)).isTrue();

@@ -10,13 +10,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which statement goes next, and when. What is admitted but not yet numbered is held to
- * about what was numbered in the last quarter second. So under overload the queue forms here, where
+ * about what was numbered in the last half second. So under overload the queue forms here, where
  * feeds share by start-time fair queuing, and not in the logs, where a light feed would wait behind
  * a heavy one.
  */
 final class Admission {
-  private static final long PERIOD_MILLIS = 250;
-  private static final long LEAST_WINDOW = 4 << 20;
+  private static final long PERIOD_MILLIS = 500;
+  private static final long LEAST_WINDOW = 12 << 20;
 
   private record Waiting(long start, long arrival, Statement statement) {}
 
@@ -42,7 +42,8 @@ final class Admission {
     return waitingCost;
   }
 
-  void offer(long feed, Statement statement) {
+  void offer(Statement statement) {
+    long feed = statement.feed();
     if (queue.isEmpty() && hasRoom()) {
       // What a feed sent while nobody had to wait is not held against it.
       virtualTime = latestFinish;

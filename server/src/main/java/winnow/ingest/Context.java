@@ -13,4 +13,5 @@ record Context(
     Reports reports,
     Limits limits,
     Admission admission,
-    HolderChoice holders) {}
+    HolderChoice holders,
+    Waits waits) {}

@@ -1,9 +1,13 @@
 package winnow.ingest;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import org.slf4j.Logger;
@@ -23,7 +27,7 @@ final class OpenExtent implements Replication.Listener {
   private static final int APPEND_BYTES = 1 << 20;
   private static final long RETRY_MILLIS = 100;
 
-  private record Placed(Piece piece, int endRow) {}
+  private record Placed(Piece piece, int endRow, long sentMillis) {}
 
   private final Context context;
   private final long table;
@@ -101,12 +105,14 @@ final class OpenExtent implements Replication.Listener {
     return !closing && (rows == 0 || (piece.columns() == columns && fullness() < 1));
   }
 
-  /** Sends pieces from the head of the queue for as long as it takes them. */
-  void send(Deque<Piece> queue) {
+  /** Sends pieces from the head of the queue until it is full, or one has rows of a barred feed. */
+  void send(Deque<Piece> queue, Set<Long> barred) {
     List<byte[]> blocks = new ArrayList<>();
     long appendStart = bytes;
-    while (!queue.isEmpty() && takes(queue.getFirst())) {
+    while (!queue.isEmpty() && takes(queue.getFirst()) && !queue.getFirst().isFromAny(barred)) {
       Piece piece = queue.removeFirst();
+      long waited = context.host().nowMillis() - piece.statements().getFirst().arrivalMillis();
+      context.waits().queued().record(waited, MILLISECONDS);
       if (rows == 0) {
         firstRowMillis = context.host().nowMillis();
         columns = piece.columns();
@@ -123,7 +129,7 @@ final class OpenExtent implements Replication.Listener {
           appendStart = bytes;
         }
       }
-      unnumbered.add(new Placed(piece, rows));
+      unnumbered.add(new Placed(piece, rows, context.host().nowMillis()));
     }
     if (!blocks.isEmpty()) {
       replication.send(new Append(table, id, blocks), rows);
@@ -151,6 +157,13 @@ final class OpenExtent implements Replication.Listener {
       ended = true;
       replication.stop();
     }
+  }
+
+  /** The feeds that have unnumbered rows here. */
+  Set<Long> feeds() {
+    Set<Long> feeds = new HashSet<>();
+    unnumbered.forEach(placed -> placed.piece.statements().forEach(one -> feeds.add(one.feed())));
+    return feeds;
   }
 
   /** Takes back the pieces that are not numbered, in order. */
@@ -214,6 +227,10 @@ final class OpenExtent implements Replication.Listener {
     }
     while (!unnumbered.isEmpty() && unnumbered.getFirst().endRow <= length) {
       Placed placed = unnumbered.removeFirst();
+      context
+          .waits()
+          .numbered()
+          .record(context.host().nowMillis() - placed.sentMillis, MILLISECONDS);
       int end = placed.endRow - placed.piece.rows();
       for (Statement statement : placed.piece.statements()) {
         end += statement.rows();

@@ -3,6 +3,7 @@ package winnow.ingest;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import winnow.row.Batch;
 import winnow.row.BytesColumn;
 import winnow.row.Column;
@@ -38,6 +39,10 @@ record Piece(List<Statement> statements, List<byte[]> blocks, int rows) {
       rows += next.rows();
     }
     return new Piece(statements, LogBlock.encode(join(batches, rows)), rows);
+  }
+
+  boolean isFromAny(Set<Long> feeds) {
+    return !feeds.isEmpty() && statements.stream().anyMatch(one -> feeds.contains(one.feed()));
   }
 
   int columns() {

@@ -1,5 +1,7 @@
 package winnow.ingest;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -24,10 +26,12 @@ final class Replication {
   private static final class Sent {
     final Append append;
     final int endRow;
+    final long sentMillis;
     boolean storedSomewhere;
     long firstStoredMillis;
 
-    Sent(Append append, int endRow) {
+    Sent(Append append, int endRow, long sentMillis) {
+      this.sentMillis = sentMillis;
       this.append = append;
       this.endRow = endRow;
     }
@@ -64,7 +68,7 @@ final class Replication {
   }
 
   void send(Append append, int endRow) {
-    Sent sent = new Sent(append, endRow);
+    Sent sent = new Sent(append, endRow, now());
     pending.add(sent);
     links.forEach(link -> call(link, sent));
   }
@@ -148,7 +152,9 @@ final class Replication {
     }
     int before = pending.size();
     while (!pending.isEmpty() && pending.getFirst().endRow <= everywhere) {
-      context.holders().noteLag(now() - pending.removeFirst().firstStoredMillis);
+      Sent stored = pending.removeFirst();
+      context.holders().noteLag(now() - stored.firstStoredMillis);
+      context.waits().durable().record(now() - stored.sentMillis, MILLISECONDS);
     }
     if (pending.size() < before) {
       listener.durable(everywhere);

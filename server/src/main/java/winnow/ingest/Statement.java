@@ -15,6 +15,8 @@ import winnow.store.LogBlock;
  * @param small the rows, or null if they are in {@code blocks}
  */
 record Statement(
+    long feed,
+    long arrivalMillis,
     long table,
     int rows,
     int columns,
@@ -26,10 +28,12 @@ record Statement(
   private static final int STATEMENT_COST = 256;
   private static final int BIG_COST = LogBlock.TARGET_BYTES / 4;
 
-  static Statement of(Table table, Batch batch) {
+  static Statement of(long feed, Table table, Batch batch, long nowMillis) {
     long cost = STATEMENT_COST + Math.max(batch.sizeBytes(), (long) LEAST_ROW_COST * batch.rows());
     boolean big = cost >= BIG_COST;
     return new Statement(
+        feed,
+        nowMillis,
         table.id(),
         batch.rows(),
         batch.columns().size(),

@@ -2,8 +2,10 @@ package winnow.ingest;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import winnow.host.Callbacks;
 import winnow.ledger.ExtentCommand;
@@ -12,8 +14,9 @@ import winnow.row.SqlState;
 import winnow.row.WinnowException;
 
 /**
- * This node's admitted writes to one table. They go to one extent at a time, and the next gets
- * nothing until the last has numbered or given back all it had. That keeps them in order.
+ * This node's admitted writes to one table. They go to the current extent, while the previous one
+ * may still be draining. A feed never has unnumbered rows in both, which keeps its writes in order
+ * whichever of the two is numbered first or fails.
  */
 final class TableWriter {
   private static final long RETRY_MILLIS = 50;
@@ -25,6 +28,7 @@ final class TableWriter {
   private final long table;
   private final Deque<Statement> gathered = new ArrayDeque<>();
   private final Deque<Piece> unsent = new ArrayDeque<>();
+  private @Nullable OpenExtent previous;
   private @Nullable OpenExtent current;
   private @Nullable OpenExtent next;
   private boolean opening;
@@ -48,14 +52,12 @@ final class TableWriter {
 
   /** Whether it has nothing left to look after. */
   boolean isDone() {
-    return !isBusy() && !opening && current == null && next == null;
+    return !isBusy() && !opening && extents().isEmpty();
   }
 
   /** Whether this open extent of the table is, or may turn out to be, in use here. */
   boolean claims(long extent) {
-    return opening
-        || (current != null && current.id() == extent)
-        || (next != null && next.id() == extent);
+    return opening || extents().stream().anyMatch(open -> open.id() == extent);
   }
 
   void add(Statement statement) {
@@ -72,23 +74,17 @@ final class TableWriter {
       giveUp(dropped, dropped);
       return;
     }
-    if (next != null) {
-      next.follow(state, this::acknowledged);
-    }
-    if (current != null) {
-      current.follow(state, this::acknowledged);
-      if (current.hasEnded()) {
-        current.withdraw().reversed().forEach(piece -> unsent.addFirst(piece.copy()));
-        current = null;
+    for (OpenExtent extent : extents()) {
+      extent.follow(state, this::acknowledged);
+      if (extent.hasEnded()) {
+        extent.withdraw().reversed().forEach(piece -> unsent.addFirst(piece.copy()));
       }
     }
   }
 
   /** Looks for holders that lag, and for writes that have waited too long. */
   void check() {
-    if (current != null) {
-      current.check();
-    }
+    extents().forEach(OpenExtent::check);
     if (isBusy() && now() - progressMillis > context.limits().timeoutMillis()) {
       String cause = obstacle.isEmpty() ? "the ledger is not numbering rows" : obstacle;
       giveUp(
@@ -114,9 +110,9 @@ final class TableWriter {
     if (current != null && !current.isClosing()) {
       seal(current);
       if (!unsent.isEmpty()) {
-        current.send(unsent);
+        current.send(unsent, previous == null ? Set.of() : previous.feeds());
       }
-      if (!unsent.isEmpty() && current.isIdle()) {
+      if (!unsent.isEmpty() && isSpent(current) && canLeave(current)) {
         pump();
         return;
       }
@@ -129,8 +125,16 @@ final class TableWriter {
   }
 
   private void chooseExtent() {
-    if (current != null && current.isIdle() && isSpent(current)) {
-      current.close();
+    if (previous != null && previous.isIdle()) {
+      previous.close();
+      previous = null;
+    }
+    if (current != null && isSpent(current) && canLeave(current)) {
+      if (current.isIdle()) {
+        current.close();
+      } else {
+        previous = current;
+      }
       current = null;
     }
     if (next != null && (next.isClosing() || !isFit(next, current))) {
@@ -141,6 +145,20 @@ final class TableWriter {
       current = next;
       next = null;
     }
+  }
+
+  private boolean canLeave(OpenExtent extent) {
+    return extent.isIdle() || previous == null;
+  }
+
+  private List<OpenExtent> extents() {
+    List<OpenExtent> extents = new ArrayList<>(3);
+    for (OpenExtent extent : Arrays.asList(previous, current, next)) {
+      if (extent != null) {
+        extents.add(extent);
+      }
+    }
+    return extents;
   }
 
   private boolean isSpent(OpenExtent extent) {
@@ -225,13 +243,11 @@ final class TableWriter {
 
   private void giveUp(WinnowException ifSent, WinnowException ifNotSent) {
     List<Statement> sent = new ArrayList<>();
-    if (current != null) {
-      current.withdraw().forEach(piece -> sent.addAll(piece.statements()));
-      current.close();
+    for (OpenExtent extent : extents()) {
+      extent.withdraw().forEach(piece -> sent.addAll(piece.statements()));
+      extent.close();
     }
-    if (next != null) {
-      next.close();
-    }
+    previous = null;
     current = null;
     next = null;
     List<Statement> kept = new ArrayList<>();

@@ -58,7 +58,8 @@ public final class Writer implements Ingest {
                 reports,
                 limits,
                 admission,
-                new HolderChoice(host, ledger, limits.slowMillis())));
+                new HolderChoice(host, ledger, limits.slowMillis()),
+                Waits.of(host.meters())));
     ledger.subscribe(loop, writer::follow);
     loop.every(SWEEP_MILLIS, writer::sweep);
     return writer;
@@ -75,9 +76,9 @@ public final class Writer implements Ingest {
               SqlState.LIMIT_EXCEEDED, "a write may hold " + MAX_WRITE_BYTES + " bytes at most"));
     }
     requireShape(table, rows);
-    Statement statement = Statement.of(table, rows);
+    Statement statement = Statement.of(feed, table, rows, context.host().nowMillis());
     rowsOffered.increment(rows.rows());
-    context.loop().execute(() -> offer(feed, statement));
+    context.loop().execute(() -> offer(statement));
     return statement.acknowledgement();
   }
 
@@ -97,7 +98,7 @@ public final class Writer implements Ingest {
     }
   }
 
-  private void offer(long feed, Statement statement) {
+  private void offer(Statement statement) {
     if (context.admission().waitingCost() > maxWaitingCost) {
       statement
           .acknowledgement()
@@ -106,7 +107,7 @@ public final class Writer implements Ingest {
                   SqlState.UNAVAILABLE, "too many rows are waiting on this node", "Try again."));
       return;
     }
-    context.admission().offer(feed, statement);
+    context.admission().offer(statement);
     // Behind the statements that have already arrived, so that they travel together.
     if (!pumping) {
       pumping = true;

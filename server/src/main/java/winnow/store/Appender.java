@@ -12,7 +12,8 @@ import winnow.row.WinnowException;
 
 /** Answers {@link Append}s for some of the logs, with one fsync for all that have queued up. */
 final class Appender {
-  private static final int MAX_LOOPS = 8;
+  private static final int MAX_LOOPS = 31;
+  private static final long HEAP_PER_LOOP = 32 << 20;
 
   private record Unsynced(SharedFile.Lease lease, List<CompletableFuture<Append.Stored>> answers) {}
 
@@ -29,7 +30,8 @@ final class Appender {
 
   /** Several run side by side, so that the fsyncs of different logs overlap. */
   static void start(Host host, Shelf shelf, DiskHealth health) {
-    Appender[] appenders = new Appender[Math.clamp(2L * host.cores(), 2, MAX_LOOPS)];
+    long affordable = Math.min(4L * host.cores(), host.memoryBytes() / HEAP_PER_LOOP);
+    Appender[] appenders = new Appender[Math.clamp(affordable, 2, MAX_LOOPS)];
     for (int i = 0; i < appenders.length; i++) {
       appenders[i] = new Appender(host.loop("log-" + i), shelf, health);
     }

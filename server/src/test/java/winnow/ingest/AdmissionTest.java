@@ -15,8 +15,8 @@ class AdmissionTest {
 
   @Test
   void nothingIsAdmittedWhileTheWindowIsFull() {
-    admission.offer(HEAVY, statement(1, 1500));
-    admission.offer(HEAVY, statement(2, 10));
+    admission.offer(statement(HEAVY, 1, 1500));
+    admission.offer(statement(HEAVY, 2, 10));
     Statement first = admission.poll(0);
     assertThat(admission.poll(0)).isNull();
     admission.release(first, true);
@@ -26,11 +26,11 @@ class AdmissionTest {
   @Test
   void aLightFeedPassesTheBacklogOfAHeavyOneAndEachKeepsItsOrder() {
     for (int i = 1; i <= 4; i++) {
-      admission.offer(HEAVY, statement(i, 1000));
+      admission.offer(statement(HEAVY, i, 1000));
     }
     Statement first = admission.poll(0);
-    admission.offer(LIGHT, statement(11, 100));
-    admission.offer(LIGHT, statement(12, 100));
+    admission.offer(statement(LIGHT, 11, 100));
+    admission.offer(statement(LIGHT, 12, 100));
     admission.release(first, true);
     List<Integer> order = new ArrayList<>();
     for (Statement next = admission.poll(0); next != null; next = admission.poll(0)) {
@@ -40,7 +40,7 @@ class AdmissionTest {
     assertThat(order).containsExactly(11, 12, 2, 3, 4);
   }
 
-  private static Statement statement(int label, long cost) {
-    return new Statement(1, label, 1, cost, null, List.of(), new CompletableFuture<>());
+  private static Statement statement(long feed, int label, long cost) {
+    return new Statement(feed, 0, 1, label, 1, cost, null, List.of(), new CompletableFuture<>());
   }
 }
