@@ -12,9 +12,17 @@ import winnow.read.Reads;
 /** A node's part in spreading large joins, aggregates and windows over the cluster. */
 public final class Exchanges {
   private static final int MAX_DEFAULT_THREADS = 6;
+  private static final long ROWS_PER_BUCKET = 200_000;
+  private static final int MAX_BUCKETS = 256;
 
   /** What all of a node's exchanges use. */
-  record Shared(Host host, Ledger ledger, int threads, Counter retries) {}
+  record Shared(Host host, Ledger ledger, int threads, Counter retries) {
+    int bucketsFor(long rows) {
+      long all = (long) Job.reducers(this, 0).size() * threads;
+      return (int)
+          Math.min(MAX_BUCKETS, Math.max(1, Math.ceilDiv(rows, ROWS_PER_BUCKET * all)) * all);
+    }
+  }
 
   private final Shared shared;
 
@@ -34,9 +42,14 @@ public final class Exchanges {
         new Shared(host, ledger, threads, host.meters().counter("winnow.exchange.retries")));
   }
 
+  /** Enough buckets for every thread, and for each to fit in memory. */
+  public int bucketsFor(long rows) {
+    return shared.bucketsFor(rows);
+  }
+
   /**
    * The rows of a fragment in which every scan lies under a {@link Plan.Shuffle}, and no expression
-   * is volatile. Its first pull starts the work.
+   * is volatile. A shuffle by range must be the only one. Its first pull starts the work.
    */
   public ShuffledRows open(LedgerState state, Fragment fragment, Execution execution) {
     return new ShuffledRows(shared, state, fragment, execution);

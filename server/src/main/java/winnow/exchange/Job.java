@@ -79,7 +79,7 @@ final class Job implements AutoCloseable {
       Map<Integer, Step.Start> starts = new TreeMap<>();
       lastStage = number;
       if (stage.scan() == null) {
-        IntStream.range(stage.keys().isEmpty() ? firstBucket : 0, bucketCount)
+        IntStream.range(stage.spread() == null ? firstBucket : 0, bucketCount)
             .boxed()
             .collect(Collectors.groupingBy(this::reducerOf))
             .forEach(
@@ -93,7 +93,7 @@ final class Job implements AutoCloseable {
                             null,
                             buckets,
                             Map.copyOf(sources),
-                            stage.keys(),
+                            stage.spread(),
                             bucketCount)));
       } else {
         Shares.of(scans.apply(stage.scan()), shared.ledger(), network)
@@ -108,7 +108,7 @@ final class Job implements AutoCloseable {
                             rows,
                             List.of(),
                             Map.of(),
-                            stage.keys(),
+                            stage.spread(),
                             bucketCount)));
       }
       last = complete(starts);
@@ -119,7 +119,7 @@ final class Job implements AutoCloseable {
               .map(Map.Entry::getKey)
               .toList());
       shuffledRows +=
-          stage.keys().isEmpty() ? 0 : last.values().stream().mapToLong(Step.Status::rows).sum();
+          stage.spread() == null ? 0 : last.values().stream().mapToLong(Step.Status::rows).sum();
     }
   }
 

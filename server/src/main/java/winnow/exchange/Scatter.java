@@ -1,11 +1,15 @@
 package winnow.exchange;
 
-import java.util.function.UnaryOperator;
+import java.util.List;
+import java.util.function.Function;
 import winnow.exec.Execution;
 import winnow.exec.vector.Dictionaries;
 import winnow.exec.vector.Held;
 import winnow.exec.vector.Partitioner;
+import winnow.exec.vector.RangePartitioner;
 import winnow.plan.Expr;
+import winnow.plan.SortKey;
+import winnow.plan.Spread;
 import winnow.row.Batch;
 
 /** One thread's way into an output. It gathers enough rows to give each bucket a fair block. */
@@ -15,17 +19,25 @@ final class Scatter {
   private final Output output;
   private final int buckets;
   private final long maxHeldBytes;
-  private final UnaryOperator<Batch> keys;
-  private final Partitioner partitioner;
+  private final Function<Batch, int[][]> splitter;
   private final Held held;
 
-  Scatter(Step.Start stage, Execution execution, Output output, long maxHeldBytes) {
+  Scatter(Step.Start stage, Spread spread, Execution execution, Output output, long maxHeldBytes) {
     this.maxHeldBytes = maxHeldBytes;
     this.output = output;
     this.buckets = stage.bucketCount();
-    this.keys = execution.projection(stage.keys());
-    // Operators split again with seeds from 0 up when they spill, so this one must differ.
-    this.partitioner = new Partitioner(Expr.types(stage.keys()), buckets, -1);
+    this.splitter =
+        switch (spread) {
+          // Operators split again with seeds from 0 up when they spill, so this one must differ.
+          case Spread.ByHash(List<Expr> keys) ->
+              execution
+                  .projection(keys)
+                  .andThen(new Partitioner(Expr.types(keys), buckets, -1)::split);
+          case Spread.ByRange ranges ->
+              execution
+                  .projection(SortKey.values(ranges.order()))
+                  .andThen(new RangePartitioner(ranges)::split);
+        };
     this.held = new Held(stage.fragment().plan().types());
   }
 
@@ -41,7 +53,7 @@ final class Scatter {
       return;
     }
     Batch all = held.take();
-    int[][] rows = partitioner.split(keys.apply(all));
+    int[][] rows = splitter.apply(all);
     for (int bucket = 0; bucket < buckets; bucket++) {
       if (rows[bucket].length > 0) {
         output.add(bucket, Dictionaries.compact(all.gather(rows[bucket], rows[bucket].length)));

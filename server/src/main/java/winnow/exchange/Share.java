@@ -13,12 +13,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import winnow.exec.Execution;
 import winnow.exec.Streams;
 import winnow.exec.memory.Reservation;
 import winnow.host.Network;
 import winnow.plan.Plan;
+import winnow.plan.Spread;
 import winnow.read.Read;
 import winnow.read.Reads;
 import winnow.row.Batch;
@@ -78,7 +81,7 @@ final class Share {
               new Step.Status(
                   true,
                   output.rows(),
-                  stage.keys().isEmpty() ? output.ifSmall(stage.buckets()) : null));
+                  stage.spread() == null ? output.ifSmall(stage.buckets()) : null));
         }
       }
     } catch (RuntimeException | StackOverflowError failure) {
@@ -105,19 +108,28 @@ final class Share {
   }
 
   private void produce(Reservation buffers) {
-    buffers.require(stage.keys().isEmpty() ? bufferBytes / 4 : bufferBytes, "a shuffle");
-    Scatter scatter = new Scatter(stage, execution, output, bufferBytes);
+    Spread spread = stage.spread();
+    if (spread == null) {
+      buffers.require(bufferBytes / 4, "a shuffle");
+      runBuckets(bucket -> batch -> output.add(bucket, batch));
+      return;
+    }
+    buffers.require(bufferBytes, "a shuffle");
+    Scatter scatter = new Scatter(stage, spread, execution, output, bufferBytes);
     if (read != null) {
       Streams.drain(() -> pull(read), scatter::add);
     }
+    runBuckets(_ -> scatter::add);
+    scatter.flush();
+  }
+
+  private void runBuckets(IntFunction<Consumer<Batch>> sinks) {
     for (Integer next; (next = buckets.poll()) != null; ) {
       int bucket = next;
       Batches rows =
           execution.run(stage.fragment().plan(), leaf -> open((Plan.Input) leaf, bucket));
-      Streams.drain(
-          rows, stage.keys().isEmpty() ? batch -> output.add(bucket, batch) : scatter::add);
+      Streams.drain(rows, sinks.apply(bucket));
     }
-    scatter.flush();
   }
 
   private @Nullable Batch pull(Read source) {

@@ -13,6 +13,7 @@ import winnow.exec.Streams;
 import winnow.ledger.LedgerState;
 import winnow.plan.Expr;
 import winnow.plan.Plan;
+import winnow.plan.Spread;
 import winnow.read.Fragment;
 import winnow.read.ReadPlan;
 import winnow.row.Batch;
@@ -21,7 +22,7 @@ import winnow.row.SqlState;
 import winnow.row.WinnowException;
 
 /**
- * The rows of a fragment that has shuffles.
+ * The rows of a fragment that has shuffles, bucket by bucket.
  *
  * <p>At one watermark, the rows of each bucket of the result are fixed, though not their order. So
  * a bucket is taken whole before any of it is passed on, and after a failure a new job computes
@@ -30,8 +31,6 @@ import winnow.row.WinnowException;
 public final class ShuffledRows implements Batches {
   private static final int MAX_FAILURES_IN_A_ROW = 4;
   private static final long RETRY_PAUSE_MILLIS = 200;
-  private static final long ROWS_PER_BUCKET = 400_000;
-  private static final int MAX_BUCKETS = 256;
 
   private final Exchanges.Shared shared;
   private final LedgerState state;
@@ -72,20 +71,18 @@ public final class ShuffledRows implements Batches {
     return ReadPlan.of(state, 0, fragment.bindings().watermark(), scan);
   }
 
-  /** Enough for every thread, and for a bucket of a whole table to fit in memory. */
+  /** The size of a scan is known only if it has no filter. */
   private int chooseBucketCount() {
-    long most =
+    if (stages.getFirst().spread() instanceof Spread.ByRange ranges) {
+      return ranges.bounds().size() + 1;
+    }
+    return shared.bucketsFor(
         stages.stream()
             .map(Stage::scan)
             .filter(scan -> scan != null && scan.filter().equals(Expr.Literal.TRUE))
             .mapToLong(scan -> rowsOf(requireNonNull(scan)).rows())
             .max()
-            .orElse(0);
-    long threads = (long) Job.reducers(shared, 0).size() * shared.threads();
-    return Math.clamp(
-        Math.ceilDiv(most, ROWS_PER_BUCKET * threads) * threads,
-        (int) Math.min(threads, MAX_BUCKETS),
-        MAX_BUCKETS);
+            .orElse(0));
   }
 
   private @Nullable Batches nextBucket() {
@@ -121,7 +118,7 @@ public final class ShuffledRows implements Batches {
    * another bucket. Then all buckets have to come from one job.
    */
   private boolean hasMiddleStage() {
-    return stages.stream().anyMatch(stage -> stage.scan() == null && !stage.keys().isEmpty());
+    return stages.stream().anyMatch(stage -> stage.scan() == null && stage.spread() != null);
   }
 
   private Job finishedJob() {

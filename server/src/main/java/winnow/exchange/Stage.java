@@ -4,30 +4,30 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import winnow.plan.Expr;
 import winnow.plan.Plan;
+import winnow.plan.Spread;
 
 /**
  * The operators of a fragment between two shuffles.
  *
- * @param keys what its output is shuffled by; none for the last stage
+ * @param spread how its output is shuffled; null for the last stage
  */
-record Stage(Plan plan, List<Expr> keys, Plan.@Nullable Scan scan) {
+record Stage(Plan plan, @Nullable Spread spread, Plan.@Nullable Scan scan) {
   /** A plan's stages, each after those that it reads. */
   static List<Stage> of(Plan plan) {
     List<Stage> stages = new ArrayList<>();
-    add(plan, List.of(), stages);
+    add(plan, null, stages);
     return stages;
   }
 
-  private static void add(Plan plan, List<Expr> keys, List<Stage> stages) {
+  private static void add(Plan plan, @Nullable Spread spread, List<Stage> stages) {
     Plan own = cut(plan, stages);
-    stages.add(new Stage(own, keys, scanOf(own)));
+    stages.add(new Stage(own, spread, scanOf(own)));
   }
 
   private static Plan cut(Plan plan, List<Stage> stages) {
     if (plan instanceof Plan.Shuffle shuffle) {
-      add(shuffle.input(), shuffle.keys(), stages);
+      add(shuffle.input(), shuffle.spread(), stages);
       return new Plan.Input(inputId(stages.size() - 1), shuffle.types());
     }
     return plan.mapChildren(child -> cut(child, stages));

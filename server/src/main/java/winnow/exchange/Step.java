@@ -5,7 +5,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import winnow.host.Message;
 import winnow.host.Request;
-import winnow.plan.Expr;
+import winnow.plan.Spread;
 import winnow.read.Fragment;
 import winnow.read.ReadPlan;
 
@@ -19,7 +19,7 @@ interface Step {
    * @param rows the node's share of the scan, if the stage has one
    * @param buckets the node's share of the buckets, if not
    * @param sources the nodes that hold each earlier stage's output, by the stage's number
-   * @param keys what the output is split by; none for the last stage, which keeps its buckets
+   * @param spread how the output is split; null for the last stage, which keeps its buckets
    */
   record Start(
       long job,
@@ -28,7 +28,7 @@ interface Step {
       @Nullable ReadPlan rows,
       List<Integer> buckets,
       Map<Integer, List<Integer>> sources,
-      List<Expr> keys,
+      @Nullable Spread spread,
       int bucketCount)
       implements Request<Status> {
     @Override

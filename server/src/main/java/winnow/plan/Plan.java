@@ -201,10 +201,10 @@ public sealed interface Plan {
   }
 
   /**
-   * Moves rows between nodes, into buckets by a hash of their keys. The operators above it run once
-   * for each bucket.
+   * Moves rows between nodes, into buckets by their keys. The operators above it run once for each
+   * bucket.
    */
-  record Shuffle(Plan input, List<Expr> keys) implements Plan {
+  record Shuffle(Plan input, Spread spread) implements Plan {
     @Override
     public List<Type> types() {
       return input.types();
@@ -260,7 +260,7 @@ public sealed interface Plan {
                   .toList(),
               expr.apply(p.residual));
       case Shared p -> new Shared(p.id, child.apply(p.input));
-      case Shuffle p -> new Shuffle(child.apply(p.input), Expr.map(p.keys, expr));
+      case Shuffle p -> new Shuffle(child.apply(p.input), p.spread.map(expr));
       case Union p -> new Union(p.inputs.stream().map(child).toList());
       case Window p ->
           new Window(

@@ -6,14 +6,23 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.exchange.Exchanges;
 import winnow.exec.Typing;
+import winnow.exec.vector.Appender;
+import winnow.exec.vector.Vectors;
 import winnow.host.Host;
+import winnow.plan.AggregateCall;
+import winnow.plan.Datum;
 import winnow.plan.Expr;
 import winnow.plan.Plan;
+import winnow.plan.SortKey;
+import winnow.plan.Spread;
 import winnow.read.Fragment;
+import winnow.row.Batch;
 import winnow.row.Batches;
+import winnow.row.Type;
 
 /**
  * Decides which operators are too large for the coordinator, and puts shuffles under them. The plan
@@ -23,21 +32,31 @@ final class Shuffling {
   private static final int REMEMBERED_SHAPES = 1024;
   private static final Duration REMEMBERED_FOR = Duration.ofMinutes(5);
   private static final int BYTES_PER_ROW = 64;
+  private static final int SAMPLE_ROWS = 2048;
+
+  /** With fewer rows than this to a partial group, making the group costs more than it saves. */
+  private static final double ROWS_PER_GROUP = 2;
 
   private final Exchanges exchanges;
   private final long minRows;
 
   /** Inputs that were large a short while ago, whatever constants their filters had. */
-  private final Cache<Plan, Boolean> large =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .maximumSize(REMEMBERED_SHAPES)
-          .expireAfterWrite(REMEMBERED_FOR)
-          .build();
+  private final Cache<Plan, Boolean> large = shapes();
+
+  /** Whether each of the large partial aggregates made far fewer groups than it took rows. */
+  private final Cache<Plan, Boolean> reducing = shapes();
 
   Shuffling(Host host, Exchanges exchanges) {
     this.exchanges = exchanges;
     this.minRows = host.settings().getLong("exchange.minRows", 1 << 18);
+  }
+
+  private static Cache<Plan, Boolean> shapes() {
+    return Caffeine.newBuilder()
+        .executor(Runnable::run)
+        .maximumSize(REMEMBERED_SHAPES)
+        .expireAfterWrite(REMEMBERED_FOR)
+        .build();
   }
 
   long minRows() {
@@ -54,23 +73,119 @@ final class Shuffling {
    * they turn out to be few, or else a shuffle of them.
    */
   Plan byKey(Query query, Plan open, List<Expr> keys, UnaryOperator<Plan> seal) {
-    Plan.Shuffle shuffle = new Plan.Shuffle(open, keys);
+    Plan shuffle = byHash(open, keys);
     if (keys.isEmpty() || !mayShuffle(shuffle)) {
       return seal.apply(open);
     }
-    Plan shape = shapeOf(shuffle);
-    if (minRows == 0
-        || Plans.has(open, Plan.Shuffle.class::isInstance)
-        || large.getIfPresent(shape) != null) {
-      return shuffle;
+    Plan few = hasShuffle(open) ? null : ifFew(query, open, seal);
+    return few == null ? shuffle : few;
+  }
+
+  /** The last phase of an aggregate of an open plan. */
+  Plan aggregate(Query query, Plan.Aggregate partial, UnaryOperator<Plan> seal) {
+    Plan states = byKey(query, partial, Expr.refs(Expr.types(partial.keys())), seal);
+    if (states instanceof Plan.Shuffle
+        && !hasShuffle(partial)
+        && mayShuffle(partial)
+        && !reduces(query, partial, seal)) {
+      return partial.as(Plan.Phase.COMPLETE, byHash(partial.input(), partial.keys()));
     }
-    Pulled rows = new Pulled(query.run(seal.apply(open)), minRows, minRows * BYTES_PER_ROW);
+    return partial.as(Plan.Phase.FINAL, states);
+  }
+
+  private boolean reduces(Query query, Plan.Aggregate partial, UnaryOperator<Plan> seal) {
+    Boolean known = reducing.getIfPresent(shapeOf(partial));
+    if (known != null) {
+      return known;
+    }
+    AggregateCall count = Typing.aggregate("count", List.of(), false, Expr.Literal.TRUE, List.of());
+    Plan counting =
+        new Plan.Aggregate(partial.input(), partial.keys(), List.of(count), Plan.Phase.PARTIAL);
+    try (Pulled groups = pull(query, seal.apply(counting))) {
+      long rows = 0;
+      for (Batch batch : groups.batches()) {
+        long[] counts = Vectors.longs(batch.columns().getLast());
+        rows += IntStream.range(0, batch.rows()).mapToLong(row -> counts[row]).sum();
+      }
+      boolean reduces = (double) rows >= ROWS_PER_GROUP * (double) groups.rows();
+      reducing.put(shapeOf(partial), reduces);
+      return reduces;
+    }
+  }
+
+  /** A sort of an open plan, sealed. A large one is sorted in ranges that a sample marks out. */
+  Plan sort(Query query, Plan.Sort sort, UnaryOperator<Plan> seal) {
+    if (sort.keys().isEmpty() || !mayShuffle(sort) || hasShuffle(sort)) {
+      return sort.mapChildren(seal);
+    }
+    Plan few = ifFew(query, sort.input(), seal);
+    if (few != null) {
+      return new Plan.Sort(few, sort.keys());
+    }
+    Spread ranges = new Spread.ByRange(sort.keys(), bounds(query, sort, seal));
+    return seal.apply(new Plan.Sort(new Plan.Shuffle(sort.input(), ranges), sort.keys()));
+  }
+
+  /**
+   * The rows that draw the lowest numbers are a fair sample, and the highest of those tells how
+   * many drew.
+   */
+  private List<List<Datum>> bounds(Query query, Plan.Sort sort, UnaryOperator<Plan> seal) {
+    int width = sort.keys().size();
+    List<Expr> outputs = new ArrayList<>(SortKey.values(sort.keys()));
+    outputs.add(Typing.call("random", List.of()));
+    List<Expr> columns = Expr.refs(Expr.types(outputs));
+    UnaryOperator<Plan> lowest =
+        rows ->
+            new Plan.Limit(
+                new Plan.Sort(rows, List.of(SortKey.ascending(columns.getLast()))),
+                Expr.Literal.of(SAMPLE_ROWS, Type.INT8),
+                null);
+    List<SortKey> order =
+        IntStream.range(0, width)
+            .mapToObj(
+                i ->
+                    new SortKey(
+                        columns.get(i),
+                        sort.keys().get(i).descending(),
+                        sort.keys().get(i).nullsFirst()))
+            .toList();
+    Plan drawn = lowest.apply(seal.apply(lowest.apply(new Plan.Project(sort.input(), outputs))));
+    Batch sample =
+        Appender.concat(Pulled.all(query.run(new Plan.Sort(drawn, order))), drawn.types());
+    long[] draws = Vectors.longs(sample.column(width));
+    double highest =
+        IntStream.range(0, sample.rows())
+            .mapToDouble(row -> Double.longBitsToDouble(draws[row]))
+            .max()
+            .orElse(1);
+    int buckets = Math.min(sample.rows(), exchanges.bucketsFor((long) (sample.rows() / highest)));
+    return IntStream.range(1, buckets)
+        .map(bucket -> bucket * sample.rows() / buckets)
+        .mapToObj(
+            row ->
+                IntStream.range(0, width)
+                    .mapToObj(key -> Datum.of(sample.column(key), row))
+                    .toList())
+        .toList();
+  }
+
+  /** An open plan's rows on the coordinator, or null if they are too many. */
+  private @Nullable Plan ifFew(Query query, Plan open, UnaryOperator<Plan> seal) {
+    if (minRows == 0 || large.getIfPresent(shapeOf(open)) != null) {
+      return null;
+    }
+    Pulled rows = pull(query, seal.apply(open));
     if (rows.isWhole()) {
       return query.input(open.types(), rows);
     }
     rows.close();
-    large.put(shape, true);
-    return shuffle;
+    large.put(shapeOf(open), true);
+    return null;
+  }
+
+  private Pulled pull(Query query, Plan sealed) {
+    return new Pulled(query.run(sealed), minRows, minRows * BYTES_PER_ROW);
   }
 
   /** The join of two open plans, with both shuffled by its keys; null if that cannot be done. */
@@ -78,8 +193,8 @@ final class Shuffling {
     Plan shuffled =
         new Plan.Join(
             join.kind(),
-            new Plan.Shuffle(left, join.keys().stream().map(Plan.JoinKey::left).toList()),
-            new Plan.Shuffle(right, join.keys().stream().map(Plan.JoinKey::right).toList()),
+            byHash(left, join.keys().stream().map(Plan.JoinKey::left).toList()),
+            byHash(right, join.keys().stream().map(Plan.JoinKey::right).toList()),
             join.keys(),
             join.residual());
     return !join.keys().isEmpty() && shuffled.children().stream().allMatch(Shuffling::mayShuffle)
@@ -87,22 +202,20 @@ final class Shuffling {
         : null;
   }
 
-  /** A retry must find the same rows in each bucket, and a look-up by key is never large. */
-  private static boolean mayShuffle(Plan plan) {
-    return Plans.hasScan(plan) && isRepeatableScan(plan);
+  private static Plan byHash(Plan open, List<Expr> keys) {
+    return new Plan.Shuffle(open, new Spread.ByHash(keys));
   }
 
-  private static boolean isRepeatableScan(Plan plan) {
-    List<Expr> own = new ArrayList<>();
-    plan.map(
-        child -> child,
-        expr -> {
-          own.add(expr);
-          return expr;
-        });
-    return own.stream().noneMatch(Typing::isVolatile)
-        && !(plan instanceof Plan.Scan scan && KeySearch.keysOf(scan) != null)
-        && plan.children().stream().allMatch(Shuffling::isRepeatableScan);
+  private static boolean hasShuffle(Plan plan) {
+    return Plans.has(plan, Plan.Shuffle.class::isInstance);
+  }
+
+  /** A retry must find the same rows in each bucket, and a look-up by key is never large. */
+  private static boolean mayShuffle(Plan plan) {
+    return Plans.hasScan(plan)
+        && !Plans.anyExpr(plan, Typing::isVolatile)
+        && !Plans.has(
+            plan, each -> each instanceof Plan.Scan scan && KeySearch.keysOf(scan) != null);
   }
 
   private static Plan shapeOf(Plan plan) {

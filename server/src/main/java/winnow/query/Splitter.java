@@ -50,7 +50,10 @@ final class Splitter {
       case Plan.Limit limit -> placeLimit(limit);
       case Plan.Join join when mayRun && Plans.hasScan(join) -> placeJoin(join);
       case Plan.Window window when mayRun ->
-          window.mapChildren(input -> byKey(place(input), window.partition()));
+          window.mapChildren(
+              input -> shuffling().byKey(query, place(input), window.partition(), this::seal));
+      case Plan.Sort sort when mayRun ->
+          shuffling().sort(query, new Plan.Sort(place(sort.input()), sort.keys()), this::seal);
       case Plan.Shared shared -> {
         if (!sharedPlans.containsKey(shared.id())) {
           sharedPlans.put(shared.id(), shared.mapChildren(this::split));
@@ -66,12 +69,14 @@ final class Splitter {
     if (!Plans.hasScan(input)) {
       return aggregate.as(aggregate.phase(), input);
     }
-    Plan states = aggregate.as(Plan.Phase.PARTIAL, input);
-    return aggregate.as(Plan.Phase.FINAL, byKey(states, Expr.refs(Expr.types(aggregate.keys()))));
+    Plan.Aggregate states = aggregate.as(Plan.Phase.PARTIAL, input);
+    return mayRun
+        ? shuffling().aggregate(query, states, this::seal)
+        : aggregate.as(Plan.Phase.FINAL, seal(states));
   }
 
-  private Plan byKey(Plan open, List<Expr> keys) {
-    return mayRun ? query.shared().shuffling().byKey(query, open, keys, this::seal) : seal(open);
+  private Shuffling shuffling() {
+    return query.shared().shuffling();
   }
 
   /** Each holder needs to send no more than the limit and the offset together. */
@@ -130,7 +135,7 @@ final class Splitter {
       return join.mapChildren(this::split);
     }
     Plan open = place(smaller);
-    long most = Math.min(MAX_SMALL_ROWS, query.shared().shuffling().minRows());
+    long most = Math.min(MAX_SMALL_ROWS, shuffling().minRows());
     Pulled rows = new Pulled(query.run(seal(open)), most, MAX_SMALL_BYTES);
     List<Batch> batches = rows.batches();
     Plan.Input small = query.input(smaller.types(), rows);
@@ -169,7 +174,7 @@ final class Splitter {
     return query.input(
         plan.types(),
         Plans.has(plan, Plan.Shuffle.class::isInstance)
-            ? query.shared().shuffling().open(query, remote)
+            ? shuffling().open(query, remote)
             : new RemoteRows(query, remote));
   }
 

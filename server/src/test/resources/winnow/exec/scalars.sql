@@ -84,6 +84,8 @@ SELECT trim('  a '), ltrim('xxa','x'), rtrim('a😀','😀'), trim(BOTH 'x' FROM
   --> text,text,text,text,text,text,text,text,text,text,text,text,text (a|a|a|a|xyxé|ab||abab|ba|hEo|c|b|hXXo)
 SELECT ascii('é'), chr(233), md5('a'), to_hex(255), to_hex(-1), starts_with('abc','ab'), encode('ab'::bytea,'hex'), encode('ab'::bytea,'base64'), decode('6162','hex'), sha256('a'::bytea), quote_literal('a''b'), length('\x0102'::bytea), '\x01'::bytea||'\x02', bit_length('é')
   --> int4,text,text,text,text,bool,text,text,bytea,bytea,text,int4,bytea,int4 (233|é|0cc175b9c0f1b6a831c399e269772661|ff|ffffffff|t|6162|YWI=|\x6162|\xca978112ca1bbdcafac231b39a23dc4da786eff8147c4e72b9807785afee48bb|'a''b'|2|\x0102|16)
+SELECT quote_ident('a_1'), quote_ident('order'), quote_ident('A"b'), quote_ident('1a'), quote_ident('')
+  --> text,text,text,text,text (a_1|"order"|"A""b"|"1a"|"")
 SELECT substring('a',1,-1)
   --> error 22011
 SELECT 'abc' LIKE 'a%', 'abc' LIKE '_b_', 'é' LIKE '_', 'é' LIKE '__', 'a%c' LIKE 'a\%c', 'abc' LIKE '%', '' LIKE '%%', 'abab' LIKE '%ab', 'ab' LIKE 'ab%b', 'aXbXc' LIKE 'a%X%c', 'ABC' ILIKE 'a_c', 'É' ILIKE 'é', 'a_' LIKE 'a!_' ESCAPE '!', 'aéb' LIKE '%_b', 'ab' NOT LIKE 'b%'

@@ -82,6 +82,36 @@ class ExchangeTest {
   }
 
   @Test
+  void aLargeSortRunsInRangesAcrossNodes() throws SQLException {
+    String sorted = "SELECT id FROM ours ORDER BY nullif(id % 3, 1) DESC, amount * 2";
+    try (Connection connection = cluster.connect(0)) {
+      assertThat(Sql.rows(connection, sorted))
+          .isEqualTo(
+              IntStream.of(1, 2, 0)
+                  .flatMap(rest -> IntStream.range(0, ROWS).filter(id -> id % 3 == rest))
+                  .mapToObj(Integer::toString)
+                  .toList());
+      assertThat(Sql.rows(connection, "EXPLAIN ANALYZE " + sorted))
+          .anyMatch(line -> line.contains("rows shuffled: " + ROWS));
+    }
+  }
+
+  @Test
+  void groupsAreTheSameWhetherRowsOrStatesAreShuffled() throws SQLException {
+    try (Connection connection = cluster.connect(0)) {
+      for (int size : new int[] {1, 10}) {
+        String grouped =
+            "SELECT count(*), sum(s) FROM (SELECT sum(amount) AS s FROM ours GROUP BY id / "
+                + size
+                + ") g";
+        assertThat(Sql.rows(connection, grouped)).containsExactly(ROWS / size + "|4999950000.00");
+        assertThat(Sql.rows(connection, "EXPLAIN ANALYZE " + grouped))
+            .anyMatch(line -> line.contains("rows shuffled: " + (size == 1 ? ROWS : "1")));
+      }
+    }
+  }
+
+  @Test
   void aNodeThatDiesOrFreezesMidResultRepeatsAndLosesNoRow() throws Exception {
     try {
       readEveryRowOnce(() -> cluster.pause(1));

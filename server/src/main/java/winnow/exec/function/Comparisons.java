@@ -18,6 +18,9 @@ import winnow.row.Type;
 final class Comparisons {
   static final List<String> OPERATORS = List.of("=", "<>", "<", "<=", ">", ">=");
 
+  /** Up to this many, testing each beats the unpredictable branches of a hash table. */
+  private static final int FEW_MEMBERS = 16;
+
   private Comparisons() {}
 
   static void define(Library library) {
@@ -120,7 +123,19 @@ final class Comparisons {
     return new LongColumn(out, truth.nulls(), out.length);
   }
 
-  /** IN with a list of literals, through a hash table. */
+  private static Column among(LongColumn column, long[] members) {
+    long[] values = column.values();
+    long[] out = new long[column.size()];
+    for (long member : members) {
+      for (int row = 0; row < out.length; row++) {
+        long difference = values[row] ^ member;
+        out[row] |= ~(difference | -difference) >>> 63;
+      }
+    }
+    return new LongColumn(out, column.nulls(), out.length);
+  }
+
+  /** IN with a list of literals. */
   static Kernel in(Expr.In in) {
     Type type = in.operand().type();
     KeyTable members = new KeyTable(List.of(type));
@@ -135,6 +150,13 @@ final class Comparisons {
       }
     }
     boolean hasNull = in.list().stream().anyMatch(value -> ((Expr.Literal) value).isNull());
+    if (!hasNull
+        && members.size() <= FEW_MEMBERS
+        && type.form() == Type.Form.LONG
+        && !type.kind().isFloat()) {
+      long[] few = Vectors.longs(members.keys(0, members.size()).getFirst());
+      return (arguments, _) -> among((LongColumn) Decimals.narrow(arguments[0], type.scale()), few);
+    }
     return (arguments, rows) -> {
       int[] ids = new int[rows];
       members.find(Batch.of(arguments), Vectors.ascending(rows), rows, ids);

@@ -152,7 +152,10 @@ final class Like {
   private static int match(Piece piece, byte[] text, int from, int to) {
     if (piece.literal != null) {
       int end = from + piece.units.length;
-      return end <= to && ByteRanges.equal(piece.literal, 0, text, from, end - from) ? end : -1;
+      return end == from
+              || (end <= to && ByteRanges.equal(piece.literal, 0, text, from, end - from))
+          ? end
+          : -1;
     }
     int at = from;
     for (int unit : piece.units) {

@@ -7,6 +7,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import winnow.exec.vector.Vectors;
 import winnow.plan.Expr;
+import winnow.row.LongColumn;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
 import winnow.value.Times;
@@ -36,7 +37,14 @@ public final class SessionFunctions {
     library.strict("current_setting(text) text", row -> setting(row, row.text(0), false));
     library.strict(
         "current_setting(text,bool) text", row -> setting(row, row.text(0), row.word(1) != 0));
-    library.strict("random() float8", row -> ThreadLocalRandom.current().nextDouble());
+    library.kernel(
+        "random() float8",
+        (_, rows) ->
+            LongColumn.of(
+                ThreadLocalRandom.current()
+                    .doubles(rows)
+                    .mapToLong(Double::doubleToRawLongBits)
+                    .toArray()));
     library.strict(
         "gen_random_uuid() uuid",
         row -> HexFormat.of().parseHex(java.util.UUID.randomUUID().toString().replace("-", "")));

@@ -47,6 +47,7 @@ final class TextFunctions {
     library.strict("chr(int4) text", row -> character(row.integer(0)));
     library.strict("to_hex(int4) text", row -> Integer.toHexString(row.integer(0)));
     library.strict("to_hex(int8) text", row -> Long.toHexString(row.word(0)));
+    library.strict("quote_ident(text) text", row -> Identifiers.quote(row.text(0)));
     library.strict(
         "quote_literal(text) text",
         row ->

@@ -35,15 +35,21 @@ public final class Partitioner {
       Column column = Canonical.of(keys.column(k), types.get(k));
       Hashes.fold(hashes, words(k, column), Vectors.nulls(column));
     }
-    int[] counts = new int[parts];
     for (int row = 0; row < hashes.length; row++) {
       hashes[row] = ((hashes[row] >>> 32) * parts) >>> 32;
-      counts[(int) hashes[row]]++;
+    }
+    return rowsByPart(hashes, parts);
+  }
+
+  static int[][] rowsByPart(long[] partOf, int parts) {
+    int[] counts = new int[parts];
+    for (long part : partOf) {
+      counts[(int) part]++;
     }
     int[][] rows = new int[parts][];
     Arrays.setAll(rows, part -> new int[counts[part]]);
-    for (int row = hashes.length - 1; row >= 0; row--) {
-      int part = (int) hashes[row];
+    for (int row = partOf.length - 1; row >= 0; row--) {
+      int part = (int) partOf[row];
       rows[part][--counts[part]] = row;
     }
     return rows;
