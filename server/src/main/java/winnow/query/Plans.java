@@ -32,6 +32,10 @@ final class Plans {
 
   /** Tests the whole expressions of all operators. */
   static boolean anyExpr(Plan plan, Predicate<Expr> test) {
+    return has(plan, operator -> ownExprs(operator).stream().anyMatch(test));
+  }
+
+  static List<Expr> ownExprs(Plan plan) {
     List<Expr> own = new ArrayList<>();
     plan.map(
         child -> child,
@@ -39,8 +43,7 @@ final class Plans {
           own.add(expr);
           return expr;
         });
-    return own.stream().anyMatch(test)
-        || plan.children().stream().anyMatch(child -> anyExpr(child, test));
+    return own;
   }
 
   /** A guess, good enough to tell a large side of a join from a small one. */

@@ -5,7 +5,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import winnow.exec.Typing;
 import winnow.plan.Datum;
 import winnow.plan.Expr;
 import winnow.plan.Plan;
@@ -42,6 +44,9 @@ final class Splitter {
   }
 
   private Plan place(Plan plan) {
+    if (Plans.ownExprs(plan).stream().anyMatch(Typing::isVolatile)) {
+      return placeVolatile(plan);
+    }
     return switch (plan) {
       case Plan.Scan scan when ExcludedRows.isNeededFor(scan) -> ExcludedRows.plan(query, scan);
       case Plan.Scan scan -> OneRow.plan(query, scan);
@@ -62,6 +67,22 @@ final class Splitter {
       }
       default -> plan.mapChildren(this::split);
     };
+  }
+
+  /** On a holder, nothing could cancel a {@code pg_sleep}. */
+  private Plan placeVolatile(Plan plan) {
+    if (plan instanceof Plan.Scan scan) {
+      Map<Boolean, List<Expr>> terms =
+          scan.filter().conjuncts().stream().collect(Collectors.partitioningBy(Typing::isVolatile));
+      Plan rest =
+          new Plan.Scan(
+              scan.table(),
+              scan.mode(),
+              scan.columns(),
+              Expr.and(terms.getOrDefault(false, List.of())));
+      return new Plan.Filter(split(rest), Expr.and(terms.getOrDefault(true, List.of())));
+    }
+    return plan.mapChildren(this::split);
   }
 
   private Plan placeAggregate(Plan.Aggregate aggregate) {

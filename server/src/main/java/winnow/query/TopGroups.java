@@ -32,12 +32,13 @@ final class TopGroups {
   private static final int MAX_BITS = 21;
   private static final int FIRST_SHARE = 16;
   private static final int LAST_SHARE = 4;
+  private static final int SPARE_COUNTERS = 1024;
 
-  /** What earlier queries showed of each grouping: how many bits its sketch should have. */
+  /** What earlier queries showed of each grouping: only how to search, never rows. */
   static final class Hints {
     private static final int MAX_HINTS = 1000;
 
-    private final Cache<Grouping, Integer> bits =
+    private final Cache<Grouping, Hint> known =
         Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_HINTS).build();
 
     /** Fewer partial groups than this are simply merged. */
@@ -45,6 +46,13 @@ final class TopGroups {
 
     Hints(Settings settings) {
       fewGroups = settings.getLong("query.fewGroups", 1 << 19);
+    }
+  }
+
+  /** The size of the sketch, and how many of its counters to want at first. */
+  private record Hint(int bits, int counters) {
+    static Hint of(int bits) {
+      return new Hint(bits, (1 << bits) / FIRST_SHARE);
     }
   }
 
@@ -110,9 +118,9 @@ final class TopGroups {
   private @Nullable List<Batch> find(Fragment whole) {
     Grouping grouping =
         new Grouping(whole.scan().table().id(), whole.scan().columns(), aggregate.keys(), call);
-    Cache<Grouping, Integer> hints = query.shared().hints().bits;
-    Integer hint = hints.getIfPresent(grouping);
-    if (hint == null || hint > MAX_BITS) {
+    Cache<Grouping, Hint> hints = query.shared().hints().known;
+    Hint hint = hints.getIfPresent(grouping);
+    if (hint == null || hint.bits > MAX_BITS) {
       try (Pulled states =
           new Pulled(query.remote(whole), query.shared().hints().fewGroups, Long.MAX_VALUE)) {
         if (states.isWhole()) {
@@ -123,8 +131,8 @@ final class TopGroups {
       }
     }
     SortKey key = sort.keys().getFirst();
-    Sketch sketch =
-        new Sketch(hint == null ? FIRST_BITS : hint, !key.descending(), key.nullsFirst(), null);
+    Hint tried = hint == null ? Hint.of(FIRST_BITS) : hint;
+    Sketch sketch = new Sketch(tried.bits, !key.descending(), key.nullsFirst(), null);
     List<Expr> outputs = new ArrayList<>(aggregate.keys());
     outputs.add(
         call.function().equals("sum")
@@ -132,24 +140,24 @@ final class TopGroups {
             : Expr.Literal.of(1, Type.INT8));
     Fragment counting = query.fragment(new Plan.Project(aggregate.input(), outputs), List.of());
     float[] counters = sketch.sum(Pulled.all(query.remote(counting.with(sketch))));
-    double bound = Sketch.boundLeaving(counters, sketch.size() / FIRST_SHARE);
-    if (bound == 0) {
-      // So few counters were used that one scan will do next time.
-      hints.invalidate(grouping);
-    }
+    Sketch.Levels levels = new Sketch.Levels(counters);
+    double bound = levels.boundLeaving(tried.counters);
     List<Batch> rows = finish(query.remote(whole.with(sketch.above(counters, bound))));
     double last = lastValue(rows);
-    if (last <= bound) {
-      if (bound == 0 || last <= Sketch.boundLeaving(counters, sketch.size() / LAST_SHARE)) {
-        hints.asMap().compute(grouping, (_, _) -> bound == 0 ? null : sketch.bits() + 2);
-        return null;
-      }
-      rows = finish(query.remote(whole.with(sketch.above(counters, Math.nextDown(last)))));
+    int used = levels.countAbove(0);
+    int needed = levels.countAbove(last);
+    boolean prunes = last > bound || (last > 0 && needed <= sketch.size() / LAST_SHARE);
+    if (used <= sketch.size() / FIRST_SHARE) {
+      hints.invalidate(grouping);
+    } else if (prunes) {
+      hints.put(grouping, new Hint(tried.bits, needed + needed / 3 + SPARE_COUNTERS));
+    } else {
+      hints.put(grouping, Hint.of(tried.bits + 2));
     }
-    if (bound > 0) {
-      hints.put(grouping, sketch.bits());
+    if (last > bound || !prunes) {
+      return prunes ? rows : null;
     }
-    return rows;
+    return finish(query.remote(whole.with(sketch.above(counters, Math.nextDown(last)))));
   }
 
   private List<Batch> finish(Batches states) {

@@ -1,33 +1,73 @@
 package winnow.read;
 
+import java.util.ArrayDeque;
+
 /**
- * The memory of all pages that a coordinator has asked for and not yet handed on. When it is used
- * up, reads stop fetching ahead and take small pages, one at a time. For the reads' loop.
+ * The memory of a coordinator's pages, for the reads' loop. When those that have arrived use it up,
+ * reads stop fetching ahead and take small pages. When too many are on their way, reads queue. The
+ * two are counted apart, so that a stalled reader makes nobody wait.
  */
 final class Buffers {
-  static final int FIRST_PAGE_BYTES = 128 << 10;
-
-  private static final int MAX_PAGE_BYTES = 16 << 20;
+  private static final int FIRST_PAGE_BYTES = 128 << 10;
   private static final int MAX_ROW_PAGE_BYTES = 2 << 20;
+  private static final int MAX_GROUP_PAGE_BYTES = 16 << 20;
+  private static final int USUAL_GROUP_PAGE_BYTES = 2 << 20;
   private static final int PAGES_IN_BUDGET = 8;
 
   private final long budgetBytes;
-  private long usedBytes;
+  private final ArrayDeque<Runnable> queued = new ArrayDeque<>();
+  private long heldBytes;
+  private long expectedBytes;
 
   Buffers(long budgetBytes) {
     this.budgetBytes = budgetBytes;
   }
 
-  void reserve(long bytes) {
-    usedBytes += bytes;
-  }
-
-  void release(long bytes) {
-    usedBytes -= bytes;
+  /** Counts pages that arrive, or with a negative size, that are handed on. */
+  void hold(long bytes) {
+    heldBytes += bytes;
   }
 
   boolean hasRoom() {
-    return usedBytes < budgetBytes;
+    return heldBytes < budgetBytes;
+  }
+
+  /** About how large the answer will be, at worst; 0 if it is sure to be small. */
+  static int expectedBytes(ScanRequest request) {
+    if (request.isLookup() || request.fragment().isOneGroup()) {
+      return 0;
+    }
+    boolean groups = request.fragment().aggregates();
+    return groups && request.turn() == 0 ? USUAL_GROUP_PAGE_BYTES : request.pageBytes();
+  }
+
+  /** Runs the task, which sends a request, as soon as its answer has room. */
+  void expect(int bytes, Runnable send) {
+    Runnable admitted =
+        () -> {
+          expectedBytes += bytes;
+          send.run();
+        };
+    if (bytes == 0 || (queued.isEmpty() && expectedBytes < budgetBytes)) {
+      admitted.run();
+    } else {
+      queued.addLast(admitted);
+    }
+  }
+
+  /** Ends an expectation. The caller then lets {@link #admitQueued} run. */
+  void forget(int bytes) {
+    expectedBytes -= bytes;
+  }
+
+  boolean hasQueue() {
+    return !queued.isEmpty();
+  }
+
+  void admitQueued() {
+    while (!queued.isEmpty() && expectedBytes < budgetBytes) {
+      queued.removeFirst().run();
+    }
   }
 
   /**
@@ -35,10 +75,11 @@ final class Buffers {
    * large, since each one repeats the common groups.
    */
   int pageBytes(int turn, boolean aggregates) {
-    long wanted =
+    int wanted =
         aggregates
-            ? MAX_PAGE_BYTES
+            ? MAX_GROUP_PAGE_BYTES
             : Math.min(MAX_ROW_PAGE_BYTES, FIRST_PAGE_BYTES << (2 * Math.min(turn, 3)));
-    return Math.clamp((budgetBytes - usedBytes) / PAGES_IN_BUDGET, FIRST_PAGE_BYTES, (int) wanted);
+    long free = budgetBytes - heldBytes - expectedBytes / 2;
+    return Math.clamp(free / PAGES_IN_BUDGET, FIRST_PAGE_BYTES, wanted);
   }
 }

@@ -39,6 +39,10 @@ public record Fragment(
     return plan instanceof Plan.Aggregate || sketch != null;
   }
 
+  boolean isOneGroup() {
+    return plan instanceof Plan.Aggregate aggregate && aggregate.keys().isEmpty();
+  }
+
   /** Whether {@link #merge} makes its results fewer. */
   boolean merges() {
     return aggregates() || plan instanceof Plan.Limit;

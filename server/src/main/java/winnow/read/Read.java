@@ -51,6 +51,7 @@ public final class Read implements AutoCloseable {
 
     long sentMillis;
     long hedgeMillis;
+    int expectedBytes;
     Loop.@Nullable Timer timer;
 
     Attempt(int node, int turn, List<Need> needs) {
@@ -130,7 +131,7 @@ public final class Read implements AutoCloseable {
       } else if (pages.isEmpty()) {
         waiting.complete(Optional.empty());
       } else {
-        shared.buffers().release(pages.getFirst().sizeBytes());
+        shared.buffers().hold(-pages.getFirst().sizeBytes());
         waiting.complete(Optional.of(pages.removeFirst().batches()));
       }
     }
@@ -224,11 +225,21 @@ public final class Read implements AutoCloseable {
             pieces,
             pageBytes,
             attempt.turn);
+    awaited.add(attempt);
+    int expected = Buffers.expectedBytes(request);
+    shared.buffers().expect(expected, () -> call(attempt, request, expected));
+  }
+
+  private void call(Attempt attempt, ScanRequest request, int expectedBytes) {
+    attempt.expectedBytes = expectedBytes;
+    if (!awaited.contains(attempt)) {
+      stopAwaiting(attempt);
+      return;
+    }
     attempt.sentMillis = shared.host().nowMillis();
     attempt.hedgeMillis = request.isLookup() ? HEDGE_LOOKUP_MILLIS : HEDGE_SCAN_MILLIS;
     attempt.timer = loop.after(PROBE_AFTER_MILLIS, () -> watch(attempt));
-    awaited.add(attempt);
-    shared.buffers().reserve(Buffers.FIRST_PAGE_BYTES);
+
     List<Relay.Share> shares =
         attempt.relayed.stream().map(each -> new Relay.Share(each.node, missingOf(each))).toList();
     Request<Page> message =
@@ -334,7 +345,7 @@ public final class Read implements AutoCloseable {
     progress =
         new Progress(progress.scanned.plus(page.stats()), progress.pages + 1, progress.retries);
     if (!page.batches().isEmpty()) {
-      shared.buffers().reserve(page.sizeBytes());
+      shared.buffers().hold(page.sizeBytes());
       pages.addLast(page);
     }
   }
@@ -350,8 +361,11 @@ public final class Read implements AutoCloseable {
 
   /** Returns what was still asked of it alone. */
   private List<Need> stopAwaiting(Attempt attempt) {
-    if (awaited.remove(attempt)) {
-      shared.buffers().release(Buffers.FIRST_PAGE_BYTES);
+    awaited.remove(attempt);
+    shared.buffers().forget(attempt.expectedBytes);
+    attempt.expectedBytes = 0;
+    if (shared.buffers().hasQueue()) {
+      loop.execute(shared.buffers()::admitQueued);
     }
     if (attempt.timer != null) {
       attempt.timer.cancel();
@@ -364,7 +378,7 @@ public final class Read implements AutoCloseable {
   private void fail(WinnowException cause) {
     failure = failure == null ? cause : failure;
     List.copyOf(awaited).forEach(this::stopAwaiting);
-    pages.forEach(page -> shared.buffers().release(page.sizeBytes()));
+    pages.forEach(page -> shared.buffers().hold(-page.sizeBytes()));
     pages.clear();
     advance();
   }

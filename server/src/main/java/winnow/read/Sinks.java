@@ -113,6 +113,7 @@ final class Sinks {
     private final Sketch sketch;
     private final KeyHashes hashes;
     private float[] counters = {};
+    private int[] positive = {};
 
     Counters(Sketch sketch, int keys) {
       this.sketch = sketch;
@@ -130,12 +131,20 @@ final class Sinks {
         }
         return;
       }
-      float sign = sketch.negated() ? -1 : 1;
-      float ofNull = sketch.nullsFirst() ? Float.POSITIVE_INFINITY : 0;
+      positive = positive.length <= rows ? new int[rows + 1] : positive;
+      int count = 0;
       for (int row = 0; row < rows; row++) {
-        float value = sign * (float) values[row];
-        float positive = 0.5f * (value + Math.abs(value));
-        sketch.add(counters, hashed[row], nulls != null && nulls[row] ? ofNull : positive);
+        positive[count] = row;
+        long value = values[row];
+        count += (int) ((sketch.negated() ? value : -value & ~value) >>> 63);
+      }
+      for (int i = 0; i < count; i++) {
+        sketch.add(counters, hashed[positive[i]], Math.abs((float) values[positive[i]]));
+      }
+      for (int row = 0; nulls != null && sketch.nullsFirst() && row < rows; row++) {
+        if (nulls[row]) {
+          sketch.add(counters, hashed[row], Float.POSITIVE_INFINITY);
+        }
       }
     }
 

@@ -1,5 +1,6 @@
 package winnow.read;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -48,17 +49,28 @@ public record Sketch(int bits, boolean negated, boolean nullsFirst, long @Nullab
     return new Sketch(bits, negated, nullsFirst, marks);
   }
 
-  /** A low bound that at most this many counters exceed. */
-  public static float boundLeaving(float[] counters, int most) {
-    int[] counts = new int[LEVELS];
-    for (float counter : counters) {
-      counts[levelOf(counter)]++;
+  /** How many counters are how high, to within 1%. */
+  public static final class Levels {
+    private final int[] counts = new int[LEVELS];
+
+    public Levels(float[] counters) {
+      for (float counter : counters) {
+        counts[levelOf(counter)]++;
+      }
     }
-    int level = levelOf(Float.POSITIVE_INFINITY);
-    for (int above = counts[level]; level > 0 && above <= most; above += counts[level]) {
-      level--;
+
+    /** A low bound that at most this many counters exceed. */
+    public float boundLeaving(int most) {
+      int level = levelOf(Float.POSITIVE_INFINITY);
+      for (int above = counts[level]; level > 0 && above <= most; above += counts[level]) {
+        level--;
+      }
+      return valueOf(level);
     }
-    return valueOf(level);
+
+    public int countAbove(double bound) {
+      return Arrays.stream(counts, levelOf((float) Math.max(0, bound)) + 1, LEVELS).sum();
+    }
   }
 
   /** Adds up what a fragment made of several subsets. */

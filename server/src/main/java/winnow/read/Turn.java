@@ -18,8 +18,14 @@ import winnow.segment.Supply;
  * is full or the time is up. Each morsel is one step of the scheduler.
  */
 final class Turn {
-  /** Bounds how long an abandoned read runs on, and how long its memory is held. */
+  /** A turn ends after this much work for each thread, so an abandoned read soon stops. */
   private static final long TURN_MILLIS = 250;
+
+  /** It also ends at this age, before its coordinator would turn to another holder. */
+  private static final long MAX_AGE_MILLIS = 1500;
+
+  /** A morsel is cut short after this, so that costly expressions hold no thread for long. */
+  private static final long STEP_MILLIS = 200;
 
   private static final long MAX_PENALTY_MILLIS = 200;
 
@@ -32,6 +38,7 @@ final class Turn {
     ScanStats stats = ScanStats.ZERO;
     @Nullable ExtentScan current;
     long reportedBytes;
+    long stepMillis;
 
     /** Adds its growth to the page's, and says whether that is full. */
     boolean fillsPage() {
@@ -39,6 +46,10 @@ final class Turn {
       long total = pageBytes.addAndGet(size - reportedBytes);
       reportedBytes = size;
       return total >= request.pageBytes() || sink.hasEnough();
+    }
+
+    boolean mustStop() {
+      return fillsPage() || shared.host().nowMillis() - stepMillis >= STEP_MILLIS;
     }
   }
 
@@ -62,7 +73,7 @@ final class Turn {
   private boolean stopping;
   private int workers = 1;
   private int contributors;
-  private int morsels;
+  private long busyMillis;
 
   Turn(Holder.Shared shared, Scheduler scheduler, LedgerState state, ScanRequest request) {
     this.shared = shared;
@@ -118,12 +129,13 @@ final class Turn {
         boolean real = morsel.mayYield();
         if (real) {
           enlist();
-          pipeline.feed(morsel.until(worker::fillsPage, worker.cutoff, worker.supply), worker.sink);
+          worker.stepMillis = shared.host().nowMillis();
+          pipeline.feed(morsel.until(worker::mustStop, worker.cutoff, worker.supply), worker.sink);
         }
         worker.covered.add(morsel.covered());
         worker.stats = worker.stats.plus(morsel.stats());
         if (real) {
-          return proceed(worker.fillsPage());
+          return proceed(worker.fillsPage(), worker.stepMillis);
         }
       }
     }
@@ -160,20 +172,29 @@ final class Turn {
     boolean hasWork =
         started.size() < request.pieces().size()
             || started.stream().anyMatch(extent -> extent.rowsLeft() > 0);
-    if (hasWork && !stopping && !request.isLookup() && scheduler.hasIdleThread()) {
+    if (hasWork
+        && !stopping
+        && !request.isLookup()
+        && pageBytes.get() < request.pageBytes() / 2
+        && scheduler.hasIdleThread()) {
       workers++;
       scheduler.submit(penaltyMillis(), () -> step(new Worker()));
     }
   }
 
-  private synchronized boolean proceed(boolean full) {
-    morsels++;
-    stopping |= full || shared.host().nowMillis() - arrivalMillis >= TURN_MILLIS;
+  private synchronized boolean proceed(boolean full, long stepMillis) {
+    long now = shared.host().nowMillis();
+    busyMillis += now - stepMillis;
+
+    stopping |=
+        full
+            || busyMillis >= TURN_MILLIS * scheduler.threads()
+            || now - arrivalMillis >= MAX_AGE_MILLIS;
     return !stopping;
   }
 
   private synchronized long penaltyMillis() {
-    return Math.min(MAX_PENALTY_MILLIS, 10L * request.turn() + morsels / 4);
+    return Math.min(MAX_PENALTY_MILLIS, 10L * request.turn() + busyMillis / 4);
   }
 
   private synchronized void contribute(Worker worker, List<Batch> made) {
