@@ -269,8 +269,7 @@ public final class Nemesis {
   /**
    * A bare majority commits for a while. One of it is then restored, and for a moment shorter than
    * the grace period it hears only the minority that fell behind. Together they are a majority that
-   * lacks committed entries. Next it hears both sides, which cannot hear each other and so compete
-   * for its vote.
+   * lacks committed entries. In between it hears the others just long enough to ask what they have.
    */
   private void tempt() throws IOException, SQLException {
     List<Integer> nodes = choose(Fault.STALE_VOTE, Aim.FOLLOWER, true);
@@ -286,8 +285,10 @@ public final class Nemesis {
     behind.forEach(node -> rig.network.mend(restored, node));
     rig.network.hangUp();
     rig.launch(List.of(restored));
-    Pause.millis(TEMPTATION_MILLIS);
+    Pause.millis(STALE_MILLIS);
     current.forEach(node -> rig.network.mend(restored, node));
+    Pause.millis(random.nextInt(100, 500));
+    current.forEach(node -> rig.network.cut(restored, node));
     Pause.millis(TEMPTATION_MILLIS);
     rig.network.heal();
   }
