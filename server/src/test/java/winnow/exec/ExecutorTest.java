@@ -61,6 +61,24 @@ class ExecutorTest {
   }
 
   @Test
+  void nestingDoesNotDoubleTheWorkAtEachLevel() {
+    String nested =
+        "CASE WHEN i = 0 THEN 1 ELSE nullif(".repeat(40)
+            + "i * 9223372036854775807.0"
+            + ", 0) END".repeat(40);
+    assertThat(
+            new Sandbox(folder, Map.of())
+                .answer(
+                    "SELECT count("
+                        + nested
+                        + "), max("
+                        + nested.replace("1 ELSE", "1.0 ELSE")
+                        + ") FROM generate_series(0, 2) i",
+                    "UTC"))
+        .isEqualTo("int8,numeric (3|18446744073709551614.0)");
+  }
+
+  @Test
   void anInterruptCancelsAnEndlessQuery() throws Exception {
     Sandbox sandbox = new Sandbox(folder, Map.of());
     CompletableFuture<String> answer = new CompletableFuture<>();

@@ -32,7 +32,7 @@ final class Branches {
     Evaluator careful = batch -> choose(batch, conditions, results, choice.type());
     return Selective.isCheap(choice)
             && (choice.type().form() == Type.Form.LONG || choice.type().kind() == Kind.NUMERIC)
-        ? new Blend(choice, compile, careful)
+        ? new Blend(conditions, results, careful)
         : careful;
   }
 
@@ -146,21 +146,23 @@ final class Branches {
     private final Evaluator careful;
     private boolean speculating = true;
 
-    Blend(Expr.Case choice, Function<Expr, Evaluator> compile, Evaluator careful) {
-      this.conditions = choice.conditions().stream().map(compile).toList();
-      this.results = choice.results().stream().map(compile).toList();
-      this.otherwise = compile.apply(choice.otherwise());
+    Blend(List<Selective> conditions, List<Selective> results, Evaluator careful) {
+      this.conditions = conditions.stream().map(Selective::ofAllRows).toList();
+      this.results = results.stream().map(Selective::ofAllRows).toList();
+      this.otherwise = this.results.getLast();
       this.careful = careful;
     }
 
     @Override
     public Column evaluate(Batch batch) {
-      Column blended = null;
+      Column blended;
       try {
         blended = speculating ? blend(batch) : null;
       } catch (WinnowException perhapsOfAnotherBranch) {
-        speculating = false;
+        blended = null;
       }
+      // Trying again would double the work at every level of a nested CASE.
+      speculating = blended != null;
       return blended == null ? careful.evaluate(batch) : blended;
     }
 

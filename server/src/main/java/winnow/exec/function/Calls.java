@@ -3,6 +3,7 @@ package winnow.exec.function;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import winnow.plan.Expr;
 import winnow.row.Kind;
@@ -35,7 +36,7 @@ public final class Calls {
       case "not like/2", "not like/3", "not ilike/2", "not ilike/3" ->
           of("not", of(name.substring("not ".length()), arguments));
       case "!~/2", "!~*/2", "!~~/2", "!~~*/2" -> of("not", of(name.substring(1), arguments));
-      case "nullif/2" -> nullIf(arguments.get(0), arguments.get(1));
+      case "nullif/2" -> nullIf(arguments);
       case "||/2" -> join(arguments);
       case "pg_typeof/1" ->
           Expr.Literal.of(
@@ -98,7 +99,19 @@ public final class Calls {
     return Coercions.toKind(value, Kind.BOOL);
   }
 
-  private static Expr nullIf(Expr value, Expr other) {
+  private static Expr nullIf(List<Expr> arguments) {
+    List<Expr> compared = of("=", arguments).operands();
+    List<Expr> typed =
+        IntStream.range(0, 2)
+            .mapToObj(i -> (Coercions.isUntyped(arguments.get(i)) ? compared : arguments).get(i))
+            .toList();
+    return new Expr.Call("nullif", typed, nullIfAsCase(Expr.types(typed)).type());
+  }
+
+  /** NULLIF of two columns, so that neither argument is computed twice. */
+  static Expr nullIfAsCase(List<Type> types) {
+    Expr value = new Expr.Ref(0, types.get(0));
+    Expr other = new Expr.Ref(1, types.get(1));
     Expr equal = of("=", value, other);
     Kind kind = value.type().kind();
     Kind compared = equal.operands().getFirst().type().kind();

@@ -84,6 +84,11 @@ public final class Compiler {
           switch (call.function()) {
             case "and", "or" -> Branches.junction(call, inner);
             case "coalesce" -> Branches.coalesce(call, inner);
+            case "nullif" -> {
+              Evaluator choice = plain(Calls.nullIfAsCase(Expr.types(call.arguments())));
+              yield apply(
+                  (columns, _) -> choice.evaluate(Batch.of(columns)), call.arguments(), inner);
+            }
             case "= any" -> throw Errors.unsupported("= ANY of an array that is not a constant");
             default -> apply(Generics.kernelFor(call, context), call.arguments(), inner);
           };

@@ -31,6 +31,7 @@ public final class Selective {
           "is null",
           "is not null",
           "coalesce",
+          "nullif",
           "abs");
 
   private final Expr expr;
@@ -55,6 +56,10 @@ public final class Selective {
         };
     boolean objects = expr.type().form() == Type.Form.OBJECT && expr.type().scale() == Type.ANY;
     return own && !objects && expr.operands().stream().allMatch(Selective::isCheap);
+  }
+
+  Evaluator ofAllRows() {
+    return evaluator;
   }
 
   /** A column as long as the batch, which is right in {@code rows[0..count)}. These ascend. */
