@@ -14,6 +14,7 @@ import winnow.row.WinnowException;
 import winnow.session.Roles;
 import winnow.session.Session;
 import winnow.session.Sessions;
+import winnow.session.Verifier;
 
 /** Decides, for one connection, who is asking, and that no other site's page makes them ask. */
 final class Guard {
@@ -25,8 +26,10 @@ final class Guard {
 
   private final Sessions node;
   private final boolean secure;
-  private String provenHeader = "";
-  private Session.@Nullable Login proven;
+  private @Nullable Proof last;
+
+  /** Checking a password takes milliseconds by design, so a connection does it once. */
+  private record Proof(String credentials, Verifier verifier) {}
 
   Guard(Sessions node, boolean secure) {
     this.node = node;
@@ -52,19 +55,19 @@ final class Guard {
   }
 
   Session.Login login(Exchange exchange) {
-    String header = exchange.header(HttpHeaderNames.AUTHORIZATION);
-    if (proven != null && header.equals(provenHeader)) {
-      return proven;
-    }
-    String given = decode(header);
+    String given = decode(exchange.header(HttpHeaderNames.AUTHORIZATION));
     int colon = given.indexOf(':');
     String user = colon <= 0 ? Roles.FIRST_ADMIN : given.substring(0, colon);
-    if (secure && (colon < 0 || !node.verifier(user).accepts(given.substring(colon + 1)))) {
-      throw new WinnowException(BAD_PASSWORD, "a role's name and password are needed");
+    boolean known =
+        last != null && last.credentials().equals(given) && node.isCurrent(user, last.verifier());
+    if (secure && !known) {
+      Verifier verifier = node.verifier(user);
+      if (colon < 0 || !verifier.accepts(given.substring(colon + 1))) {
+        throw new WinnowException(BAD_PASSWORD, "a role's name and password are needed");
+      }
+      last = new Proof(given, verifier);
     }
-    provenHeader = header;
-    proven = new Session.Login(user, secure);
-    return proven;
+    return new Session.Login(user, secure);
   }
 
   private static String decode(String header) {

@@ -1,8 +1,8 @@
 package winnow.session;
 
+import com.google.common.collect.Sets;
 import java.util.EnumSet;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import winnow.copy.Target;
 import winnow.ledger.Catalog;
@@ -36,7 +36,11 @@ final class Definitions {
 
   /** Returns the statement's tag. */
   String run(Statement.Definition statement) {
-    if (!(statement instanceof Statement.SetPassword own && own.name().equals(session.user()))) {
+    boolean ownPassword =
+        statement instanceof Statement.SetPassword set
+            && set.name().equals(session.user())
+            && session.role() != null;
+    if (!ownPassword) {
       session.requireWriter(Right.ADMIN, "change tables, roles or the cluster");
     }
     return switch (statement) {
@@ -44,10 +48,7 @@ final class Definitions {
       case Statement.DropTables drop -> dropTables(drop);
       case Statement.AddColumns add -> addColumns(add);
       case Statement.CreateRole create -> createRole(create);
-      case Statement.SetPassword set -> {
-        changeRole(set.name(), role -> new Role(role.rights(), verifier(set.password())));
-        yield "ALTER ROLE";
-      }
+      case Statement.SetPassword set -> setPassword(set);
       case Statement.DropRoles drop -> dropRoles(drop);
       case Statement.Grant grant -> grant(grant);
       case Statement.RemoveNode remove -> alterCluster(removal(remove));
@@ -186,14 +187,28 @@ final class Definitions {
         || EnumSet.allOf(Right.class).stream().anyMatch(right -> right.word().equals(name))) {
       throw new WinnowException(SqlState.DUPLICATE_OBJECT, "role \"" + name + "\" already exists");
     }
-    storeRole(name, new Role(Roles.rights(create.rights()), verifier(create.password())));
+    Role role = new Role(name, state.index(), Roles.rights(create.rights()));
+    changes.add(role.storePassword(create.password()), name, null);
+    changes.add(role.store(), name, null);
     return "CREATE ROLE";
+  }
+
+  private String setPassword(Statement.SetPassword set) {
+    Role role = role(set.name());
+    refuseLockout(role, set.password() == null);
+    changes.add(role.storePassword(set.password()), role.name(), null);
+    return "ALTER ROLE";
   }
 
   private String dropRoles(Statement.DropRoles drop) {
     for (String name : drop.names()) {
-      if (role(name, drop.ifExists()) != null) {
-        storeRole(name, null);
+      Role role = Roles.find(catalog(), name);
+      if (role == null) {
+        skipOrFail(drop.ifExists(), SqlState.UNDEFINED_OBJECT, noRole(name));
+      } else {
+        refuseLockout(role, true);
+        changes.add(role.remove(), name, null);
+        changes.add(role.storePassword(null), name, null);
       }
     }
     return "DROP ROLE";
@@ -202,50 +217,36 @@ final class Definitions {
   private String grant(Statement.Grant grant) {
     Set<Right> named = Roles.rights(grant.rights());
     for (String name : grant.roles()) {
-      changeRole(
-          name,
-          role -> {
-            Set<Right> rights = EnumSet.noneOf(Right.class);
-            rights.addAll(role.rights());
-            if (grant.granted()) {
-              rights.addAll(named);
-            } else {
-              rights.removeAll(named);
-            }
-            return new Role(rights, role.verifier());
-          });
+      Role role = role(name);
+      Set<Right> rights =
+          grant.granted()
+              ? Sets.union(role.rights(), named)
+              : Sets.difference(role.rights(), named);
+      refuseLockout(role, !rights.contains(Right.ADMIN));
+      changes.add(new Role(name, role.id(), rights).store(), name, null);
     }
     return grant.granted() ? "GRANT ROLE" : "REVOKE ROLE";
   }
 
-  private @Nullable Role role(String name, boolean ifExists) {
+  private Role role(String name) {
     Role role = Roles.find(catalog(), name);
     if (role == null) {
-      skipOrFail(ifExists, SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist");
+      throw new WinnowException(SqlState.UNDEFINED_OBJECT, noRole(name));
     }
     return role;
   }
 
-  private void changeRole(String name, UnaryOperator<Role> change) {
-    Role role = role(name, false);
-    if (role != null) {
-      storeRole(name, change.apply(role));
-    }
+  private static String noRole(String name) {
+    return "role \"" + name + "\" does not exist";
   }
 
-  private void storeRole(String name, @Nullable Role role) {
-    boolean keepsAccess = role != null && role.may(Right.ADMIN) && role.verifier() != null;
-    if (name.equals(session.user()) && session.may(Right.ADMIN) && !keepsAccess) {
+  private void refuseLockout(Role role, boolean losesAccess) {
+    if (losesAccess && role.name().equals(session.user()) && role.may(Right.ADMIN)) {
       throw new WinnowException(
           new SqlState("55006"),
           "an admin cannot remove its own role, rights or password",
           "Another admin can.");
     }
-    changes.add(Roles.store(name, role), name, null);
-  }
-
-  private static @Nullable Verifier verifier(@Nullable String password) {
-    return password == null ? null : Verifier.of(password);
   }
 
   private MemberCommand removal(Statement.RemoveNode remove) {

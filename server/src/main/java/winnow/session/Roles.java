@@ -23,7 +23,9 @@ import winnow.row.WinnowException;
 
 /**
  * Who may log in, and do what. A role is the catalog property {@code role/NAME}, holding {@code
- * 1;RIGHT,...;VERIFIER}: the form's version, its rights, and its {@link Verifier} if it has one.
+ * 1;ID;RIGHT,...}: the form's version, a number that tells it from earlier roles of that name, and
+ * its rights. Its {@link Verifier} is apart, in {@code password/ID/NAME}, so that a user who
+ * changes a password can never write back rights that were revoked meanwhile.
  */
 public final class Roles {
   public static final String FIRST_ADMIN = "winnow";
@@ -41,9 +43,27 @@ public final class Roles {
     }
   }
 
-  record Role(Set<Right> rights, @Nullable Verifier verifier) {
+  record Role(String name, long id, Set<Right> rights) {
     String words() {
       return rights.stream().map(Right::word).collect(Collectors.joining(","));
+    }
+
+    SetProperty store() {
+      return new SetProperty(PREFIX + name, VERSION + ";" + id + ";" + words());
+    }
+
+    SetProperty remove() {
+      return new SetProperty(PREFIX + name, null);
+    }
+
+    /** Null removes the password. */
+    SetProperty storePassword(@Nullable String password) {
+      return new SetProperty(
+          passwordProperty(), password == null ? null : Verifier.of(password).text());
+    }
+
+    private String passwordProperty() {
+      return "password/" + id + "/" + name;
     }
 
     boolean may(Right right) {
@@ -53,16 +73,13 @@ public final class Roles {
 
   private Roles() {}
 
-  /** The command that gives a new cluster its admin, {@link #FIRST_ADMIN}. */
-  public static SetProperty firstAdmin(String password) {
-    return store(FIRST_ADMIN, new Role(EnumSet.of(Right.ADMIN), Verifier.of(password)));
-  }
-
   /** Gives a cluster that has no role yet its first admin, and otherwise does nothing. Blocks. */
   public static void ensureAdmin(Ledger ledger, String password) {
     if (list(ledger.state().catalog()).isEmpty()
         && list(WinnowException.await(ledger.read()).catalog()).isEmpty()) {
-      WinnowException.await(ledger.propose(firstAdmin(password)));
+      Role admin = new Role(FIRST_ADMIN, 0, EnumSet.of(Right.ADMIN));
+      WinnowException.await(ledger.propose(admin.storePassword(password)));
+      WinnowException.await(ledger.propose(admin.store()));
     }
   }
 
@@ -81,8 +98,10 @@ public final class Roles {
   /** A user's verifier; for one who cannot log in, a steady decoy that no password matches. */
   static Verifier verifier(LedgerState state, String user) {
     Role role = find(state.catalog(), user);
-    if (role != null && role.verifier() != null) {
-      return role.verifier();
+    String text = role == null ? null : state.catalog().properties().get(role.passwordProperty());
+    Verifier verifier = text == null ? null : Verifier.parse(text);
+    if (verifier != null) {
+      return verifier;
     }
     byte[] seed = (state.cluster().hashSeed() + user).getBytes(UTF_8);
     byte[] salt = Arrays.copyOf(ScramFunctions.hash(SCRAM_SHA_256, seed), Verifier.SALT_BYTES);
@@ -98,18 +117,8 @@ public final class Roles {
     if (parts.length != 3 || !parts[0].equals(VERSION)) {
       throw new WinnowException(SqlState.DATA_CORRUPTED, "role \"" + name + "\" is unreadable");
     }
-    return new Role(
-        rights(parts[1].isEmpty() ? List.of() : List.of(parts[1].split(","))),
-        Verifier.parse(parts[2]));
-  }
-
-  /** The command that stores a role, or with null removes it. */
-  static SetProperty store(String name, @Nullable Role role) {
-    if (role == null) {
-      return new SetProperty(PREFIX + name, null);
-    }
-    String verifier = role.verifier() == null ? "" : role.verifier().text();
-    return new SetProperty(PREFIX + name, String.join(";", VERSION, role.words(), verifier));
+    List<String> words = parts[2].isEmpty() ? List.of() : List.of(parts[2].split(","));
+    return new Role(name, Long.parseLong(parts[1]), rights(words));
   }
 
   static Set<Right> rights(List<String> words) {

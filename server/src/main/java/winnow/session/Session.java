@@ -249,13 +249,21 @@ public final class Session implements AutoCloseable {
     }
   }
 
-  boolean may(Right right) {
+  /** The role that logged in; null once it is dropped, even if another takes its name. */
+  Roles.@Nullable Role role() {
     Catalog catalog = node.ledger().state().catalog();
     if (catalog != roleCatalog) {
-      role = Roles.find(catalog, login.user());
+      Roles.Role named = Roles.find(catalog, login.user());
+      boolean same = named != null && role != null && named.id() == role.id();
+      role = same || roleCatalog == null || !login.proven() ? named : null;
       roleCatalog = catalog;
     }
-    return role == null ? !login.proven() : role.may(right);
+    return role;
+  }
+
+  private boolean may(Right right) {
+    Roles.Role own = role();
+    return own == null ? !login.proven() : own.may(right);
   }
 
   void require(Right right, String action) {

@@ -77,6 +77,11 @@ public final class Sessions {
     return Roles.verifier(state, user);
   }
 
+  /** Whether a verifier that was checked earlier is still the user's, as far as this node knows. */
+  public boolean isCurrent(String user, Verifier verifier) {
+    return Roles.verifier(ledger.state(), user).text().equals(verifier.text());
+  }
+
   public ClientMemory memory() {
     return memory;
   }

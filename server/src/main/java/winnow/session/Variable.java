@@ -66,6 +66,7 @@ public record Variable(String name, String initial, Function<String, @Nullable S
               always("client_encoding", "UTF8", "'?utf-?8'?|unicode|sql_ascii"),
               always("DateStyle", "ISO, MDY", "iso(, *(mdy|dmy|ymd))?"),
               always("IntervalStyle", "postgres", "postgres"),
+              always("password_encryption", "scram-sha-256", "scram-sha-256"),
               always("bytea_output", "hex", "hex"),
               always("standard_conforming_strings", "on", "on|true"),
               fixed("server_version", "15.0"),

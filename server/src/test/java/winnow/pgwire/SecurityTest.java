@@ -32,7 +32,7 @@ class SecurityTest {
     secrets.create();
     node =
         new LoneNode(folder, Map.of(), secrets.issue(List.of("127.0.0.1")).forAcceptingClients());
-    node.propose(Roles.firstAdmin("open-sesame")).join();
+    Roles.ensureAdmin(node, "open-sesame");
     admin = node.connect("password=open-sesame&sslmode=require&channelBinding=require");
     run(admin, "CREATE TABLE t (k int PRIMARY KEY)");
   }
@@ -76,6 +76,20 @@ class SecurityTest {
     }
     refused("55006", admin, "REVOKE admin FROM winnow");
     refused("55006", admin, "DROP ROLE winnow");
+  }
+
+  @Test
+  void aDroppedRolesConnectionCannotGetBackIn() throws SQLException {
+    run(admin, "CREATE ROLE r PASSWORD 'old' IN ROLE reader");
+    try (Connection old = node.connect("user=r&password=old")) {
+      run(old, "BEGIN", "ALTER ROLE r PASSWORD 'mine'");
+      run(admin, "DROP ROLE r", "CREATE ROLE r PASSWORD 'new' IN ROLE reader");
+      run(old, "COMMIT");
+      refused("42501", old, "TABLE t");
+      refused("42501", old, "ALTER ROLE r PASSWORD 'mine'");
+    }
+    refused("28P01", () -> node.connect("user=r&password=mine"));
+    node.connect("user=r&password=new").close();
   }
 
   @Test

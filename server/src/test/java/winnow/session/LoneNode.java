@@ -71,6 +71,7 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
   private final Machine machine;
   private final Replica replica;
   private final Door door;
+  private boolean judging = true;
 
   public LoneNode(Path folder, Map<String, String> settings, SslContext tls) {
     machine =
@@ -127,11 +128,21 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
           new WinnowException(SqlState.UNAVAILABLE, "no majority"));
     }
     writes.add(new Write(table, rows));
-    Order old = state().order();
-    long end = old.numbered() + rows.rows();
-    replica.install(
-        state().at(state().index() + 1).with(new Order(end, end, 0, 0, List.of(), old.doubted())));
+    long end = state().order().numbered() + rows.rows();
+    advance(end, judging ? end : state().watermark());
     return CompletableFuture.completedFuture(end);
+  }
+
+  /** Stops the watermark, or lets it catch up. */
+  public synchronized void judge(boolean on) {
+    judging = on;
+    long numbered = state().order().numbered();
+    advance(numbered, on ? numbered : state().watermark());
+  }
+
+  private void advance(long numbered, long watermark) {
+    Order order = new Order(numbered, watermark, 0, 0, List.of(), state().order().doubted());
+    replica.install(state().at(state().index() + 1).with(order));
   }
 
   @Override

@@ -19,6 +19,7 @@ import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -239,6 +240,25 @@ class SessionTest {
     refused("22023", db, "SELECT watermark()");
     run(db, "RESET winnow.as_of");
     assertThat(firstColumn(db, "SELECT watermark()")).containsExactly("2");
+  }
+
+  @Test
+  void behindAStalledWatermarkTheWriterWaitsAndOthersGetANotice() throws Exception {
+    node.judge(false);
+    run(db, "INSERT INTO t VALUES (1)");
+    while (node.sessions.lag().millis() <= 5000) {
+      Thread.sleep(50);
+    }
+    FutureTask<List<String>> own = new FutureTask<>(() -> firstColumn(db, "SELECT watermark()"));
+    Thread.startVirtualThread(own);
+    try (Connection other = node.connect("");
+        Statement read = other.createStatement()) {
+      read.execute("SELECT watermark()");
+      assertThat(read.getWarnings().getMessage()).contains("behind acknowledged rows");
+    }
+    assertThat(own.isDone()).isFalse();
+    node.judge(true);
+    assertThat(own.get()).containsExactly("1");
   }
 
   @Test
