@@ -85,3 +85,20 @@ Helper threads would have done the same, but cost CPU when the files are cached,
 
 The first row is still the weak spot. The sequencer lets about 330,000 rows wait on 5 nodes, and at that rate five
 ranges need 4 s for them, if the disk serves all copies that fast.
+
+## The memtable
+
+On a 5-node cluster at 1 M rows/s, judging was 5.1 of a node's CPU-seconds in 16 s, about 1.6 for each million rows
+over the cluster, and the profile put 40% of the judging threads on the line that inserts a key. The memtable was then a
+linear-probing table (commit 4e19495), so each insertion waited for a read from memory. It now appends to one of about
+2,000 buckets, and the filter takes its bits from a table of patterns instead of a loop.
+
+60 M `venue` keys, side by side, two runs each, in keys per CPU-second:
+
+| Bytes of memory a key | Probing table | The same, with patterns | Buckets, with patterns |
+|---|---|---|---|
+| 2 | 3.37 M, 3.72 M | 3.44 M, 3.75 M | 3.40 M, 4.04 M |
+| 0.8 | 2.94 M, 3.08 M | 2.98 M, 3.26 M | 3.25 M, 3.52 M |
+
+That is 5 to 12%, less than the profile promised, and old keys in no order got slower: 160,000 to 289,000 a second
+against 267,000 to 297,000. Until the buckets of keys that pass the filter were read ahead, it lost 5% at 0.8 bytes.

@@ -4,7 +4,7 @@ import java.util.List;
 
 /** How an index spends its memory, and how it trades merging against probing. */
 record Budget(long bytes) {
-  private static final int MIN_MEMTABLE_BYTES = 2 << 10;
+
   private static final int MAX_MEMTABLE_BYTES = 4 << 20;
   private static final long MIN_FILTER_BYTES = 64 << 10;
 
@@ -17,7 +17,8 @@ record Budget(long bytes) {
   private static final double WEAK_FILTER_BYTES_PER_KEY = 0.4;
 
   int memtableBytes() {
-    return Math.clamp(bytes / 16, MIN_MEMTABLE_BYTES, MAX_MEMTABLE_BYTES);
+    int wanted = Math.clamp(bytes / 16, Memtable.MIN_BYTES, MAX_MEMTABLE_BYTES);
+    return wanted - wanted % Memtable.MIN_BYTES;
   }
 
   /**

@@ -11,20 +11,6 @@ interface Entries {
    */
   int next(long[] into);
 
-  static Entries of(long[] sorted, int count) {
-    return new Entries() {
-      private int at;
-
-      @Override
-      public int next(long[] into) {
-        int taken = Math.min(CHUNK, count - at);
-        System.arraycopy(sorted, at, into, 0, taken);
-        at += taken;
-        return taken;
-      }
-    };
-  }
-
   /** Merges by a tree of two-way merges, which unlike a heap needs no unpredictable branch. */
   static Entries merge(List<Entries> inputs) {
     int half = inputs.size() / 2;

@@ -1,6 +1,7 @@
 package winnow.index;
 
 import java.util.Arrays;
+import java.util.SplittableRandom;
 
 /**
  * A Bloom filter over all of an index's fingerprints, each within one word, so that a test and the
@@ -16,7 +17,10 @@ final class Filter {
 
   private static final int PART_SHIFT = Entry.FINGERPRINT_BITS - PART_BITS;
   private static final int MAX_PROBES = 6;
-  private static final int BITS_PER_PROBE = 6;
+  private static final int PATTERNS = 1024;
+
+  /** For each number of probes, words with that many bits set. A key takes one, and rotates it. */
+  private static final long[][] PATTERNS_BY_PROBES = patterns();
 
   /** How large a filter is, and how many bits of a word each fingerprint sets. */
   record Size(long bytes, int probes) {
@@ -32,11 +36,11 @@ final class Filter {
   /** The filter of one slice of the fingerprints. */
   static final class Part {
     private final long[] words;
-    private final int probes;
+    private final long[] patterns;
 
     Part(Size whole) {
       words = new long[Math.clamp(whole.bytes / PARTS / Long.BYTES, 1, 1 << 30)];
-      probes = whole.probes;
+      patterns = PATTERNS_BY_PROBES[whole.probes];
     }
 
     /** Adds the fingerprint, and tells whether it may have been there already. */
@@ -63,12 +67,7 @@ final class Filter {
 
     private long mask(long fingerprint) {
       long bits = fingerprint * 0xD6E8FEB86659FD93L;
-      bits ^= bits >>> 32;
-      long mask = 0;
-      for (int probe = 0; probe < MAX_PROBES; probe++) {
-        mask |= (long) ((probe - probes) >>> 31) << (bits >>> (probe * BITS_PER_PROBE));
-      }
-      return mask;
+      return Long.rotateLeft(patterns[(int) (bits >>> 48) & (PATTERNS - 1)], (int) (bits >>> 58));
     }
   }
 
@@ -104,6 +103,19 @@ final class Filter {
   /** Adds the fingerprint, and tells whether it may have been there already. */
   boolean add(long fingerprint) {
     return partOf(fingerprint).add(fingerprint);
+  }
+
+  private static long[][] patterns() {
+    long[][] patterns = new long[MAX_PROBES + 1][PATTERNS];
+    SplittableRandom fixed = new SplittableRandom(0);
+    for (int probes = 1; probes <= MAX_PROBES; probes++) {
+      for (int i = 0; i < PATTERNS; i++) {
+        while (Long.bitCount(patterns[probes][i]) < probes) {
+          patterns[probes][i] |= 1L << fixed.nextInt(Long.SIZE);
+        }
+      }
+    }
+    return patterns;
   }
 
   private Part partOf(long fingerprint) {

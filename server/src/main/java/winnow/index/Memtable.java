@@ -3,22 +3,26 @@ package winnow.index;
 import java.util.Arrays;
 
 /**
- * The entries that are in no run yet. It is a linear-probing table whose home slots keep the order
- * of fingerprints, so it is always nearly sorted.
+ * The entries that are in no run yet, in buckets that keep the order of fingerprints. An entry is
+ * appended to its bucket, which waits for no read from memory. A search scans one bucket, but only
+ * the few keys that pass the filter need one.
  */
 final class Memtable {
-  private static final double MAX_LOAD = 0.6;
-  private static final int SPARE_SLOTS = 64;
+  private static final int BUCKET_SLOTS = 256;
+
+  /** Slots between buckets, so that their ends do not all fall in the same sets of a cache. */
+  private static final int STRIDE = BUCKET_SLOTS + 8;
+
+  static final int MIN_BYTES = STRIDE * Long.BYTES;
 
   private final long[] slots;
-  private final int homes;
-  private final int limit;
+  private final char[] sizes;
   private int count;
+  private boolean full;
 
   Memtable(int bytes) {
-    slots = new long[bytes / Long.BYTES];
-    homes = slots.length - SPARE_SLOTS;
-    limit = (int) (homes * MAX_LOAD);
+    sizes = new char[Math.max(1, bytes / MIN_BYTES)];
+    slots = new long[sizes.length * STRIDE];
   }
 
   int bytes() {
@@ -29,29 +33,30 @@ final class Memtable {
     return count;
   }
 
-  /** Probing does not wrap around, so the last slot has to stay empty to end every search. */
   boolean isFull() {
-    return count >= limit || slots[slots.length - 2] != Entry.NONE;
-  }
-
-  /** Reads the fingerprint's home slot, so that many cache misses can overlap. */
-  long touch(long fingerprint) {
-    return slots[(int) Entry.home(fingerprint, homes)];
+    return full;
   }
 
   void add(long entry) {
-    int slot = (int) Entry.home(Entry.fingerprint(entry), homes);
-    for (; slots[slot] != Entry.NONE; slot++) {
-      if (slots[slot] == entry) {
-        return;
-      }
-    }
-    slots[slot] = entry;
+    int bucket = bucket(Entry.fingerprint(entry));
+    slots[bucket * STRIDE + sizes[bucket]] = entry;
+    full = ++sizes[bucket] == BUCKET_SLOTS;
     count++;
   }
 
+  /** Reads the fingerprint's bucket, so that many cache misses can overlap. */
+  long touch(long fingerprint) {
+    int bucket = bucket(fingerprint);
+    long read = 0;
+    for (int slot = bucket * STRIDE, end = slot + sizes[bucket]; slot < end; slot += 8) {
+      read += slots[slot];
+    }
+    return read;
+  }
+
   void nominate(long fingerprint, Pages into) {
-    for (int slot = (int) Entry.home(fingerprint, homes); slots[slot] != Entry.NONE; slot++) {
+    int bucket = bucket(fingerprint);
+    for (int slot = bucket * STRIDE, end = slot + sizes[bucket]; slot < end; slot++) {
       if (Entry.fingerprint(slots[slot]) == fingerprint) {
         into.add(Entry.page(slots[slot]));
       }
@@ -60,37 +65,71 @@ final class Memtable {
 
   /** Adds the fingerprints {@code [from, to)}. */
   void addTo(Filter.Part filter, long from, long to) {
-    int lastHome = (int) Entry.home(to - 1, homes);
-    for (int slot = (int) Entry.home(from, homes);
-        slot <= lastHome || slots[slot] != Entry.NONE;
-        slot++) {
-      long fingerprint = Entry.fingerprint(slots[slot]);
-      if (slots[slot] != Entry.NONE && from <= fingerprint && fingerprint < to) {
-        filter.add(fingerprint);
+    for (int bucket = bucket(from); bucket <= bucket(to - 1); bucket++) {
+      for (int slot = bucket * STRIDE, end = slot + sizes[bucket]; slot < end; slot++) {
+        long fingerprint = Entry.fingerprint(slots[slot]);
+        if (from <= fingerprint && fingerprint < to) {
+          filter.add(fingerprint);
+        }
       }
     }
   }
 
-  /** Sorts the entries in place. Only {@link #clear} may follow. */
-  Entries sort() {
-    int packed = 0;
-    for (long entry : slots) {
-      slots[packed] = entry;
-      packed += (int) (-entry >>> 63);
-    }
-    for (int i = 1; i < count; i++) {
-      long entry = slots[i];
-      int at = i;
-      for (; at > 0 && slots[at - 1] > entry; at--) {
-        slots[at] = slots[at - 1];
+  /** The entries in order. Nothing may be added while they are read. */
+  Entries sorted() {
+    int[] starts = new int[BUCKET_SLOTS + 1];
+    return new Entries() {
+      private int bucket;
+
+      @Override
+      public int next(long[] into) {
+        int taken = 0;
+        for (; bucket < sizes.length && taken + sizes[bucket] <= CHUNK; bucket++) {
+          sort(bucket, starts, into, taken);
+          taken += sizes[bucket];
+        }
+        return taken;
       }
-      slots[at] = entry;
-    }
-    return Entries.of(slots, count);
+    };
   }
 
   void clear() {
-    Arrays.fill(slots, Entry.NONE);
+    Arrays.fill(sizes, (char) 0);
     count = 0;
+    full = false;
+  }
+
+  /** A counting sort by the fingerprints' next bits leaves little for an insertion sort to do. */
+  private void sort(int bucket, int[] starts, long[] into, int at) {
+    int first = bucket * STRIDE;
+    int end = first + sizes[bucket];
+    Arrays.fill(starts, 0);
+    starts[0] = at;
+    for (int slot = first; slot < end; slot++) {
+      starts[digit(slots[slot]) + 1]++;
+    }
+    for (int digit = 1; digit < BUCKET_SLOTS; digit++) {
+      starts[digit] += starts[digit - 1];
+    }
+    for (int slot = first; slot < end; slot++) {
+      into[starts[digit(slots[slot])]++] = slots[slot];
+    }
+    for (int i = at + 1; i < at + end - first; i++) {
+      long entry = into[i];
+      int to = i;
+      for (; to > at && into[to - 1] > entry; to--) {
+        into[to] = into[to - 1];
+      }
+      into[to] = entry;
+    }
+  }
+
+  private int bucket(long fingerprint) {
+    return (int) Entry.home(fingerprint, sizes.length);
+  }
+
+  private int digit(long entry) {
+    long slot = Entry.home(Entry.fingerprint(entry), (long) sizes.length * BUCKET_SLOTS);
+    return (int) slot & (BUCKET_SLOTS - 1);
   }
 }

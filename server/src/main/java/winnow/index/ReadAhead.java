@@ -54,6 +54,7 @@ final class ReadAhead {
     if (count == 0 || all.isEmpty()) {
       return;
     }
+    runs.touchRecent(wanted, count);
     boolean cached = all.getFirst().isCached(wanted[0]) && log.isCached(wanted[0]);
     coldCalls = cached ? Math.max(0, coldCalls - 1) : COLD_CALLS;
     if (coldCalls == 0) {

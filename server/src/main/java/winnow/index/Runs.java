@@ -21,7 +21,7 @@ final class Runs implements AutoCloseable {
   Runs(IndexFiles files, long salt, Budget budget) {
     this.files = files;
     this.salt = salt;
-    this.memtable = new Memtable(budget.memtableBytes() / 16 + 1024);
+    this.memtable = new Memtable(budget.memtableBytes() / 16);
   }
 
   void open(List<Run.Shape> shapes) {
@@ -47,7 +47,7 @@ final class Runs implements AutoCloseable {
   void screen(long[] fingerprints, int count, boolean[] maybeKnown) {
     long read = 0;
     for (int i = 0; i < count; i++) {
-      read += memtable.touch(fingerprints[i]) + filter.touch(fingerprints[i]);
+      read += filter.touch(fingerprints[i]);
     }
     touched = read;
     for (int i = 0; i < count; i++) {
@@ -57,6 +57,12 @@ final class Runs implements AutoCloseable {
 
   boolean mayContain(long fingerprint) {
     return filter.mayContain(fingerprint);
+  }
+
+  void touchRecent(long[] fingerprints, int count) {
+    for (int i = 0; i < count; i++) {
+      touched += memtable.touch(fingerprints[i]);
+    }
   }
 
   /** Adds the blocks that the memtable nominates. */
@@ -70,8 +76,8 @@ final class Runs implements AutoCloseable {
     if (!memtable.isFull()) {
       return false;
     }
-    replace(runs.size(), 0, write(takeId(), memtable.sort(), memtable.count()));
-    int bytes = Math.min(budget.memtableBytes(), memtable.bytes() * 4) & -Long.BYTES;
+    replace(runs.size(), 0, write(takeId(), memtable.sorted(), memtable.count()));
+    int bytes = Math.min(budget.memtableBytes(), memtable.bytes() * 4);
     if (bytes == memtable.bytes()) {
       memtable.clear();
     } else {
