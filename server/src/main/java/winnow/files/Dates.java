@@ -21,11 +21,17 @@ final class Dates {
           "(?i)(\\d{1,2}:\\d{2}(?::\\d{2}(?:\\.\\d*)?)?(?: *[ap]m)?) *(.*?)(?: *(?:bc|ad))?$");
   private static final Pattern MIDNIGHT = Pattern.compile("(?i)[0:.]+|12[0:.]+ *am");
   private static final Pattern UTC = Pattern.compile("(?i)|z|utc|gmt|[-+][0:]+");
+  private static final Pattern NANOSECONDS = Pattern.compile("\\.\\d{6}0*[1-9]");
   private static final int DATE_LENGTH = 10;
 
   private Dates() {}
 
   static String clean(String value, Kind kind, Reading reading) {
+    if (!reading.round && hasNanoseconds(value)) {
+      throw Problems.of(
+          "\"" + value + "\" is finer than a microsecond",
+          "Say --round to round it, or keep it as text.");
+    }
     if (isPlainIso(value, kind)) {
       return value;
     }
@@ -48,6 +54,15 @@ final class Dates {
       }
     }
     return text;
+  }
+
+  /** As part of a key, rounded times would make different rows the same. */
+  private static boolean hasNanoseconds(String value) {
+    int seventh = value.lastIndexOf('.') + 7;
+    return seventh > 6
+        && seventh < value.length()
+        && Character.isDigit(value.charAt(seventh))
+        && NANOSECONDS.matcher(value).find();
   }
 
   private static boolean isPlainIso(String value, Kind kind) {

@@ -14,6 +14,9 @@ final class Draft implements AutoCloseable {
 
   Draft(Path file) {
     this.file = file.toAbsolutePath();
+    if (!Files.isDirectory(this.file.resolveSibling("."))) {
+      throw Problems.of("the folder of " + file + " does not exist");
+    }
     this.path = Path.of(this.file + "." + ProcessHandle.current().pid() + ".tmp");
   }
 

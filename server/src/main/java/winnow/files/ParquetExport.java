@@ -50,6 +50,7 @@ final class ParquetExport extends WriteSupport<Integer> {
   private static final int FETCH_ROWS = 20_000;
   private static final long ROW_GROUP_BYTES = 64L << 20;
   private static final int WIDE_BYTES = 16;
+  private static final int INT32_DIGITS = 9;
 
   private final List<Field> fields;
   private List<Column> columns = List.of();
@@ -165,7 +166,7 @@ final class ParquetExport extends WriteSupport<Integer> {
       case FLOAT4 -> Types.optional(FLOAT);
       case FLOAT8 -> Types.optional(DOUBLE);
       case NUMERIC ->
-          (type.form() == Type.Form.LONG ? Types.optional(INT64) : wide)
+          (type.form() == Type.Form.LONG ? Types.optional(isInt32(type) ? INT32 : INT64) : wide)
               .as(LogicalTypeAnnotation.decimalType(type.scale(), type.precision()));
       case DATE -> Types.optional(INT32).as(LogicalTypeAnnotation.dateType());
       case TIMESTAMP, TIMESTAMPTZ ->
@@ -197,7 +198,7 @@ final class ParquetExport extends WriteSupport<Integer> {
           record.addBinary(
               Binary.fromReusedByteArray(bytes.data(), bytes.offsets()[row], bytes.length(row)));
         } else {
-          add(record, fields.get(i).type().kind(), ((LongColumn) column).values()[row]);
+          add(record, fields.get(i).type(), ((LongColumn) column).values()[row]);
         }
         record.endField(fields.get(i).name(), i);
       }
@@ -205,8 +206,12 @@ final class ParquetExport extends WriteSupport<Integer> {
     record.endMessage();
   }
 
-  private static void add(RecordConsumer record, Kind kind, long value) {
-    switch (kind) {
+  private static boolean isInt32(Type decimal) {
+    return decimal.precision() <= INT32_DIGITS;
+  }
+
+  private static void add(RecordConsumer record, Type type, long value) {
+    switch (type.kind() == Kind.NUMERIC && isInt32(type) ? Kind.INT4 : type.kind()) {
       case BOOL -> record.addBoolean(value != 0);
       case INT2, INT4, DATE -> record.addInteger(Math.toIntExact(value));
       case FLOAT4 -> record.addFloat((float) Double.longBitsToDouble(value));

@@ -1,6 +1,7 @@
 package winnow.files;
 
 import dev.hardwood.InputFile;
+import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.reader.ParquetFileReader;
@@ -19,11 +20,20 @@ import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 import winnow.row.Type;
 
 /** The rows of a Parquet file with flat columns. */
 final class ParquetRecords implements Records {
+  /** The library announces its choice of decoders. Held, since a logger's level dies with it. */
+  private static final Logger LIBRARY_LOG = Logger.getLogger("dev.hardwood");
+
+  static {
+    LIBRARY_LOG.setLevel(Level.WARNING);
+  }
+
   private final Path file;
   private final boolean temporary;
   private final ParquetFileReader reader;
@@ -35,9 +45,16 @@ final class ParquetRecords implements Records {
     this.file = file;
     this.temporary = temporary;
     this.reader = ParquetFileReader.open(InputFile.of(file));
-    if (!reader.getFileSchema().isFlatSchema()) {
+    boolean flat = reader.getFileSchema().isFlatSchema();
+    if (!flat
+        || reader.getFileMetaData().rowGroups().stream()
+            .flatMap(group -> group.columns().stream())
+            .anyMatch(chunk -> chunk.metaData().codec() == CompressionCodec.BROTLI)) {
       reader.close();
-      throw Problems.of("the file has nested or repeated columns", "Write it with flat columns.");
+      throw flat
+          ? Problems.of(
+              "it is compressed with Brotli", "Write it with Snappy, gzip, LZ4 or Zstandard.")
+          : Problems.of("it has nested or repeated columns", "Write it with flat columns.");
     }
     this.columns = reader.getFileSchema().getColumns();
     this.rows = reader.rowReader();

@@ -67,7 +67,7 @@ public final class Reading {
 
   @Option(
       names = "--round",
-      description = "Rounds numbers that have more decimals than their column.")
+      description = "Rounds numbers and times that have more decimals than their column.")
   boolean round;
 
   @Option(

@@ -3,6 +3,7 @@ package winnow.sql;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import winnow.plan.WindowCall;
 import winnow.row.Type;
 import winnow.sql.rel.Exprs;
 import winnow.sql.rel.Rel;
+import winnow.sql.rel.Variables;
 import winnow.sql.syntax.Term;
 
 /**
@@ -41,14 +43,16 @@ final class Block {
   /** Each value of a function that returns rows. */
   record Each(Rel rows, Expr value) implements Wanted {}
 
+  private record Repeat(Term written, Names names, @Nullable List<Expr> arguments, Expr value) {}
+
   private final Statement statement;
   private final int firstVariable;
   private final Map<Integer, Wanted> wanted = new HashMap<>();
   private final Map<Windowed, Ref> windowed = new HashMap<>();
   private final Map<AggregateCall, Ref> aggregates = new LinkedHashMap<>();
   private final Map<List<Expr>, Ref> groupings = new LinkedHashMap<>();
-  private final Map<Term.Subquery, String> subqueryNames = new HashMap<>();
-  private final Map<List<Object>, Expr> subqueries = new HashMap<>();
+  private final IdentityHashMap<Term, String> subqueryNames = new IdentityHashMap<>();
+  private final List<Repeat> subqueries = new ArrayList<>();
   private final Map<String, Term.Window> windows;
   private @Nullable Ref rowFunction;
 
@@ -96,14 +100,22 @@ final class Block {
 
   /** A subquery that is written twice is one value, so that GROUP BY and ORDER BY can repeat it. */
   Expr once(Term written, Scope scope, Supplier<Expr> binding) {
-    List<Object> key =
-        List.of(written, scope.names(), Objects.requireNonNullElse(scope.arguments(), ""));
-    Expr bound = subqueries.get(key);
-    if (bound == null) {
-      bound = binding.get();
-      subqueries.put(key, bound);
+    // Not hashed: a term that is not yet bound may share its parts into a huge tree.
+    for (Repeat earlier : subqueries) {
+      if (earlier.names() == scope.names()
+          && earlier.arguments() == scope.arguments()
+          && earlier.written().equals(written)) {
+        if (written instanceof Term.Subquery) {
+          subqueryNames.put(written, subqueryNames.get(earlier.written()));
+        }
+        return earlier.value();
+      }
     }
-    return bound;
+    Expr value = binding.get();
+    if (subqueries.size() < Variables.MAX_JOINS) {
+      subqueries.add(new Repeat(written, scope.names(), scope.arguments(), value));
+    }
+    return value;
   }
 
   void nameColumn(Term.Subquery subquery, String name) {

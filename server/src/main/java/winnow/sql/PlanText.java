@@ -85,7 +85,10 @@ public final class PlanText {
                   + (limit.offset() == null ? "" : " offset " + text(limit.offset(), in)),
               in);
       case Plan.Join join -> join(join, in, inputs.getLast());
-      case Plan.Input input -> new Step("Input " + input.id(), in);
+      case Plan.Input input ->
+          new Step(
+              "Input " + input.id(),
+              in.stream().map(name -> "input" + input.id() + "." + name).toList());
       case Plan.Window window -> window(window, in);
       default -> new Step(plan.getClass().getSimpleName(), in);
     };

@@ -96,7 +96,7 @@ record SelectList(List<String> names, List<Expr> values) {
         throw Errors.badReference(
             terms.clause() + " position " + position + " is not in select list");
       }
-      return Bound.typed(values.get(position - 1));
+      return reused(values.get(position - 1), terms);
     }
     if (term instanceof Term.Numeral || term instanceof Term.Text || term instanceof Term.Null) {
       throw Errors.syntax("non-integer constant in " + terms.clause());
@@ -112,6 +112,10 @@ record SelectList(List<String> names, List<Expr> values) {
         }
       }
     }
-    return Bound.typed(found != null ? found : terms.bind(term));
+    return found != null ? reused(found, terms) : Bound.typed(terms.bind(term));
+  }
+
+  private static Expr reused(Expr output, TermBinder terms) {
+    return Bound.typed(terms.block().statement().variables().copy(output));
   }
 }

@@ -163,6 +163,9 @@ class PlannerTest {
     assertThat(
             columns("select id from trades where " + repeat(10_000, " or ", i -> "amount = " + i)))
         .hasSize(1);
+    String large = "select amount in (" + "1,".repeat(20_000) + "1) x from trades";
+    assertThat(steps("select 1 from (" + large + ") s where x" + " or x".repeat(20_000)))
+        .hasSizeLessThan(6);
     assertThat(columns(repeat(2000, " union all ", i -> "select " + i))).hasSize(1);
     assertThat(columns("select " + repeat(300, " + ", _ -> "amount") + " from trades")).hasSize(1);
   }
@@ -186,6 +189,12 @@ class PlannerTest {
                 + repeat(5000, ",", i -> "c%d as (table c%d)".formatted(i + 1, i))
                 + " table c5000",
             "select 1 from trades group by cube(" + repeat(40, ",", i -> "amount + " + i) + ")",
+            "select (select "
+                + "(".repeat(60)
+                + "true"
+                + " between false and true)".repeat(60)
+                + ")",
+            "select 1 in (" + "1,".repeat(50_000) + "1) order by 1" + ",1".repeat(50_000),
             "select 1 in (" + "1,".repeat(300_000) + "1)");
     queries.forEach(sql -> assertRefused(sql, "54001"));
   }

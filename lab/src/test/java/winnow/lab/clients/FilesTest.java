@@ -44,7 +44,7 @@ class FilesTest {
   private static final String ALL_TYPES =
       """
       DROP TABLE IF EXISTS every, again;
-      CREATE TABLE every (id bigint PRIMARY KEY, b boolean, i2 smallint, i4 integer, n numeric(18,4),
+      CREATE TABLE every (id bigint PRIMARY KEY, b boolean, i2 smallint, i4 integer, n numeric(9,4),
         wide numeric(38,10), f4 real, f8 double precision, "A text" text, u uuid, d date, ts timestamp,
         tz timestamptz, bin bytea);
       INSERT INTO every (id) VALUES (1);
@@ -114,6 +114,8 @@ class FilesTest {
         form(CLEAN + "c,01/02/2026,,1", "line 4, column day: \"01/02/2026\""),
         form(CLEAN + "c,46024,,1", "is a number, not a date"),
         form(CLEAN + "c,2026-01-02 09:30,,1", "has a time of day"),
+        form(CLEAN + "c,2026-01-02 00:00:00.0000001,,1", "finer than a microsecond"),
+        form("", "is empty"),
         form(CLEAN + "c,2026-02-30,,1", "line 4, column day"),
         form(HEADER + "c,,,\"1,234\"", "--decimal-mark"),
         form(HEADER.replace(',', ';') + "c;;;1.230", "--decimal-mark"),

@@ -138,7 +138,8 @@ public final class Lowering {
     Map<Integer, Expr> values = new HashMap<>(input.values());
     defs.forEach(def -> values.put(def.variable().index(), input.read(def.value())));
     Lowered extended = new Lowered(input.plan(), values);
-    return defs.stream().anyMatch(def -> Typing.isVolatile(def.value()))
+    return defs.stream()
+            .anyMatch(def -> Typing.isVolatile(def.value()) || Exprs.isLarge(def.value()))
         ? extended.computed(needed)
         : extended;
   }

@@ -15,8 +15,6 @@ import winnow.sql.rel.Rel.Def;
 
 /** Moves each condition as near to the tables as it can go, and orders the inner joins. */
 public final class PushDown {
-  /** How much a condition may grow by having computed columns written into it. */
-  private static final int MAX_GROWTH = 200;
 
   private final Variables variables;
   private final JoinOrder joinOrder;
@@ -89,13 +87,17 @@ public final class PushDown {
   private static List<Expr> inline(
       List<Expr> conditions, Map<Integer, Expr> values, Predicate<Expr> wanted) {
     List<Expr> inlined = new ArrayList<>();
+    BitSet large = new BitSet();
+    if (!conditions.isEmpty()) {
+      values.forEach((variable, value) -> large.set(variable, Exprs.isLarge(value)));
+    }
     conditions.removeIf(
         term -> {
-          if (!wanted.test(term)) {
+          if (!wanted.test(term) || Exprs.readsAny(term, large)) {
             return false;
           }
           Expr written = Exprs.replace(term, values);
-          return Exprs.size(written) <= Exprs.size(term) + MAX_GROWTH
+          return Exprs.size(written) <= Exprs.size(term) + Exprs.MAX_COPIED_SIZE
               && !Typing.isVolatile(written)
               && inlined.addAll(written.conjuncts());
         });

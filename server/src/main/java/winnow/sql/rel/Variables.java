@@ -16,7 +16,7 @@ import winnow.sql.syntax.Tokens;
 public final class Variables {
   private static final int MAX_VARIABLES = 50_000;
   private static final int MAX_NODES = 1_000_000;
-  private static final int MAX_JOINS = 250;
+  public static final int MAX_JOINS = 250;
 
   private int count;
   private long nodes;
