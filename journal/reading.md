@@ -30,3 +30,29 @@ a newer one, and would otherwise scan everything. The design by segment was not 
 
 Planning for each holder set would put a whole set's segments on one node, and a day's segments are few. Each extent goes
 instead to its least loaded holder, in id order, so every coordinator chooses alike and each segment is read from one page cache.
+
+## Where the scan's time went
+
+Five nodes on one shared machine, `venue` keys, cache off, CPU of all nodes for one query. The machine's speed drifted between rows.
+
+| Step | Rows, cores | R1 ms | R1 CPU | `raw.trades` CPU | R2 CPU | R5 CPU |
+|---|---|---|---|---|---|---|
+| first version | 40 M, 12 | 28 | 242 | 228 | 322 | 137 |
+| arrays reused; ranges tested while packed | 30 M, 9 | 24 | 137 | 120 | 174 | 107 |
+| 512-bit unpacking | 30 M, 9 | 16 | 88 | 64 | 154 | 69 |
+| losers dropped by moving rows | 30 M, 9 | 13 | 75 | 80 | 181 | 70 |
+
+Exclusion first decoded the runs between losers. That looked free beside a scalar loop, but once unpacking was fast, 20 short
+runs a block cost 38%. An aggregate does not care about order, so the block is now decoded whole and its last rows are moved
+into the losers' places. The cost is then lost in the noise. Other reads keep their order, and the runs.
+
+A look-up first went through the whole machinery: a plan on the wire, a turn, and four hops between threads. Its profile was flat,
+with the codec first. `RowFetch` sends five numbers, or reads the local copy on the connection's own thread, and falls back to a
+full read on any trouble. With 300 connections and the client on the same 9 cores, one cold run gave 6,300 look-ups a second
+before (with the profiler on) and 13,500 after; warm, 30,500.
+
+`ORDER BY amount DESC LIMIT 10` decoded all nine columns of all rows (371 ms for 40 M rows on 12 cores). Testing the sort key
+against the best so far brought it to 135 ms on 9 cores, and reusing its arrays to 49 ms for 30 M rows.
+
+A turn first ended 250 ms after its request arrived. Under overload that would be spent queueing, and each turn would pay its
+fixed costs for one morsel. It now ends by work done. This was found by reading, not by a measurement.
