@@ -93,6 +93,7 @@ class QueriesTest {
         "SELECT * FROM trades WHERE venue = 'v1' AND venue = 'v2' AND id = 1",
         "SELECT * FROM trades WHERE venue = 'v1' AND id = NULL",
         "SELECT * FROM trades WHERE id = 3000",
+        "SELECT venue, percentile_disc(0.3) WITHIN GROUP (ORDER BY amount), md5(string_agg(account, '' ORDER BY id)), max(account) FROM trades GROUP BY 1",
         "SELECT count(*), sum(floor(random())) FROM trades WHERE random() < 2 AND id < 9",
         "SELECT venue, id, amount * 2 FROM trades ORDER BY amount DESC, venue, id LIMIT 7 OFFSET 3",
         "SELECT count(*) FROM (SELECT * FROM trades LIMIT 12345) s",
