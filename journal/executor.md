@@ -32,7 +32,7 @@ group's number, so the table grows without touching a key.
 **DISTINCT calls are rewritten, not run.** `count(DISTINCT x)` becomes an aggregate over a GROUP BY,
 so it spills and shuffles like any other. The price is one scan for each different DISTINCT argument.
 
-**No generated code, and no Vector API.** Neither was tried: the profiles below are led by hash
+**No generated code, and no Vector API.** Neither was tried: the profiles in `query-shapes.md` are led by hash
 tables and copying, which neither would help.
 
 ## How it is checked
@@ -41,3 +41,13 @@ tables and copying, which neither would help.
 spilling forced. The first run differed in one value: `cbrt(27)` is 3 in Java and 3.0000000000000004 in
 the C library. Forcing spills at one byte first took most of 42 s, because every part was split again to
 the depth limit; parts of a few rows are no longer split.
+
+## Failures
+
+- A CASE compiled its branches twice, once for each way of running it, and NULLIF repeated its argument.
+  Both were exponential in the depth of nesting, and a chain of 40 hung a node.
+- `string_agg(repeat('x', 10000000), '')` over 5,000 rows killed a node. A constant is a dictionary of one
+  entry, so it counted as 4 bytes a row until it was copied, and memory was checked after each batch.
+  Expressions and joins now refuse a coded column that would be too large once written out.
+- `row_number()` over 4 million rows failed for lack of memory, because a partition was held whole. Ranks
+  are now computed as the sorted rows pass. Other window functions still hold their partition.

@@ -28,7 +28,6 @@ final class JoinPass {
   /** Which left rows matched in earlier passes, if there is more than one. */
   private final @Nullable BitSet matchedLeft;
 
-  private final long rightRowBytes;
   private final boolean last;
   private int leftRows;
 
@@ -49,7 +48,7 @@ final class JoinPass {
             : new Conjunction(plan.residual(), compiler);
     this.residualColumns = plan.residual().columns();
     this.matchedLeft = matchedLeft;
-    this.rightRowBytes = Vectors.rowBytes(table.rows());
+
     this.last = last;
   }
 
@@ -78,12 +77,14 @@ final class JoinPass {
     private final Batch left;
     private final int[] cursors;
     private final boolean[] matched;
+    private final int pairsAtOnce;
     private int row;
     private boolean finished;
 
     Probe(Batch keyed) {
       this.left = Vectors.columns(keyed, plan.keys().size(), keyed.columns().size());
       this.cursors = table.find(keyed);
+      this.pairsAtOnce = Vectors.rowsPerBatch(Vectors.widestRow(left) + table.widestRow());
       this.matched = new boolean[left.rows()];
     }
 
@@ -93,6 +94,7 @@ final class JoinPass {
         Vectors.checkCanceled();
         Batch pairs = nextPairs();
         if (pairs != null) {
+          pairs.columns().forEach(Vectors::bounded);
           return pairs;
         }
       }
@@ -103,7 +105,7 @@ final class JoinPass {
 
     private @Nullable Batch nextPairs() {
       boolean pairs = plan.kind().yieldsRight();
-      int[] lefts = new int[Vectors.rowsPerBatch(Vectors.rowBytes(left) + rightRowBytes)];
+      int[] lefts = new int[pairsAtOnce];
       int[] rights = new int[lefts.length];
       int count = 0;
       while (row < cursors.length && count < lefts.length) {

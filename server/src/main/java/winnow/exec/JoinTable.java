@@ -16,6 +16,7 @@ final class JoinTable {
   private final Batch rows;
   private final KeyTable keys;
   private final int keyCount;
+  private final long widestRow;
   private final int[] first;
   private final int[] next;
 
@@ -23,6 +24,7 @@ final class JoinTable {
   JoinTable(Batch batch, List<Plan.JoinKey> joinKeys) {
     this.keyCount = joinKeys.size();
     this.rows = Vectors.columns(batch, keyCount, batch.columns().size());
+    this.widestRow = Vectors.widestRow(rows);
     this.keys = new KeyTable(joinKeys.stream().map(key -> key.right().type()).toList());
     this.first = new int[Math.max(1, batch.rows())];
     this.next = new int[batch.rows()];
@@ -57,6 +59,10 @@ final class JoinTable {
   /** The right rows, without their keys. */
   Batch rows() {
     return rows;
+  }
+
+  long widestRow() {
+    return widestRow;
   }
 
   /** The first right row with each row's key, or NONE. The batch starts with the keys. */

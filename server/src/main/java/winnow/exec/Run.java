@@ -11,6 +11,7 @@ import winnow.exec.function.Conjunction;
 import winnow.exec.function.Errors;
 import winnow.exec.memory.Scratch;
 import winnow.exec.vector.Appender;
+import winnow.exec.window.Ranks;
 import winnow.exec.window.Windows;
 import winnow.plan.Datum;
 import winnow.plan.Expr;
@@ -60,14 +61,7 @@ final class Run {
                       .run(open(join.left()), open(join.right()));
               case Plan.Union union ->
                   Streams.concat(union.inputs().size(), i -> open(union.inputs().get(i)));
-              case Plan.Window window ->
-                  Streams.flatMap(
-                      new Windows(
-                          window,
-                          sort(window.input(), Windows.sortKeys(window), Long.MAX_VALUE),
-                          compiler,
-                          scratch),
-                      Streams::of);
+              case Plan.Window window -> window(window);
               case Plan.Shuffle shuffle -> open(shuffle.input());
               case Plan.Shared once -> spool(once).read();
             });
@@ -89,6 +83,13 @@ final class Run {
     return keys.isEmpty()
         ? open(input)
         : new Sort(keys, input.types(), wanted, compiler, scratch).consume(open(input));
+  }
+
+  private Batches window(Plan.Window window) {
+    Batches sorted = sort(window.input(), Windows.sortKeys(window), Long.MAX_VALUE);
+    return Ranks.suffices(window)
+        ? Streams.map(sorted, new Ranks(window, compiler))
+        : Streams.flatMap(new Windows(window, sorted, compiler, scratch), Streams::of);
   }
 
   private Batches limit(Plan.Limit limit) {

@@ -153,6 +153,13 @@ public final class Streams {
   }
 
   public static Batches of(Batch batch) {
-    return ranges(batch.rows(), Vectors.rowsPerBatch(Vectors.rowBytes(batch)), batch::slice);
+    return ranges(
+        batch.rows(),
+        Vectors.rowsPerBatch(Vectors.rowBytes(batch)),
+        (from, to) -> {
+          Batch rows = batch.slice(from, to);
+          rows.columns().forEach(Vectors::bounded);
+          return rows;
+        });
   }
 }

@@ -79,6 +79,29 @@ class ExecutorTest {
   }
 
   @Test
+  void aHugeValueBesideManyRowsIsRefusedBeforeItIsCopied() {
+    Sandbox sandbox = new Sandbox(folder, Map.of());
+    for (String use :
+        List.of("string_agg(%s, '')", "lag(%s) OVER (ORDER BY i)", "i, max(%s)", "%s")) {
+      String sql =
+          "SELECT "
+              + use.formatted("repeat('x', 10000000)")
+              + " FROM generate_series(1, 5000) i GROUP BY i ORDER BY i DESC";
+      assertThat(sandbox.answer(sql, "UTC")).as(sql).isEqualTo("error 54000");
+    }
+  }
+
+  @Test
+  void ranksNeedNoPartitionInMemory() {
+    Sandbox sandbox = new Sandbox(folder, Map.of("exec.memoryBytes", "2000000"));
+    assertThat(
+            sandbox.answer(
+                "SELECT max(r), max(d) FROM (SELECT rank() OVER w AS r, dense_rank() OVER w AS d FROM generate_series(0, 299999) i WINDOW w AS (ORDER BY i / 3)) x",
+                "UTC"))
+        .isEqualTo("int8,int8 (299998|100000)");
+  }
+
+  @Test
   void anInterruptCancelsAnEndlessQuery() throws Exception {
     Sandbox sandbox = new Sandbox(folder, Map.of());
     CompletableFuture<String> answer = new CompletableFuture<>();

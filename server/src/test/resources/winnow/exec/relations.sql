@@ -103,3 +103,5 @@ SELECT i/7-900, CASE WHEN i>8500 THEN i::bigint*i*i ELSE -i/3000 END, count(*) F
   --> int4,int8,int8 1717 rows 40ae2fc12ca049d4
 SELECT i, j FROM t JOIN u ON i-4500=j%100-50 AND t.c::text='c'||j%9 ORDER BY 1, 2
   --> int4,int4 557 rows d622d01ce84a8762
+SELECT i, row_number() OVER (PARTITION BY c ORDER BY m, i), rank() OVER w, dense_rank() OVER w FROM t WINDOW w AS (PARTITION BY g ORDER BY f DESC) ORDER BY i
+  --> int4,int8,int8,int8 9000 rows 73126e847e49ab21

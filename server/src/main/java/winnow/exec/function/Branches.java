@@ -95,7 +95,7 @@ final class Branches {
     for (int row = 0; row < branchOf.length; row++) {
       out.add(values[branchOf[row]], row);
       if (row % 4 == 0 && type.form() == Type.Form.BYTES) {
-        Row.checkBatchBytes(out.build().sizeBytes());
+        Vectors.checkColumnBytes(out.build().sizeBytes());
       }
     }
     return out.build();

@@ -56,7 +56,7 @@ final class ByDictionary implements Evaluator {
         new BytesColumn(entries.data(), offsets, Vectors.mark(null, size - 1, size), size));
     try {
       Column values = direct.evaluate(new Batch(size, Arrays.asList(columns)));
-      return values instanceof DictColumn ? DictColumn.plain(values) : values;
+      return values instanceof DictColumn ? DictColumn.plain(Vectors.bounded(values)) : values;
     } catch (WinnowException perhapsOfAnUnusedEntry) {
       failed = true;
       return null;

@@ -113,7 +113,7 @@ public final class Casts {
   private static Kernel parse(Type to, Context context) {
     ValueReader reader = ValueReader.text(to, context.zone());
     return (arguments, rows) -> {
-      BytesColumn text = DictColumn.plain(arguments[0]);
+      BytesColumn text = DictColumn.plain(Vectors.bounded(arguments[0]));
       ColumnBuilder out = new ColumnBuilder(to.form(), rows);
       for (int row = 0; row < rows; row++) {
         if (text.isNull(row)) {

@@ -37,8 +37,15 @@ public final class Compiler {
 
   /** Computes several expressions of one input. */
   public UnaryOperator<Batch> projection(List<Expr> exprs) {
-    List<Evaluator> evaluators = exprs.stream().map(this::compile).toList();
+    List<Evaluator> evaluators = exprs.stream().map(this::bounded).toList();
     return batch -> new Batch(batch.rows(), Arrays.asList(evaluateAll(evaluators, batch)));
+  }
+
+  private Evaluator bounded(Expr expr) {
+    Evaluator evaluator = compile(expr);
+    return expr instanceof Expr.Ref
+        ? evaluator
+        : batch -> Vectors.bounded(evaluator.evaluate(batch));
   }
 
   private static Column[] evaluateAll(List<Evaluator> evaluators, Batch batch) {
@@ -115,7 +122,7 @@ public final class Compiler {
   }
 
   public Selective selective(Expr expr) {
-    return new Selective(expr, compile(expr));
+    return new Selective(expr, bounded(expr));
   }
 
   /** A constant, filled in once for the largest batch. */

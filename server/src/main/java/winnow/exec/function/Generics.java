@@ -94,7 +94,7 @@ final class Generics {
             first = false;
           }
         }
-        offsets[row + 1] = Row.checkBatchBytes(text.size());
+        offsets[row + 1] = Vectors.checkColumnBytes(text.size());
       }
       return new BytesColumn(text.array(), offsets, nulls, rows);
     };

@@ -25,8 +25,6 @@ public final class Row {
   /** The longest text that a function may make. */
   private static final int MAX_TEXT_LENGTH = 16 << 20;
 
-  private static final long MAX_BATCH_BYTES = 64 << 20;
-
   private final List<Type> types;
   private final Context context;
   private final Column[] columns;
@@ -59,7 +57,7 @@ public final class Row {
     long bytes = 0;
     for (; cursor.row < rows; cursor.row++) {
       bytes += put(nulls != null && nulls[cursor.row] ? null : function.apply(cursor), out);
-      checkBatchBytes(bytes);
+      Vectors.checkColumnBytes(bytes);
     }
     return numeric ? Decimals.narrow(out.build(), result.scale()) : out.build();
   }
@@ -92,15 +90,6 @@ public final class Row {
     if (length > MAX_TEXT_LENGTH) {
       throw new WinnowException(SqlState.LIMIT_EXCEEDED, "requested length too large");
     }
-  }
-
-  static int checkBatchBytes(long bytes) {
-    if (bytes > MAX_BATCH_BYTES) {
-      throw new WinnowException(
-          SqlState.LIMIT_EXCEEDED,
-          "an expression makes more than 64 MB of text for one batch of rows");
-    }
-    return (int) bytes;
   }
 
   Context context() {

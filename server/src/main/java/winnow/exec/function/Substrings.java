@@ -94,7 +94,7 @@ final class Substrings {
           cut.from = text.offsets()[entries[row]];
           cut.to = text.offsets()[entries[row] + 1];
           cutter.cut(cut, text, entries[row], arguments, row);
-          bytes = Row.checkBatchBytes((long) bytes + cut.to - cut.from);
+          bytes = Vectors.checkColumnBytes((long) bytes + cut.to - cut.from);
           out.addBytes(text.data(), cut.from, cut.to - cut.from);
         }
       }
@@ -169,7 +169,7 @@ final class Substrings {
     int[] offsets = new int[rows + 1];
     for (int row = 0; row < rows; row++) {
       offsets[row + 1] =
-          Row.checkBatchBytes((long) offsets[row] + a.length(inA[row]) + b.length(inB[row]));
+          Vectors.checkColumnBytes((long) offsets[row] + a.length(inA[row]) + b.length(inB[row]));
     }
     byte[] data = new byte[offsets[rows]];
     for (int row = 0; row < rows; row++) {
@@ -187,7 +187,7 @@ final class Substrings {
 
   /** Under COLLATE "C" only the ASCII letters have a case. */
   private static Column shiftCase(Column column, char from, char to) {
-    BytesColumn text = DictColumn.plain(column);
+    BytesColumn text = DictColumn.plain(Vectors.bounded(column));
     int start = text.offsets()[0];
     byte[] data = Arrays.copyOfRange(text.data(), start, text.offsets()[text.size()]);
     for (int at = 0; at < data.length; at++) {

@@ -26,6 +26,11 @@ public final class Vectors {
   public static final Column UNREAD = LongColumn.of();
 
   private static final int BATCH_BYTES = 2 << 20;
+
+  /** A small heap allows less, since an expression may hold several such columns. */
+  private static final long MAX_COLUMN_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 24, 8 << 20, 64 << 20);
+
   private static final int SHARED_ROWS = 1 << 16;
   private static final int[] ASCENDING = IntStream.range(0, SHARED_ROWS).toArray();
   private static final int[] ZEROS = new int[SHARED_ROWS];
@@ -170,8 +175,8 @@ public final class Vectors {
     return null;
   }
 
-  /** As {@link Column#gather}, where a negative row gives NULL. */
-  public static Column gatherOrNull(Column column, Type type, int[] rows, int count) {
+  /** As {@link #view}, where a negative row gives NULL. */
+  public static Column viewOrNull(Column column, Type type, int[] rows, int count) {
     if (column.size() == 0) {
       return Column.allNull(type, count);
     }
@@ -184,7 +189,7 @@ public final class Vectors {
         present[i] = rows[i];
       }
     }
-    return withNulls(column.gather(present, count), missing);
+    return withNulls(view(column, present, count), missing);
   }
 
   /** Gathers only the wanted columns; the others become {@link #UNREAD}. */
@@ -246,6 +251,45 @@ public final class Vectors {
       bytes += values.sizeBytes() / Math.max(1, values.size());
     }
     return bytes;
+  }
+
+  /** The most bytes that gathering one row can copy. */
+  public static long widestRow(Batch batch) {
+    long bytes = 0;
+    for (Column column : batch.columns()) {
+      int widest = Long.BYTES;
+      for (int row = 0; column instanceof BytesColumn text && row < text.size(); row++) {
+        widest = Math.max(widest, text.length(row));
+      }
+      bytes += widest;
+    }
+    return bytes;
+  }
+
+  /**
+   * Refuses a coded column whose values would not fit in memory once written out for each row, as
+   * when a huge constant stands beside thousands of rows.
+   */
+  public static Column bounded(Column column) {
+    if (column instanceof DictColumn coded
+        && coded.dictionary().sizeBytes() * coded.size() > MAX_COLUMN_BYTES) {
+      long bytes = 0;
+      for (int row = 0; row < coded.size(); row++) {
+        bytes += coded.dictionary().length(coded.codes()[row]);
+      }
+      checkColumnBytes(bytes);
+    }
+    return column;
+  }
+
+  public static int checkColumnBytes(long bytes) {
+    if (bytes > MAX_COLUMN_BYTES) {
+      throw new WinnowException(
+          SqlState.LIMIT_EXCEEDED,
+          "an expression makes more than %d MB of text for one batch of rows"
+              .formatted(MAX_COLUMN_BYTES >> 20));
+    }
+    return (int) bytes;
   }
 
   /** How many rows of a size go in a batch, for operators that can repeat a row. */

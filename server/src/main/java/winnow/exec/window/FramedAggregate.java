@@ -69,7 +69,7 @@ final class FramedAggregate {
   }
 
   private void addRows(IntUnaryOperator firstRow) {
-    int[] rows = new int[Vectors.BATCH_ROWS];
+    int[] rows = new int[Vectors.rowsPerBatch(Vectors.widestRow(layout.rows))];
     int[] groups = new int[rows.length];
     int count = 0;
     for (int frame = 0; frame < frames; frame++) {

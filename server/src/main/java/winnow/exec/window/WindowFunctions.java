@@ -174,6 +174,6 @@ public final class WindowFunctions {
               ? -1
               : fromEnd ? frames.to()[row] - 1 : frames.from()[row] + (int) place - 1;
     }
-    return Vectors.gatherOrNull(arguments.column(0), call.type(), rows, rows.length);
+    return Vectors.viewOrNull(arguments.column(0), call.type(), rows, rows.length);
   }
 }
