@@ -7,14 +7,18 @@ import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 
 /** Every request for a vote passes here, to or from this voter, and is held to its floor. */
 record Ballots(RaftFolder folder, Supplier<Floor> floor) {
+  static LogEnd logEnd(RequestVoteRequestProto request) {
+    TermIndexProto last = request.getCandidateLastEntry();
+    return new LogEnd(last.getTerm(), last.getIndex());
+  }
+
   void beforeAsking(RequestVoteRequestProto request) throws IOException {
     screen(request);
     makeVoteDurable(request);
   }
 
   void screen(RequestVoteRequestProto request) throws IOException {
-    TermIndexProto last = request.getCandidateLastEntry();
-    if (!floor.get().permits(new LogEnd(last.getTerm(), last.getIndex()))) {
+    if (!floor.get().permits(logEnd(request))) {
       throw new IOException("the candidate's log is below this voter's floor");
     }
   }

@@ -61,6 +61,10 @@ final class Feed {
   private final SortedMap<Integer, Child> children = new TreeMap<>();
   private final TreeSet<Integer> alive = new TreeSet<>();
   private RelayTree tree;
+
+  /** When the preferred parent last said that it, too, hears no leader. */
+  private long relayHeardAtMillis = Long.MIN_VALUE / 2;
+
   private boolean rewound;
 
   Feed(
@@ -121,7 +125,12 @@ final class Feed {
     alive.clear();
     rewound = false;
     int preferred = preferredParent();
-    int other = fed ? upstream.parent() : anyVoter();
+    // While a new leader is chosen, hundreds of nodes must not all dial the voters.
+    boolean patient =
+        upstream.leader(host.nowMillis()) != Network.NOBODY
+            && preferred != upstream.pulse().leader()
+            && host.nowMillis() - relayHeardAtMillis <= Upstream.FRESH_MILLIS;
+    int other = fed ? upstream.parent() : patient ? Network.NOBODY : anyOther();
     send(preferred, follow);
     if (other != preferred) {
       send(other, follow);
@@ -137,13 +146,14 @@ final class Feed {
 
   /** Sends each child what it has not been sent. */
   void flush() {
-    children.forEach(this::flush);
+    children.forEach((node, child) -> flush(node, child, false));
   }
 
-  private void flush(int node, Child child) {
+  /** A child that has just asked is answered even if there is no leader to tell of. */
+  private void flush(int node, Child child, boolean asked) {
     boolean useful = upstream.isFed(host.nowMillis()) && !history.isContradicted();
     Pulse pulse = useful ? upstream.pulse() : null;
-    if (child.sent >= history.index() && (pulse == null || pulse.equals(child.told))) {
+    if (child.sent >= history.index() && (pulse == null ? !asked : pulse.equals(child.told))) {
       return;
     }
     boolean inReach = child.sent >= history.reach() && child.sent <= history.index();
@@ -165,7 +175,7 @@ final class Feed {
         alive.add(node);
       }
     }
-    flush(from, child);
+    flush(from, child, true);
   }
 
   private void onPush(int from, Push push) {
@@ -173,6 +183,8 @@ final class Feed {
     if (pulse != null) {
       int preferred = tree().parentOf(self, pulse.leader());
       upstream.hear(pulse, push.path(), preferred, host.nowMillis());
+    } else if (from == preferredParent()) {
+      relayHeardAtMillis = host.nowMillis();
     }
     if (history.isContradicted()) {
       return;
@@ -211,8 +223,12 @@ final class Feed {
     return tree().parentOf(self, upstream.pulse().leader());
   }
 
-  private int anyVoter() {
-    List<Integer> others = roster.cluster().voters().stream().filter(id -> id != self).toList();
+  /** Mostly a voter, but not always: the ones that this node knows may all be out of reach. */
+  private int anyOther() {
+    List<Integer> others =
+        random.nextInt(4) == 0
+            ? List.copyOf(roster.others())
+            : roster.cluster().voters().stream().filter(id -> id != self).toList();
     return others.isEmpty() ? Network.NOBODY : others.get(random.nextInt(others.size()));
   }
 

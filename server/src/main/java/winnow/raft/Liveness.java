@@ -52,6 +52,8 @@ final class Liveness {
   List<Integer> beat(Cluster cluster, int formerLeader, long nowMillis) {
     noteStall(nowMillis);
     beatAtMillis = nowMillis;
+    // Word of a member behind a relay takes two beats to arrive.
+    long silenceMillis = SILENCE_MILLIS * (watches.size() > RelayTree.FLAT_MEMBERS ? 2 : 1);
     List<Integer> silent = new ArrayList<>();
     for (Member member : cluster.members().values()) {
       if (member.phase() == Member.Phase.RETIRED) {
@@ -63,14 +65,14 @@ final class Liveness {
         watch = new Watch();
         watch.up = member.up();
         long assumedSilence =
-            !member.up() ? SWAMPED_MILLIS : member.id() == formerLeader ? SILENCE_MILLIS : 0;
+            !member.up() ? SWAMPED_MILLIS : member.id() == formerLeader ? 2 * SILENCE_MILLIS : 0;
         watch.heardAtMillis = nowMillis - assumedSilence;
         watches.put(member.id(), watch);
       }
       if (member.id() == self) {
         heard(self, nowMillis);
       } else if (!watch.pinging
-          && nowMillis - Math.max(watch.heardAtMillis, watch.pingedAtMillis) >= SILENCE_MILLIS) {
+          && nowMillis - Math.max(watch.heardAtMillis, watch.pingedAtMillis) >= silenceMillis) {
         watch.pinging = true;
         watch.pingedAtMillis = nowMillis;
         silent.add(member.id());

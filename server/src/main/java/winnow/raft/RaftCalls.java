@@ -6,14 +6,12 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
-import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.server.protocol.RaftServerProtocol;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
-import org.apache.ratis.util.LifeCycle;
 
 /**
  * Hands other voters' calls to Ratis. One thread takes each to its end before the next, so a vote
@@ -23,18 +21,18 @@ final class RaftCalls {
   private final RaftServer.Division division;
   private final RaftServerProtocol ratis;
   private final RaftFolder folder;
-  private final Ballots ballots;
+  private final Booth booth;
   private final LogMachine machine;
   private long durableTerm = -1;
 
   /** The leader's term and call id of the latest append. */
   private LogEnd latestAppend = LogEnd.EMPTY;
 
-  RaftCalls(RaftServer.Division division, Ballots ballots, LogMachine machine) {
+  RaftCalls(RaftServer.Division division, RaftFolder folder, Booth booth, LogMachine machine) {
     this.division = division;
     this.ratis = (RaftServerProtocol) division;
-    this.folder = ballots.folder();
-    this.ballots = ballots;
+    this.folder = folder;
+    this.booth = booth;
     this.machine = machine;
   }
 
@@ -43,7 +41,7 @@ final class RaftCalls {
     MessageLite reply =
         switch (call.kind()) {
           case APPEND -> append(AppendEntriesRequestProto.parseFrom(request));
-          case VOTE -> vote(RequestVoteRequestProto.parseFrom(request));
+          case VOTE -> booth.vote(RequestVoteRequestProto.parseFrom(request));
           case SNAPSHOT -> install(InstallSnapshotRequestProto.parseFrom(request));
           case TAKE_OVER ->
               ratis.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(request));
@@ -78,30 +76,6 @@ final class RaftCalls {
     if (machine.failure() != null || !division.getInfo().isAlive()) {
       throw new IOException("the log has failed", machine.failure());
     }
-  }
-
-  private RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
-    ballots.screen(request);
-    if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING) {
-      wake(request);
-    }
-    RequestVoteReplyProto reply = ratis.requestVote(request);
-    ballots.makeVoteDurable(request);
-    return reply;
-  }
-
-  /**
-   * A server that restarts in the middle of being added will not vote until a leader calls it, yet
-   * there may be no leader without its vote. An empty heartbeat ends that wait, and commits
-   * nothing.
-   */
-  private void wake(RequestVoteRequestProto request) throws IOException {
-    ratis.appendEntries(
-        AppendEntriesRequestProto.newBuilder()
-            .setServerRequest(request.getServerRequest())
-            .setLeaderTerm(division.getInfo().getCurrentTerm())
-            .setLeaderCommit(-1)
-            .build());
   }
 
   private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)

@@ -53,7 +53,8 @@ final class RatisOptions {
     // By default each commit is followed by a second entry, and a second sync, that records it.
     Log.setLogMetadataEnabled(options, false);
     Log.setAppendEntriesComposeEnabled(options, false);
-    Log.setSegmentSizeMax(options, SizeInBytes.valueOf(MAX_ENTRY_BYTES + 4096));
+    // The last two segments stay on the heap, at several times their size.
+    Log.setSegmentSizeMax(options, SizeInBytes.valueOf("1MB"));
     Log.setPreallocatedSize(options, SizeInBytes.valueOf("1MB"));
     Log.setSegmentCacheNumMax(options, 1);
     Log.setWriteBufferSize(options, SizeInBytes.valueOf(MAX_ENTRY_BYTES + 16));

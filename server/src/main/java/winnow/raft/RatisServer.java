@@ -91,7 +91,8 @@ final class RatisServer {
       server.close();
       throw failure;
     }
-    calls = new RaftCalls(division, ballots, machine);
+    calls =
+        new RaftCalls(division, ballots.folder(), new Booth(division, ballots, this::end), machine);
   }
 
   int self() {

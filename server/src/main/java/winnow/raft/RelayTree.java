@@ -12,7 +12,7 @@ import winnow.ledger.Member;
  */
 final class RelayTree {
   /** Up to this size, a second hop would cost more than it saves. */
-  private static final int FLAT_MEMBERS = 12;
+  static final int FLAT_MEMBERS = 12;
 
   private final Cluster cluster;
   private final int groups;

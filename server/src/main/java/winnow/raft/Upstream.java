@@ -14,7 +14,7 @@ import winnow.host.Network;
 final class Upstream {
   private record Source(Pulse pulse, long freshAtMillis) {}
 
-  private static final long FRESH_MILLIS = 3 * Pulse.BEAT_MILLIS;
+  static final long FRESH_MILLIS = 3 * Pulse.BEAT_MILLIS;
   private static final long LEADERLESS_MILLIS = 2000;
   private static final long MAX_LAG_PULSES = 3;
 

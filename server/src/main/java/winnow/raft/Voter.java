@@ -45,7 +45,7 @@ final class Voter {
   private static final long REST_MILLIS = 2000;
 
   /** How long a lone voter listens for members that its disk is too old to know of. */
-  private static final long LISTEN_MILLIS = 1200;
+  private static final long LISTEN_MILLIS = 1500;
 
   private final Host host;
   private final Loop loop;

@@ -74,6 +74,25 @@ class RaftLedgerTest {
   }
 
   @Test
+  void aHugeCommandOutlivesARestartAndALargerOneIsRefused() {
+    try (TestCluster cluster = new TestCluster(folder, 1)) {
+      TestNode node = cluster.node(0);
+      String zone = "z".repeat(Proposer.MAX_COMMAND_BYTES - 100);
+      retry(
+          () ->
+              node.ledger().propose(new MemberCommand.Move(1, TestNode.place(node.link(), zone))));
+      long version = write(node, 1);
+      Command larger = new MemberCommand.Move(1, TestNode.place(node.link(), zone + zone));
+      assertThatThrownBy(() -> retry(() -> node.ledger().propose(larger)))
+          .hasMessageContaining("is over");
+      node.stop();
+      node.start();
+
+      assertThat(version(node)).isEqualTo(version);
+    }
+  }
+
+  @Test
   void aLeaderThatIsCutOffRefusesReadsWhileTheOthersGoOn() {
     try (TestCluster cluster = new TestCluster(folder, 3)) {
       TestNode old = cluster.leader();
@@ -111,6 +130,18 @@ class RaftLedgerTest {
   }
 
   @Test
+  void aNodeCutOffFromTheOnlyVoterIsServedThroughANonVoter() {
+    try (TestCluster cluster = new TestCluster(folder, 3, 0, Map.of())) {
+      TestNode far = cluster.node(1);
+      awaitState(far, state -> state.cluster().active().size() == 3);
+      List<Integer> ends = List.of(1, far.id());
+      cluster.cut((from, to) -> ends.contains(from) && ends.contains(to));
+
+      assertThat(write(far, 3)).isEqualTo(version(cluster.node(0)));
+    }
+  }
+
+  @Test
   void anEmptyDiskRetiresTheMemberAtItsAddressAndTakesItsVote() {
     try (TestCluster cluster =
         new TestCluster(folder, 3, 1, Map.of("ledger.snapshot_entries", "10"))) {
@@ -143,7 +174,7 @@ class RaftLedgerTest {
 
   @Test
   void aVoterWhoseLogFailsVotesAgainSoonAfterItsDiskRecovers() {
-    try (TestCluster cluster = new TestCluster(folder, 3)) {
+    try (TestCluster cluster = new TestCluster(folder, 3, 1, Map.of("ledger.grace_ms", "500"))) {
       TestNode leader = cluster.leader();
       TestNode failing = cluster.others(leader).get(0);
       failing.stallDisk().completeExceptionally(new IOException("No space left on device"));
@@ -183,6 +214,32 @@ class RaftLedgerTest {
       leader.start();
       await("the old log to go", () -> !Files.exists(leader.folder.resolve(RaftFolder.ROOT)));
       assertThat(write(leader, 1)).isEqualTo(version(other));
+    }
+  }
+
+  @Test
+  void aVoterThatMissedAChangeOfVotersVotesForTheNewOne() {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      TestNode leader = cluster.leader();
+      TestNode behind = cluster.others(leader).get(0);
+      TestNode leaving = cluster.others(leader).get(1);
+      TestNode newcomer = cluster.add("");
+      write(newcomer, 1);
+      await(
+          "a voter with a whole log",
+          () ->
+              behind.files("raft.incomplete").isEmpty()
+                  && !behind.files("raft-meta.conf").isEmpty());
+      cluster.isolate(behind);
+      Command drain = new MemberCommand.SetPhase(leaving.id(), Member.Phase.DRAINING);
+      retry(() -> leader.ledger().propose(drain));
+      awaitState(newcomer, state -> state.cluster().member(newcomer.id()).voter());
+      long version = write(newcomer, 1);
+      leader.stop();
+      leaving.stop();
+      cluster.heal();
+
+      assertThat(write(behind, 1)).isGreaterThan(version);
     }
   }
 
