@@ -31,7 +31,6 @@ record LocalNode(Path clusterFolder, int position) {
 
   Process launch(List<String> jvm, List<String> options) throws IOException {
     List<String> words = new ArrayList<>(jvm);
-    // Early in the command, since the JDK sees only the first 4 KB of another process's.
     words.add(1, marker());
     words.addAll(List.of("node", "--dir=" + file("")));
     words.addAll(options);
@@ -40,6 +39,8 @@ record LocalNode(Path clusterFolder, int position) {
             .redirectInput(new File("/dev/null"))
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(file(".log").toFile()));
+    // Not in the command, since the JDK cannot read another process's if it is over 4 KB.
+    builder.environment().put("CLASSPATH", NodeJvm.classPath());
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
     Process process = builder.start();
     new LocalDisk(clusterFolder)

@@ -48,7 +48,9 @@ public final class NodeJvm {
     }
   }
 
-  /** The words up to and including the main class. WINNOW_JAVA_OPTS adds JVM options. */
+  /**
+   * The words up to the main class, which is found by CLASSPATH. WINNOW_JAVA_OPTS adds JVM options.
+   */
   static List<String> command(String memory, int cores) {
     long shared = megabytes(memory) - FIXED_MEGABYTES;
     List<String> words = new ArrayList<>();
@@ -81,7 +83,7 @@ public final class NodeJvm {
     Arrays.stream(System.getenv().getOrDefault("WINNOW_JAVA_OPTS", "").split("\\s+"))
         .filter(word -> !word.isEmpty())
         .forEach(words::add);
-    words.addAll(List.of("-cp", classPath(), Main.class.getName()));
+    words.add(Main.class.getName());
     return words;
   }
 
@@ -97,7 +99,7 @@ public final class NodeJvm {
     return megabytes;
   }
 
-  private static String classPath() {
+  static String classPath() {
     return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
         .map(entry -> Path.of(entry).toAbsolutePath().toString())
         .collect(Collectors.joining(File.pathSeparator));
