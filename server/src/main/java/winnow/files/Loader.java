@@ -20,7 +20,8 @@ import winnow.row.WinnowException;
 /** Loads files into a table, one after another. */
 public final class Loader {
   private static final int FIRST_ROWS = 10_000;
-  private static final int ROWS_BETWEEN_LOOKS = 4096;
+  private static final int ROWS_AT_ONCE = 4096;
+  private static final int MAX_CHARS_AT_ONCE = 16 << 20;
 
   private record Counts(long winners, long excluded) {}
 
@@ -75,12 +76,7 @@ public final class Loader {
   private Table load(Path file, String name, @Nullable Table known, List<String> key)
       throws SQLException, IOException {
     try (Records records = TextFile.records(file, reading, known)) {
-      List<Line> first = new ArrayList<>();
-      for (Line line = records.next();
-          line != null;
-          line = first.size() < FIRST_ROWS ? records.next() : null) {
-        first.add(line);
-      }
+      List<Line> first = take(records, FIRST_ROWS);
       Table table = known != null ? known : create(Proposal.of(name, records, first, key));
       requireKey(table, key);
       before = before == null ? counts(table) : before;
@@ -89,6 +85,20 @@ public final class Loader {
       }
       return table;
     }
+  }
+
+  private static List<Line> take(Records records, int most) throws IOException {
+    List<Line> lines = new ArrayList<>();
+    long chars = 0;
+    for (Line line = records.next();
+        line != null;
+        line = lines.size() < most && chars < MAX_CHARS_AT_ONCE ? records.next() : null) {
+      lines.add(line);
+      for (String cell : line.cells()) {
+        chars += cell == null ? 1 : cell.length();
+      }
+    }
+    return lines;
   }
 
   private static void requireKey(Table table, List<String> key) {
@@ -115,17 +125,14 @@ public final class Loader {
     return Objects.requireNonNull(find(proposed.name()));
   }
 
-  private void send(Path file, Table table, Records records, List<Line> first) throws IOException {
+  private void send(Path file, Table table, Records records, List<Line> first)
+      throws IOException, SQLException {
     RowEncoder encoder = new RowEncoder(table, records, first, reading);
     Sender sender = new Sender(client, Schema.target(table, encoder.fields()), encoder);
-    try {
-      first.forEach(sender::add);
-      long read = 0;
-      for (Line line = records.next(); line != null; line = records.next()) {
-        sender.add(line);
-        if (++read % ROWS_BETWEEN_LOOKS == 0) {
-          progress.show(file.toString(), records.progress(), sent + sender.stored());
-        }
+    try (ReadAhead<List<Line>> more = new ReadAhead<>(() -> take(records, ROWS_AT_ONCE))) {
+      for (List<Line> lines = first; !lines.isEmpty(); lines = more.next()) {
+        lines.forEach(sender::add);
+        progress.show(file.toString(), records.progress(), sent + sender.stored());
       }
       sender.flush();
     } finally {

@@ -35,6 +35,7 @@ import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.Types;
 import org.jspecify.annotations.Nullable;
+import winnow.row.Batch;
 import winnow.row.BytesColumn;
 import winnow.row.Column;
 import winnow.row.ColumnBuilder;
@@ -51,9 +52,10 @@ final class ParquetExport extends WriteSupport<Integer> {
   private static final long ROW_GROUP_BYTES = 64L << 20;
   private static final int WIDE_BYTES = 16;
   private static final int INT32_DIGITS = 9;
+  private static final Set<Kind> TIMES = Set.of(Kind.DATE, Kind.TIMESTAMP, Kind.TIMESTAMPTZ);
 
   private final List<Field> fields;
-  private List<Column> columns = List.of();
+  private Batch batch = new Batch(0, List.of());
   private @Nullable RecordConsumer out;
 
   private ParquetExport(List<Field> fields) {
@@ -68,11 +70,13 @@ final class ParquetExport extends WriteSupport<Integer> {
       statement.setFetchSize(FETCH_ROWS);
       ResultSet result = statement.executeQuery(query);
       long total = 0;
-      for (int count = rows.fetch(result); count > 0; count = rows.fetch(result)) {
-        for (int row = 0; row < count; row++) {
-          writer.write(row);
+      try (ReadAhead<Batch> batches = new ReadAhead<>(() -> rows.fetch(result))) {
+        for (rows.batch = batches.next(); rows.batch.rows() > 0; rows.batch = batches.next()) {
+          for (int row = 0; row < rows.batch.rows(); row++) {
+            writer.write(row);
+          }
+          total += rows.batch.rows();
         }
-        total += count;
       }
       open.setAutoCommit(true);
       return total;
@@ -125,7 +129,7 @@ final class ParquetExport extends WriteSupport<Integer> {
   }
 
   /** The engine's own column forms are Parquet's: unscaled decimals, days and microseconds. */
-  private int fetch(ResultSet result) throws SQLException {
+  private Batch fetch(ResultSet result) throws SQLException {
     List<ValueReader> readers =
         fields.stream().map(f -> ValueReader.text(f.type(), ZoneOffset.UTC)).toList();
     List<ColumnBuilder> builders =
@@ -133,19 +137,18 @@ final class ParquetExport extends WriteSupport<Integer> {
     int count = 0;
     for (; count < FETCH_ROWS && result.next(); count++) {
       for (int i = 0; i < fields.size(); i++) {
-        String text = result.getString(i + 1);
+        // The driver hands over any value's text as it came, except a bytea's, which it decodes.
+        byte[] text = result.getBytes(i + 1);
         if (text == null) {
           builders.get(i).addNull();
-        } else if (text.endsWith("infinity") && !fields.get(i).type().kind().isText()) {
-          throw Problems.of(
-              "column " + fields.get(i).name() + " holds " + text + ", which Parquet cannot");
+        } else if (fields.get(i).type().kind() == Kind.BYTEA) {
+          builders.get(i).addBytes(text, 0, text.length);
         } else {
-          readers.get(i).read(text, builders.get(i));
+          readers.get(i).read(text, 0, text.length, builders.get(i));
         }
       }
     }
-    columns = builders.stream().map(ColumnBuilder::build).toList();
-    return count;
+    return new Batch(count, builders.stream().map(ColumnBuilder::build).toList());
   }
 
   @Override
@@ -191,7 +194,7 @@ final class ParquetExport extends WriteSupport<Integer> {
     RecordConsumer record = Objects.requireNonNull(out);
     record.startMessage();
     for (int i = 0; i < fields.size(); i++) {
-      Column column = columns.get(i);
+      Column column = batch.column(i);
       if (!column.isNull(row)) {
         record.startField(fields.get(i).name(), i);
         if (column instanceof BytesColumn bytes) {
@@ -211,6 +214,9 @@ final class ParquetExport extends WriteSupport<Integer> {
   }
 
   private static void add(RecordConsumer record, Type type, long value) {
+    if ((value == Long.MAX_VALUE || value == Long.MIN_VALUE) && TIMES.contains(type.kind())) {
+      throw Problems.of("a date or a time is infinity, which Parquet cannot hold");
+    }
     switch (type.kind() == Kind.NUMERIC && isInt32(type) ? Kind.INT4 : type.kind()) {
       case BOOL -> record.addBoolean(value != 0);
       case INT2, INT4, DATE -> record.addInteger(Math.toIntExact(value));

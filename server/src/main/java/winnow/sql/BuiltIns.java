@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import winnow.row.Field;
-import winnow.sql.syntax.Keywords;
 import winnow.sql.syntax.Query;
 import winnow.sql.syntax.QueryParser;
 import winnow.sql.syntax.Term;
@@ -25,8 +24,6 @@ final class BuiltIns {
   private static final Map<String, Term> FUNCTIONS = new HashMap<>();
 
   static {
-    List<Term> keywords = Keywords.QUOTED.stream().<Term>map(Term.Text::new).toList();
-    FUNCTIONS.put("_is_keyword/1", new Term.In(new Term.Parameter(1), keywords));
     try {
       Tokens in =
           new Tokens(

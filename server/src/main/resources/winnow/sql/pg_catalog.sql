@@ -216,8 +216,6 @@ CREATE FUNCTION current_catalog() RETURN 'winnow';
 CREATE FUNCTION current_schema() RETURN 'public';
 CREATE FUNCTION current_schemas(implicit) RETURN
   CASE WHEN $1 THEN '{pg_catalog,public}' ELSE '{public}' END;
-CREATE FUNCTION quote_ident(name) RETURN CASE WHEN $1 ~ '^[a-z_][a-z0-9_]*$' AND NOT _is_keyword($1)
-  THEN $1::text ELSE '"' || replace($1, '"', '""') || '"' END;
 CREATE FUNCTION pg_is_in_recovery() RETURN false;
 CREATE FUNCTION pg_encoding_to_char(encoding) RETURN CASE $1 WHEN 6 THEN 'UTF8' ELSE '' END;
 CREATE FUNCTION pg_get_userbyid(role) RETURN (SELECT rolname FROM pg_catalog.pg_roles WHERE oid = $1);

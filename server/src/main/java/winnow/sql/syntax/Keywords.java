@@ -1,9 +1,7 @@
 package winnow.sql.syntax;
 
-import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** The words that PostgreSQL keeps from being used as names. */
 public final class Keywords {
@@ -32,18 +30,6 @@ public final class Keywords {
           intersect into isnull limit minute month notnull offset on order over overlaps precision
           returning second to union varying where window with within without year""");
 
-  private static final Set<String> COLUMNS_ONLY =
-      words(
-          """
-          between bigint bit boolean char character coalesce dec decimal exists extract float
-          greatest grouping inout int integer interval least national nchar none normalize nullif
-          numeric out overlay position precision real row setof smallint substring time timestamp
-          treat trim values varchar""");
-
-  /** The words that are quoted when a name is written out, in order. */
-  public static final List<String> QUOTED =
-      Stream.of(RESERVED, FUNCTIONS_ONLY, COLUMNS_ONLY).flatMap(Set::stream).sorted().toList();
-
   private static final Pattern PLAIN = Pattern.compile("[a-z_][a-z0-9_]*");
 
   private Keywords() {}
@@ -66,7 +52,7 @@ public final class Keywords {
 
   /** The name as it must be written in a statement. */
   public static String quoteIfNeeded(String name) {
-    return PLAIN.matcher(name).matches() && !QUOTED.contains(name)
+    return PLAIN.matcher(name).matches() && !isReserved(name)
         ? name
         : '"' + name.replace("\"", "\"\"") + '"';
   }
