@@ -44,6 +44,13 @@ fair sample that the existing top-N computes, whose highest draw also estimates 
 the first rows read would have been free, and useless for a sort by time. Sorting 4 million rows with two
 threads took 596 ms, against 1,039 ms on the coordinator's one.
 
+## Many at once
+
+32 large joins, sorts and aggregates over 4 million rows were sent at once to one node of 1 GB on 3 cores.
+At first every one started at once: they took 79 s, and two failed, one for memory and one on a timeout.
+Now a node works on four shares at a time, and output that is only waiting goes to disk once the pool is
+two fifths full. The same 32 then took 19 s, and none failed. Each is one run, on a shared machine.
+
 ## Limits
 
 Up to 32 nodes finish buckets, and there are at most 256. One very common key lands on one thread. The

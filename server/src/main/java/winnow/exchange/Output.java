@@ -54,7 +54,7 @@ final class Output {
     rows += blockRows;
     if (file == null
         && memoryBytes + blockBytes <= maxMemoryBytes
-        && memory.tryResize(memoryBytes + blockBytes)) {
+        && memory.tryResizeIfPlenty(memoryBytes + blockBytes)) {
       memoryBytes += blockBytes;
     } else if (file == null) {
       file = scratch.spillFile();

@@ -2,8 +2,10 @@ package winnow.exchange;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -23,6 +25,7 @@ final class Worker {
   static final long POLL_MILLIS = 250;
   private static final long LEASE_MILLIS = 20_000;
   private static final int MAX_JOBS = 256;
+  private static final int MAX_BUSY_SHARES = 4;
 
   private final Host host;
   private final Reads reads;
@@ -35,6 +38,7 @@ final class Worker {
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("exchange-", 0).factory());
 
   private final Map<Long, Job> jobs = new HashMap<>();
+  private final Queue<Share> waiting = new ArrayDeque<>();
   private int busyShares;
 
   private static final class Job {
@@ -81,11 +85,27 @@ final class Worker {
         _ -> {
           Share share =
               new Share(stage, job.execution, host.network(), reads, workspace.memoryBytes());
-          // On a busy node, more threads would only add to the memory in use.
-          share.start(pool, Math.max(1, threads / ++busyShares));
-          share.result().whenCompleteAsync((_, _) -> busyShares--, loop);
+          waiting.add(share);
+          startWaiting();
           return share;
         });
+  }
+
+  /** A share needs only finished stages, so making it wait cannot deadlock. */
+  private void startWaiting() {
+    while (busyShares < MAX_BUSY_SHARES && !waiting.isEmpty()) {
+      Share share = waiting.remove();
+      // On a busy node, more threads would only add to the memory in use.
+      share.start(pool, Math.max(1, threads / ++busyShares));
+      share
+          .result()
+          .whenCompleteAsync(
+              (_, _) -> {
+                busyShares--;
+                startWaiting();
+              },
+              loop);
+    }
   }
 
   private @Nullable Job heardOf(long id) {

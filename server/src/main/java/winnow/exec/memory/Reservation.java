@@ -33,6 +33,14 @@ public final class Reservation implements AutoCloseable {
         : resize(bytes, pool.capacity() - pool.capacity() / 8, 0);
   }
 
+  /**
+   * As {@link #tryResize}, for rows that are only waiting: they leave most of the pool to
+   * operators.
+   */
+  public boolean tryResizeIfPlenty(long bytes) {
+    return bytes <= spillBytes && resize(bytes, pool.capacity() * 2 / 5, 0);
+  }
+
   /** Sets the size for what cannot spill, waiting for other queries if need be. */
   public void require(long bytes, String what) {
     if (bytes > pool.capacity() || !resize(bytes, pool.capacity(), WAIT_MILLIS)) {
