@@ -56,3 +56,38 @@ against the best so far brought it to 135 ms on 9 cores, and reusing its arrays 
 
 A turn first ended 250 ms after its request arrived. Under overload that would be spent queueing, and each turn would pay its
 fixed costs for one morsel. It now ends by work done. This was found by reading, not by a measurement.
+
+## At 100 million rows
+
+`winnow bench reports --repeats 10` shortly after 5274086: `venue` keys loaded unpaced, 5 nodes of 2 GB and the
+client on 9 cores of a shared machine, one run, every answer checked. Median and worst milliseconds. The target is the lower of
+half ClickHouse's best FINAL and its time with no dedup, as measured earlier on 16 cores with `random` keys, so this is not side by side.
+
+| Report | No cache | `raw.trades` | Repeated, cached | Target |
+|---|---|---|---|---|
+| R1 | 24.1, 48.1 | 23.0, 32.1 | 5.3, 11.3 | 52 |
+| R2 | 37.0, 88.0 | 44.0, 70.2 | 5.2, 23.2 | 39 |
+| R3 | 76.2, 272.9 | 104.2, 198.8 | 1.7, 5.8 | 90 |
+| R4 | 2.3, 20.0 | 30.4, 54.8 (a scan) | 2.3, 4.1 | 2 |
+| R5 | 34.6, 57.9 | 33.6, 58.1 | 1.8, 5.4 | 140 |
+
+After a restart and with little warming, a second run gave 22, 28, 171 and 20 ms for R1, R2, R3 and R5, so R3 meets its target only
+sometimes. 3,000 connections made 47,300 look-ups a second on those 9 cores.
+
+Under 250,000 rows a second with 100 active readers, again on 9 cores with the feeds, R4 took 9.9 ms at the median and 77 ms at p99,
+and R3 1,157 ms at p99. Both miss. The rate of 1.5 million, and the cache at 400 million rows, were not measured here.
+
+Other shapes on that table, from few runs each:
+
+| Query | ms | What limits it |
+|---|---|---|
+| `count(*)` | 8 | |
+| one day by `business_time::date` | 12 | |
+| `raw.trades` by key | 30 | a scan of packed words |
+| ten largest amounts, all columns | 55 | |
+| `quantity < 5000 AND side = 'BUY'` | 77 | |
+| `count(DISTINCT account)` | 240 | |
+| join to 200 rows, grouped | 283 | |
+| `trade_id LIKE 'prefix%'` | 491 | every key is decoded |
+| sum by account, 50,000 groups | 508 | each worker interns each segment's dictionary |
+| `_differs` of 500,000 losers | 2,714 | a block of every column for each winner |
