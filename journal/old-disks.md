@@ -36,14 +36,15 @@ look-up at any distance, and is checked on every entry, snapshot and read, and a
 
 Ledger-only processes read and changed a counter while being killed, paused, wiped, restored and having
 bits flipped; a script then looked for stale reads and forked changes. One run of 3 nodes had 20 faults
-and 35,065 operations, with none of either. All that was found concerned waiting:
+and 35,065 operations; the last, of 5 nodes, had 25 faults and 118,437. Neither had any. What the runs
+found concerned waiting:
 
 - Restarts took 12 to 13 s instead of 4 to 8, because the survey waited out the grace period for voters that
   had been wiped, or replaced long ago. It now waits only for the newest configuration, and a newcomer's
   greeting tells that the member at its address is gone.
 - With 5 nodes, two wiped voters were replaced one after the other, each with a cold start of Ratis, and a
   newcomer that died held the change up for 10 s. Further faults fell into that window, exceeded F, and
-  the cluster rightly stopped. Retired voters now go in one step, and a dead newcomer is dropped after 3 s.
+  the cluster stopped. (A voter's refusal of unknown candidates, found later, may have played a part.) Retired voters now go in one step, and a dead newcomer is dropped after 3 s.
 - **The worst bug came from scale, not from faults.** Among 100 starting JVMs the founder needed over 5 s.
   The rule "a node that no longer votes deletes its log" read a state that had no members yet, and deleted
   the only log. Absence from a list is not evidence: it now needs to see itself as a member without a vote.

@@ -76,6 +76,6 @@ wait from 500 to 150 ms. The longest gap between two commits, five processes, th
 - After a full disk Ratis never completed the follower's append. We waited 60 s for it, the voter still
   looked alive, and a drain removed a healthy one: 47 s without a majority. The wait now watches the
   log's health, and no change of voters goes ahead unless a majority of the result is answering appends.
-- One test run in about ten had no leader for a minute. The leader died just after a promotion, and the
+- One test run had no leader for a minute. The leader died just after a promotion, and the
   empty heartbeat meant to wake the new voter named the candidate as leader, which Ratis refused since it
   knew another. Reading that path again showed the refusal of unknown candidates, which now has its own test.

@@ -61,6 +61,11 @@ record Papers(long identity, int member, long index, Cluster cluster, Lineage.Ti
         identity, member, image.index(), image.state().cluster(), image.lineage().tip());
   }
 
+  /** Keeps the addresses, but vouches for no entry. */
+  Papers forgetting() {
+    return new Papers(identity, member, -1, cluster, Lineage.Tip.NONE);
+  }
+
   void save(Disk disk) {
     disk.replace(FILE, FORMAT.seal(this));
   }

@@ -83,6 +83,11 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     if (papers == null || !papers.hasJoined()) {
       papers = join(host, nodeFolder, place, seeds, papers);
     }
+    if (Voter.acceptsDamage(host)) {
+      LOG.warn(
+          "ledger.accept_damage is set, so lost entries go unnoticed. Start without it next time");
+      papers = papers.forgetting();
+    }
     RaftLedger ledger = new RaftLedger(host, nodeFolder, place, papers, papers.cluster().id());
     return ledger.finish(() -> ledger.resume(seeds));
   }

@@ -78,7 +78,11 @@ final class Voter {
     this.sink = sink;
     loop = host.loop("ledger-voter");
     graceMillis = host.settings().getLong("ledger.grace_ms", 8000);
-    acceptsDamage = host.settings().getLong("ledger.accept_damage", 0) != 0;
+    acceptsDamage = acceptsDamage(host);
+  }
+
+  static boolean acceptsDamage(Host host) {
+    return host.settings().getLong("ledger.accept_damage", 0) != 0;
   }
 
   void start(boolean founder) {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.host.Settings;
 import winnow.ledger.Cluster;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
@@ -107,6 +108,24 @@ class OldDiskTest {
 
       cluster.nodes.forEach(node -> assertThat(version(node)).isEqualTo(version));
       await("repair", () -> !Files.exists(flipped.folder.resolve("ledger/raft.incomplete")));
+    }
+  }
+
+  @Test
+  void aSoleVoterWithADamagedLogServesOnlyOnceTheLossIsAccepted() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 1)) {
+      TestNode node = cluster.node(0);
+      long version = write(node, 30);
+      node.stop();
+      Damage.flipMiddle(node.files("log_inprogress").getLast());
+      node.start();
+      Thread.sleep(2500);
+      assertThat(node.serves()).isFalse();
+      node.stop();
+      cluster.settings = new Settings(Map.of("ledger.accept_damage", "1"));
+      node.start();
+
+      assertThat(version(node)).isBetween(1L, version - 1);
     }
   }
 

@@ -28,7 +28,7 @@ final class TestCluster implements AutoCloseable {
 
   final List<TestNode> nodes = new CopyOnWriteArrayList<>();
   final List<Throwable> broken = new CopyOnWriteArrayList<>();
-  final Settings settings;
+  volatile Settings settings;
   private final Path folder;
   private volatile BiPredicate<Integer, Message> muted = (_, _) -> false;
   private volatile BiPredicate<Integer, Integer> cut = (_, _) -> false;
