@@ -106,7 +106,9 @@ final class Feed {
     try {
       return way.send(connection, table, encoded);
     } catch (SQLException failure) {
-      figures.warn("feed " + feed + ": " + failure.getSQLState() + " " + failure.getMessage());
+      figures.warn(
+          "Feed %d moves to another node and resends (%s %s)"
+              .formatted(feed, failure.getSQLState(), failure.getMessage()));
       throw failure;
     }
   }

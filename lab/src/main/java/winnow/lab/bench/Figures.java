@@ -11,6 +11,7 @@ import winnow.lab.larchmere.Report;
 /** What a run's threads measure. Waits count only in the measured part of the run. */
 final class Figures {
   private static final int MAX_PRINTED_ERRORS = 20;
+  private static final int MAX_PRINTED_WARNINGS = 5;
 
   final Latency dueToAcknowledged = new Latency();
   final Latency acknowledgedToReadable = new Latency();
@@ -45,7 +46,7 @@ final class Figures {
   }
 
   void warn(String message) {
-    if (warnings.incrementAndGet() <= MAX_PRINTED_ERRORS) {
+    if (warnings.incrementAndGet() <= MAX_PRINTED_WARNINGS) {
       System.out.println(message);
     }
   }
