@@ -87,6 +87,9 @@ record CallBinder(TermBinder terms) {
     if (call.arguments().isEmpty() && call.name().equals("count")) {
       throw Errors.wrongKind("count(*) must be used to call a parameterless aggregate function");
     }
+    if (!star && call.name().equals("count") && call.arguments().size() == 1) {
+      return List.of(new CountedRows(binder).bind(call.arguments().getFirst()));
+    }
     return star ? List.of() : binder.bindAll(call.arguments());
   }
 

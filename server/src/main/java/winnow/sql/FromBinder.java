@@ -71,6 +71,11 @@ final class FromBinder {
       case Query.Function function -> function(function, function.call().name(), lateral);
       case Query.Aliased(Query.Function function, String name, List<String> columns) ->
           function(function, name, lateral).as(name, columns);
+      case Query.Aliased(Query.Join join, String name, List<String> columns) -> {
+        Rows joined = join(join, lateral);
+        List<Column> shown = joined.names().columns().stream().filter(c -> !c.hidden()).toList();
+        yield new Rows(joined.rel(), new Names(List.of(), shown)).as(name, columns);
+      }
       case Query.Aliased aliased ->
           bind(aliased.from(), lateral).as(aliased.name(), aliased.columns());
       case Query.Join join -> join(join, lateral);

@@ -44,6 +44,8 @@ select k % 3 as r, max(s) from t group by r
 select id, s, amount, count(*) from t group by id
 select u.s, count(w.id) from u left join w using (k) group by u.venue, u.id
 select count(*), sum(value), max(s), avg(k), bool_or(k > 0), string_agg(s, ',') from nothing
+select count(distinct (s, v)), count(distinct (c, b, k % 2)), count((k, s)), count(distinct row(case when b then 1.0 else 1.00 end, f8 * 0)) from t
+select w.id, count(u.*), count(distinct u.*), count(*) from w left join u on u.k = w.k + 36 group by w.id
 select 1 from nothing having count(*) = 0
 select 'x', count(*) from w group by 1
 select k from t where false group by k
