@@ -118,6 +118,10 @@ SELECT to_date('20240305','YYYYMMDD'), to_date('5 Mar 24','DD Mon YY'), to_date(
   --> date,date,date,timestamptz (2024-03-05|2024-03-05|2024-03-05|2024-03-05 14:07:09.5+00)
 SELECT to_char(1234567.891,'9,999,999.99'), to_char(-12.5,'999,990.00'), to_char(0.5,'FM990.99'), to_char(0.5,'9.99'), to_char(0,'999'), to_char(12,'0000'), to_char(-12,'S9999'), to_char(-12,'999MI'), to_char(12345,'999.9'), to_char(1234.5,'FM$9,999.00'), to_char(12,'FM999.99'), to_char(-0.001,'0.99'), to_char(0,'FM9.99'), to_char(1.5::float8,'990.0%')
   --> text,text,text,text,text,text,text,text,text,text,text,text,text,text ( 1,234,567.89|     -12.50|0.5|  .50|   0| 0012|  -12| 12-| ###.#|$1,234.50|12.| 0.00|0.|   1.5%)
+SELECT format('%s|%5s|%-5s|%I|%L|%L|%%|%1$s %s$', true, 1.50, 'é', 'A b', 'it''s', NULL), format(NULL), num_nulls(1,NULL,'a'), num_nonnulls(1,NULL,'a'), make_interval(1,2,3,4,5,6,7.5), make_interval(0,1), clock_timestamp()>'2020-01-01'
+  --> text,text,int4,int4,interval,interval,bool (t| 1.50|é    |"A b"|'it''s'|NULL|%|t 1.50$|null|1|2|1 year 2 mons 25 days 05:06:07.5|1 mon|t)
+SELECT format('%s %s', 1)
+  --> error 22023
 SET TIME ZONE America/New_York
 SELECT timestamptz '2024-03-09 12:00'+interval '1 day', timestamptz '2024-03-09 12:00'+interval '24 hours', timestamptz '2024-03-11'-timestamptz '2024-03-09', timestamp '2024-03-10 02:30'::timestamptz, timestamptz '2024-01-01 03:00Z'::date, date '2024-07-01'::timestamptz, date_trunc('hour',timestamptz '2024-11-03 05:30Z'), date_trunc('day',timestamptz '2024-11-03 20:00Z'), extract(hour FROM timestamptz '2024-07-01 12:00Z'), extract(timezone_hour FROM timestamptz '2024-07-01 12:00Z'), timestamptz '2024-07-01 12:00Z'::text
   --> timestamptz,timestamptz,interval,timestamptz,date,timestamptz,timestamptz,timestamptz,numeric,numeric,text (2024-03-10 12:00:00-04|2024-03-10 13:00:00-04|1 day 23:00:00|2024-03-10 03:30:00-04|2023-12-31|2024-07-01 00:00:00-04|2024-11-03 01:00:00-04|2024-11-03 00:00:00-04|8|-4|2024-07-01 08:00:00-04)

@@ -67,6 +67,17 @@ public final class Calls {
       }
       case "concat", "concat_ws" ->
           new Expr.Call(name, Expr.map(arguments, Coercions::typed), Type.TEXT);
+      case "format" -> new Expr.Call(name, Expr.map(arguments, Coercions::typed), Type.TEXT);
+      case "num_nulls", "num_nonnulls" ->
+          Expr.map(
+                  arguments,
+                  value ->
+                      Casts.explicit(
+                          of(name.equals("num_nulls") ? "is null" : "is not null", value),
+                          Type.INT4))
+              .stream()
+              .reduce((sum, one) -> of("+", sum, one))
+              .orElseThrow();
       default ->
           Library.resolve(name, Library.isOperator(name) ? unmixFloats(arguments) : arguments);
     };

@@ -27,6 +27,7 @@ final class Generics {
       case "least" -> extreme(call.type(), -1);
       case "concat" -> concat(call, context, false);
       case "concat_ws" -> concat(call, context, true);
+      case "format" -> format(call, context);
       case "single_row" -> Generics::singleRow;
       default -> Library.kernelFor(call, context);
     };
@@ -97,6 +98,32 @@ final class Generics {
         offsets[row + 1] = Vectors.checkColumnBytes(text.size());
       }
       return new BytesColumn(text.array(), offsets, nulls, rows);
+    };
+  }
+
+  /** Each argument is written as concat would write it, and then put into the template. */
+  private static Kernel format(Expr.Call call, Context context) {
+    List<Kernel> writers =
+        call.arguments().stream()
+            .map(
+                value -> concat(new Expr.Call("concat", List.of(value), Type.TEXT), context, false))
+            .toList();
+    return (arguments, rows) -> {
+      Column[] texts = new Column[arguments.length];
+      Arrays.setAll(
+          texts,
+          i ->
+              Vectors.withNulls(
+                  writers.get(i).apply(new Column[] {arguments[i]}, rows),
+                  Vectors.nulls(arguments[i])));
+      return Row.map(
+          texts,
+          List.of(),
+          Type.TEXT,
+          rows,
+          context,
+          false,
+          row -> row.isNull(0) ? null : TextFunctions.format(row));
     };
   }
 

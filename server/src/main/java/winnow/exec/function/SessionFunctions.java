@@ -1,5 +1,7 @@
 package winnow.exec.function;
 
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Set;
@@ -14,7 +16,8 @@ import winnow.value.Times;
 
 /** Functions whose values come from the statement or the session, or from chance. */
 public final class SessionFunctions {
-  private static final Set<String> VOLATILE = Set.of("random", "gen_random_uuid", "pg_sleep");
+  private static final Set<String> VOLATILE =
+      Set.of("clock_timestamp", "random", "gen_random_uuid", "pg_sleep");
 
   private SessionFunctions() {}
 
@@ -29,6 +32,9 @@ public final class SessionFunctions {
     library.strict(
         "now / current_timestamp / transaction_timestamp / statement_timestamp() timestamptz",
         row -> row.context().bindings().nowMicros());
+    library.strict(
+        "clock_timestamp() timestamptz",
+        _ -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
     library.strict("localtimestamp() timestamp", row -> localNow(row.context()));
     library.strict("current_date() date", row -> today(row.context()));
     library.strict(

@@ -6,12 +6,17 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import winnow.row.Kind;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
 
 /** Text functions that work on whole strings. Positions count characters, from 1. */
 final class TextFunctions {
+  private static final Pattern PLACEHOLDER =
+      Pattern.compile("%(?:(\\d{1,6})\\$)?(-*)(\\d{0,6})(.?)", Pattern.DOTALL);
+
   private TextFunctions() {}
 
   static void define(Library library) {
@@ -48,12 +53,7 @@ final class TextFunctions {
     library.strict("to_hex(int4) text", row -> Integer.toHexString(row.integer(0)));
     library.strict("to_hex(int8) text", row -> Long.toHexString(row.word(0)));
     library.strict("quote_ident(text) text", row -> Identifiers.quote(row.text(0)));
-    library.strict(
-        "quote_literal(text) text",
-        row ->
-            (row.text(0).contains("\\") ? "E'" : "'")
-                + row.text(0).replace("\\", "\\\\").replace("'", "''")
-                + "'");
+    library.strict("quote_literal(text) text", row -> literal(row.text(0)));
     for (String kind : List.of("text", "bytea")) {
       library.strict(
           "md5(" + kind + ") text", row -> HexFormat.of().formatHex(digest("MD5", row.bytes(0))));
@@ -69,6 +69,46 @@ final class TextFunctions {
           name + "(text" + characters + ") text",
           row -> trim(row.text(0), row.text(1, " "), left, right));
     }
+  }
+
+  private static String literal(String text) {
+    return (text.contains("\\") ? "E'" : "'") + text.replace("\\", "\\\\").replace("'", "''") + "'";
+  }
+
+  /** Fills a template's %s, %I and %L, each of which may name its argument and a width. */
+  static String format(Row row) {
+    Matcher place = PLACEHOLDER.matcher(row.text(0));
+    StringBuilder out = new StringBuilder();
+    for (int argument = 0; place.find(); Row.checkTextLength(out.length())) {
+      String text = "%";
+      if (!place.group().equals("%%")) {
+        argument = place.group(1) == null ? argument + 1 : Integer.parseInt(place.group(1));
+        text = formatted(row, argument, place.group(4));
+        String padding =
+            " ".repeat(Math.max(0, Integer.parseInt("0" + place.group(3)) - length(text)));
+        text = place.group(2).isEmpty() ? padding + text : text + padding;
+      }
+      place.appendReplacement(out, Matcher.quoteReplacement(text));
+    }
+    return place.appendTail(out).toString();
+  }
+
+  private static String formatted(Row row, int argument, String style) {
+    if (argument == 0 || argument >= row.size()) {
+      throw Errors.invalid("too few arguments for format()");
+    }
+    boolean isNull = row.isNull(argument);
+    return switch (style) {
+      case "s" -> isNull ? "" : row.text(argument);
+      case "L" -> isNull ? "NULL" : literal(row.text(argument));
+      case "I" -> {
+        if (isNull) {
+          throw Errors.coded("22004", "null values cannot be formatted as an SQL identifier");
+        }
+        yield Identifiers.quote(row.text(argument));
+      }
+      default -> throw Errors.invalid("unrecognized format() type specifier \"" + style + "\"");
+    };
   }
 
   static int length(String text) {

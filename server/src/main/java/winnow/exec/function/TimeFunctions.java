@@ -4,6 +4,7 @@ import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.stream.IntStream;
 import winnow.row.Interval;
 import winnow.row.Kind;
 import winnow.value.Times;
@@ -52,6 +53,12 @@ final class TimeFunctions {
           Kernel.unary(time -> Times.isInfinite(time) ? 0 : 1));
     }
     library.strict("to_timestamp(float8) timestamptz", row -> fromEpoch(row.real(0)));
+    List<String> parts = List.of("int4", "int4", "int4", "int4", "int4", "int4", "float8");
+    for (int count = 0; count <= parts.size(); count++) {
+      library.strict(
+          "make_interval(" + String.join(",", parts.subList(0, count)) + ") interval",
+          TimeFunctions::interval);
+    }
     library.strict(
         "make_date(int4,int4,int4) date", row -> date(row.word(0), row.word(1), row.word(2)));
     library.strict(
@@ -185,6 +192,21 @@ final class TimeFunctions {
       throw Errors.timeRange("date field value");
     }
     throw Errors.timeRange("date field value");
+  }
+
+  /** Years, months, weeks, days, hours, minutes and seconds; the last ones may be absent. */
+  private static Interval interval(Row row) {
+    long[] parts = IntStream.range(0, 6).mapToLong(i -> i < row.size() ? row.word(i) : 0).toArray();
+    double micros = row.size() > parts.length ? Math.rint(row.real(parts.length) * SECOND) : 0;
+    if (!(Math.abs(micros) < 0x1p63)) {
+      throw Errors.timeRange("interval");
+    }
+    Interval whole =
+        TimeArithmetic.interval(
+            12 * parts[0] + parts[1],
+            7 * parts[2] + parts[3],
+            (60 * parts[4] + parts[5]) * 60 * SECOND);
+    return TimeArithmetic.add(whole, new Interval(0, 0, (long) micros));
   }
 
   private static long timestamp(Row row) {
