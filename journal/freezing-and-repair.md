@@ -30,3 +30,11 @@ The scenario tests run the real writer, store, freezer and repair under crashes,
 cuts, lost and repeated messages, failing fsyncs, restored disks and flipped bits. The first run found one fault: an
 extent that was opened while a zone was out stayed in two zones for as long as it stayed open, and the cluster reported a
 repair that never ended. The writer now closes an extent when a new one would be spread better.
+
+After that fix, 3,000 seeds passed.
+
+## How long repair takes
+
+With 100 million rows on 5 nodes (commit 338f872, one run, no feeds running), one node holding 1.8 GB was killed, wiped
+and started again. The count of missing copies, key shards included, went from 56 to 3 in 8 s, and to 0 in 12 s. Only
+the new node and one other lack any given extent, so the limit of 128 MB/s a node is what sets the time.
