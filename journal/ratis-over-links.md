@@ -79,3 +79,5 @@ wait from 500 to 150 ms. The longest gap between two commits, five processes, th
 - One test run had no leader for a minute. The leader died just after a promotion, and the
   empty heartbeat meant to wake the new voter named the candidate as leader, which Ratis refused since it
   knew another. Reading that path again showed the refusal of unknown candidates, which now has its own test.
+- A leader that kept two of six peers went on for 8.6 s, and those two refused to elect another. Ratis checks
+  for a lost majority only when no event has come for a whole timeout. We now check on every beat.

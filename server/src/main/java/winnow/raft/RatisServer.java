@@ -191,6 +191,22 @@ final class RatisServer {
     return voters().all().stream().filter(id -> id != self && rpc.isSilentFor(id, millis)).toList();
   }
 
+  /**
+   * Whether most followers have been out of reach for so long; waiting for a disk does not count.
+   * Ratis checks that only while idle.
+   */
+  boolean hasLostMajority(long millis) {
+    if (voters().hasMajority(id -> id == self || !rpc.isSilentFor(id, millis))) {
+      return false;
+    }
+    List<Integer> reached =
+        division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+            .filter(follower -> follower.getLastRpcElapsedTimeMs() < millis)
+            .map(follower -> Peers.member(RaftPeerId.valueOf(follower.getId().getId())))
+            .toList();
+    return !voters().hasMajority(id -> id == self || reached.contains(id));
+  }
+
   /** Puts an entry in the log if this server leads. Only its being applied tells that it worked. */
   void append(byte[] entry) {
     RaftClientRequest request =
@@ -218,14 +234,17 @@ final class RatisServer {
   }
 
   CompletableFuture<?> handOver(int heir) {
+    return transferTo(Peers.id(heir));
+  }
+
+  void stepDown() {
+    transferTo(null);
+  }
+
+  private CompletableFuture<?> transferTo(@Nullable RaftPeerId heir) {
     TransferLeadershipRequest request =
         new TransferLeadershipRequest(
-            client,
-            division.getId(),
-            GROUP,
-            CallId.getAndIncrement(),
-            Peers.id(heir),
-            HAND_OVER_MILLIS);
+            client, division.getId(), GROUP, CallId.getAndIncrement(), heir, HAND_OVER_MILLIS);
     return order(() -> server.transferLeadershipAsync(request));
   }
 

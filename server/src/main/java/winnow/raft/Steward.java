@@ -81,6 +81,11 @@ final class Steward {
     long now = host.nowMillis();
     decreedAtMillis.values().removeIf(at -> now - at >= REPEAT_MILLIS);
     failedAtMillis.values().removeIf(at -> now - at >= awayMillis);
+    if (server.hasLostMajority(2 * RatisOptions.silenceMillis(host.settings()))) {
+      LOG.warn("Most voters are out of reach, so this node steps down");
+      server.stepDown();
+      return;
+    }
     Cluster cluster = state.cluster();
     if (cluster.members().isEmpty()) {
       return;

@@ -118,6 +118,23 @@ class RaftLedgerTest {
   }
 
   @Test
+  void aBusyLeaderThatKeepsOnlyAMinorityStepsDown() {
+    try (TestCluster cluster = new TestCluster(folder, 5)) {
+      TestNode leader = cluster.leader();
+      List<Integer> side = List.of(leader.id(), cluster.others(leader).getFirst().id());
+      cluster.cut((from, to) -> side.contains(from) != side.contains(to));
+
+      await(
+          "its resignation",
+          () -> {
+            leader.ledger().propose(new MemberCommand.SetWritable(1, true));
+            return !leader.ledger().leads();
+          });
+      assertThat(write(cluster.others(leader).getLast(), 1)).isPositive();
+    }
+  }
+
+  @Test
   void aNodeThatCannotReachTheLeaderIsServedThroughAnother() {
     try (TestCluster cluster = new TestCluster(folder, 3)) {
       TestNode leader = cluster.leader();
