@@ -1,6 +1,5 @@
 package winnow.host;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -10,19 +9,35 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 
 /** Tells the kernel how a mapping will be read, which the JDK has no method for. */
-final class Advice {
+public final class Advice {
   private static final int MADV_RANDOM = 1;
+  private static final int MADV_WILLNEED = 3;
+
+  /** Where pages are larger the kernel refuses most prefetches, which costs only speed. */
+  private static final long PAGE_BYTES = 4096;
+
   private static final MethodHandle MADVISE =
       Linker.nativeLinker()
           .downcallHandle(
               Linker.nativeLinker().defaultLookup().findOrThrow("madvise"),
-              FunctionDescriptor.ofVoid(ADDRESS, JAVA_LONG, JAVA_INT));
+              FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
 
   private Advice() {}
 
   static void expectRandomReads(MemorySegment mapping) {
+    advise(mapping.address(), mapping.byteSize(), MADV_RANDOM);
+  }
+
+  /** Starts reading the page that has this position. It does nothing for a simulated file. */
+  public static void prefetch(MemorySegment mapping, long position) {
+    if (mapping.isMapped()) {
+      advise((mapping.address() + position) & -PAGE_BYTES, 1, MADV_WILLNEED);
+    }
+  }
+
+  private static void advise(long address, long bytes, int advice) {
     try {
-      MADVISE.invokeExact(mapping, mapping.byteSize(), MADV_RANDOM);
+      MADVISE.invokeExact(address, bytes, advice);
     } catch (Throwable failure) {
       throw new IllegalStateException(failure);
     }

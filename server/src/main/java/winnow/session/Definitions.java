@@ -54,7 +54,7 @@ final class Definitions {
       case Statement.RemoveNode remove -> alterCluster(removal(remove));
       case Statement.CreateSubscription create -> createSubscription(create);
       case Statement.DropSubscription drop -> dropSubscription(drop);
-      case Statement.Tolerate set -> alterCluster(new MemberCommand.SetTolerance(set.nodes()));
+      case Statement.Tolerate set -> tolerate(set.nodes());
     };
   }
 
@@ -261,6 +261,19 @@ final class Definitions {
     }
     return new MemberCommand.SetPhase(
         id, remove.retire() ? Member.Phase.RETIRED : Member.Phase.DRAINING);
+  }
+
+  private String tolerate(int nodes) {
+    String tag = alterCluster(new MemberCommand.SetTolerance(nodes));
+    int inForce = session.transaction().catchUp().cluster().tolerance();
+    if (inForce < nodes) {
+      session.notify(
+          Notice.warning(
+              "01000",
+              "the cluster tolerates the loss of %d, not %d, until it has %d nodes"
+                  .formatted(inForce, nodes, 2L * nodes + 1)));
+    }
+    return tag;
   }
 
   private String alterCluster(MemberCommand command) {

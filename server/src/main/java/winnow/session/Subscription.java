@@ -15,6 +15,7 @@ import winnow.row.WinnowException;
 import winnow.session.syntax.Script;
 import winnow.session.syntax.Sql;
 import winnow.session.syntax.Statement;
+import winnow.value.Identifiers;
 import winnow.wire.Envelope;
 
 /**
@@ -153,11 +154,11 @@ public record Subscription(
   Statement.CreateTable rejectedTableDefinition() {
     String sql =
         """
-        CREATE TABLE "%s" (topic text, kafka_partition integer, kafka_offset bigint,
+        CREATE TABLE %s (topic text, kafka_partition integer, kafka_offset bigint,
           kafka_time timestamptz, error text NOT NULL, message text, raw bytea,
           PRIMARY KEY (topic, kafka_partition, kafka_offset, kafka_time))
         """
-            .formatted(rejectedTable().replace("\"", "\"\""));
+            .formatted(Identifiers.quote(rejectedTable()));
     return (Statement.CreateTable) Script.single(Sql.of(sql));
   }
 

@@ -23,7 +23,7 @@ final class Transaction {
   private @Nullable PendingRows rows;
   private Session.Status status = Session.Status.IDLE;
   private long watermark = UNPINNED;
-  private long startMicros;
+  private long startMicros = UNPINNED;
   private long acknowledged;
   private boolean caughtUp;
 
@@ -80,8 +80,12 @@ final class Transaction {
     return watermark;
   }
 
+  /** The value of {@code now()}, which stays as it is until the transaction ends. */
   long nowMicros() {
-    return status == Session.Status.IDLE ? node.host().wallMillis() * 1000 : startMicros;
+    if (startMicros == UNPINNED) {
+      startMicros = node.host().wallMillis() * 1000;
+    }
+    return startMicros;
   }
 
   /** Refuses anything but the way out of a failed transaction. */
@@ -168,6 +172,7 @@ final class Transaction {
     caughtUp = false;
     status = Session.Status.IDLE;
     watermark = UNPINNED;
+    startMicros = UNPINNED;
     session.variables().endTransaction(committed);
     session.portals().endTransaction(committed);
   }

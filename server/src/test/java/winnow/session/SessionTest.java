@@ -46,6 +46,14 @@ class SessionTest {
     node.close();
   }
 
+  @Test
+  void aToleranceThatTheClusterIsTooSmallForCarriesAWarning() throws SQLException {
+    try (Statement statement = db.createStatement()) {
+      statement.execute("ALTER CLUSTER SET TOLERATE 2");
+      assertThat(statement.getWarnings().getMessage()).contains("0, not 2", "5 nodes");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"prepareThreshold=-1", "binaryTransfer=false", "preferQueryMode=simple"})
   void everyTypeSurvivesTheRoundTrip(String options) throws SQLException {

@@ -83,6 +83,16 @@ class ClientsTest {
   }
 
   @Test
+  void nowStandsStillUntilAnImplicitTransactionEnds() throws IOException {
+    String insert =
+        "INSERT INTO trades VALUES ('X', '1', now(), pg_sleep(0.02)::text, 1),"
+            + " ('X', '2', now(), NULL, 2)";
+    psql(url(), insert);
+    String times = "SELECT count(DISTINCT business_time) FROM trades WHERE business_time < now()";
+    assertThat(psql(url(), times)).containsPattern("\\s1\n");
+  }
+
+  @Test
   void psqlListsSchemasDatabasesRolesAndTheViewsOfRawRows() throws IOException {
     assertThat(psql(url(), "\\dn")).contains("public", "raw", "excluded", "sys");
     assertThat(psql(url(), "\\l")).containsPattern("winnow +\\| winnow +\\| UTF8 +\\| C");

@@ -7,10 +7,10 @@ import org.jspecify.annotations.Nullable;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
 import winnow.session.syntax.Lexer.Token;
+import winnow.value.Identifiers;
 
 /** The steps that every statement's grammar is made of. */
 final class Tokens {
-  private static final int MAX_NAME_BYTES = 63;
   private static final int MAX_LIST = 10_000;
 
   final Lexer lexer;
@@ -115,9 +115,9 @@ final class Tokens {
     require(atName());
     int length = (lexer.token() == Token.WORD ? lexer.text() : lexer.content()).length();
     require(length > 0);
-    if (length > MAX_NAME_BYTES) {
+    if (length > Identifiers.MAX_BYTES) {
       throw new WinnowException(
-          new SqlState("42622"), "a name may have at most " + MAX_NAME_BYTES + " bytes");
+          new SqlState("42622"), "a name may have at most " + Identifiers.MAX_BYTES + " bytes");
     }
     return value();
   }

@@ -7,6 +7,7 @@ import java.util.stream.Collectors;
 import winnow.copy.CopyOptions;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
+import winnow.value.Identifiers;
 
 /** INSERT and COPY, after their first word. */
 final class WriteGrammar {
@@ -94,10 +95,7 @@ final class WriteGrammar {
       return new Statement.CopyIn(new Tokens(relation).table(), columns, options(in));
     }
     in.expect("to");
-    String list =
-        columns.stream()
-            .map(name -> '"' + name.replace("\"", "\"\"") + '"')
-            .collect(Collectors.joining(", "));
+    String list = columns.stream().map(Identifiers::quote).collect(Collectors.joining(", "));
     return new Statement.CopyOut(
         "SELECT " + (columns.isEmpty() ? "*" : list) + " FROM " + relation, options(in));
   }
