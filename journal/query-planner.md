@@ -76,7 +76,10 @@ server, and 40 differences. Those were of three kinds:
   the standard's, say so in the manual, and the generator no longer writes such keys.
 - One time-out, with the limit lowered to 2 s for that run, on a nullable two-column `NOT IN`.
 
-Before that run, the generator found a read that asked a holder for ever when a join's small side was
+After the fixes, 6 new seeds of 600, with every operator spilling and every exchange forced: 4,336 same
+answers, 73 same errors, 3 undecided, 28 refused, and no difference.
+
+Before the first of those runs, the generator found a read that asked a holder for ever when a join's small side was
 empty. And reading one `EXPLAIN` showed what no comparison of answers can: every `IS NOT DISTINCT FROM`
 join ran as a loop over all pairs, because the type rules spell it `not(is distinct from)`. `PlannerTest`
 now checks the shape of such plans.
