@@ -107,8 +107,7 @@ final class Feed {
       return way.send(connection, table, encoded);
     } catch (SQLException failure) {
       figures.warn(
-          "Feed %d moves to another node and resends (%s %s)"
-              .formatted(feed, failure.getSQLState(), failure.getMessage()));
+          "Feeds resend through another node after error " + failure.getSQLState(), failure);
       throw failure;
     }
   }

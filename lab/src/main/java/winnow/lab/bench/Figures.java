@@ -1,8 +1,11 @@
 package winnow.lab.bench;
 
 import java.io.PrintStream;
+import java.sql.SQLException;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import winnow.lab.cluster.Latency;
@@ -11,7 +14,6 @@ import winnow.lab.larchmere.Report;
 /** What a run's threads measure. Waits count only in the measured part of the run. */
 final class Figures {
   private static final int MAX_PRINTED_ERRORS = 20;
-  private static final int MAX_PRINTED_WARNINGS = 5;
 
   final Latency dueToAcknowledged = new Latency();
   final Latency acknowledgedToReadable = new Latency();
@@ -23,7 +25,7 @@ final class Figures {
   final AtomicLong longestStallNanos = new AtomicLong();
   private final Map<Report, Latency> reports = new EnumMap<>(Report.class);
   private final AtomicLong wrong = new AtomicLong();
-  private final AtomicLong warnings = new AtomicLong();
+  private final Set<String> warned = ConcurrentHashMap.newKeySet();
   volatile boolean measuring;
 
   Latency waits(Report report) {
@@ -45,9 +47,11 @@ final class Figures {
     }
   }
 
-  void warn(String message) {
-    if (warnings.incrementAndGet() <= MAX_PRINTED_WARNINGS) {
-      System.out.println(message);
+  /** Prints each kind of trouble once. A lost connection needs no more words. */
+  void warn(String what, SQLException example) {
+    if (warned.add(what)) {
+      boolean lost = String.valueOf(example.getSQLState()).startsWith("08");
+      System.out.println(what + ": " + (lost ? "the connection was lost" : example.getMessage()));
     }
   }
 

@@ -80,7 +80,7 @@ final class Readers implements AutoCloseable {
           report.title() + " failed: " + failure.getSQLState() + " " + failure.getMessage();
       figures.failedReads.increment();
       if (Client.isRetryable(failure)) {
-        figures.warn(message);
+        figures.warn("Readers move to another node after error " + failure.getSQLState(), failure);
       } else {
         figures.wrong(message);
       }

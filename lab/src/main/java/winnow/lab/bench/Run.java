@@ -93,7 +93,7 @@ final class Run {
 
   /** Sends every row, and then checks the answers and the totals. */
   void stream() throws SQLException {
-    System.out.println("Streaming " + workload.shape());
+    System.out.println("Streaming " + workload.shape().describe());
     try (Crew crew = new Crew();
         Client client = client(0, AUDIT_TIMEOUT_SECONDS)) {
       try (Readers readers =

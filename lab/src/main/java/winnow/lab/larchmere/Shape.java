@@ -1,5 +1,7 @@
 package winnow.lab.larchmere;
 
+import java.util.Locale;
+
 /**
  * Everything that decides a run's rows.
  *
@@ -38,6 +40,11 @@ public record Shape(
   /** Larchmere as it is specified. */
   public static Shape standard(long seed, long rows, Keys keys) {
     return new Shape(seed, rows, keys, 200, 1, 0, 200, 1, 0);
+  }
+
+  public String describe() {
+    return "%,d trades from %d feeds, with %s keys and seed %d"
+        .formatted(rows, feeds, keys.name().toLowerCase(Locale.ROOT), seed);
   }
 
   public String toText() {

@@ -66,7 +66,7 @@ public final class Peers implements Callable<Integer> {
         new Workload(
             Shape.standard(ThreadLocalRandom.current().nextLong(1_000_000_000), rows, keys));
     try {
-      System.out.println("Writing " + workload.shape());
+      System.out.println("Writing " + workload.shape().describe());
       Contest contest = new Contest(workload, dir.resolve("input"), batchRows, repeats);
       for (Name system : systems) {
         String name = system.name().toLowerCase(Locale.ROOT);
