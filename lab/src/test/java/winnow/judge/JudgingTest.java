@@ -177,6 +177,18 @@ class JudgingTest {
   }
 
   @Test
+  void aRangeOfLongKeysSplitsBeforeItsKeyLogIsFull() {
+    Court court = new Court(15, 3, "judge.splitBytes=300000");
+    long table = court.createTable("t");
+    List<String> keys = IntStream.range(0, 800).mapToObj(i -> i + "x".repeat(2000)).toList();
+    court.number(table, List.of(keys));
+    court.world.runFor(10_000);
+    assertThat(court.state().keyMap().ranges()).hasSize(8);
+    court.number(table, List.of(keys));
+    court.verifyEveryCopyJudges(table);
+  }
+
+  @Test
   void copiesLeaveNodesThatAreDownRetiredDrainingOrUnableToKeepUp() {
     Court court = new Court(10, 7);
     long table = court.createTable("t");

@@ -50,7 +50,7 @@ class PlacementTest {
   private int replan() {
     int steps = 0;
     for (ShardCommand.Remap remap;
-        (remap = Placement.next(state, Set.copyOf(state.keyMap().learners()), Set.of()))
+        (remap = Placement.next(state, Set.copyOf(state.keyMap().learners()), Set.of(), Set.of()))
             != null; ) {
       apply(remap);
       assertThat(++steps).isLessThan(200);

@@ -7,6 +7,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,6 +23,9 @@ public final class Endpoint {
   private static final Pattern URL =
       Pattern.compile(
           "postgres(?:ql)?://(?:([^:@/]*)(?::([^@/]*))?@)?([^/?]+)(?:/([^?]*))?(\\?.*)?");
+
+  private static final Pattern LOOPBACK =
+      Pattern.compile("(?:localhost|127(?:\\.[0-9]+){3}|\\[::1]):[0-9]+");
 
   @Option(
       names = "--url",
@@ -59,10 +63,21 @@ public final class Endpoint {
         Arrays.stream(parts.group(3).split(","))
             .map(host -> host.matches(".*:[0-9]+") ? host : host + ":5433")
             .collect(Collectors.joining(","));
+    properties.putAll(safeguards(hosts));
     String database = parts.group(4) == null ? "winnow" : parts.group(4);
     String options = parts.group(5) == null ? "" : parts.group(5);
     return DriverManager.getConnection(
         "jdbc:postgresql://" + hosts + "/" + database + options, properties);
+  }
+
+  /**
+   * Off loopback, a server must prove that it knows the password and that the TLS connection ends
+   * with it. By default the driver checks nothing, and tells the password to any server that asks.
+   */
+  static Map<String, String> safeguards(String hosts) {
+    return Arrays.stream(hosts.split(",")).allMatch(LOOPBACK.asMatchPredicate())
+        ? Map.of()
+        : Map.of("sslmode", "require", "channelBinding", "require");
   }
 
   /** An identifier that stands for exactly this name. */

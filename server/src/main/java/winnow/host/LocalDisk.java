@@ -8,6 +8,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -18,6 +20,10 @@ public final class LocalDisk implements Disk {
   interface Io<T> {
     T run() throws IOException;
   }
+
+  /** For the folders inside, which hold rows and passwords. */
+  private static final FileAttribute<?> PRIVATE =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
 
   private final Path root;
 
@@ -91,7 +97,11 @@ public final class LocalDisk implements Disk {
   private synchronized void makeFolder(Path folder) {
     if (!Files.isDirectory(folder)) {
       makeFolder(parent(folder));
-      unchecked(() -> Files.createDirectories(folder));
+      unchecked(
+          () ->
+              root.startsWith(folder)
+                  ? Files.createDirectories(folder)
+                  : Files.createDirectories(folder, PRIVATE));
       sync(parent(folder));
     }
   }

@@ -43,6 +43,7 @@ public final class KeyIndex implements AutoCloseable {
   private volatile Budget budget;
   private volatile long judged;
   private volatile long checkpointed;
+  private volatile long logBytes;
   private volatile boolean untidy = true;
 
   private int indexedPage = KeyLog.FIRST_PAGE;
@@ -112,6 +113,11 @@ public final class KeyIndex implements AutoCloseable {
   /** How many keys it holds, by table id. It never waits for the lock. */
   public Map<Long, Long> keysByTable() {
     return Collections.unmodifiableMap(keysByTable);
+  }
+
+  /** The size of the key log when keys were last judged. It never waits for the lock. */
+  public long logBytes() {
+    return logBytes;
   }
 
   public long memoryBytes() {
@@ -300,6 +306,7 @@ public final class KeyIndex implements AutoCloseable {
       }
     }
     keysByTable.merge(piece.table(), added, Long::sum);
+    logBytes = log.sizeBytes();
     judged = Math.max(judgedBefore, piece.seq(first + count - 1) + 1);
     return consistent;
   }

@@ -95,6 +95,10 @@ final class KeyLog implements AutoCloseable {
     return bufferedPage + blockStart / PAGE_BYTES;
   }
 
+  long sizeBytes() {
+    return position(openPage());
+  }
+
   /** Appends one row of a piece, and returns the page of its block. */
   int append(Piece piece, int row) {
     byte[] keys = piece.keys().data();

@@ -12,6 +12,7 @@ import winnow.ledger.Extent;
 import winnow.ledger.ExtentCommand;
 import winnow.ledger.Ledger;
 import winnow.ledger.LedgerState;
+import winnow.order.Backlog;
 import winnow.order.Reports;
 import winnow.row.Batch;
 import winnow.row.Column;
@@ -31,6 +32,7 @@ public final class Writer implements Ingest {
   private final Context context;
   private final long maxWaitingCost;
   private final Counter rowsOffered;
+  private final Backlog backlog;
   private final TreeMap<Long, TableWriter> tables = new TreeMap<>();
   private final Set<Long> sweeping = new HashSet<>();
   private boolean excusedLastCheck;
@@ -41,6 +43,7 @@ public final class Writer implements Ingest {
     this.context = context;
     // Callers bound what they have in flight well below this, which only guards the heap.
     this.maxWaitingCost = Math.max(2 * MAX_WRITE_BYTES, context.host().memoryBytes() / 2);
+    this.backlog = new Backlog(context.host().settings(), context.ledger());
     this.rowsOffered = context.host().meters().counter("winnow.ingest.rows");
   }
 
@@ -79,7 +82,7 @@ public final class Writer implements Ingest {
     Statement statement = Statement.of(feed, table, rows, context.host().nowMillis());
     rowsOffered.increment(rows.rows());
     context.loop().execute(() -> offer(statement));
-    return statement.acknowledgement();
+    return statement.acknowledgement().thenCompose(backlog::hold);
   }
 
   /** A misshapen batch would be stored and numbered, and then stop the watermark for good. */

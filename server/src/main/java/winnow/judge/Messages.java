@@ -87,7 +87,9 @@ final class Messages {
    * Tells the leader what a node's shards need of it.
    *
    * @param learned ranges that it is a learner of, and has caught up with
+   * @param large ranges whose key logs are large enough to split
    * @param struggling whether one of its copies stays behind
    */
-  record Progress(List<HashRange> learned, boolean struggling) implements Message {}
+  record Progress(List<HashRange> learned, List<HashRange> large, boolean struggling)
+      implements Message {}
 }

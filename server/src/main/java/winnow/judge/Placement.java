@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import winnow.index.HashRange;
 import winnow.ledger.Cluster;
 import winnow.ledger.KeyMap;
 import winnow.ledger.KeyMap.Learner;
@@ -28,7 +29,7 @@ import winnow.ledger.ShardCommand.Remap;
  *
  * <p>While no table has rows it goes straight to the best map. After that a node becomes a copy
  * only by first being a learner and catching up. Lost copies are made up first, then copies move to
- * even out zones and load, and then wide ranges are halved.
+ * even out zones and load, and then wide or large ranges are halved.
  */
 public final class Placement {
   /** So that a cluster of one or two nodes still judges on several cores. */
@@ -73,7 +74,7 @@ public final class Placement {
   public static boolean isSettled(LedgerState state) {
     return !state.keyMap().ranges().isEmpty()
         && state.keyMap().learners().isEmpty()
-        && next(state, Set.of(), Set.of()) == null;
+        && next(state, Set.of(), Set.of(), Set.of()) == null;
   }
 
   /**
@@ -81,8 +82,10 @@ public final class Placement {
    *
    * @param ready learners that have caught up
    * @param unfit active members whose copies are to be replaced
+   * @param large ranges to split whatever their width
    */
-  static @Nullable Remap next(LedgerState state, Set<Learner> ready, Set<Integer> unfit) {
+  static @Nullable Remap next(
+      LedgerState state, Set<Learner> ready, Set<Integer> unfit, Set<HashRange> large) {
     Placement plan = new Placement(state, ready, unfit);
     KeyMap map = state.keyMap();
     if (plan.byLoad.isEmpty()) {
@@ -91,7 +94,7 @@ public final class Placement {
     if (hasNoRows(state)) {
       plan.layOutAfresh();
     } else {
-      plan.adjust(map);
+      plan.adjust(map, large);
     }
     return plan.ranges.equals(map.ranges()) && plan.learners.equals(map.learners())
         ? null
@@ -125,7 +128,7 @@ public final class Placement {
     }
   }
 
-  private void adjust(KeyMap map) {
+  private void adjust(KeyMap map, Set<HashRange> large) {
     for (Range range : map.ranges()) {
       range.copies().forEach(node -> addLoad(node, width(range)));
     }
@@ -146,7 +149,11 @@ public final class Placement {
     }
     if (learners.isEmpty()) {
       long widest = Math.ceilDiv(KeyMap.HASH_SPACE, wantedRanges());
-      ranges.stream().filter(range -> width(range) > widest).forEach(this::split);
+      ranges.stream()
+          .filter(
+              range ->
+                  width(range) > widest || large.contains(new HashRange(range.from(), range.to())))
+          .forEach(this::split);
     }
 
     learners.sort(

@@ -30,6 +30,7 @@ final class Placer {
   private final Context context;
   private final Loop loop;
   private final Map<Learner, Long> readyUntilMillis = new HashMap<>();
+  private final Map<HashRange, Long> largeUntilMillis = new HashMap<>();
   private final Map<Integer, Long> shunnedUntilMillis = new HashMap<>();
   private final Map<Integer, Integer> strikes = new HashMap<>();
   private final Map<Integer, Long> downSinceMillis = new HashMap<>();
@@ -54,6 +55,7 @@ final class Placer {
       readyUntilMillis.put(
           new Learner(node, range.from(), range.to()), context.now() + READY_MILLIS);
     }
+    progress.large().forEach(range -> largeUntilMillis.put(range, context.now() + READY_MILLIS));
     if (progress.struggling()) {
       int periods = strikes.merge(node, shunnedUntilMillis.containsKey(node) ? 0 : 1, Integer::sum);
       long millis =
@@ -66,10 +68,12 @@ final class Placer {
     LedgerState state = context.ledger().state();
     Set<Integer> unfit = unfit(state);
     readyUntilMillis.values().removeIf(until -> until < context.now());
+    largeUntilMillis.values().removeIf(until -> until < context.now());
     if (proposing || !context.ledger().leads() || state.keyMap().ranges().isEmpty()) {
       return;
     }
     Set<Learner> ready = new HashSet<>(readyUntilMillis.keySet());
+    Set<HashRange> large = new HashSet<>(largeUntilMillis.keySet());
     List<Round> uncovered = state.order().uncovered();
     List<Object> inputs =
         List.of(
@@ -79,8 +83,9 @@ final class Placer {
             Placement.hasNoRows(state),
             state.watermark() >> 26,
             ready,
-            unfit);
-    Remap remap = inputs.equals(settledInputs) ? null : Placement.next(state, ready, unfit);
+            unfit,
+            large);
+    Remap remap = inputs.equals(settledInputs) ? null : Placement.next(state, ready, unfit, large);
     if (remap == null) {
       settledInputs = inputs;
       return;

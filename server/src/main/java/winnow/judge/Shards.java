@@ -324,9 +324,16 @@ final class Shards {
         learned.add(range);
       }
     }
+    List<HashRange> large = new ArrayList<>();
+    for (Shard shard : shards) {
+      KeyIndex index = shard.role() == Role.SERVING ? shard.keeper.index() : null;
+      if (index != null && index.logBytes() > context.tuning().splitBytes()) {
+        large.add(shard.name.range());
+      }
+    }
     int leader = context.ledger().leader();
-    if ((struggling || !learned.isEmpty()) && leader != Network.NOBODY) {
-      context.network().send(leader, new Progress(learned, struggling));
+    if ((struggling || !learned.isEmpty() || !large.isEmpty()) && leader != Network.NOBODY) {
+      context.network().send(leader, new Progress(learned, large, struggling));
     }
   }
 

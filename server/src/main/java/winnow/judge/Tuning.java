@@ -12,6 +12,7 @@ record Tuning(
     long inboxBytes,
     long overdueMillis,
     long replaceAfterMillis,
+    long splitBytes,
     int directNodes,
     int threads) {
   private static final int MIN_FINGERPRINT_BITS = 8;
@@ -37,6 +38,7 @@ record Tuning(
         settings.getLong("judge.inboxBytes", host.memoryBytes() * 4 / 100),
         settings.getLong("judge.overdueMillis", 150),
         settings.getLong("judge.replaceAfterMillis", 30_000),
+        settings.getLong("judge.splitBytes", 32L << 30),
         settings.getInt("judge.directNodes", 32),
         settings.getInt("judge.threads", Math.min(4, host.cores())));
   }

@@ -18,7 +18,8 @@ final class ConsumerSettings {
     settings.put("bootstrap.servers", subscription.brokers());
     settings.put("group.id", subscription.group());
     settings.put("enable.auto.commit", false);
-    settings.put("auto.offset.reset", "earliest");
+    // Any other value would skip deleted messages without a word.
+    settings.put("auto.offset.reset", "none");
     settings.put("isolation.level", "read_committed");
     settings.put("allow.auto.create.topics", false);
     settings.put("enable.metrics.push", false);

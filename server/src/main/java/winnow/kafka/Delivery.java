@@ -8,6 +8,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
 import winnow.copy.ClientMemory;
 import winnow.copy.CopyOptions;
 import winnow.copy.CopyReader;
@@ -67,6 +68,15 @@ final class Delivery {
           "MESSAGE", subscription.rejectedTable(), List.of(), target -> keep(some, target));
     }
     session.sync();
+  }
+
+  /** Records that messages from this offset on cannot be read, and returns once that is stored. */
+  void storeGap(TopicPartition partition, long offset, String problem) {
+    rejections.add(
+        new Rejection(
+            new ConsumerRecord<>(partition.topic(), partition.partition(), offset, null, null),
+            problem));
+    store(List.of());
   }
 
   private Batches read(List<ConsumerRecord<byte[], byte[]>> messages, Target target) {

@@ -5,11 +5,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -106,7 +111,7 @@ final class Subscriber {
       }
       consumer.subscribe(List.of(subscription.topic()));
       while (stopped.getCount() > 0) {
-        ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
+        ConsumerRecords<byte[], byte[]> records = poll(consumer, session);
         if (!records.isEmpty()) {
           store(session, records);
           consumer.commitAsync(records.nextOffsets(), null);
@@ -115,6 +120,38 @@ final class Subscriber {
         status = "consuming " + consumer.assignment().size() + " partitions";
       }
     }
+  }
+
+  private ConsumerRecords<byte[], byte[]> poll(
+      KafkaConsumer<byte[], byte[]> consumer, Session session) {
+    try {
+      return consumer.poll(POLL);
+    } catch (NoOffsetForPartitionException unread) {
+      consumer.seekToBeginning(unread.partitions());
+    } catch (OffsetOutOfRangeException gap) {
+      Map<TopicPartition, Long> firsts = consumer.beginningOffsets(gap.partitions(), ASK);
+      gap.offsetOutOfRangePartitions()
+          .forEach(
+              (partition, wanted) -> {
+                long first = Objects.requireNonNull(firsts.get(partition));
+                reportGap(session, partition, wanted, first);
+                consumer.seek(partition, first);
+                consumer.commitAsync(Map.of(partition, new OffsetAndMetadata(first)), null);
+              });
+    }
+    return ConsumerRecords.empty();
+  }
+
+  private void reportGap(Session session, TopicPartition partition, long wanted, long first) {
+    String problem =
+        wanted < first
+            ? "Kafka deleted the messages at offsets %d to %d before they were read"
+                .formatted(wanted, first - 1)
+            : "the partition now ends before offset " + wanted + ", so it is read again";
+    LOG.error("In {} of {}, {}", partition, subscription, problem);
+    Delivery delivery = new Delivery(subscription, session, sessions.memory());
+    session.run(() -> delivery.storeGap(partition, wanted, problem));
+    rejected.increment();
   }
 
   private void store(Session session, ConsumerRecords<byte[], byte[]> records) {

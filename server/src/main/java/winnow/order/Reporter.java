@@ -136,6 +136,24 @@ final class Reporter implements Reports {
       }
     }
     sendToLeader(reports);
+    if (attempt > 0 || host.network().suspects(ledger.leader())) {
+      sendByDetour(reports, attempt);
+    }
+  }
+
+  /** A node may reach most others and not the leader. */
+  private void sendByDetour(List<Report> reports, int attempt) {
+    List<Integer> others =
+        ledger.state().cluster().active().stream()
+            .filter(Member::up)
+            .map(Member::id)
+            .filter(
+                id -> id != ledger.self() && id != ledger.leader() && !host.network().suspects(id))
+            .toList();
+    if (!others.isEmpty()) {
+      int other = others.get(Math.floorMod(attempt, others.size()));
+      host.network().send(other, new Bundle.ToRelay(reports));
+    }
   }
 
   private void relay(List<Report> reports) {

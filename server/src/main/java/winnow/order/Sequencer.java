@@ -39,6 +39,9 @@ public final class Sequencer {
   private static final long PROPOSAL_PATIENCE_MILLIS = 500;
   private static final long RECHECK_MILLIS = 20;
 
+  /** At a bit a row, the losers of a whole window fill half of the largest ledger entry. */
+  private static final long MAX_WINDOW_ROWS = 16 << 20;
+
   private static final class Entry {
     final Tally tally = new Tally();
     final long sinceMillis;
@@ -159,7 +162,7 @@ public final class Sequencer {
     if (sized != latest.cluster()) {
       sized = latest.cluster();
       paceMillis = host.settings().getLong("order.paceMillis", Pace.millis(sized));
-      windowRows = windowRowsPerNode * Math.max(1, sized.active().size()) / sized.copies();
+      windowRows = Math.min(MAX_WINDOW_ROWS, Backlog.rowsFor(sized, windowRowsPerNode));
     } else if (latest.order() == state.order()) {
       state = latest;
       return;

@@ -3,7 +3,9 @@ package winnow.query;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import winnow.ledger.Extent;
 import winnow.ledger.Frozen;
 import winnow.ledger.LedgerState;
@@ -24,6 +26,14 @@ final class Plans {
 
   static boolean has(Plan plan, Predicate<Plan> operator) {
     return operator.test(plan) || plan.children().stream().anyMatch(child -> has(child, operator));
+  }
+
+  static Set<Long> tables(Plan plan) {
+    return plan instanceof Plan.Scan scan
+        ? Set.of(scan.table().id())
+        : plan.children().stream()
+            .flatMap(child -> tables(child).stream())
+            .collect(Collectors.toUnmodifiableSet());
   }
 
   static boolean calls(Plan plan, String function) {

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import winnow.exchange.Exchanges;
@@ -43,7 +44,8 @@ public final class Queries implements QueryEngine {
 
   private record Text(long catalogVersion, String sql, List<@Nullable Type> parameters) {}
 
-  private record Statement(Planned planned, long catalogVersion, boolean needsWatermark)
+  private record Statement(
+      Planned planned, long catalogVersion, boolean needsWatermark, Set<Long> tables)
       implements Prepared {
     @Override
     public List<Type> parameters() {
@@ -102,7 +104,7 @@ public final class Queries implements QueryEngine {
       Planned planned = Planner.plan(new Schemas(catalog, this::systemFields), sql, parameters);
       Plan plan = planned.plan();
       boolean covered = Plans.has(plan, Queries::readsLedger) || Plans.calls(plan, "watermark");
-      statement = new Statement(planned, catalog.version(), covered);
+      statement = new Statement(planned, catalog.version(), covered, Plans.tables(plan));
       plans.put(text, statement);
     }
     return statement;

@@ -3,6 +3,7 @@ package winnow.query;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import winnow.ledger.Catalog;
 import winnow.ledger.LedgerState;
@@ -28,6 +29,9 @@ public interface QueryEngine {
 
     /** False when it needs no linearizable read first, as for {@code SELECT 1} or sys.nodes. */
     boolean needsWatermark();
+
+    /** The ids of the tables that it scans. */
+    Set<Long> tables();
   }
 
   /**

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import winnow.ledger.Catalog;
@@ -26,9 +27,11 @@ final class Changes {
   private static final AtomicLong PROVISIONAL = new AtomicLong(Long.MAX_VALUE / 2);
 
   private static final int MAX_CHANGES = 10_000;
+  private static final Set<SqlState> UNANSWERED = Set.of(SqlState.UNAVAILABLE, SqlState.CANCELED);
 
   private final List<Change> changes = new ArrayList<>();
   private final Map<Long, Long> realIds = new HashMap<>();
+  private boolean mayHaveTakenEffect;
 
   /**
    * One command.
@@ -90,6 +93,11 @@ final class Changes {
     }
   }
 
+  /** Whether a change was committed, or was proposed and never answered. */
+  boolean mayHaveTakenEffect() {
+    return mayHaveTakenEffect;
+  }
+
   boolean drops(long table) {
     for (Change change : changes) {
       if (change.command() instanceof DropTable drop && drop.table() == table) {
@@ -122,7 +130,9 @@ final class Changes {
         };
     try {
       realIds.put(change.provisionalId(), WinnowException.await(ledger.propose(command)));
+      mayHaveTakenEffect = true;
     } catch (WinnowException rejected) {
+      mayHaveTakenEffect |= UNANSWERED.contains(rejected.state());
       if (!rejected.state().equals(change.tolerated())) {
         throw rejected;
       }

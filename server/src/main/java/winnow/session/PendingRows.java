@@ -2,10 +2,12 @@ package winnow.session;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import winnow.copy.MemoryPool;
 import winnow.copy.OpenRows;
@@ -29,6 +31,7 @@ final class PendingRows implements AutoCloseable {
   private final MemoryPool.Claim memory;
   private final Map<Long, List<Chunk>> chunks = new LinkedHashMap<>();
   private final Map<Long, OpenRows> open = new LinkedHashMap<>();
+  private final Set<Long> written = new HashSet<>();
   private @Nullable Spool spool;
   private long heldBytes;
   private boolean statementHasChunk;
@@ -79,6 +82,14 @@ final class PendingRows implements AutoCloseable {
       flush(table.id());
     }
     statementHasChunk = false;
+    if (open.containsKey(table.id()) || chunks.containsKey(table.id())) {
+      written.add(table.id());
+    }
+  }
+
+  /** The ids of the tables that have rows of finished statements. */
+  Set<Long> written() {
+    return written;
   }
 
   /** Each table's chunks, by table id, with no rows left open. */
@@ -101,6 +112,7 @@ final class PendingRows implements AutoCloseable {
     statementHasChunk = false;
     chunks.forEach((table, list) -> list.subList(mark.getOrDefault(table, 0), list.size()).clear());
     chunks.values().removeIf(List::isEmpty);
+    written.retainAll(chunks.keySet());
   }
 
   Batch load(Chunk chunk) {

@@ -2,6 +2,7 @@ package winnow.session;
 
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.ledger.LedgerState;
@@ -69,6 +70,7 @@ public final class Query {
     }
     if (plan.needsWatermark()) {
       session.require(Roles.Right.READER, "read tables");
+      refuseOwnRows();
     }
     Variables variables = session.variables();
     return node.engine()
@@ -77,6 +79,17 @@ public final class Query {
             read(arguments, variables.zone()),
             new QueryEngine.Context(
                 state, watermark, variables.zone(), transaction.nowMicros(), variables.all()));
+  }
+
+  /** Rows have no verdict before they are committed, so such a read would silently lack them. */
+  private void refuseOwnRows() {
+    if (session.variables().asOf() == Variables.LIVE
+        && !Collections.disjoint(plan.tables(), session.transaction().written())) {
+      throw new WinnowException(
+          SqlState.NOT_SUPPORTED,
+          "a transaction cannot read a table that holds its own rows before they are committed",
+          "COMMIT first, or use autocommit. SET winnow.as_of reads the table without them.");
+    }
   }
 
   /** A linearizable state that covers the rows this session was told are stored. */
@@ -119,9 +132,7 @@ public final class Query {
       session.notify(
           Notice.note("the watermark is " + lagMillis / 1000 + " s behind acknowledged rows"));
     }
-    if (session.status() != Session.Status.IDLE && session.transaction().hasRows()) {
-      session.notify(Notice.note("this transaction's own rows are readable only after COMMIT"));
-    }
+
     return session.transaction().pin(state.watermark());
   }
 

@@ -3,6 +3,7 @@ package winnow.session;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import winnow.ledger.CatalogCommand;
 import winnow.ledger.LedgerState;
@@ -26,6 +27,7 @@ final class Transaction {
   private long startMicros = UNPINNED;
   private long acknowledged;
   private boolean caughtUp;
+  private boolean storedForRead;
 
   private record Savepoint(
       String name, Map<Long, Integer> rows, int changes, Variables.Mark variables, long portals) {}
@@ -50,8 +52,9 @@ final class Transaction {
     return rows;
   }
 
-  boolean hasRows() {
-    return rows != null;
+  /** The ids of the tables to which its finished statements have added rows. */
+  Set<Long> written() {
+    return rows == null ? Set.of() : rows.written();
   }
 
   /** One more than the last sequence number of this session's acknowledged rows. */
@@ -136,7 +139,7 @@ final class Transaction {
 
   void fail() {
     if (status == Session.Status.IDLE) {
-      finish(false);
+      rollBack();
     } else {
       status = Session.Status.FAILED;
       if (savepoints.isEmpty()) {
@@ -147,8 +150,9 @@ final class Transaction {
 
   /** Stores what an implicit transaction has written so far, so that its next read shows it. */
   void storeIfImplicit() {
-    if (status == Session.Status.IDLE) {
+    if (status == Session.Status.IDLE && !written().isEmpty()) {
       store();
+      storedForRead = true;
     }
   }
 
@@ -170,6 +174,7 @@ final class Transaction {
     discard();
     savepoints.clear();
     caughtUp = false;
+    storedForRead = false;
     status = Session.Status.IDLE;
     watermark = UNPINNED;
     startMicros = UNPINNED;
@@ -199,12 +204,21 @@ final class Transaction {
     if (commits) {
       commit();
     } else {
-      finish(false);
+      rollBack();
     }
     if (end.chain()) {
       begin(readOnly);
     }
     return commits ? "COMMIT" : "ROLLBACK";
+  }
+
+  private void rollBack() {
+    boolean partly = storedForRead;
+    finish(false);
+    if (partly) {
+      session.notify(
+          Notice.warning("01000", "the statements before the last read were already committed"));
+    }
   }
 
   private void commit() {
@@ -221,6 +235,7 @@ final class Transaction {
     if (rows == null && changes.size() == 0) {
       return;
     }
+    boolean rowsStored = false;
     try {
       changes.commitBeforeRows(node.ledger());
       if (rows != null) {
@@ -237,11 +252,21 @@ final class Transaction {
           commit.write(tables.get(next++), list);
         }
         acknowledged = Math.max(acknowledged, commit.finish());
+        rowsStored = !tables.isEmpty();
       }
       changes.commitAfterRows(node.ledger());
+    } catch (WinnowException failure) {
+      throw rowsStored || changes.mayHaveTakenEffect() ? partlyDone(failure) : failure;
     } finally {
       discard();
     }
+  }
+
+  private static WinnowException partlyDone(WinnowException cause) {
+    return new WinnowException(
+        SqlState.OUTCOME_UNKNOWN,
+        "some of the transaction's changes may have taken effect: " + cause.getMessage(),
+        "Check which tables and roles exist, and do the rest again.");
   }
 
   private void discard() {

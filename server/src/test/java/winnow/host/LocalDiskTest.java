@@ -3,14 +3,24 @@ package winnow.host;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.ValueLayout;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LocalDiskTest {
   @TempDir Path folder;
+
+  @Test
+  void otherUsersCannotEnterTheFoldersThatHoldRowsAndPasswords() throws IOException {
+    new LocalDisk(folder).replace("ledger/papers", new byte[1]);
+    assertThat(Files.getPosixFilePermissions(folder.resolve("ledger")))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+  }
 
   @Test
   void anInterruptedReaderLeavesTheFileOpenForOthers() {

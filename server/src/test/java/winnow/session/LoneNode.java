@@ -13,6 +13,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -49,7 +50,7 @@ import winnow.value.ValueWriter;
 public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseable {
   public record Write(Table table, Batch rows) {}
 
-  private record Plan(String sql, List<Field> fields, long catalogVersion)
+  private record Plan(String sql, List<Field> fields, long catalogVersion, Set<Long> tables)
       implements QueryEngine.Prepared {
     @Override
     public List<Type> parameters() {
@@ -148,13 +149,14 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
   @Override
   public QueryEngine.Prepared prepare(Catalog catalog, String sql, List<Type> parameters) {
     if (sql.startsWith("SELECT")) {
-      return new Plan(sql, List.of(new Field("value", Type.INT8, true)), catalog.version());
+      return new Plan(
+          sql, List.of(new Field("value", Type.INT8, true)), catalog.version(), Set.of());
     }
     Table table = catalog.tables().get(sql.replace("TABLE ", ""));
     if (table == null) {
       throw new WinnowException(SqlState.UNDEFINED_TABLE, "no such table");
     }
-    return new Plan(sql, table.fields(), catalog.version());
+    return new Plan(sql, table.fields(), catalog.version(), Set.of(table.id()));
   }
 
   @Override

@@ -219,7 +219,7 @@ class SessionTest {
     run(db, "INSERT INTO t VALUES (1)", "BEGIN", "CREATE TABLE u (k bigint PRIMARY KEY, s text)");
     run(db, "INSERT INTO u TABLE t", "DROP TABLE t");
     node.writesAllowed = 1;
-    refused("57P03", db, "COMMIT");
+    refused("40003", db, "COMMIT");
     assertThat(firstColumn(db, "TABLE t")).containsExactly("1");
   }
 

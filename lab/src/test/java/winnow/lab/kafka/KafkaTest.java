@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -133,6 +134,32 @@ class KafkaTest {
     await(db, "SELECT id FROM waiting ORDER BY id", "2", "3");
     await(db, "SELECT count(*) FROM early_rejected", "2");
     execute(db, "DROP SUBSCRIPTION early");
+  }
+
+  @Test
+  void messagesThatRetentionDeletedUnreadAreReported() throws Exception {
+    broker.createTopic("brief", 1);
+    broker.send("brief", "", "{\"id\":0}");
+    execute(db, "CREATE TABLE brief (id int PRIMARY KEY)");
+    execute(
+        db,
+        "CREATE SUBSCRIPTION slow CONNECTION '%s' TOPIC 'brief' INTO brief"
+            .formatted(broker.plain));
+    String group =
+        rows(db, "SELECT consumer_group FROM sys.subscriptions WHERE name = 'slow'").getFirst();
+    await(() -> broker.committed(group), 1L);
+    IntStream.range(0, 3).forEach(cluster::pause);
+    // The broker answers a waiting fetch within half a second.
+    Thread.sleep(2500);
+    IntStream.range(1, 6).forEach(id -> broker.send("brief", "", "{\"id\":" + id + "}"));
+    broker.flush();
+    broker.deleteBefore("brief", 4);
+    IntStream.range(0, 3).forEach(cluster::resume);
+    await(() -> broker.committed(group), 6L);
+    await(db, "SELECT id FROM brief ORDER BY id", "0", "4", "5");
+    assertThat(rows(db, "SELECT kafka_offset, error FROM slow_rejected"))
+        .containsExactly("1|Kafka deleted the messages at offsets 1 to 3 before they were read");
+    execute(db, "DROP SUBSCRIPTION slow");
   }
 
   private static void sendTrades(int from, int to) {

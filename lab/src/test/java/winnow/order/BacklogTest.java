@@ -1,0 +1,81 @@
+package winnow.order;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
+import winnow.host.Loop;
+import winnow.host.Settings;
+import winnow.ingest.Ingest;
+import winnow.ingest.Writer;
+import winnow.ledger.CatalogCommand;
+import winnow.ledger.KeyMap;
+import winnow.ledger.Ledger;
+import winnow.ledger.LedgerState;
+import winnow.ledger.Round;
+import winnow.row.Batch;
+import winnow.row.Field;
+import winnow.row.LongColumn;
+import winnow.row.Table;
+import winnow.row.Type;
+import winnow.sim.SimHost;
+import winnow.sim.World;
+import winnow.store.LocalStore;
+
+/** One node whose key shard is as slow as one that reads every key from a cold disk. */
+class BacklogTest {
+  private static final int COLD_KEYS_PER_MILLI = 16;
+
+  private Ingest ingest;
+  private long nextRound;
+  private long busyUntilMillis;
+
+  @Test
+  void aBurstOfColdResendsIsReadableWithinFiveSecondsOfItsAcknowledgement() {
+    World world = new World(1, new Settings(Map.of()), this::start);
+    Ledger ledger = world.addNodes(1).getFirst().ledger();
+    List<Field> fields = List.of(new Field("id", Type.INT8, true));
+    long id = world.await(ledger.propose(new CatalogCommand.CreateTable("t", fields, List.of(0))));
+    Table table = ledger.state().catalog().table(id);
+    List<CompletableFuture<Long>> delays = new ArrayList<>();
+    for (int feed = 0; feed < 15; feed++) {
+      delays.add(
+          ingest
+              .write(feed, table, Batch.of(LongColumn.of(new long[10_000])))
+              .thenCompose(
+                  seq -> {
+                    long acknowledged = world.nowMillis();
+                    return ledger
+                        .await(state -> state.watermark() >= seq, 60_000)
+                        .thenApply(_ -> world.nowMillis() - acknowledged);
+                  }));
+    }
+    world.runFor(20_000);
+    assertThat(delays.stream().map(CompletableFuture::resultNow)).allMatch(millis -> millis < 5000);
+  }
+
+  private void start(SimHost host, Ledger ledger) {
+    Reports reports = Sequencer.start(host, ledger);
+    LocalStore.start(host, ledger);
+    ingest = Writer.start(host, ledger, reports);
+    Loop loop = host.loop("verdicts");
+    ledger.subscribe(loop, state -> judgeSlowly(state, host.nowMillis(), loop, reports));
+  }
+
+  private void judgeSlowly(LedgerState state, long now, Loop loop, Reports reports) {
+    for (Round round : state.order().uncovered()) {
+      if (round.number() == nextRound) {
+        nextRound++;
+        busyUntilMillis = Math.max(now, busyUntilMillis) + round.rows() / COLD_KEYS_PER_MILLI;
+        Report verdict =
+            new Report.Verdict(
+                1, round.number(), 0, KeyMap.HASH_SPACE, round.rows(), new RoaringBitmap());
+        loop.after(busyUntilMillis - now, () -> reports.submit(verdict));
+      }
+    }
+  }
+}
