@@ -18,6 +18,7 @@ import java.util.Map;
 import winnow.files.Manifest.Part;
 import winnow.files.Manifest.Saved;
 import winnow.row.Table;
+import winnow.value.Identifiers;
 
 /**
  * Brings a backup up to the present watermark. A row below a watermark never changes, so only the
@@ -102,7 +103,7 @@ public final class Backup {
   private long copy(Table table, long from, long to) throws SQLException, IOException {
     String rows =
         "FROM raw.%s WHERE _seq >= %d AND _seq < %d"
-            .formatted(Schema.quote(table.name()), from, to);
+            .formatted(Identifiers.quoteIfNeeded(table.name()), from, to);
     long[] counts =
         client
             .query(

@@ -44,6 +44,7 @@ import winnow.row.Kind;
 import winnow.row.LongColumn;
 import winnow.row.Type;
 import winnow.sql.syntax.Term.TypeName;
+import winnow.value.Identifiers;
 import winnow.value.ValueReader;
 
 /** Writes a query's rows as Parquet. Numerics stay exact decimals. */
@@ -118,7 +119,7 @@ final class ParquetExport extends WriteSupport<Integer> {
   private static Type widest(Connection open, String query, String name) throws SQLException {
     String sql =
         "SELECT max(scale(%1$s)), max(length(ltrim(trunc(abs(%1$s))::text, '0'))) FROM (%2$s) q"
-            .formatted(Schema.quote(name), query);
+            .formatted(Identifiers.quoteIfNeeded(name), query);
     int[] most =
         Client.query(open, sql, row -> new int[] {row.getInt(1), row.getInt(2)}).getFirst();
     if (most[0] + most[1] > Type.MAX_STORED_DIGITS) {

@@ -12,6 +12,7 @@ import java.util.List;
 import winnow.files.Manifest.Part;
 import winnow.files.Manifest.Saved;
 import winnow.row.Table;
+import winnow.value.Identifiers;
 
 /** Sends a backup's raw rows again in their first order, so that the same rows win. */
 public final class Restore {
@@ -87,7 +88,7 @@ public final class Restore {
     long expected = saved.parts().stream().mapToLong(Part::winners).sum();
     long found =
         client
-            .query("SELECT count(*) FROM " + Schema.quote(name), row -> row.getLong(1))
+            .query("SELECT count(*) FROM " + Identifiers.quoteIfNeeded(name), row -> row.getLong(1))
             .getFirst();
     if (found != expected) {
       throw Problems.of(

@@ -16,7 +16,7 @@ import winnow.row.Field;
 import winnow.row.Kind;
 import winnow.row.Table;
 import winnow.row.Type;
-import winnow.sql.syntax.Keywords;
+import winnow.value.Identifiers;
 
 /** Tables' definitions, as a client reads and writes them. */
 final class Schema {
@@ -73,7 +73,7 @@ final class Schema {
             .map(
                 f ->
                     "  "
-                        + quote(f.name())
+                        + Identifiers.quoteIfNeeded(f.name())
                         + " "
                         + f.type()
                         + (f.notNull() ? " NOT NULL" : "")
@@ -84,7 +84,7 @@ final class Schema {
             ? "<the columns that make a row the same row>"
             : names(table.key().stream().map(table.fields()::get).toList());
     return "CREATE TABLE "
-        + quote(table.name())
+        + Identifiers.quoteIfNeeded(table.name())
         + " (\n"
         + columns
         + "  PRIMARY KEY ("
@@ -94,14 +94,12 @@ final class Schema {
 
   /** What follows COPY. */
   static String target(Table table, List<Field> fields) {
-    return quote(table.name()) + " (" + names(fields) + ")";
+    return Identifiers.quoteIfNeeded(table.name()) + " (" + names(fields) + ")";
   }
 
   static String names(List<Field> fields) {
-    return fields.stream().map(field -> quote(field.name())).collect(joining(", "));
-  }
-
-  static String quote(String name) {
-    return Keywords.quoteIfNeeded(name);
+    return fields.stream()
+        .map(field -> Identifiers.quoteIfNeeded(field.name()))
+        .collect(joining(", "));
   }
 }

@@ -25,8 +25,8 @@ import winnow.session.Portal;
 import winnow.session.Result;
 import winnow.session.Session;
 import winnow.session.syntax.Script;
-import winnow.session.syntax.Sql;
 import winnow.session.syntax.Statement;
+import winnow.sql.syntax.Sql;
 import winnow.value.ByteSink;
 import winnow.value.ValueWriter;
 

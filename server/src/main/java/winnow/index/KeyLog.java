@@ -6,9 +6,9 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
+import winnow.host.Advice;
 import winnow.host.Disk;
 import winnow.host.DiskFile;
-import winnow.host.Prefetch;
 
 /**
  * The winners' full keys, in sequence order. Not safe from several threads, except {@link #sync}.
@@ -163,7 +163,7 @@ final class KeyLog implements AutoCloseable {
   /** Asks the disk for a block, without waiting for it. */
   void willRead(int page) {
     if (position(page) < mapped.byteSize()) {
-      Prefetch.page(mapped, position(page));
+      Advice.prefetch(mapped, position(page));
     }
   }
 

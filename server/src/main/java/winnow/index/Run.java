@@ -7,9 +7,9 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
+import winnow.host.Advice;
 import winnow.host.Disk;
 import winnow.host.DiskFile;
-import winnow.host.Prefetch;
 
 /**
  * An immutable file of sorted entries, laid out as an ordered hash table so that it is searched
@@ -120,7 +120,7 @@ final class Run implements AutoCloseable {
   /** Asks the disk for some fingerprints' home blocks, without waiting for them. */
   void willRead(long[] fingerprints, int count) {
     for (int i = 0; i < count; i++) {
-      Prefetch.page(mapped, homeBlock(fingerprints[i]) * BLOCK_BYTES);
+      Advice.prefetch(mapped, homeBlock(fingerprints[i]) * BLOCK_BYTES);
     }
   }
 

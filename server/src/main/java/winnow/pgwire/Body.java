@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
 import winnow.session.Argument;
-import winnow.session.syntax.Sql;
+import winnow.sql.syntax.Sql;
 import winnow.value.Bytes;
 
 /** The fields of one message, read in order. */

@@ -15,8 +15,8 @@ import winnow.session.PreparedStatements;
 import winnow.session.Result;
 import winnow.session.Session;
 import winnow.session.syntax.Script;
-import winnow.session.syntax.Sql;
 import winnow.session.syntax.Statement;
+import winnow.sql.syntax.Sql;
 
 /** The messages of the extended query protocol, up to Sync. */
 final class ExtendedQuery {

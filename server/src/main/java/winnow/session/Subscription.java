@@ -13,8 +13,8 @@ import winnow.ledger.CatalogCommand.SetProperty;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
 import winnow.session.syntax.Script;
-import winnow.session.syntax.Sql;
 import winnow.session.syntax.Statement;
+import winnow.sql.syntax.Sql;
 import winnow.value.Identifiers;
 import winnow.wire.Envelope;
 

@@ -20,9 +20,9 @@ import winnow.row.Table;
 import winnow.row.Type;
 import winnow.row.WinnowException;
 import winnow.session.syntax.Cell;
-import winnow.session.syntax.Sql;
 import winnow.session.syntax.Statement;
 import winnow.session.syntax.ValueRows;
+import winnow.sql.syntax.Sql;
 import winnow.value.Bytes;
 import winnow.value.ValueReader;
 

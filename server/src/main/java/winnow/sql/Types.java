@@ -2,6 +2,7 @@ package winnow.sql;
 
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import winnow.row.Kind;
 import winnow.row.SqlState;
 import winnow.row.Type;
@@ -41,6 +42,12 @@ public final class Types {
       throw Tokens.unsupported("an array type");
     }
     Kind kind = kind(name.name());
+    if (kind == null) {
+      throw LACKING.contains(name.name())
+          ? Tokens.unsupported("type " + name.name())
+          : new WinnowException(
+              SqlState.UNDEFINED_OBJECT, "type \"" + name.name() + "\" does not exist");
+    }
     List<Integer> modifiers = name.modifiers();
     if (modifiers.isEmpty()) {
       return Type.of(kind);
@@ -75,7 +82,8 @@ public final class Types {
     }
   }
 
-  private static Kind kind(String name) {
+  /** The kind that has this name in pg_type. */
+  public static @Nullable Kind kind(String name) {
     return switch (name) {
       case "bool" -> Kind.BOOL;
       case "int2" -> Kind.INT2;
@@ -93,11 +101,7 @@ public final class Types {
       case "timestamptz" -> Kind.TIMESTAMPTZ;
       case "bytea" -> Kind.BYTEA;
       case "interval" -> Kind.INTERVAL;
-      default ->
-          throw LACKING.contains(name)
-              ? Tokens.unsupported("type " + name)
-              : new WinnowException(
-                  SqlState.UNDEFINED_OBJECT, "type \"" + name + "\" does not exist");
+      default -> null;
     };
   }
 }

@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 import winnow.row.Kind;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
+import winnow.value.Identifiers;
 
 /** Text functions that work on whole strings. Positions count characters, from 1. */
 final class TextFunctions {
@@ -52,7 +53,7 @@ final class TextFunctions {
     library.strict("chr(int4) text", row -> character(row.integer(0)));
     library.strict("to_hex(int4) text", row -> Integer.toHexString(row.integer(0)));
     library.strict("to_hex(int8) text", row -> Long.toHexString(row.word(0)));
-    library.strict("quote_ident(text) text", row -> Identifiers.quote(row.text(0)));
+    library.strict("quote_ident(text) text", row -> Identifiers.quoteIfNeeded(row.text(0)));
     library.strict("quote_literal(text) text", row -> literal(row.text(0)));
     for (String kind : List.of("text", "bytea")) {
       library.strict(
@@ -105,7 +106,7 @@ final class TextFunctions {
         if (isNull) {
           throw Errors.coded("22004", "null values cannot be formatted as an SQL identifier");
         }
-        yield Identifiers.quote(row.text(argument));
+        yield Identifiers.quoteIfNeeded(row.text(argument));
       }
       default -> throw Errors.invalid("unrecognized format() type specifier \"" + style + "\"");
     };

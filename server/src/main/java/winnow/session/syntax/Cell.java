@@ -3,6 +3,7 @@ package winnow.session.syntax;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.row.Type;
+import winnow.sql.syntax.Sql;
 
 /** One value in the rows of an INSERT. All but expressions are evaluated without the engine. */
 public sealed interface Cell {

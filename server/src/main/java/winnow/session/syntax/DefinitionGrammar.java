@@ -13,6 +13,8 @@ import winnow.row.Kind;
 import winnow.row.SqlState;
 import winnow.row.Type;
 import winnow.row.WinnowException;
+import winnow.sql.syntax.Lexer;
+import winnow.sql.syntax.Token.Sort;
 
 /** The statements that define tables and roles, after their first word. */
 final class DefinitionGrammar {
@@ -173,7 +175,7 @@ final class DefinitionGrammar {
     }
     Type type = columnType();
     boolean notNull = false;
-    while (in.lexer.token() == Lexer.Token.WORD) {
+    while (in.lexer.sort() == Sort.WORD) {
       if (in.take("constraint")) {
         in.name();
       } else if (in.takeAll("not", "null")) {

@@ -4,6 +4,9 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
+import winnow.sql.syntax.Lexer;
+import winnow.sql.syntax.Sql;
+import winnow.sql.syntax.Token.Sort;
 import winnow.value.Texts;
 
 /** Parses the statements of a text one after another. */
@@ -70,7 +73,7 @@ public final class Script {
   }
 
   private Statement command() {
-    in.require(in.lexer.token() == Lexer.Token.WORD);
+    in.require(in.lexer.sort() == Sort.WORD);
     int start = in.lexer.start();
     String verb = in.value();
     return switch (verb) {

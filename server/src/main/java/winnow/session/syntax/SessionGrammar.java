@@ -6,6 +6,7 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
+import winnow.sql.syntax.Token.Sort;
 
 /** Transactions, settings and cursors, after their first word. */
 final class SessionGrammar {
@@ -127,7 +128,7 @@ final class SessionGrammar {
     long count = 1;
     if (in.take("all")) {
       count = Long.MAX_VALUE;
-    } else if (in.lexer.token() == Lexer.Token.NUMBER) {
+    } else if (in.lexer.sort() == Sort.NUMBER) {
       count = in.integer();
     }
     if (count == 0

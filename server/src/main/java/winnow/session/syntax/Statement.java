@@ -5,6 +5,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import winnow.copy.CopyOptions;
 import winnow.row.Field;
+import winnow.sql.syntax.Sql;
 
 /** A parsed statement. Queries stay text, for the query engine. An empty list of columns is all. */
 public sealed interface Statement {

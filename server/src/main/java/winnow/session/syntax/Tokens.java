@@ -6,7 +6,9 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
-import winnow.session.syntax.Lexer.Token;
+import winnow.sql.syntax.Lexer;
+import winnow.sql.syntax.Sql;
+import winnow.sql.syntax.Token.Sort;
 import winnow.value.Identifiers;
 
 /** The steps that every statement's grammar is made of. */
@@ -25,13 +27,13 @@ final class Tokens {
 
   /** Refuses the feature that this word begins, or reports a syntax error if it is no word. */
   WinnowException unsupportedHere(String prefix, @Nullable String hint) {
-    return lexer.token() == Token.WORD
+    return lexer.sort() == Sort.WORD
         ? unsupported(prefix + lexer.value().toUpperCase(Locale.ROOT), hint)
         : lexer.syntaxError();
   }
 
   boolean atEnd() {
-    return lexer.token() == Token.END || lexer.is(';');
+    return lexer.sort() == Sort.END || lexer.is(';');
   }
 
   boolean take(char symbol) {
@@ -98,22 +100,22 @@ final class Tokens {
   }
 
   String string() {
-    require(lexer.token() == Token.STRING);
+    require(lexer.sort() == Sort.STRING);
     return value();
   }
 
   int integer() {
-    require(lexer.token() == Token.NUMBER && lexer.value().matches("[0-9]{1,9}"));
+    require(lexer.sort() == Sort.NUMBER && lexer.value().matches("[0-9]{1,9}"));
     return Integer.parseInt(value());
   }
 
   boolean atName() {
-    return lexer.token() == Token.WORD || lexer.token() == Token.QUOTED_NAME;
+    return lexer.sort() == Sort.WORD || lexer.sort() == Sort.QUOTED_NAME;
   }
 
   String name() {
     require(atName());
-    int length = (lexer.token() == Token.WORD ? lexer.text() : lexer.content()).length();
+    int length = (lexer.sort() == Sort.WORD ? lexer.text() : lexer.content()).length();
     require(length > 0);
     if (length > Identifiers.MAX_BYTES) {
       throw new WinnowException(

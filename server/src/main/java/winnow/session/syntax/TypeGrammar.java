@@ -5,6 +5,9 @@ import winnow.row.Kind;
 import winnow.row.SqlState;
 import winnow.row.Type;
 import winnow.row.WinnowException;
+import winnow.sql.Types;
+import winnow.sql.syntax.Token.Sort;
+import winnow.sql.syntax.TypeParser;
 
 /** The names of the types that a column may have. */
 final class TypeGrammar {
@@ -15,7 +18,7 @@ final class TypeGrammar {
 
   /** Takes a type. If none is next it returns null, perhaps having taken some tokens. */
   static @Nullable Type type(Tokens in) {
-    if (in.lexer.token() != Lexer.Token.WORD) {
+    if (in.lexer.sort() != Sort.WORD) {
       return null;
     }
     String name = in.value();
@@ -23,23 +26,23 @@ final class TypeGrammar {
       name = in.name();
     }
     return switch (name) {
-      case "boolean", "bool" -> Type.BOOL;
-      case "smallint", "int2" -> Type.INT2;
-      case "integer", "int", "int4" -> Type.INT4;
-      case "bigint", "int8" -> Type.INT8;
-      case "real", "float4" -> Type.FLOAT4;
-      case "float8" -> Type.FLOAT8;
       case "double" -> in.take("precision") ? Type.FLOAT8 : null;
       case "float" -> modifier(in, 53) <= 24 ? Type.FLOAT4 : Type.FLOAT8;
-      case "numeric", "decimal", "dec" -> numeric(in);
-      case "text" -> Type.TEXT;
-      case "varchar" -> text(in, Kind.VARCHAR);
       case "character", "char" -> text(in, in.take("varying") ? Kind.VARCHAR : Kind.CHAR);
-      case "uuid" -> Type.UUID;
-      case "bytea" -> Type.BYTEA;
-      case "date" -> Type.DATE;
-      case "timestamp", "timestamptz" -> timestamp(in, name.endsWith("tz"));
-      default -> null;
+      default -> modified(in, Types.kind(TypeParser.usualName(name)));
+    };
+  }
+
+  private static @Nullable Type modified(Tokens in, @Nullable Kind kind) {
+    if (kind == null) {
+      return null;
+    }
+    return switch (kind) {
+      case CHAR, INTERVAL -> null;
+      case NUMERIC -> numeric(in);
+      case VARCHAR -> text(in, kind);
+      case TIMESTAMP, TIMESTAMPTZ -> timestamp(in, kind == Kind.TIMESTAMPTZ);
+      default -> Type.of(kind);
     };
   }
 

@@ -7,7 +7,9 @@ import winnow.row.Kind;
 import winnow.row.SqlState;
 import winnow.row.Type;
 import winnow.row.WinnowException;
-import winnow.session.syntax.Lexer.Token;
+import winnow.sql.syntax.Lexer;
+import winnow.sql.syntax.Sql;
+import winnow.sql.syntax.Token.Sort;
 
 /** Parses the rows after VALUES one at a time, so that a huge INSERT needs no syntax tree. */
 public final class ValueRows {
@@ -99,18 +101,18 @@ public final class ValueRows {
 
   private @Nullable Cell atom() {
     int start = lexer.start();
-    if (lexer.token() == Token.STRING) {
+    if (lexer.sort() == Sort.STRING) {
       Sql content = lexer.content();
       lexer.advance();
       return new Cell.Literal(content, null);
     }
-    if (lexer.token() == Token.PARAMETER) {
+    if (lexer.sort() == Sort.PARAMETER) {
       int number = lexer.parameter();
       lexer.advance();
       return new Cell.Parameter(number - 1, null);
     }
-    if (lexer.token() == Token.NUMBER
-        || (in.take('-') && lexer.token() == Token.NUMBER && lexer.start() == start + 1)) {
+    if (lexer.sort() == Sort.NUMBER
+        || (in.take('-') && lexer.sort() == Sort.NUMBER && lexer.start() == start + 1)) {
       lexer.advance();
       return new Cell.Literal(lexer.since(start), Type.NUMERIC);
     }
@@ -124,7 +126,7 @@ public final class ValueRows {
       return new Cell.Literal(lexer.since(start), Type.BOOL);
     }
     Type type = TypeGrammar.type(in);
-    if (type == null || type.kind() == Kind.CHAR || lexer.token() != Token.STRING) {
+    if (type == null || type.kind() == Kind.CHAR || lexer.sort() != Sort.STRING) {
       return null;
     }
     Cell text = atom();
@@ -140,7 +142,7 @@ public final class ValueRows {
     for (int depth = 0; depth > 0 || !atCellEnd(); lexer.advance()) {
       in.require(!in.atEnd());
       depth += lexer.is('(') || lexer.is('[') ? 1 : lexer.is(')') || lexer.is(']') ? -1 : 0;
-      if (lexer.token() == Token.PARAMETER) {
+      if (lexer.sort() == Sort.PARAMETER) {
         Sql parameter = lexer.text();
         if (!parameters.contains(lexer.parameter() - 1)) {
           parameters.add(lexer.parameter() - 1);

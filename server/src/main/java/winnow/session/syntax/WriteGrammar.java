@@ -7,6 +7,9 @@ import java.util.stream.Collectors;
 import winnow.copy.CopyOptions;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
+import winnow.sql.syntax.Lexer;
+import winnow.sql.syntax.Sql;
+import winnow.sql.syntax.Token.Sort;
 import winnow.value.Identifiers;
 
 /** INSERT and COPY, after their first word. */
@@ -36,7 +39,7 @@ final class WriteGrammar {
     Sql source = lexer.since(rowsStart);
     List<String> conflictTarget = List.of();
     for (int depth = 0; ; lexer.advance()) {
-      boolean outerWord = depth == 0 && lexer.token() == Lexer.Token.WORD;
+      boolean outerWord = depth == 0 && lexer.sort() == Sort.WORD;
       if (outerWord || in.atEnd()) {
         source = lexer.since(rowsStart);
         if (in.takeAll("on", "conflict")) {
@@ -48,7 +51,7 @@ final class WriteGrammar {
         }
         // ORDER BY, LIMIT or UNION after the rows makes them a query.
         values = false;
-      } else if (lexer.token() == Lexer.Token.PARAMETER) {
+      } else if (lexer.sort() == Sort.PARAMETER) {
         parameters = Math.max(parameters, lexer.parameter());
       } else if (depth > 0 && lexer.is(',')) {
         lexer.skipPlainValues();

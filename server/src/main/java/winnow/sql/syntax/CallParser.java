@@ -10,21 +10,22 @@ import winnow.sql.syntax.Term.Call;
 import winnow.sql.syntax.Term.Edge;
 import winnow.sql.syntax.Term.TypeName;
 import winnow.sql.syntax.Token.Sort;
+import winnow.value.Identifiers;
 
 /** Reads function calls, their windows, and the forms that SQL spells with keywords. */
 final class CallParser {
   private static final Set<String> WITHOUT_PARENTHESES =
-      Keywords.words(
+      Identifiers.words(
           """
           current_catalog current_date current_role current_schema current_time current_timestamp
           current_user localtime localtimestamp session_user user""");
   private static final Set<String> TYPES_WITH_MODIFIERS =
-      Keywords.words("char character dec decimal float numeric timestamp varchar");
+      Identifiers.words("char character dec decimal float numeric timestamp varchar");
   private static final Set<String> INTERVAL_UNITS =
-      Keywords.words("year month day hour minute second");
-  private static final Set<String> FRAME_UNITS = Keywords.words("rows range groups");
+      Identifiers.words("year month day hour minute second");
+  private static final Set<String> FRAME_UNITS = Identifiers.words("rows range groups");
   private static final Set<String> FUNCTION_SCHEMAS =
-      Keywords.words("pg_catalog information_schema");
+      Identifiers.words("pg_catalog information_schema");
   private static final SqlState BAD_WINDOW = new SqlState("42P20");
 
   private final Tokens in;

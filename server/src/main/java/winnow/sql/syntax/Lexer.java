@@ -2,321 +2,346 @@ package winnow.sql.syntax;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
+import java.util.Arrays;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
 import winnow.sql.syntax.Token.Sort;
+import winnow.value.ByteSink;
+import winnow.value.Bytes;
+import winnow.value.Texts;
 
-/** Cuts a statement into tokens by PostgreSQL's rules, with standard_conforming_strings on. */
+/**
+ * Walks over the tokens of SQL in UTF-8, by PostgreSQL's rules, without making objects. Each sign
+ * but the two of a cast is PUNCTUATION of its own: only queries need them joined into operators.
+ */
 public final class Lexer {
-  private static final int MAX_NAME_BYTES = 63;
-  private static final String OPERATOR_SIGNS = "+-*/<>=~!@#%^&|`?";
-  private static final String UNUSUAL_SIGNS = "~!@#%^&|`?";
-  private static final SqlState BAD_ENCODING = new SqlState("22021");
-  private static final SqlState BAD_ESCAPE = new SqlState("22025");
+  private static final int MAX_PARAMETER = 65_535;
 
-  private final String sql;
-  private int at;
+  private final byte[] sql;
+  private final int limit;
+  private Sort sort = Sort.END;
+  private int start;
+  private int end;
+  private int previousEnd;
 
-  public Lexer(String sql) {
-    this.sql = sql;
+  /** For strings and quoted names: the length of each delimiter, and whether to decode. */
+  private int opener;
+
+  private int closer;
+  private boolean escaped;
+
+  /** Starts on the first token of the text. */
+  public Lexer(Sql text) {
+    sql = text.bytes();
+    limit = text.to();
+    end = text.from();
+    advance();
   }
 
-  /** The next token; at the end, an END token for ever. */
-  public Token next() {
-    skipBlanks();
-    int start = at;
-    if (at >= sql.length()) {
-      return token(Sort.END, "", start);
-    }
-    char first = sql.charAt(at);
-    if (first == '\'') {
-      return token(Sort.STRING, string(false), start);
-    } else if (first == '"') {
-      return quotedName();
-    } else if (first == '$') {
-      return dollar();
-    } else if (isDigit(first) || (first == '.' && isDigit(peek(1)))) {
-      return number();
-    } else if (startsWord(first)) {
-      return word();
-    } else if (OPERATOR_SIGNS.indexOf(first) >= 0) {
-      return operator();
-    }
-    at += first == ':' && peek(1) == ':' ? 2 : 1;
-    return token(Sort.PUNCTUATION, sql.substring(start, at), start);
+  public Sort sort() {
+    return sort;
   }
 
-  private Token token(Sort sort, String text, int start) {
-    return new Token(sort, text, start, at);
+  public int start() {
+    return start;
   }
 
-  private char peek(int ahead) {
-    return at + ahead < sql.length() ? sql.charAt(at + ahead) : '\0';
+  /** Goes back, or on, to the token at a position. */
+  public void moveTo(int position) {
+    end = position;
+    advance();
   }
 
-  private void skipBlanks() {
-    while (true) {
-      skipSpacesAndLineComments();
-      if (!sql.startsWith("/*", at)) {
-        return;
-      }
-      int depth = 0;
-      do {
-        if (at >= sql.length()) {
-          throw error("unterminated /* comment");
-        }
-        int change = sql.startsWith("/*", at) ? 1 : sql.startsWith("*/", at) ? -1 : 0;
-        depth += change;
-        at += change == 0 ? 1 : 2;
-      } while (depth > 0);
-    }
+  /** The text from a position to the end of the token before this one. */
+  public Sql since(int position) {
+    return new Sql(sql, position, Math.max(position, previousEnd));
   }
 
-  /** Returns whether a line ended on the way. */
-  private boolean skipSpacesAndLineComments() {
-    boolean lineEnded = false;
-    boolean inComment = false;
-    for (; at < sql.length(); at++) {
-      char c = sql.charAt(at);
-      if (c == '\n' || c == '\r') {
-        lineEnded = true;
-        inComment = false;
-      } else if (c == '-' && peek(1) == '-') {
-        inComment = true;
-      } else if (!inComment && c != ' ' && c != '\t' && c != '\f') {
-        break;
-      }
-    }
-    return lineEnded;
+  public Sql text() {
+    return new Sql(sql, start, end);
   }
 
-  private Token word() {
-    int start = at;
-    char prefix = Character.toLowerCase(peek(0));
-    if (peek(1) == '\'' && prefix == 'e') {
-      at++;
-      return token(Sort.STRING, string(true), start);
-    }
-    boolean unicode = prefix == 'u' && peek(1) == '&' && (peek(2) == '\'' || peek(2) == '"');
-    if (unicode || (peek(1) == '\'' && (prefix == 'b' || prefix == 'x'))) {
-      throw Tokens.unsupported(unicode ? "a U& literal" : "a bit string");
-    }
-    StringBuilder folded = new StringBuilder();
-    for (char c = peek(0); startsWord(c) || isDigit(c) || c == '$'; c = peek(0)) {
-      folded.append(c >= 'A' && c <= 'Z' ? Character.toLowerCase(c) : c);
-      at++;
-    }
-    return token(Sort.WORD, truncated(folded.toString()), start);
+  public boolean is(char symbol) {
+    return sort == Sort.PUNCTUATION && sql[start] == symbol && end - start == 1;
   }
 
-  private Token quotedName() {
-    int start = at;
-    String name = quoted('"', "unterminated quoted identifier");
-    if (name.isEmpty()) {
-      throw error("zero-length delimited identifier");
-    }
-    return token(Sort.QUOTED_NAME, truncated(name), start);
+  public boolean isCast() {
+    return sort == Sort.PUNCTUATION && end - start == 2;
   }
 
-  private static String truncated(String name) {
-    if (name.length() * 3 <= MAX_NAME_BYTES) {
-      return name;
-    }
-    byte[] bytes = name.getBytes(UTF_8);
-    int length = Math.min(bytes.length, MAX_NAME_BYTES);
-    while (length < bytes.length && (bytes[length] & 0xC0) == 0x80) {
-      length--;
-    }
-    return new String(bytes, 0, length, UTF_8);
-  }
-
-  private String quoted(char quote, String ifOpen) {
-    StringBuilder text = new StringBuilder();
-    while (true) {
-      int close = sql.indexOf(quote, at + 1);
-      if (close < 0) {
-        throw error(ifOpen);
-      }
-      text.append(sql, at + 1, close);
-      at = close + 1;
-      if (peek(0) != quote) {
-        return text.toString();
-      }
-      text.append(quote);
-    }
-  }
-
-  /** Strings with only a line break between them are one. */
-  private String string(boolean escapes) {
-    StringBuilder text = new StringBuilder();
-    int end;
-    do {
-      text.append(escapes ? escaped() : quoted('\'', "unterminated quoted string"));
-      end = at;
-    } while (skipSpacesAndLineComments() && peek(0) == '\'');
-    at = end;
-    return text.toString();
-  }
-
-  private String escaped() {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    at++;
-    while (peek(0) != '\'' || peek(1) == '\'') {
-      if (at + 1 >= sql.length()) {
-        throw error("unterminated quoted string");
-      }
-      char c = sql.charAt(at);
-      at += c == '\'' || c == '\\' ? 1 : 0;
-      if (c != '\\' || !escape(bytes)) {
-        int point = sql.codePointAt(at);
-        at += Character.charCount(point);
-        bytes.writeBytes(Character.toString(point).getBytes(UTF_8));
-      }
-    }
-    at++;
-    try {
-      String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes.toByteArray())).toString();
-      if (text.indexOf('\0') >= 0) {
-        throw new CharacterCodingException();
-      }
-      return text;
-    } catch (CharacterCodingException invalid) {
-      throw new WinnowException(
-          BAD_ENCODING, "invalid byte sequence for encoding \"UTF8\"", null, invalid);
-    }
-  }
-
-  /** Reads what follows a backslash. Returns false if that character stands for itself. */
-  private boolean escape(ByteArrayOutputStream bytes) {
-    char c = peek(0);
-    int named = "bfnrt".indexOf(c);
-    if (named >= 0) {
-      at++;
-      bytes.write("\b\f\n\r\t".charAt(named));
-    } else if (c >= '0' && c <= '7') {
-      bytes.write(digits(8, 1, 3));
-    } else if (c == 'x' && Character.digit(peek(1), 16) >= 0) {
-      at++;
-      bytes.write(digits(16, 1, 2));
-    } else if (c == 'u' || c == 'U') {
-      bytes.writeBytes(Character.toString(unicodeEscape()).getBytes(UTF_8));
-    } else {
+  /** Whether this is a keyword, which is given in lower case. */
+  public boolean is(String keyword) {
+    if (sort != Sort.WORD || end - start != keyword.length()) {
       return false;
+    }
+    for (int i = 0; i < keyword.length(); i++) {
+      if (lower(sql[start + i]) != keyword.charAt(i)) {
+        return false;
+      }
     }
     return true;
   }
 
-  private int unicodeEscape() {
-    int count = sql.charAt(at++) == 'u' ? 4 : 8;
-    int point = digits(16, count, count);
-    if (point >> 10 == Character.MIN_HIGH_SURROGATE >> 10 && sql.startsWith("\\u", at)) {
-      at += 2;
-      char low = (char) digits(16, 4, 4);
-      point = Character.isLowSurrogate(low) ? Character.toCodePoint((char) point, low) : 0;
+  /** A word in lower case, the content of a string or quoted name, or else the token as it is. */
+  public String value() {
+    if (sort == Sort.STRING || sort == Sort.QUOTED_NAME) {
+      Sql content = content();
+      if (escaped) {
+        Texts.countCharacters(content.bytes(), content.from(), content.to());
+      }
+      return content.toString();
     }
-    if (point <= 0
-        || !Character.isValidCodePoint(point)
-        || Character.getType(point) == Character.SURROGATE) {
-      throw error("invalid Unicode escape value");
+    byte[] folded = Arrays.copyOfRange(sql, start, end);
+    for (int i = 0; i < folded.length; i++) {
+      folded[i] = lower(folded[i]);
     }
-    return point;
+    return new String(folded, UTF_8);
   }
 
-  private int digits(int radix, int fewest, int most) {
-    int value = 0;
-    int count = 0;
-    for (; count < most && Character.digit(peek(0), radix) >= 0; count++) {
-      value = value * radix + Character.digit(sql.charAt(at++), radix);
+  /** The number after a parameter's dollar sign. */
+  public int parameter() {
+    int number = 0;
+    for (int at = start + 1; at < end && number <= MAX_PARAMETER; at++) {
+      number = number * 10 + sql[at] - '0';
     }
-    if (count < fewest) {
-      throw new WinnowException(BAD_ESCAPE, "invalid Unicode escape");
+    if (number < 1 || number > MAX_PARAMETER) {
+      throw new WinnowException(new SqlState("42P02"), "there is no parameter " + text());
     }
-    return value;
+    return number;
   }
 
-  private Token dollar() {
-    int start = at++;
-    if (isDigit(peek(0))) {
-      skipDigits();
-      refuseJunk("parameter", start);
-      return token(Sort.PARAMETER, sql.substring(start + 1, at), start);
+  /** What a string or a quoted name stands for. */
+  public Sql content() {
+    int to = end - closer;
+    if (!escaped) {
+      return new Sql(sql, start + opener, to);
     }
-    while (startsWord(peek(0)) || isDigit(peek(0))) {
-      at++;
-    }
-    if (peek(0) != '$') {
-      throw error("syntax error at or near \"$\"");
-    }
-    String tag = sql.substring(start, ++at);
-    int close = sql.indexOf(tag, at);
-    if (close < 0) {
-      throw error("unterminated dollar-quoted string");
-    }
-    String text = sql.substring(at, close);
-    at = close + tag.length();
-    return token(Sort.STRING, text, start);
-  }
-
-  private Token number() {
-    int start = at;
-    skipDigits();
-    if (peek(0) == '.' && peek(1) != '.') {
-      at++;
-      skipDigits();
-    }
-    int sign = peek(1) == '+' || peek(1) == '-' ? 1 : 0;
-    if ((peek(0) == 'e' || peek(0) == 'E') && isDigit(peek(1 + sign))) {
-      at += 1 + sign;
-      skipDigits();
-    }
-    refuseJunk("numeric literal", start);
-    return token(Sort.NUMBER, sql.substring(start, at), start);
-  }
-
-  private void refuseJunk(String what, int start) {
-    if (startsWord(peek(0))) {
-      throw error(
-          "trailing junk after " + what + " at or near \"" + sql.substring(start, at + 1) + "\"");
-    }
-  }
-
-  private void skipDigits() {
-    while (isDigit(peek(0))) {
-      at++;
-    }
-  }
-
-  /** An operator made only of standard signs does not end in + or -, so a<-1 is a < -1. */
-  private Token operator() {
-    int start = at;
-    boolean unusual = false;
-    while (OPERATOR_SIGNS.indexOf(peek(0)) >= 0
-        && !sql.startsWith("--", at)
-        && !sql.startsWith("/*", at)) {
-      unusual |= UNUSUAL_SIGNS.indexOf(sql.charAt(at++)) >= 0;
-      if (at - start > MAX_NAME_BYTES) {
-        throw error("operator too long");
+    ByteSink out = new ByteSink(to - start);
+    for (int at = start + opener; at < to; ) {
+      if (sql[at] == '\\' && opener == 2) {
+        at = Escapes.decode(sql, at + 1, to, out);
+      } else if (sql[at] == sql[to] && sql[at + 1] != sql[to]) {
+        at = continuation(at + 1) + 1;
+      } else {
+        out.put(sql[at]);
+        at += sql[at] == sql[to] ? 2 : 1;
       }
     }
-    while (!unusual && at - start > 1 && (peek(-1) == '+' || peek(-1) == '-')) {
-      at--;
-    }
-    String text = sql.substring(start, at);
-    return token(Sort.OPERATOR, text.equals("!=") ? "<>" : text, start);
+    return new Sql(out.array(), 0, out.size());
   }
 
-  private static boolean isDigit(char c) {
+  public void advance() {
+    previousEnd = end;
+    start =
+        end < limit && sql[end] > ' ' && sql[end] != '-' && sql[end] != '/' ? end : skipBlanks(end);
+    if (start == limit) {
+      found(Sort.END, limit);
+      return;
+    }
+    byte c = sql[start];
+    if (c == ',') {
+      found(Sort.PUNCTUATION, start + 1);
+      return;
+    }
+    int next = peek(start + 1);
+    if (c == '\'' || c == '"') {
+      quoted(1);
+    } else if (isDigit(c) || (c == '.' && isDigit(next))) {
+      number();
+    } else if (lower(c) == 'e' && next == '\'') {
+      quoted(2);
+    } else if (isLetter(c)) {
+      int at = start + 1;
+      while (at < limit && (isLetter(sql[at]) || isDigit(sql[at]) || sql[at] == '$')) {
+        at++;
+      }
+      found(Sort.WORD, at);
+    } else if (c == '$') {
+      dollar();
+    } else {
+      found(Sort.PUNCTUATION, start + (c == ':' && next == ':' ? 2 : 1));
+    }
+  }
+
+  /**
+   * From a comma, goes on to the last comma before anything but words, numbers and plain strings.
+   * That is far quicker than finding each token between.
+   */
+  public void skipPlainValues() {
+    int comma = start;
+    for (int at = end; at < limit; at++) {
+      byte c = sql[at];
+      if (c == ',') {
+        comma = at;
+      } else if (c == '\'' && lower(sql[at - 1]) != 'e') {
+        at = Bytes.indexOf(sql, at + 1, limit, c);
+      } else if (c == '-' ? peek(at + 1) == '-' : c == '/' || c == ';' || (c > ' ' && c <= ')')) {
+        break;
+      }
+    }
+    start = comma;
+    end = comma + 1;
+  }
+
+  public WinnowException syntaxError() {
+    return new WinnowException(
+        SqlState.SYNTAX_ERROR,
+        sort == Sort.END
+            ? "syntax error at end of input"
+            : "syntax error at or near " + Bytes.quoted(sql, start, end));
+  }
+
+  private void found(Sort kind, int tokenEnd) {
+    sort = kind;
+    end = tokenEnd;
+  }
+
+  boolean isComment(int at) {
+    return peek(at) == '-' ? peek(at + 1) == '-' : peek(at) == '/' && peek(at + 1) == '*';
+  }
+
+  private int skipBlanks(int from) {
+    int at = skipSpacesAndLineComments(from);
+    while (isComment(at)) {
+      at = skipSpacesAndLineComments(skipComment(at));
+    }
+    return at;
+  }
+
+  private int skipSpacesAndLineComments(int from) {
+    int at = from;
+    while (at < limit) {
+      byte c = sql[at];
+      if (c == ' ' || (c >= '\t' && c <= '\r')) {
+        at++;
+      } else if (c == '-' && peek(at + 1) == '-') {
+        at = endOfLine(at, limit);
+      } else {
+        break;
+      }
+    }
+    return at;
+  }
+
+  private int endOfLine(int from, int to) {
+    int at = from;
+    while (at < to && sql[at] != '\n' && sql[at] != '\r') {
+      at++;
+    }
+    return at;
+  }
+
+  private int skipComment(int from) {
+    int depth = 0;
+    for (int at = from; at + 1 < limit; at++) {
+      if (sql[at] == '/' && sql[at + 1] == '*') {
+        depth++;
+        at++;
+      } else if (sql[at] == '*' && sql[at + 1] == '/') {
+        at++;
+        if (--depth == 0) {
+          return at + 1;
+        }
+      }
+    }
+    throw unterminated("/* comment", from);
+  }
+
+  private void quoted(int openerLength) {
+    opener = openerLength;
+    closer = 1;
+    escaped = false;
+    byte quote = sql[start + opener - 1];
+    byte escape = opener == 2 ? (byte) '\\' : quote;
+    int first = opener == 2 ? start + opener : Bytes.indexOf(sql, start + 1, limit, quote);
+    for (int at = first; at < limit; at++) {
+      if (sql[at] == quote || sql[at] == escape) {
+        int partner = at + 1;
+        if (sql[at] == quote && peek(partner) != quote) {
+          partner = quote == '"' || peek(partner) == ',' ? -1 : continuation(partner);
+        }
+        if (partner < 0) {
+          found(quote == '"' ? Sort.QUOTED_NAME : Sort.STRING, at + 1);
+          return;
+        }
+        escaped = true;
+        at = partner;
+      }
+    }
+    throw unterminated(quote == '"' ? "quoted identifier" : "quoted string", start);
+  }
+
+  /** Strings with only a line break between them are one. Finds the second's quote, or -1. */
+  private int continuation(int from) {
+    int next = skipSpacesAndLineComments(from);
+    return peek(next) == '\'' && endOfLine(from, next) < next ? next : -1;
+  }
+
+  private void number() {
+    int at = skipDigits(start);
+    if (peek(at) == '.') {
+      at = skipDigits(at + 1);
+    }
+    if (peek(at) == 'e' || peek(at) == 'E') {
+      int digits = peek(at + 1) == '+' || peek(at + 1) == '-' ? at + 2 : at + 1;
+      at = isDigit(peek(digits)) ? skipDigits(digits) : at;
+    }
+    found(Sort.NUMBER, at);
+  }
+
+  private void dollar() {
+    if (isDigit(peek(start + 1))) {
+      found(Sort.PARAMETER, skipDigits(start + 1));
+      return;
+    }
+    int tagEnd = start + 1;
+    while (tagEnd < limit && (isLetter(sql[tagEnd]) || isDigit(sql[tagEnd]))) {
+      tagEnd++;
+    }
+    if (peek(tagEnd++) != '$') {
+      found(Sort.PUNCTUATION, start + 1);
+      return;
+    }
+    opener = tagEnd - start;
+    closer = opener;
+    escaped = false;
+    for (int at = tagEnd; at + closer <= limit; at++) {
+      if (sql[at] == '$' && Arrays.equals(sql, at, at + closer, sql, start, tagEnd)) {
+        found(Sort.STRING, at + closer);
+        return;
+      }
+    }
+    throw unterminated("dollar-quoted string", start);
+  }
+
+  private WinnowException unterminated(String what, int from) {
+    return new WinnowException(
+        SqlState.SYNTAX_ERROR,
+        "unterminated " + what + " at or near " + Bytes.quoted(sql, from, limit));
+  }
+
+  private int skipDigits(int from) {
+    int at = from;
+    while (at < limit && isDigit(sql[at])) {
+      at++;
+    }
+    return at;
+  }
+
+  /** The byte at a position, or 0 past the end. */
+  int peek(int at) {
+    return at < limit ? sql[at] : 0;
+  }
+
+  private static boolean isDigit(int c) {
     return c >= '0' && c <= '9';
   }
 
-  private static boolean startsWord(char c) {
-    return (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z') || c == '_' || c >= 0x80;
+  static boolean isLetter(byte c) {
+    return c < 0 || c == '_' || ((c | 0x20) >= 'a' && (c | 0x20) <= 'z');
   }
 
-  private static WinnowException error(String message) {
-    return new WinnowException(SqlState.SYNTAX_ERROR, message);
+  private static byte lower(byte c) {
+    return c >= 'A' && c <= 'Z' ? (byte) (c | 0x20) : c;
   }
 }

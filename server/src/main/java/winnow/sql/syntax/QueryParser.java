@@ -10,6 +10,7 @@ import winnow.row.WinnowException;
 import winnow.sql.syntax.Query.From;
 import winnow.sql.syntax.Query.Item;
 import winnow.sql.syntax.Token.Sort;
+import winnow.value.Identifiers;
 
 /** Reads a query by PostgreSQL's grammar. */
 public final class QueryParser {
@@ -217,7 +218,7 @@ public final class QueryParser {
     Token next = in.peek();
     boolean bare =
         next.sort() == Sort.QUOTED_NAME
-            || (next.sort() == Sort.WORD && Keywords.mayLabelWithoutAs(next.text()));
+            || (next.sort() == Sort.WORD && Identifiers.mayLabelWithoutAs(next.text()));
     return new Item(term, bare || in.accept("as") ? in.label() : null);
   }
 

@@ -8,6 +8,7 @@ import winnow.row.WinnowException;
 import winnow.sql.syntax.Term.Call;
 import winnow.sql.syntax.Term.Operator;
 import winnow.sql.syntax.Token.Sort;
+import winnow.value.Identifiers;
 
 /** Reads expressions, with PostgreSQL's precedence of operators. */
 final class TermParser {
@@ -31,7 +32,7 @@ final class TermParser {
   }
 
   private static final int MAX_PARAMETERS = 65_535;
-  private static final Set<String> PREDICATES = Keywords.words("between in like ilike similar");
+  private static final Set<String> PREDICATES = Identifiers.words("between in like ilike similar");
 
   private final Tokens in;
   private final QueryParser queries;
@@ -328,7 +329,7 @@ final class TermParser {
     if (special != null) {
       return special;
     }
-    boolean function = in.peek(1).is("(") && Keywords.mayNameFunction(first.text());
+    boolean function = in.peek(1).is("(") && Identifiers.mayNameFunction(first.text());
     List<String> parts = new ArrayList<>(List.of(function ? in.label() : in.name()));
     while (in.accept(".")) {
       if (in.accept("*")) {

@@ -4,9 +4,9 @@ package winnow.sql.syntax;
  * One word or sign of a statement.
  *
  * @param text a word in lower case, or what a quoted name or a string stands for
- * @param start where it starts in the statement, and {@code end} where it ends
+ * @param written its stretch of the statement
  */
-public record Token(Token.Sort sort, String text, int start, int end) {
+public record Token(Token.Sort sort, String text, Sql written) {
   /** What a token is. */
   public enum Sort {
     WORD,

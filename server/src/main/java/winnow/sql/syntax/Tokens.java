@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
 import winnow.sql.syntax.Token.Sort;
+import winnow.value.Identifiers;
 
 /** A cursor over a statement's tokens, which also keeps the limits on its size and nesting. */
 public final class Tokens {
@@ -15,15 +16,13 @@ public final class Tokens {
   public static final int MAX_TOKENS = 500_000;
   public static final SqlState TOO_COMPLEX = new SqlState("54001");
 
-  private final String sql;
-  private final Lexer lexer;
+  private final TokenReader reader;
   private final List<Token> read = new ArrayList<>();
   private int position;
   private int depth;
 
   public Tokens(String sql) {
-    this.sql = sql;
-    this.lexer = new Lexer(sql);
+    reader = new TokenReader(Sql.of(sql));
   }
 
   public Token peek() {
@@ -35,7 +34,7 @@ public final class Tokens {
       if (read.size() > MAX_TOKENS) {
         throw new WinnowException(TOO_COMPLEX, "query has more than " + MAX_TOKENS + " tokens");
       }
-      read.add(lexer.next());
+      read.add(reader.next());
     }
     return read.get(position + ahead);
   }
@@ -82,7 +81,7 @@ public final class Tokens {
   public boolean seesName() {
     Token token = peek();
     return token.sort() == Sort.QUOTED_NAME
-        || (token.sort() == Sort.WORD && !Keywords.isReserved(token.text()));
+        || (token.sort() == Sort.WORD && !Identifiers.isReserved(token.text()));
   }
 
   public String name() {
@@ -131,9 +130,7 @@ public final class Tokens {
   public WinnowException unexpected() {
     Token token = peek();
     String where =
-        token.sort() == Sort.END
-            ? "at end of input"
-            : "at or near \"" + sql.substring(token.start(), token.end()) + "\"";
+        token.sort() == Sort.END ? "at end of input" : "at or near \"" + token.written() + "\"";
     return new WinnowException(SqlState.SYNTAX_ERROR, "syntax error " + where);
   }
 

@@ -23,6 +23,11 @@ public final class TypeParser {
 
   private TypeParser() {}
 
+  /** The name that pg_type has for a type's unquoted one-word spelling. */
+  public static String usualName(String word) {
+    return SPELLINGS.getOrDefault(word, word);
+  }
+
   public static TypeName type(Tokens in) {
     TypeName element = element(in, false);
     boolean array = in.accept("array");
@@ -49,7 +54,7 @@ public final class TypeParser {
     boolean quoted = in.peek().sort() == Sort.QUOTED_NAME;
     String word = in.name();
     boolean character = !quoted && (word.equals("char") || word.equals("character"));
-    String name = quoted ? word : SPELLINGS.getOrDefault(word, word);
+    String name = quoted ? word : usualName(word);
     if (character) {
       name = in.accept("varying") ? "varchar" : "bpchar";
     }

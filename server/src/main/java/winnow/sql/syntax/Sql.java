@@ -1,4 +1,4 @@
-package winnow.session.syntax;
+package winnow.sql.syntax;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
