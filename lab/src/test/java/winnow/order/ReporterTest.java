@@ -6,9 +6,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import winnow.host.Network;
 import winnow.host.Settings;
 import winnow.ledger.CatalogCommand;
 import winnow.ledger.ExtentCommand;
+import winnow.ledger.Ledger;
 import winnow.row.Field;
 import winnow.row.Type;
 import winnow.sim.SimNode;
@@ -23,7 +25,9 @@ class ReporterTest {
             1,
             new Settings(Map.of()),
             (host, ledger) -> reports.put(host.id(), Sequencer.start(host, ledger)));
-    SimNode leader = world.member(world.addNodes(3).getFirst().ledger().leader());
+    Ledger first = world.addNodes(3).getFirst().ledger();
+    world.runUntil(() -> first.leader() != Network.NOBODY, 10_000);
+    SimNode leader = world.member(first.leader());
     SimNode writer = world.member(leader.id() == 3 ? 2 : 3);
     List<Field> fields = List.of(new Field("id", Type.INT8, true));
     long table = world.consensus().commit(new CatalogCommand.CreateTable("t", fields, List.of(0)));
