@@ -7,8 +7,9 @@ rm -rf {server,lab}/target/lib lab/target/built
 name=winnow-$(sed -n 's/^version=//p' server/target/maven-archiver/pom.properties)
 out=target/$name
 rm -rf "$out"
-mkdir -p "$out"/{lib,lab,scripts}
-cp -r winnow README.md docs "$out"
+mkdir -p "$out"/{lib,lab,scripts,examples}
+cp -r winnow README.md CHANGELOG.md docs "$out"
+cp examples/*.py "$out/examples"
 cp scripts/jdk.sh "$out/scripts"
 cp server/target/winnow-server.jar server/target/lib/*.jar "$out/lib"
 for jar in lab/target/winnow-lab.jar lab/target/lib/*.jar; do

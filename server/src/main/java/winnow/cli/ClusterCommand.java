@@ -21,8 +21,14 @@ import picocli.CommandLine.Option;
 final class ClusterCommand {
   @Command(description = "Founds a cluster or resumes the one in DIR, and returns when it serves.")
   void up(
-      @Option(names = "--dir", required = true, paramLabel = "DIR") Path folder,
-      @Option(names = "--nodes", required = true, paramLabel = "N") int nodes,
+      @Option(
+              names = "--dir",
+              required = true,
+              paramLabel = "DIR",
+              description = "The cluster's folder.")
+          Path folder,
+      @Option(names = "--nodes", required = true, paramLabel = "N", description = "How many.")
+          int nodes,
       @Option(names = "--port", paramLabel = "P", description = "Node 0's. Default: 5433.")
           @Nullable Integer port,
       @Option(names = "--memory", paramLabel = "SIZE", description = "For each node. Default: 2g.")
@@ -44,8 +50,14 @@ final class ClusterCommand {
 
   @Command(description = "Starts one node again, or adds node N.")
   void start(
-      @Option(names = "--dir", required = true, paramLabel = "DIR") Path folder,
-      @Option(names = "--node", required = true, paramLabel = "I") int node)
+      @Option(
+              names = "--dir",
+              required = true,
+              paramLabel = "DIR",
+              description = "The cluster's folder.")
+          Path folder,
+      @Option(names = "--node", required = true, paramLabel = "I", description = "From 0.")
+          int node)
       throws IOException {
     LocalCluster cluster = LocalCluster.open(folder);
     System.out.println(
@@ -55,7 +67,13 @@ final class ClusterCommand {
   }
 
   @Command(description = "Stops all nodes.")
-  void down(@Option(names = "--dir", required = true, paramLabel = "DIR") Path folder)
+  void down(
+      @Option(
+              names = "--dir",
+              required = true,
+              paramLabel = "DIR",
+              description = "The cluster's folder.")
+          Path folder)
       throws IOException {
     System.out.println("Stopped " + LocalCluster.open(folder).down() + " nodes.");
   }

@@ -38,11 +38,13 @@ final class StatusCommand implements Callable<Integer> {
             c.getLong("age_ms"));
         out.printf("Held by    %s%n", orElse(c.getString("held_back_by"), "nothing"));
         out.printf(
-            "Copies     %d of everything, so %d nodes may be lost%n",
-            c.getLong("copies"), c.getLong("tolerance"));
+            "Copies     %d wanted, for F = %d; nodes that may be lost now: %d%n",
+            c.getLong("copies"), c.getLong("tolerance"), c.getLong("may_lose"));
         out.printf(
-            "Repairs    %,d copies missing; voters and key shards are %s%n",
-            c.getLong("missing_copies"), c.getBoolean("settled") ? "in place" : "moving");
+            "Repairs    %,d copies missing, %,d extents moving; voters and key shards are %s%n",
+            c.getLong("missing_copies"),
+            c.getLong("repairing"),
+            c.getBoolean("settled") ? "in place" : "moving");
         out.printf("Alarms     %s%n", orElse(c.getString("alarms"), "none"));
       }
       print(

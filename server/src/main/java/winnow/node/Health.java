@@ -1,8 +1,7 @@
 package winnow.node;
 
-import static java.util.stream.Collectors.joining;
-
 import io.micrometer.core.instrument.Gauge;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import winnow.host.Host;
@@ -16,6 +15,8 @@ import winnow.ledger.Ledger;
 import winnow.ledger.LedgerState;
 import winnow.order.Lag;
 import winnow.order.Sequencer;
+import winnow.repair.Redundancy;
+import winnow.row.Table;
 import winnow.row.WinnowException;
 
 /** What an operator wants to know about the cluster, for the sys tables and the metrics. */
@@ -36,7 +37,7 @@ final class Health {
     gauge("winnow.rows.numbered", () -> ledger.state().order().numbered());
     gauge("winnow.rows.excluded", () -> ledger.state().order().excluded());
     gauge("winnow.copies.missing", () -> missingCopies(ledger.state()));
-    gauge("winnow.alarms", () -> ledger.state().order().doubted().size());
+    gauge("winnow.alarms", () -> listAlarms(ledger.state()).size());
     gauge("winnow.leader", () -> ledger.leads() ? 1 : 0);
     gauge(
         "winnow.nodes.down",
@@ -89,13 +90,22 @@ final class Health {
   }
 
   static String alarms(LedgerState state) {
-    return state.catalog().tables().values().stream()
-        .filter(table -> state.order().doubted().containsKey(table.id()))
-        .map(
-            table ->
-                "verdicts of %s are in doubt from row %d"
-                    .formatted(table.name(), state.order().doubted().get(table.id())))
-        .collect(joining("; "));
+    return String.join("; ", listAlarms(state));
+  }
+
+  private static List<String> listAlarms(LedgerState state) {
+    List<String> alarms = new ArrayList<>();
+    for (Table table : state.catalog().tables().values()) {
+      Long seq = state.order().doubted().get(table.id());
+      if (seq != null) {
+        alarms.add("verdicts of %s are in doubt from row %d".formatted(table.name(), seq));
+      }
+    }
+    int lost = Redundancy.of(state).lost();
+    if (lost > 0) {
+      alarms.add(lost + " extents have lost every holder");
+    }
+    return alarms;
   }
 
   private static long lacking(Cluster cluster, int wanted, List<Integer> nodes) {

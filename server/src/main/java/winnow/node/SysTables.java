@@ -15,9 +15,11 @@ import winnow.ledger.Ledger;
 import winnow.ledger.LedgerState;
 import winnow.ledger.Member;
 import winnow.query.QueryEngine.SystemTable;
+import winnow.repair.Redundancy;
 import winnow.row.Field;
 import winnow.row.Table;
 import winnow.session.Roles;
+import winnow.value.Identifiers;
 
 /** The sys schema: the ledger's state as this node has it, which needs no majority. */
 final class SysTables {
@@ -75,6 +77,8 @@ final class SysTables {
             .number("ledger_index", LedgerState::index)
             .number("cluster_id", s -> s.cluster().id())
             .number("tolerance", s -> s.cluster().tolerance())
+            .number("may_lose", s -> Redundancy.of(s).tolerance())
+            .number("repairing", s -> Redundancy.of(s).repairing())
             .number("copies", s -> s.cluster().copies())
             .number("missing_copies", Health::missingCopies)
             .flag("settled", Health::isSettled)
@@ -86,7 +90,7 @@ final class SysTables {
                 "key_columns",
                 t ->
                     t.table.key().stream()
-                        .map(i -> quote(t.table.fields().get(i).name()))
+                        .map(i -> Identifiers.quote(t.table.fields().get(i).name()))
                         .collect(joining(", ")))
             .number("watermark", TableRow::watermark)
             .number("raw_rows", TableRow::covered)
@@ -183,9 +187,5 @@ final class SysTables {
 
   private static String list(List<Integer> members) {
     return members.stream().map(String::valueOf).collect(joining(","));
-  }
-
-  private static String quote(String name) {
-    return '"' + name.replace("\"", "\"\"") + '"';
   }
 }
