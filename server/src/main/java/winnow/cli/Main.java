@@ -27,6 +27,7 @@ import winnow.row.WinnowException;
     footer = {
       "  demo      Streams trades into five nodes, kills one, and audits the result.",
       "  bench     Runs the benchmarks.",
+      "  oracle    Compares the answers of queries with PostgreSQL's.",
       "  promises  Checks the five promises while nodes fail under load.",
       "  simulate  Runs seeded simulations of a whole cluster.",
       "%nExamples:",
@@ -42,13 +43,21 @@ public final class Main {
       description = "Shows this help.")
   boolean help;
 
+  @Option(
+      names = {"-V", "--version"},
+      versionHelp = true,
+      description = "Shows the version.")
+  boolean version;
+
   public static void main(String[] arguments) {
     System.exit(commandLine().execute(arguments));
   }
 
   /** Expected failures are printed as one message, and anything else with its stack. */
   public static CommandLine commandLine() {
-    return new CommandLine(new Main())
+    CommandLine winnow = new CommandLine(new Main());
+    winnow.getCommandSpec().version("Winnow " + Main.class.getPackage().getImplementationVersion());
+    return winnow
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setExecutionExceptionHandler(

@@ -1,7 +1,6 @@
 package winnow.session;
 
 import java.math.BigDecimal;
-import java.math.MathContext;
 import java.math.RoundingMode;
 import java.time.ZoneId;
 import winnow.row.Column;
@@ -103,8 +102,7 @@ final class Assignment {
     } else if (from.isFloat() && Double.isFinite(real) && to.isInteger()) {
       text.putText(new BigDecimal(Math.rint(real)).toPlainString());
     } else if (from.isFloat() && Double.isFinite(real) && to == Kind.NUMERIC) {
-      MathContext digits = new MathContext(from == Kind.FLOAT4 ? 6 : 15, RoundingMode.HALF_EVEN);
-      text.putText(new BigDecimal(real).round(digits).stripTrailingZeros().toString());
+      text.putText(Numerics.ofFloat(real, from).toString());
     } else if (from == Kind.BOOL) {
       text.putText(ValueWriter.longAt(column, row) == 0 ? "false" : "true");
     } else {

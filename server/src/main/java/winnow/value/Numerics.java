@@ -2,12 +2,14 @@ package winnow.value;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import winnow.row.BytesColumn;
 import winnow.row.Column;
 import winnow.row.ColumnBuilder;
 import winnow.row.DictColumn;
+import winnow.row.Kind;
 import winnow.row.LongColumn;
 import winnow.row.ObjectColumn;
 import winnow.row.SqlState;
@@ -33,6 +35,12 @@ public final class Numerics {
   }
 
   private Numerics() {}
+
+  /** A finite float as a cast rounds it: to the 6 or 15 digits that its kind always keeps. */
+  public static BigDecimal ofFloat(double value, Kind kind) {
+    MathContext digits = new MathContext(kind == Kind.FLOAT4 ? 6 : 15, RoundingMode.HALF_EVEN);
+    return new BigDecimal(value).round(digits).stripTrailingZeros();
+  }
 
   /** Ten to a power from 0 to 18. */
   public static long powerOfTen(int exponent) {

@@ -47,6 +47,18 @@ class SessionTest {
   }
 
   @Test
+  void anInsertReadsContinuedStringsAndSurrogatePairs() throws SQLException {
+    run(db, "INSERT INTO t VALUES (1, 'a''' -- '\n 'b'), (2, E'\\ud83d\\ude00'\n'\\x41')");
+    try (Statement statement = db.createStatement();
+        ResultSet rows = statement.executeQuery("TABLE t")) {
+      for (String expected : List.of("a'b", "😀A")) {
+        assertThat(rows.next()).isTrue();
+        assertThat(rows.getString("s")).isEqualTo(expected);
+      }
+    }
+  }
+
+  @Test
   void aToleranceThatTheClusterIsTooSmallForCarriesAWarning() throws SQLException {
     try (Statement statement = db.createStatement()) {
       statement.execute("ALTER CLUSTER SET TOLERATE 2");

@@ -1,8 +1,6 @@
 package winnow.exec.function;
 
 import java.math.BigDecimal;
-import java.math.MathContext;
-import java.math.RoundingMode;
 import java.util.EnumSet;
 import java.util.List;
 import winnow.exec.vector.Decimals;
@@ -147,10 +145,8 @@ public final class Casts {
 
   private static Kernel toNumeric(Type from, Type to, Context context) {
     if (from.kind().isFloat()) {
-      MathContext digits =
-          new MathContext(from.kind() == Kind.FLOAT4 ? 6 : 15, RoundingMode.HALF_EVEN);
       return then(
-          byRow(from, Type.NUMERIC, context, row -> decimal(row.real(0), digits)),
+          byRow(from, Type.NUMERIC, context, row -> decimal(row.real(0), from.kind())),
           toNumeric(Type.NUMERIC, to, context));
     }
     Type source = from.kind().isInteger() ? Decimals.type(0) : from;
@@ -158,11 +154,11 @@ public final class Casts {
         checkPrecision(DecimalArithmetic.atScale(arguments[0], source, to.scale()), to);
   }
 
-  static BigDecimal decimal(double value, MathContext digits) {
+  static BigDecimal decimal(double value, Kind kind) {
     if (!Double.isFinite(value)) {
       throw Errors.unsupported("a numeric that is NaN or infinite");
     }
-    BigDecimal rounded = new BigDecimal(value).round(digits).stripTrailingZeros();
+    BigDecimal rounded = Numerics.ofFloat(value, kind);
     return rounded.scale() < 0 ? rounded.setScale(0) : rounded;
   }
 

@@ -1,12 +1,12 @@
 package winnow.exec.function;
 
 import java.math.BigDecimal;
-import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import winnow.row.Kind;
 
 /** to_char of numbers, for pictures of 9, 0, separators, a point, FM, and a sign by S or MI. */
 final class NumberPictures {
@@ -25,10 +25,7 @@ final class NumberPictures {
     }
     library.strict(
         "to_char(float8,text) text",
-        row ->
-            format(
-                Casts.decimal(row.real(0), new MathContext(15, RoundingMode.HALF_EVEN)),
-                row.text(1)));
+        row -> format(Casts.decimal(row.real(0), Kind.FLOAT8), row.text(1)));
   }
 
   private static String format(BigDecimal value, String picture) {

@@ -36,10 +36,6 @@ public final class Exprs {
     return call("is not distinct from", left, right);
   }
 
-  public static Expr when(Expr condition, Expr result, Expr otherwise) {
-    return Typing.caseOf(List.of(condition), List.of(result), otherwise);
-  }
-
   public static AggregateCall aggregate(String name, Expr... arguments) {
     return Typing.aggregate(name, List.of(arguments), false, Expr.Literal.TRUE, List.of());
   }
