@@ -20,6 +20,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.Map;
@@ -28,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private final Map<Route, Link> links = new ConcurrentHashMap<>();
   private final Set<Integer> suspects = ConcurrentHashMap.newKeySet();
   private final AtomicLong calls = new AtomicLong();
+
+  /** Apart from the links' threads, so that a wave of new links does not silence the old ones. */
+  private final Executor handshakes =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("link-tls", true));
+
   private final EventLoopGroup threads;
   private final Bootstrap dialer;
   private final Counter framesOut;
@@ -251,7 +258,9 @@ public final class NettyNetwork implements Network, AutoCloseable {
             .config()
             .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(256, 4096, 1 << 19));
         if (tls != null) {
-          channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+          SslHandler encryption = tls.newHandler(channel.alloc(), handshakes);
+          encryption.setHandshakeTimeoutMillis(Link.GREETING_TICKS * Link.TICK_MILLIS);
+          channel.pipeline().addLast(encryption);
         }
         channel
             .pipeline()
