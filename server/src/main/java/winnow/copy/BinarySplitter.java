@@ -3,6 +3,7 @@ package winnow.copy;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.Arrays;
+import winnow.row.SqlState;
 import winnow.row.WinnowException;
 import winnow.value.Bytes;
 
@@ -32,7 +33,7 @@ final class BinarySplitter implements Splitter {
       int next = started ? row(bytes, at, to, cells) : header(bytes, at, to);
       if (next == INCOMPLETE) {
         if (last && cells.rows == 0) {
-          throw new WinnowException(BAD_FORMAT, "unexpected end of COPY data");
+          throw new WinnowException(SqlState.BAD_FILE, "unexpected end of COPY data");
         }
         break;
       }
@@ -44,7 +45,7 @@ final class BinarySplitter implements Splitter {
   private int header(byte[] bytes, int from, int to) {
     int known = Math.min(to - from, SIGNATURE.length);
     if (!Arrays.equals(bytes, from, from + known, SIGNATURE, 0, known)) {
-      throw new WinnowException(BAD_FORMAT, "COPY file signature not recognized");
+      throw new WinnowException(SqlState.BAD_FILE, "COPY file signature not recognized");
     }
     if (to - from < HEADER_BYTES) {
       return INCOMPLETE;
@@ -52,7 +53,7 @@ final class BinarySplitter implements Splitter {
     int flags = Bytes.getInt(bytes, from + SIGNATURE.length);
     int extension = Bytes.getInt(bytes, from + SIGNATURE.length + Integer.BYTES);
     if (flags >>> Short.SIZE != 0 || extension < 0) {
-      throw new WinnowException(BAD_FORMAT, "invalid COPY file header");
+      throw new WinnowException(SqlState.BAD_FILE, "invalid COPY file header");
     }
     started = extension <= to - from - HEADER_BYTES;
     return started ? from + HEADER_BYTES + extension : INCOMPLETE;
@@ -98,6 +99,6 @@ final class BinarySplitter implements Splitter {
     if (cells.rows > 0) {
       return INCOMPLETE;
     }
-    throw new WinnowException(BAD_FORMAT, problem);
+    throw new WinnowException(SqlState.BAD_FILE, problem);
   }
 }

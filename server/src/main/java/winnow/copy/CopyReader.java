@@ -8,6 +8,7 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import winnow.row.Batch;
 import winnow.row.Batches;
+import winnow.row.SqlState;
 import winnow.row.Table;
 import winnow.row.WinnowException;
 
@@ -104,7 +105,7 @@ public final class CopyReader implements Batches {
     }
     if (options.header() == CopyOptions.Header.MATCH && !names.equals(target.names())) {
       String message = "the header line names " + names + ", expected " + target.names();
-      throw target.locate(new WinnowException(Splitter.BAD_FORMAT, message), 1, null);
+      throw target.locate(new WinnowException(SqlState.BAD_FILE, message), 1, null);
     }
     return splitter;
   }

@@ -8,6 +8,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import winnow.row.SqlState;
 import winnow.row.WinnowException;
 import winnow.value.Bytes;
 
@@ -227,7 +228,8 @@ final class LineSplitter implements Splitter {
         from == to
             ? "The line is empty."
             : values == 1 && !ended ? "Check the FORMAT and the DELIMITER." : null;
-    return new WinnowException(BAD_FORMAT, problem + ": " + Bytes.quoted(bytes, from, to), hint);
+    return new WinnowException(
+        SqlState.BAD_FILE, problem + ": " + Bytes.quoted(bytes, from, to), hint);
   }
 
   /** Where the row that begins at {@code from} ends, before its line end. */
@@ -255,7 +257,7 @@ final class LineSplitter implements Splitter {
     }
     if (last && quoted) {
       throw new WinnowException(
-          BAD_FORMAT, "unterminated CSV quoted field: " + Bytes.quoted(bytes, from, to));
+          SqlState.BAD_FILE, "unterminated CSV quoted field: " + Bytes.quoted(bytes, from, to));
     }
     nextRow = to;
     return last ? to : INCOMPLETE;

@@ -1,10 +1,7 @@
 package winnow.copy;
 
-import winnow.row.SqlState;
-
 /** Finds the rows and values of one COPY format. */
 interface Splitter {
-  SqlState BAD_FORMAT = new SqlState("22P04");
 
   /** How many readable bytes, of any value, must follow the input in its buffer. */
   int SLACK_BYTES = Long.SIZE;

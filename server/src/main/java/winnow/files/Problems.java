@@ -5,16 +5,15 @@ import winnow.row.WinnowException;
 
 /** What is wrong with a file, and what to do about it. */
 final class Problems {
-  private static final SqlState BAD_FILE = new SqlState("22P04");
 
   private Problems() {}
 
   static WinnowException of(String cause, String remedy) {
-    return new WinnowException(BAD_FILE, cause, remedy);
+    return new WinnowException(SqlState.BAD_FILE, cause, remedy);
   }
 
   static WinnowException of(String cause) {
-    return new WinnowException(BAD_FILE, cause);
+    return new WinnowException(SqlState.BAD_FILE, cause);
   }
 
   /** The same problem, with the place where it was met. */

@@ -41,7 +41,7 @@ final class RowEncoder {
     for (Line line : first) {
       for (Source source : sources) {
         String value = line.cells()[source.cell()];
-        if (value != null && isNumber(source.field())) {
+        if (value != null && source.field().type().kind().isNumber()) {
           numbers.learn(value.strip());
         }
       }
@@ -118,18 +118,11 @@ final class RowEncoder {
           case DATE, TIMESTAMP, TIMESTAMPTZ ->
               Dates.clean(cell.strip(), field.type().kind(), reading);
           default ->
-              isNumber(field)
+              field.type().kind().isNumber()
                   ? numbers.clean(cell.strip(), field.type())
                   : text ? cell : cell.strip();
         };
     escape(value.getBytes(UTF_8), out);
-  }
-
-  private static boolean isNumber(Field field) {
-    return switch (field.type().kind()) {
-      case INT2, INT4, INT8, NUMERIC, FLOAT4, FLOAT8 -> true;
-      default -> false;
-    };
   }
 
   private static void escape(byte[] value, ByteSink out) {

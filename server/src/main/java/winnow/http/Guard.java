@@ -18,7 +18,6 @@ import winnow.session.Verifier;
 
 /** Decides, for one connection, who is asking, and that no other site's page makes them ask. */
 final class Guard {
-  private static final SqlState BAD_PASSWORD = new SqlState("28P01");
 
   private static final Pattern LOOPBACK =
       Pattern.compile("(localhost|127(\\.\\d{1,3}){3}|\\[::1])(:\\d+)?");
@@ -63,7 +62,7 @@ final class Guard {
     if (secure && !known) {
       Verifier verifier = node.verifier(user);
       if (colon < 0 || !verifier.accepts(given.substring(colon + 1))) {
-        throw new WinnowException(BAD_PASSWORD, "a role's name and password are needed");
+        throw new WinnowException(SqlState.BAD_PASSWORD, "a role's name and password are needed");
       }
       last = new Proof(given, verifier);
     }

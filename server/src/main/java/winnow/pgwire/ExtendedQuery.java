@@ -178,7 +178,7 @@ final class ExtendedQuery {
   private static String name(Body body) {
     String name = body.string();
     if (name.length() > MAX_NAME_BYTES) {
-      throw new WinnowException(new SqlState("42622"), "statement or portal name is too long");
+      throw new WinnowException(SqlState.NAME_TOO_LONG, "statement or portal name is too long");
     }
     return name;
   }

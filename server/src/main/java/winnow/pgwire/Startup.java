@@ -161,7 +161,7 @@ final class Startup {
     if (!new Scram(in, out).proves(node.verifier(user), certificate)) {
       LOG.warn("A wrong user or password came from {}", pipe.channel().remoteAddress());
       throw new WinnowException(
-          new SqlState("28P01"), "password authentication failed for user \"" + user + "\"");
+          SqlState.BAD_PASSWORD, "password authentication failed for user \"" + user + "\"");
     }
   }
 }

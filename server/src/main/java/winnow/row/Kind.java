@@ -59,6 +59,15 @@ public enum Kind {
     return this == FLOAT4 || this == FLOAT8;
   }
 
+  public boolean isNumber() {
+    return isInteger() || isFloat() || this == NUMERIC;
+  }
+
+  /** A date or a timestamp, but not an interval. */
+  public boolean isTime() {
+    return this == DATE || this == TIMESTAMP || this == TIMESTAMPTZ;
+  }
+
   public boolean isText() {
     return this == TEXT || this == VARCHAR || this == CHAR;
   }

@@ -34,4 +34,12 @@ public record SqlState(String code) {
   public static final SqlState OUT_OF_RANGE = new SqlState("22003");
   public static final SqlState DIVISION_BY_ZERO = new SqlState("22012");
   public static final SqlState NOT_NULL_VIOLATION = new SqlState("23502");
+  public static final SqlState UNDEFINED_PARAMETER = new SqlState("42P02");
+  public static final SqlState TOO_MANY_COLUMNS = new SqlState("54011");
+  public static final SqlState TOO_COMPLEX = new SqlState("54001");
+  public static final SqlState DISK_FULL = new SqlState("53100");
+  public static final SqlState BAD_WINDOW = new SqlState("42P20");
+  public static final SqlState NAME_TOO_LONG = new SqlState("42622");
+  public static final SqlState BAD_PASSWORD = new SqlState("28P01");
+  public static final SqlState BAD_FILE = new SqlState("22P04");
 }

@@ -1,7 +1,6 @@
 package winnow.segment;
 
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 
 /** Where one part of a segment lies, and the CRC that it must have. */
 record Chunk(long position, int length, int crc) {
@@ -9,12 +8,6 @@ record Chunk(long position, int length, int crc) {
 
   static Chunk get(ByteBuffer in) {
     return new Chunk(in.getLong(), in.getInt(), in.getInt());
-  }
-
-  static int crcOf(ByteBuffer bytes) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes);
-    return (int) crc.getValue();
   }
 
   void put(ByteBuffer out) {

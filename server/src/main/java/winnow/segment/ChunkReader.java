@@ -3,6 +3,7 @@ package winnow.segment;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
+import winnow.row.Checksum;
 
 /**
  * Reads the chunks of a mapped file. Each is copied out and then checked, every time, so bytes that
@@ -29,7 +30,7 @@ final class ChunkReader {
     boolean own = needed > SCRATCH_BYTES || Thread.currentThread().isVirtual();
     byte[] bytes = own ? new byte[needed] : SCRATCH.get();
     copy(chunk.position(), chunk.length(), bytes);
-    if (Chunk.crcOf(ByteBuffer.wrap(bytes, 0, chunk.length())) != chunk.crc()) {
+    if (Checksum.of(ByteBuffer.wrap(bytes, 0, chunk.length())) != chunk.crc()) {
       throw SegmentFormat.damaged("the bytes at " + chunk.position() + " fail their checksum");
     }
     return bytes;

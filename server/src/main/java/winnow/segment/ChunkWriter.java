@@ -2,6 +2,7 @@ package winnow.segment;
 
 import java.nio.ByteBuffer;
 import winnow.host.DiskFile;
+import winnow.row.Checksum;
 
 /** Appends chunks to a file, in large writes. */
 final class ChunkWriter {
@@ -28,7 +29,7 @@ final class ChunkWriter {
   /** Appends the buffer's bytes up to its position. */
   Chunk write(ByteBuffer content) {
     int length = content.position();
-    Chunk chunk = new Chunk(flushed + pending.position(), length, Chunk.crcOf(content.flip()));
+    Chunk chunk = new Chunk(flushed + pending.position(), length, Checksum.of(content.flip()));
     for (int done = 0; done < length; ) {
       if (!pending.hasRemaining()) {
         flush();

@@ -32,8 +32,8 @@ final class Assignment {
     if (!(from == to
         || from.isText()
         || to.isText()
-        || (isNumber(from) && isNumber(to))
-        || (isTime(from) && isTime(to)))) {
+        || (from.isNumber() && to.isNumber())
+        || (from.isTime() && to.isTime()))) {
       throw new WinnowException(
           SqlState.DATATYPE_MISMATCH,
           "column is of type " + to.sqlName() + " but expression is of type " + from.sqlName(),
@@ -58,7 +58,7 @@ final class Assignment {
       if (binary && (from == to || widens(from, to))) {
         return ValueReader.binary(from == to ? target : source);
       }
-      if (!binary && isNumber(to) && (from.isInteger() || from == Kind.NUMERIC)) {
+      if (!binary && to.isNumber() && (from.isInteger() || from == Kind.NUMERIC)) {
         ValueReader direct = ValueReader.text(target, zone);
         if (!to.isInteger()) {
           return direct;
@@ -125,13 +125,5 @@ final class Assignment {
   private static boolean widens(Kind from, Kind to) {
     return (from == Kind.FLOAT4 && to == Kind.FLOAT8)
         || (from.isInteger() && to.isInteger() && from.compareTo(to) <= 0);
-  }
-
-  private static boolean isNumber(Kind kind) {
-    return kind.isInteger() || kind.isFloat() || kind == Kind.NUMERIC;
-  }
-
-  private static boolean isTime(Kind kind) {
-    return kind == Kind.DATE || kind == Kind.TIMESTAMP || kind == Kind.TIMESTAMPTZ;
   }
 }

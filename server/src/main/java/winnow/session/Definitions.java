@@ -131,7 +131,7 @@ final class Definitions {
   private static void checkWidth(int columns) {
     if (columns > MAX_COLUMNS) {
       throw new WinnowException(
-          new SqlState("54011"), "tables can have at most " + MAX_COLUMNS + " columns");
+          SqlState.TOO_MANY_COLUMNS, "tables can have at most " + MAX_COLUMNS + " columns");
     }
   }
 

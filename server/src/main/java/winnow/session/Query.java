@@ -139,7 +139,8 @@ public final class Query {
   private Batch read(List<Argument> arguments, ZoneId zone) {
     List<Type> types = parameters();
     if (arguments.size() < types.size()) {
-      throw new WinnowException(new SqlState("42P02"), "there is no parameter $" + types.size());
+      throw new WinnowException(
+          SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + types.size());
     }
     List<Column> columns = new ArrayList<>(types.size());
     for (Type type : types) {

@@ -97,7 +97,7 @@ public final class Session implements AutoCloseable {
 
   private static WinnowException coded(Throwable failure) {
     return failure instanceof StackOverflowError
-        ? new WinnowException(new SqlState("54001"), "the statement is nested too deeply")
+        ? new WinnowException(SqlState.TOO_COMPLEX, "the statement is nested too deeply")
         : WinnowException.of(failure);
   }
 

@@ -1,9 +1,9 @@
 package winnow.session;
 
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.zip.CRC32C;
 import winnow.host.Disk;
 import winnow.host.DiskFile;
+import winnow.row.Checksum;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
 
@@ -43,12 +43,12 @@ public final class Spool implements AutoCloseable {
       checkedUpTo = size + length + FREE_CHECK_BYTES;
       if (disk.freeBytes() < RESERVED_BYTES) {
         throw new WinnowException(
-            new SqlState("53100"),
+            SqlState.DISK_FULL,
             "this node's disk has no room to hold the statement's rows",
             "Send smaller statements, or use another node.");
       }
     }
-    Piece piece = new Piece(size, length, checksum(bytes, 0, length));
+    Piece piece = new Piece(size, length, Checksum.of(bytes, 0, length));
     file.write(size, bytes, 0, length);
     size += length;
     return piece;
@@ -56,15 +56,9 @@ public final class Spool implements AutoCloseable {
 
   public void read(Piece piece, byte[] into, int at) {
     file.read(piece.position(), into, at, piece.length());
-    if (checksum(into, at, piece.length()) != piece.checksum()) {
+    if (Checksum.of(into, at, piece.length()) != piece.checksum()) {
       throw new WinnowException(SqlState.DATA_CORRUPTED, "data spooled to disk was damaged");
     }
-  }
-
-  private static int checksum(byte[] bytes, int from, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, from, length);
-    return (int) checksum.getValue();
   }
 
   @Override

@@ -96,7 +96,7 @@ final class ValuesInsert {
   long run(List<Argument> arguments) {
     if (arguments.size() < insert.parameters()) {
       throw new WinnowException(
-          new SqlState("42P02"), "there is no parameter $" + insert.parameters());
+          SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + insert.parameters());
     }
     if (session.table(insert.table()) != target.table() || session.variables().zone() != zone) {
       target = Writes.target(session, insert);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.zip.CRC32C;
 import winnow.row.Batch;
 import winnow.row.BytesColumn;
+import winnow.row.Checksum;
 import winnow.row.Column;
 import winnow.row.ColumnEncoder;
 import winnow.row.DictColumn;
@@ -119,7 +120,7 @@ public record LogBlock(byte[] bytes, int at) {
 
   /** Whether a column's bytes, found at {@code source[start]}, are as they were written. */
   boolean isSoundColumn(int column, byte[] source, int start) {
-    return checksum(source, start, columnEnd(column) - columnStart(column))
+    return Checksum.of(source, start, columnEnd(column) - columnStart(column))
         == getInt(bytes, at + FIXED_BYTES + ENTRY_BYTES * column + Integer.BYTES);
   }
 
@@ -169,7 +170,7 @@ public record LogBlock(byte[] bytes, int at) {
       int end = encoders[column].write(bytes, start);
       int entry = FIXED_BYTES + ENTRY_BYTES * column;
       putInt(bytes, entry, end);
-      putInt(bytes, entry + Integer.BYTES, checksum(bytes, start, end - start));
+      putInt(bytes, entry + Integer.BYTES, Checksum.of(bytes, start, end - start));
       start = end;
     }
     return bytes;
@@ -180,11 +181,5 @@ public record LogBlock(byte[] bytes, int at) {
     crc.update(bytes, at, CHECKSUM);
     crc.update(bytes, at + FIXED_BYTES, ENTRY_BYTES * columns());
     return (int) crc.getValue() ^ Long.hashCode(extent);
-  }
-
-  private static int checksum(byte[] source, int start, int length) {
-    CRC32C crc = new CRC32C();
-    crc.update(source, start, length);
-    return (int) crc.getValue();
   }
 }

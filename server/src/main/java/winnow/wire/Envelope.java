@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
+import winnow.row.Checksum;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
 
@@ -17,14 +17,14 @@ public record Envelope<T>(String name, int version, Class<T> type) {
     ByteBuf out = Unpooled.buffer();
     Leaves.putString(out, name);
     Codec.write(out.writeInt(version), type, value);
-    return ByteBufUtil.getBytes(out.writeInt(checksum(out.nioBuffer())));
+    return ByteBufUtil.getBytes(out.writeInt(Checksum.of(out.nioBuffer())));
   }
 
   /** Raises DATA_CORRUPTED for damaged bytes, and NOT_SUPPORTED for another version's. */
   public T open(byte[] bytes) {
     int end = bytes.length - Integer.BYTES;
     if (end <= 0
-        || checksum(ByteBuffer.wrap(bytes, 0, end)) != ByteBuffer.wrap(bytes).getInt(end)) {
+        || Checksum.of(ByteBuffer.wrap(bytes, 0, end)) != ByteBuffer.wrap(bytes).getInt(end)) {
       throw new WinnowException(SqlState.DATA_CORRUPTED, name + " fails its checksum");
     }
     ByteBuf in = Unpooled.wrappedBuffer(bytes, 0, end);
@@ -41,11 +41,5 @@ public record Envelope<T>(String name, int version, Class<T> type) {
           "Run the release that wrote it, or a later one.");
     }
     return type.cast(Codec.read(in, type));
-  }
-
-  private static int checksum(ByteBuffer bytes) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes);
-    return (int) crc.getValue();
   }
 }

@@ -89,8 +89,7 @@ public final class Calls {
     boolean other =
         arguments.stream()
             .anyMatch(
-                value ->
-                    value.type().kind() != Kind.FLOAT4 && Coercions.isNumber(value.type().kind()));
+                value -> value.type().kind() != Kind.FLOAT4 && value.type().kind().isNumber());
     return real && other
         ? Expr.map(arguments, value -> Coercions.toKind(value, Kind.FLOAT8))
         : arguments;
@@ -127,8 +126,7 @@ public final class Calls {
     Kind kind = value.type().kind();
     Kind compared = equal.operands().getFirst().type().kind();
     // PostgreSQL has operators across these types, so the first argument stays as it is.
-    boolean kept =
-        (kind.isInteger() && compared.isInteger()) || kind.isFloat() || Coercions.isTime(kind);
+    boolean kept = (kind.isInteger() && compared.isInteger()) || kind.isFloat() || kind.isTime();
     Expr result = kept ? value : equal.operands().getFirst();
     Type type = result.type().kind() == Kind.VARCHAR ? Type.TEXT : result.type();
     return new Expr.Case(

@@ -49,7 +49,7 @@ public final class Casts {
     if (from.kind().isText()) {
       return parse(to, context);
     }
-    if (Coercions.isTime(to.kind())) {
+    if (to.kind().isTime()) {
       return time(from.kind(), to.kind(), context);
     }
     if (to.kind() == Kind.NUMERIC) {

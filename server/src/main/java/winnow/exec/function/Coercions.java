@@ -24,24 +24,16 @@ public final class Coercions {
     return value instanceof Expr.Untyped || value instanceof Expr.UntypedParameter;
   }
 
-  static boolean isNumber(Kind kind) {
-    return NUMBERS.contains(kind);
-  }
-
-  static boolean isTime(Kind kind) {
-    return TIMES.contains(kind);
-  }
-
   /** The preferred type of a kind's category. */
   static Kind preferred(Kind kind) {
     if (kind.isText()) {
       return Kind.TEXT;
     }
-    return isNumber(kind) ? Kind.FLOAT8 : isTime(kind) ? Kind.TIMESTAMPTZ : kind;
+    return kind.isNumber() ? Kind.FLOAT8 : kind.isTime() ? Kind.TIMESTAMPTZ : kind;
   }
 
   public static boolean isImplicit(Kind from, Kind to) {
-    List<Kind> ladder = isNumber(from) ? NUMBERS : TIMES;
+    List<Kind> ladder = from.isNumber() ? NUMBERS : TIMES;
     return from == to
         || (from.isText() && to.isText())
         || (ladder.contains(from) && ladder.indexOf(from) < ladder.indexOf(to));

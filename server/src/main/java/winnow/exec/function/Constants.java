@@ -162,7 +162,7 @@ public final class Constants {
         Coercions.isImplicit(from, to.kind())
             && to.precision() == Type.ANY
             && ((from.isInteger() && !to.kind().isFloat())
-                || (Coercions.isTime(from) && isEvenTime(to))
+                || (from.isTime() && isEvenTime(to))
                 || (from == Kind.VARCHAR && to.kind() == Kind.TEXT));
     return widens ? uncast(cast.operand()) : expr;
   }

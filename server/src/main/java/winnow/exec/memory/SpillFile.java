@@ -4,12 +4,12 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.zip.CRC32C;
 import winnow.exec.vector.Vectors;
 import winnow.host.DiskFile;
 import winnow.row.Batch;
 import winnow.row.BatchCodec;
 import winnow.row.Batches;
+import winnow.row.Checksum;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
 
@@ -41,14 +41,14 @@ public final class SpillFile implements AutoCloseable {
     folder.admit(bytes.length);
     long position = size.getAndAdd(bytes.length);
     file.write(position, bytes, 0, bytes.length);
-    return new Block(position, bytes.length, checksum(bytes));
+    return new Block(position, bytes.length, Checksum.of(bytes, 0, bytes.length));
   }
 
   public byte[] read(Block block) {
     Vectors.checkCanceled();
     byte[] bytes = new byte[block.length];
     file.read(block.position, bytes, 0, bytes.length);
-    if (checksum(bytes) != block.checksum) {
+    if (Checksum.of(bytes, 0, bytes.length) != block.checksum) {
       throw new WinnowException(SqlState.DATA_CORRUPTED, "a query's spill file is damaged");
     }
     return bytes;
@@ -57,12 +57,6 @@ public final class SpillFile implements AutoCloseable {
   public Batches read(List<Block> run) {
     Iterator<Block> rest = run.iterator();
     return () -> rest.hasNext() ? BatchCodec.decode(read(rest.next())) : null;
-  }
-
-  private static int checksum(byte[] bytes) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes);
-    return (int) crc.getValue();
   }
 
   @Override

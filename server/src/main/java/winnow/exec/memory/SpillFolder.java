@@ -40,7 +40,7 @@ public final class SpillFolder {
     if (before / CHECK_EVERY_BYTES != (before + bytes) / CHECK_EVERY_BYTES
         && disk.freeBytes() < keepFreeBytes) {
       throw new WinnowException(
-          new SqlState("53100"),
+          SqlState.DISK_FULL,
           "the query does not fit in memory, and the disk is too full to spill it");
     }
   }

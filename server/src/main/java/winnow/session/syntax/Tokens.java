@@ -119,7 +119,7 @@ final class Tokens {
     require(length > 0);
     if (length > Identifiers.MAX_BYTES) {
       throw new WinnowException(
-          new SqlState("42622"), "a name may have at most " + Identifiers.MAX_BYTES + " bytes");
+          SqlState.NAME_TOO_LONG, "a name may have at most " + Identifiers.MAX_BYTES + " bytes");
     }
     return value();
   }

@@ -4,6 +4,7 @@ import java.util.List;
 import winnow.plan.AggregateCall;
 import winnow.plan.Expr;
 import winnow.plan.Expr.Ref;
+import winnow.row.SqlState;
 import winnow.row.Type;
 import winnow.row.WinnowException;
 import winnow.sql.rel.Rel.Def;
@@ -88,7 +89,7 @@ public final class Variables {
   private static void require(boolean within, String limit) {
     if (!within) {
       throw new WinnowException(
-          Tokens.TOO_COMPLEX, "query is too complex: written out, it has more than " + limit);
+          SqlState.TOO_COMPLEX, "query is too complex: written out, it has more than " + limit);
     }
   }
 }

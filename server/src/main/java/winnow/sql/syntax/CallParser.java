@@ -26,7 +26,6 @@ final class CallParser {
   private static final Set<String> FRAME_UNITS = Identifiers.words("rows range groups");
   private static final Set<String> FUNCTION_SCHEMAS =
       Identifiers.words("pg_catalog information_schema");
-  private static final SqlState BAD_WINDOW = new SqlState("42P20");
 
   private final Tokens in;
   private final TermParser terms;
@@ -201,7 +200,7 @@ final class CallParser {
     if (start.direction() > end.direction()
         || start.equals(new Edge(1, null))
         || end.equals(new Edge(-1, null))) {
-      throw new WinnowException(BAD_WINDOW, "a window frame cannot end before it starts");
+      throw new WinnowException(SqlState.BAD_WINDOW, "a window frame cannot end before it starts");
     }
     return new Term.Frame(unit, start, end);
   }

@@ -2,6 +2,7 @@ package winnow.sql.syntax;
 
 import java.util.ArrayList;
 import java.util.List;
+import winnow.row.SqlState;
 import winnow.row.WinnowException;
 
 /** Reads a GROUP BY clause, and spells its ROLLUP, CUBE and GROUPING SETS out as plain sets. */
@@ -82,7 +83,7 @@ final class GroupingParser {
   private static void limit(int sets) {
     if (sets > MAX_SETS) {
       throw new WinnowException(
-          Tokens.TOO_COMPLEX, "too many grouping sets present (maximum " + MAX_SETS + ")");
+          SqlState.TOO_COMPLEX, "too many grouping sets present (maximum " + MAX_SETS + ")");
     }
   }
 }

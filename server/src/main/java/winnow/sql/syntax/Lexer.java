@@ -105,7 +105,7 @@ public final class Lexer {
       number = number * 10 + sql[at] - '0';
     }
     if (number < 1 || number > MAX_PARAMETER) {
-      throw new WinnowException(new SqlState("42P02"), "there is no parameter " + text());
+      throw new WinnowException(SqlState.UNDEFINED_PARAMETER, "there is no parameter " + text());
     }
     return number;
   }

@@ -19,7 +19,7 @@ public record Query(
 
   public static WinnowException tooManyColumns() {
     return new WinnowException(
-        new SqlState("54011"), "target lists can have at most " + MAX_COLUMNS + " entries");
+        SqlState.TOO_MANY_COLUMNS, "target lists can have at most " + MAX_COLUMNS + " entries");
   }
 
   public static Query of(Body body) {

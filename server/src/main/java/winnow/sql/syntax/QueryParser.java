@@ -204,7 +204,7 @@ public final class QueryParser {
       in.expect("as");
       if (windows.put(name, terms.calls().window()) != null) {
         throw new WinnowException(
-            new SqlState("42P20"), "window \"" + name + "\" is already defined");
+            SqlState.BAD_WINDOW, "window \"" + name + "\" is already defined");
       }
     } while (in.accept(","));
     return windows;

@@ -275,7 +275,7 @@ final class TermParser {
   private static Term parameter(String digits) {
     int number = digits.length() > 9 ? 0 : Integer.parseInt(digits);
     if (number < 1 || number > MAX_PARAMETERS) {
-      throw new WinnowException(new SqlState("42P02"), "there is no parameter $" + digits);
+      throw new WinnowException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + digits);
     }
     return new Term.Parameter(number);
   }

@@ -14,7 +14,6 @@ public final class Tokens {
   public static final int MAX_DEPTH = 400;
 
   public static final int MAX_TOKENS = 500_000;
-  public static final SqlState TOO_COMPLEX = new SqlState("54001");
 
   private final TokenReader reader;
   private final List<Token> read = new ArrayList<>();
@@ -32,7 +31,8 @@ public final class Tokens {
   public Token peek(int ahead) {
     while (read.size() <= position + ahead) {
       if (read.size() > MAX_TOKENS) {
-        throw new WinnowException(TOO_COMPLEX, "query has more than " + MAX_TOKENS + " tokens");
+        throw new WinnowException(
+            SqlState.TOO_COMPLEX, "query has more than " + MAX_TOKENS + " tokens");
       }
       read.add(reader.next());
     }
@@ -135,7 +135,8 @@ public final class Tokens {
   }
 
   public static WinnowException tooDeep() {
-    return new WinnowException(TOO_COMPLEX, "query is nested more than " + MAX_DEPTH + " deep");
+    return new WinnowException(
+        SqlState.TOO_COMPLEX, "query is nested more than " + MAX_DEPTH + " deep");
   }
 
   public static WinnowException unsupported(String what) {
