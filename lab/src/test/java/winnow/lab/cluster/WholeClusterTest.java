@@ -290,9 +290,10 @@ class WholeClusterTest {
       await("acknowledgements", () -> acknowledged.size() > 20);
       cluster.killAll();
       crew.await(List.of(cutOff));
+    } finally {
+      cluster.up("768m", List.of());
     }
 
-    cluster.up("768m", List.of());
     copy(client, rows(0, 3000, 9));
 
     assertThat(client.rows("SELECT id, amount, _seq FROM t WHERE id LIKE 'key-%' ORDER BY _seq"))
