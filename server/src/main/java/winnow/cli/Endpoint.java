@@ -80,11 +80,6 @@ public final class Endpoint {
         : Map.of("sslmode", "require", "channelBinding", "require");
   }
 
-  /** An identifier that stands for exactly this name. */
-  public static String quote(String name) {
-    return '"' + name.replace("\"", "\"\"") + '"';
-  }
-
   private static String decode(@Nullable String part, String fallback) {
     return part == null ? fallback : URLDecoder.decode(part.replace("+", "%2B"), UTF_8);
   }

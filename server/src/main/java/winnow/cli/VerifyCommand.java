@@ -20,6 +20,7 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
+import winnow.value.Identifiers;
 
 /** {@code winnow verify}. It sees keys only as text, so it shares no logic with the key index. */
 @Command(
@@ -52,7 +53,7 @@ final class VerifyCommand implements Callable<Integer> {
       for (Subject table : subjects(statement)) {
         statement.execute("SET winnow.as_of = " + table.watermark);
         Audit audit = audit(connection, table);
-        long served = number(statement, "SELECT count(*) FROM " + Endpoint.quote(table.name));
+        long served = number(statement, "SELECT count(*) FROM " + Identifiers.quote(table.name));
         List<String> faults = new ArrayList<>(audit.examples());
         if (audit.rows() != table.rawRows) {
           faults.add("the ledger numbered %,d rows".formatted(table.rawRows));
@@ -104,7 +105,7 @@ final class VerifyCommand implements Callable<Integer> {
               .getCopyAPI()
               .copyOut(
                   "COPY (SELECT %s, _seq, _excluded FROM raw.%s) TO STDOUT"
-                      .formatted(table.keyColumns, Endpoint.quote(table.name)));
+                      .formatted(table.keyColumns, Identifiers.quote(table.name)));
       for (byte[] line = lines.readFromCopy(); line != null; line = lines.readFromCopy()) {
         sorter.add(line);
       }

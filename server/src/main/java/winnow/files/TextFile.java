@@ -13,8 +13,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
+import winnow.copy.Gunzip;
 import winnow.row.Table;
 
 /** The characters of a file, gzipped or not. Bytes that its encoding forbids are an error. */
@@ -39,7 +39,7 @@ final class TextFile {
       InputStream bytes = new BufferedInputStream(counted, BUFFER_BYTES);
       boolean gzipped = magic(bytes).startsWith("1f8b");
       if (gzipped) {
-        bytes = new BufferedInputStream(new GZIPInputStream(bytes, BUFFER_BYTES), BUFFER_BYTES);
+        bytes = new BufferedInputStream(new Gunzip(bytes, BUFFER_BYTES), BUFFER_BYTES);
       }
       String magic = magic(bytes);
       if (reading.format == null

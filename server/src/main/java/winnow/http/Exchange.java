@@ -17,9 +17,9 @@ import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Locale;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 import winnow.copy.ByteSource;
+import winnow.copy.Gunzip;
 import winnow.copy.SourceStream;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
@@ -86,7 +86,7 @@ final class Exchange implements AutoCloseable {
 
   private ByteSource unpacked() {
     try {
-      unpacker = new GZIPInputStream(new SourceStream(this::readBody), 8 << 10);
+      unpacker = new Gunzip(new SourceStream(this::readBody), 8 << 10);
     } catch (IOException damaged) {
       throw unreadable(damaged);
     }
