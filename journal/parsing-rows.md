@@ -20,7 +20,13 @@ loaded node's profile, reading CSV took about 0.27 s per million: a third to spl
 
 INSERT never builds a syntax tree, or a String of its text. One pass finds the statement's end, and a second reads each
 constant straight into its column. In the first profile INSERT cost 1.6 s per million rows, of which 0.3 s was the first pass
-finding every token; that pass now jumps from comma to comma. This is why the door has a lexer on bytes beside the planner's.
+finding every token; that pass now jumps from comma to comma. This is why the lexer works on bytes and makes no objects.
+
+The planner first had a second lexer, on Strings, and the two had already drifted: only one joined strings across a line
+break or took surrogate pairs. Queries now get their tokens from the one on bytes (the other is in commit bdfe1a2). On
+300,000 random texts of quotes, escapes, comments and signs, 11 came out differently, all for a stray `$` that the parser
+now refuses instead. Parsing a six-column INSERT, with the type names shared too, went from 317 to 332 ns a row (the best
+of 80 passes over 50,000 rows, the same in three alternating runs). That is about 1% of an INSERT's cost, and was accepted.
 
 ## Every way in and out
 
