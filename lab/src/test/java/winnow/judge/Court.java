@@ -156,6 +156,11 @@ final class Court {
   void verifyEveryCopyJudges(long table) {
     world.runFor(3000);
     settle();
+    verifyEveryCopyJudgesNow(table);
+  }
+
+  /** Checks that every range has all its copies, and that each answers a new round. */
+  void verifyEveryCopyJudgesNow(long table) {
     stream(table, 200, 20);
     world.runFor(2000);
     verify();

@@ -202,7 +202,7 @@ class JudgingTest {
     for (int node = 2; node <= 5; node++) {
       assertThat(copiesOn(court, node)).as("copies on node %d", node).isZero();
     }
-    court.verify();
+    court.verifyEveryCopyJudgesNow(table);
     court.world.member(5).disk().setFull(false);
     court.verifyEveryCopyJudges(table);
     assertThat(copiesOn(court, 5)).as("copies on the node that recovered").isPositive();
