@@ -24,6 +24,9 @@ final class Clients implements AutoCloseable {
   private static final int RECONNECT_MILLIS = 200;
   private static final long VISIT_NANOS = 5_000_000_000L;
 
+  /** An HTTP write that is answered sooner than this is readable. */
+  private static final long HTTP_WAIT_NANOS = 5_000_000_000L;
+
   /** One round of a client's work. Returns how many milliseconds to rest. */
   private interface Step {
     long take(Reader reader, SplittableRandom random) throws SQLException;
@@ -34,6 +37,7 @@ final class Clients implements AutoCloseable {
   private final String table;
   private final int stations;
   private final int restMillis;
+  private final boolean plainHttp;
   private final Writer writer;
   private final Crew crew = new Crew();
   private final List<CompletableFuture<?>> running = new ArrayList<>();
@@ -53,7 +57,8 @@ final class Clients implements AutoCloseable {
     this.table = table;
     stations = Math.min(MAX_STATIONS, endpoints.size());
     restMillis = Runtime.getRuntime().availableProcessors() < 8 ? 200 : 40;
-    writer = new Writer(history, table, endpoints.password().isEmpty());
+    plainHttp = endpoints.password().isEmpty();
+    writer = new Writer(history, table, plainHttp);
     double feeds = FEEDS_PER_STATION * Math.min(stations, liveNodes);
     int meanRows = (int) (rate / feeds * restMillis / 1000);
     for (int station = 0; station < stations; station++) {
@@ -82,16 +87,17 @@ final class Clients implements AutoCloseable {
     Write write = writer.next(random, meanRows);
     long sent = System.nanoTime();
     writer.send(reader.connection(), reader.node(), write);
-    if (write.form().stores() && write.form() != Write.Form.HTTP && random.nextInt(4) == 0) {
+    boolean readable = !write.form().isHttp() || System.nanoTime() - sent < HTTP_WAIT_NANOS;
+    if (write.form().stores() && readable && random.nextInt(4) == 0) {
       int key = write.keys()[random.nextInt(write.keys().length)];
-      reader.ask(new Query.LookUp(key), false, 0, -1, write.id());
+      reader.ask(new Query.LookUp(key), Reader.Way.SELECT, 0, -1, write.id());
       lastServed.accumulateAndGet(sent, Math::max);
     }
     return Math.max(0, random.nextInt(2 * restMillis) - (System.nanoTime() - sent) / 1_000_000);
   }
 
   private long read(Reader reader, SplittableRandom random) throws SQLException {
-    reader.askAny(random, writer.keys());
+    reader.askAny(random, writer.keys(), plainHttp);
     return random.nextInt(2 * restMillis);
   }
 

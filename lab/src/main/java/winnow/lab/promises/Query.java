@@ -3,8 +3,11 @@ package winnow.lab.promises;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /**
  * A read path, as SQL and as the answer that it must give. The SQL adds {@code watermark()} as a
@@ -126,6 +129,68 @@ sealed interface Query {
           rows.add(view.text(truth, row));
         }
       }
+      return rows;
+    }
+  }
+
+  /** The last rows, which each holder picks and the coordinator merges. */
+  record Newest(View view) implements Query {
+    private static final int ROWS = 20;
+
+    @Override
+    public String sql(String table) {
+      return view.select(table) + " ORDER BY _seq DESC LIMIT " + ROWS;
+    }
+
+    @Override
+    public List<String> expected(Truth truth, long watermark) {
+      List<String> rows = new ArrayList<>();
+      for (int row = truth.rowsBelow(watermark) - 1; row >= 0 && rows.size() < ROWS; row--) {
+        if (view.shows(truth.isExcluded(row))) {
+          rows.add(view.text(truth, row));
+        }
+      }
+      return rows;
+    }
+  }
+
+  /** Some raw rows joined to their keys' winners. Both sides must be read at one watermark. */
+  record WinnersOf(long from, long to) implements Query {
+    @Override
+    public String sql(String table) {
+      return "SELECT r._seq, w._seq, watermark() FROM raw.%s r JOIN %s w USING (venue, id) WHERE r._seq >= %d AND r._seq < %d"
+          .formatted(table, table, from, to);
+    }
+
+    @Override
+    public List<String> expected(Truth truth, long watermark) {
+      return IntStream.range(truth.rowsBelow(from), truth.rowsBelow(Math.min(to, watermark)))
+          .mapToObj(row -> truth.seq(row) + "|" + truth.seq(truth.winner(row)))
+          .toList();
+    }
+  }
+
+  /** The keys that occur twice or more in a range of sequence numbers, found among many groups. */
+  record RepeatedKeys(View view, long from, long to) implements Query {
+    @Override
+    public String sql(String table) {
+      return "SELECT venue, id, count(*), watermark() FROM %s WHERE _seq >= %d AND _seq < %d GROUP BY venue, id HAVING count(*) > 1"
+          .formatted(view.schema + table, from, to);
+    }
+
+    @Override
+    public List<String> expected(Truth truth, long watermark) {
+      Map<Integer, Integer> counts = new HashMap<>();
+      IntStream.range(truth.rowsBelow(from), truth.rowsBelow(Math.min(to, watermark)))
+          .filter(row -> view.shows(truth.isExcluded(row)))
+          .forEach(row -> counts.merge(truth.key(row), 1, Integer::sum));
+      List<String> rows = new ArrayList<>();
+      counts.forEach(
+          (key, count) -> {
+            if (count > 1) {
+              rows.add(Write.venue(key) + "|" + key / Write.VENUES + "|" + count);
+            }
+          });
       return rows;
     }
   }

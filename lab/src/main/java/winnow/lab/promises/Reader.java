@@ -2,12 +2,14 @@ package winnow.lab.promises;
 
 import java.io.IOException;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.postgresql.PGConnection;
 import winnow.lab.cluster.Sql;
@@ -20,33 +22,51 @@ record Reader(History history, String table, Connection connection, int node) {
   private static final int SCAN_ROWS = 1500;
   private static final int KEY_RANGE_IDS = 40;
   private static final int RECENT_KEYS = 3000;
+  private static final int JOIN_ROWS = 200;
+  private static final int GROUPED_ROWS = 10_000;
+  private static final int FETCH_ROWS = 400;
 
   /** Recorded as the watermark of an answer whose rows disagree about it. */
   static final long MIXED_WATERMARKS = -2;
 
+  /** How an answer is fetched. */
+  enum Way {
+    SELECT,
+    COPY,
+    /** A piece at a time, within a transaction. */
+    CURSOR,
+    /** As CSV, from the same node's HTTP port. */
+    HTTP
+  }
+
   long watermark() throws SQLException {
-    return ask(new Query.Watermark(), false, 0, -1, -1);
+    return ask(new Query.Watermark(), Way.SELECT, 0, -1, -1);
   }
 
   /** Reads by any path: live, within a transaction, or as of an earlier watermark. */
-  void askAny(RandomGenerator random, int keys) throws SQLException {
+  void askAny(RandomGenerator random, int keys, boolean plainHttp) throws SQLException {
     int mode = random.nextInt(5);
-    boolean copy = random.nextInt(8) == 0;
+    Way way =
+        switch (random.nextInt(8)) {
+          case 0 -> Way.COPY;
+          case 1, 2 -> mode == 0 ? Way.CURSOR : plainHttp ? Way.HTTP : Way.SELECT;
+          default -> Way.SELECT;
+        };
     if (mode == 0) {
       Sql.execute(connection, "BEGIN");
     }
     long now = watermark();
     if (mode == 0) {
       Query query = anyQuery(random, now, keys);
-      ask(query, copy, now, now, -1);
+      ask(query, way, now, now, -1);
       Sql.execute(connection, "COMMIT");
     } else if (mode == 1) {
       long then = Math.max(0, now - random.nextLong(1 + (random.nextBoolean() ? now : 5000)));
       Sql.execute(connection, "SET winnow.as_of = " + then);
-      ask(anyQuery(random, then, keys), copy, then, then, -1);
+      ask(anyQuery(random, then, keys), way, then, then, -1);
       Sql.execute(connection, "RESET winnow.as_of");
     } else {
-      ask(anyQuery(random, now, keys), copy, now, -1, -1);
+      ask(anyQuery(random, now, keys), way, now, -1, -1);
     }
   }
 
@@ -55,10 +75,13 @@ record Reader(History history, String table, Connection connection, int node) {
     boolean recent = random.nextBoolean();
     int key = recent ? Math.max(0, keys - random.nextInt(RECENT_KEYS)) : random.nextInt(keys + 1);
     long from = recent ? Math.max(0, watermark - SCAN_ROWS / 2) : random.nextLong(watermark + 1);
-    return switch (random.nextInt(6)) {
+    return switch (random.nextInt(9)) {
       case 0, 1 -> new Query.Totals(view, random.nextBoolean(), random.nextInt(3) == 0);
       case 2 -> new Query.Scan(view, from, from + SCAN_ROWS);
       case 3 -> new Query.KeyRange(key / Write.VENUES, key / Write.VENUES + KEY_RANGE_IDS);
+      case 4 -> new Query.Newest(view);
+      case 5 -> new Query.WinnersOf(from, from + JOIN_ROWS);
+      case 6 -> new Query.RepeatedKeys(view, from, from + GROUPED_ROWS);
       default -> new Query.LookUp(key);
     };
   }
@@ -68,11 +91,17 @@ record Reader(History history, String table, Connection connection, int node) {
    *
    * @param atLeast a watermark that this connection has seen, to stand in when there are no rows
    */
-  long ask(Query query, boolean copy, long atLeast, long pinned, int ownWrite) throws SQLException {
+  long ask(Query query, Way way, long atLeast, long pinned, int ownWrite) throws SQLException {
     long sent = System.nanoTime();
     List<String> rows;
     try {
-      rows = copy ? copyOut(query.sql(table)) : select(query);
+      rows =
+          switch (way) {
+            case SELECT -> select(query);
+            case COPY -> copyOut(query.sql(table));
+            case CURSOR -> fetch(query.sql(table));
+            case HTTP -> post(query.sql(table), pinned);
+          };
     } catch (SQLException failure) {
       history.reads.add(
           new Read(
@@ -124,6 +153,34 @@ record Reader(History history, String table, Connection connection, int node) {
     }
   }
 
+  private List<String> fetch(String sql) throws SQLException {
+    Sql.execute(connection, "DECLARE pieces CURSOR FOR " + sql);
+    List<String> rows = new ArrayList<>();
+    List<String> piece;
+    do {
+      piece = Sql.rows(connection, "FETCH " + FETCH_ROWS + " FROM pieces");
+      rows.addAll(piece);
+    } while (!piece.isEmpty());
+    return rows;
+  }
+
+  private List<String> post(String sql, long pinned) throws SQLException {
+    String path = pinned < 0 ? "/query" : "/query?winnow.as_of=" + pinned;
+    List<String> rows =
+        fromCsv(
+            Http.post(
+                connection,
+                path,
+                Map.of("Accept", "text/csv"),
+                sql.getBytes(StandardCharsets.UTF_8)));
+    rows.removeFirst();
+    return rows;
+  }
+
+  private static List<String> fromCsv(String csv) {
+    return new ArrayList<>(csv.replace(',', '|').lines().toList());
+  }
+
   private List<String> copyOut(String sql) throws SQLException {
     StringWriter text = new StringWriter();
     try {
@@ -134,6 +191,6 @@ record Reader(History history, String table, Connection connection, int node) {
     } catch (IOException failure) {
       throw new SQLException(failure.getMessage(), "08006", failure);
     }
-    return new ArrayList<>(text.toString().replace(',', '|').lines().toList());
+    return fromCsv(text.toString());
   }
 }

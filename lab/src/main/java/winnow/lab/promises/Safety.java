@@ -13,6 +13,9 @@ import winnow.lab.promises.History.Read;
 
 /** Checks a history against the promises that hold at all times, whatever has failed. */
 final class Safety {
+  /** The error which promises that nothing was stored. */
+  private static final String REFUSED = "57P03";
+
   private final History history;
   private final Truth truth;
   private final Findings findings;
@@ -63,7 +66,9 @@ final class Safety {
   private void checkCopies() {
     int[] sent = new int[copies.length];
     int[] acknowledged = new int[copies.length];
+    int[] refused = new int[copies.length];
     for (Attempt attempt : history.attempts) {
+      refused[attempt.write()] += attempt.error().startsWith(REFUSED) ? 1 : 0;
       sent[attempt.write()]++;
       acknowledged[attempt.write()] += attempt.succeeded() ? 1 : 0;
     }
@@ -85,6 +90,10 @@ final class Safety {
         findings.broke(Promise.NO_INVENTED_ROWS, story);
       } else if (least < most && write.form() != Write.Form.BULK) {
         findings.broke(Promise.STATEMENTS_ARE_ATOMIC, story);
+      } else if (most > sent[id] - refused[id]) {
+        findings.broke(
+            Promise.REFUSED_WRITES_STORE_NOTHING,
+            story + ", though " + refused[id] + " attempts got " + REFUSED);
       }
     }
   }

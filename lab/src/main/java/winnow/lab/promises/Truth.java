@@ -91,7 +91,7 @@ final class Truth {
     return (int) origins[row];
   }
 
-  private int key(int row) {
+  int key(int row) {
     return write(row).keys()[line(row)];
   }
 

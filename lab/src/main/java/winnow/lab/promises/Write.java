@@ -20,19 +20,28 @@ record Write(int id, Form form, int[] keys) {
   /** How the rows are sent. */
   enum Form {
     COPY,
+    BINARY_COPY,
     INSERT,
     /** Two INSERTs and COMMIT. */
     TRANSACTION,
     /** A prepared INSERT for each row, and COMMIT. */
     BATCH,
+    /** A prepared INSERT for each row with no BEGIN, which only the pipeline's end acknowledges. */
+    PIPELINE,
     /** CSV posted to the same node's HTTP port. */
     HTTP,
+    /** The same with gzipped JSON Lines. */
+    HTTP_JSON,
     /** A COPY too large to become readable all at once. */
     BULK,
     /** Must store nothing. */
     ROLLBACK,
     /** A COPY that ends in a bad row, and must store nothing. */
     MALFORMED;
+
+    boolean isHttp() {
+      return this == HTTP || this == HTTP_JSON;
+    }
 
     boolean stores() {
       return this != ROLLBACK && this != MALFORMED;
@@ -61,6 +70,10 @@ record Write(int id, Form form, int[] keys) {
   /** One row in 50 has a day years old. */
   boolean isOld(int line) {
     return (bits(line) >>> 40) % 50 == 0;
+  }
+
+  String[] values(int line) {
+    return row(line).split("\\|");
   }
 
   /** The row as a query returns it. One in 50 has no day. */

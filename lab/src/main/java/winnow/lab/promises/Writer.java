@@ -1,25 +1,20 @@
 package winnow.lab.promises;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.HttpURLConnection;
-import java.net.Proxy;
-import java.net.URI;
-import java.net.URL;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Types;
-import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import org.postgresql.PGConnection;
 import winnow.lab.cluster.Sql;
 import winnow.lab.promises.History.Attempt;
 import winnow.lab.promises.Write.Form;
@@ -35,8 +30,9 @@ final class Writer {
 
   private static final int BULK_ROWS = 500_000;
   private static final long BULK_EVERY_NANOS = 100_000_000_000L;
-  private static final int HTTP_OK = 200;
-  private static final Pattern ERROR_CODE = Pattern.compile("\"code\":\"(\\w+)\"");
+
+  /** The driver cuts a much longer batch into several pipelines. */
+  private static final int MAX_PIPELINE_ROWS = 200;
 
   private final History history;
   private final boolean plainHttp;
@@ -71,10 +67,20 @@ final class Writer {
           case 5, 6, 7, 8, 9, 10 -> Form.INSERT;
           case 11, 12 -> Form.BATCH;
           case 13, 14 -> plainHttp ? Form.HTTP : Form.COPY;
+          case 15, 16 -> plainHttp ? Form.HTTP_JSON : Form.COPY;
+          case 17, 18 -> Form.PIPELINE;
+          case 19, 20, 21, 22, 23, 24 -> Form.BINARY_COPY;
           default -> Form.COPY;
         };
     int rows = 1 + (int) (random.nextExponential() * meanRows);
-    rows = Math.min(rows, form == Form.COPY ? MAX_ROWS : MAX_INSERT_ROWS);
+    rows =
+        Math.min(
+            rows,
+            switch (form) {
+              case COPY, BINARY_COPY -> MAX_ROWS;
+              case PIPELINE -> MAX_PIPELINE_ROWS;
+              default -> MAX_INSERT_ROWS;
+            });
     long due = nextBulkNanos.get();
     if (System.nanoTime() > due && nextBulkNanos.compareAndSet(due, due + BULK_EVERY_NANOS)) {
       form = Form.BULK;
@@ -118,10 +124,27 @@ final class Writer {
   private void execute(Connection connection, Write write) throws SQLException {
     int rows = write.keys().length;
     switch (write.form()) {
-      case COPY, BULK -> Sql.copy(connection, table, csv(write));
-      case BATCH -> batch(connection, write);
-      case HTTP -> post(Sql.rows(connection, "SELECT http FROM sys.nodes WHERE self"), write);
-      case MALFORMED -> Sql.copy(connection, table, csv(write) + "V0,1,1,1,,much\n");
+      case COPY, BULK -> Sql.copy(connection, table, Formats.csv(write));
+      case BINARY_COPY -> copyBinary(connection, write);
+      case PIPELINE -> batch(connection, write);
+      case BATCH -> {
+        Sql.execute(connection, "BEGIN");
+        batch(connection, write);
+        Sql.execute(connection, "COMMIT");
+      }
+      case HTTP ->
+          Http.post(
+              connection,
+              "/tables/" + table + "/rows?header=false",
+              Map.of("Content-Type", "text/csv"),
+              Formats.csv(write).getBytes(StandardCharsets.UTF_8));
+      case HTTP_JSON ->
+          Http.post(
+              connection,
+              "/tables/" + table + "/rows",
+              Map.of("Content-Type", "application/x-ndjson", "Content-Encoding", "gzip"),
+              Formats.gzippedJsonLines(write));
+      case MALFORMED -> Sql.copy(connection, table, Formats.csv(write) + "V0,1,1,1,,much\n");
       case INSERT -> insert(connection, write, 0, rows);
       case TRANSACTION, ROLLBACK -> {
         Sql.execute(connection, "BEGIN");
@@ -133,11 +156,10 @@ final class Writer {
   }
 
   private void batch(Connection connection, Write write) throws SQLException {
-    Sql.execute(connection, "BEGIN");
     try (PreparedStatement insert =
         connection.prepareStatement("INSERT INTO " + table + " VALUES (?, ?, ?, ?, ?, ?)")) {
       for (int line = 0; line < write.keys().length; line++) {
-        String[] values = write.row(line).split("\\|");
+        String[] values = write.values(line);
         for (int i = 0; i < values.length; i++) {
           insert.setObject(i + 1, values[i].isEmpty() ? null : values[i], Types.OTHER);
         }
@@ -145,45 +167,19 @@ final class Writer {
       }
       insert.executeBatch();
     }
-    Sql.execute(connection, "COMMIT");
   }
 
-  private void post(List<String> address, Write write) throws SQLException {
-    if (address.isEmpty()) {
-      throw new SQLException("this node is no longer a member", "08001");
-    }
+  private void copyBinary(Connection connection, Write write) throws SQLException {
     try {
-      URL url =
-          URI.create("http://" + address.getFirst() + "/tables/" + table + "/rows?header=false")
-              .toURL();
-      HttpURLConnection request = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
-      byte[] body = csv(write).getBytes(StandardCharsets.UTF_8);
-      request.setRequestProperty("Content-Type", "text/csv");
-      request.setConnectTimeout(Clients.TIMEOUT_SECONDS * 1000);
-      request.setReadTimeout(Clients.TIMEOUT_SECONDS * 1000);
-      request.setDoOutput(true);
-      // Streaming also stops the JDK from silently posting a second time.
-      request.setFixedLengthStreamingMode(body.length);
-      request.getOutputStream().write(body);
-      boolean stored = request.getResponseCode() == HTTP_OK;
-      try (InputStream answer = stored ? request.getInputStream() : request.getErrorStream()) {
-        String text = new String(answer.readAllBytes(), StandardCharsets.UTF_8);
-        Matcher code = ERROR_CODE.matcher(text);
-        if (!stored) {
-          throw new SQLException(text, code.find() ? code.group(1) : "none");
-        }
-      }
+      connection
+          .unwrap(PGConnection.class)
+          .getCopyAPI()
+          .copyIn(
+              "COPY " + table + " FROM STDIN (FORMAT binary)",
+              new ByteArrayInputStream(Formats.binary(write)));
     } catch (IOException failure) {
-      throw new SQLException("HTTP failed", "08006", failure);
+      throw new SQLException(failure.getMessage(), "08006", failure);
     }
-  }
-
-  private static String csv(Write write) {
-    StringBuilder csv = new StringBuilder();
-    for (int line = 0; line < write.keys().length; line++) {
-      csv.append(write.row(line).replace('|', ',')).append('\n');
-    }
-    return csv.toString();
   }
 
   private void insert(Connection connection, Write write, int from, int to) throws SQLException {

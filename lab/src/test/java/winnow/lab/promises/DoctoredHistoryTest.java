@@ -123,6 +123,12 @@ class DoctoredHistoryTest {
   }
 
   @Test
+  void aRowStoredThoughItsErrorDeniedItIsCaught() {
+    store(write(Form.COPY, 6, "57P03 no majority", 3), 0, false);
+    assertThat(broken()).containsExactly(Promise.REFUSED_WRITES_STORE_NOTHING);
+  }
+
+  @Test
   void halfAStatementIsCaught() {
     store(write(Form.COPY, 6, TIMED_OUT, 3, 4), 0, false);
     assertThat(broken()).containsExactly(Promise.STATEMENTS_ARE_ATOMIC);
