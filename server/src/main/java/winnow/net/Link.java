@@ -5,7 +5,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.ssl.SslHandler;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,10 +30,6 @@ import winnow.wire.Codec;
  */
 final class Link extends SimpleChannelInboundHandler<ByteBuf> {
   static final long TICK_MILLIS = 250;
-
-  /** How long a new connection may take for its handshake. Redialing would only add handshakes. */
-  static final int GREETING_TICKS = 80;
-
   private static final int PING_AT_TICK = 2;
   private static final int SUSPECT_AT_TICK = 4;
   private static final int CLOSE_AT_TICK = 16;
@@ -120,7 +115,7 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
         ping();
       } else if (silentTicks == SUSPECT_AT_TICK) {
         watcher.silent();
-      } else if (silentTicks >= (greeting() ? GREETING_TICKS : CLOSE_AT_TICK)) {
+      } else if (silentTicks >= CLOSE_AT_TICK) {
         channel.close();
       }
     } else if (++idleTicks >= IDLE_TICKS) {
@@ -158,11 +153,6 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     LOG.info("The link to {} broke: {}", address, cause.toString());
     context.close();
-  }
-
-  private boolean greeting() {
-    SslHandler encryption = channel.pipeline().get(SslHandler.class);
-    return connected && encryption != null && !encryption.handshakeFuture().isDone();
   }
 
   private boolean write(ByteBuf frame) {

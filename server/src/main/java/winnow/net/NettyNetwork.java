@@ -20,7 +20,6 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.Map;
@@ -29,7 +28,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -55,11 +53,6 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private final Map<Route, Link> links = new ConcurrentHashMap<>();
   private final Set<Integer> suspects = ConcurrentHashMap.newKeySet();
   private final AtomicLong calls = new AtomicLong();
-
-  /** Apart from the links' threads, so that a wave of new links does not silence the old ones. */
-  private final Executor handshakes =
-      Executors.newSingleThreadExecutor(new DefaultThreadFactory("link-tls", true));
-
   private final EventLoopGroup threads;
   private final Bootstrap dialer;
   private final Counter framesOut;
@@ -258,9 +251,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
             .config()
             .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(256, 4096, 1 << 19));
         if (tls != null) {
-          SslHandler encryption = tls.newHandler(channel.alloc(), handshakes);
-          encryption.setHandshakeTimeoutMillis(Link.GREETING_TICKS * Link.TICK_MILLIS);
-          channel.pipeline().addLast(encryption);
+          channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
         channel
             .pipeline()
