@@ -22,8 +22,9 @@ final class Feed {
    * Sent on every beat, to go on getting entries.
    *
    * @param rewind whether entries after {@code applied} went missing
-   * @param alive the sender and those of its children that were heard since its last beat, so far
-   *     as they hear the leader
+   * @param alive the sender and those below it that were heard of since its last beat, so far as
+   *     they hear the leader. Only a parent that brings pulses is told of others, so that word of a
+   *     dead node cannot go round a cycle.
    */
   record Follow(long applied, boolean rewind, int[] alive) implements Message {}
 
@@ -117,11 +118,8 @@ final class Feed {
     }
     dropSilentChildren();
     boolean fed = upstream.isFed(host.nowMillis());
-    if (fed) {
-      alive.add(self);
-    }
-    Follow follow =
-        new Follow(history.index(), false, alive.stream().mapToInt(Integer::intValue).toArray());
+    alive.add(self);
+    int[] below = alive.stream().mapToInt(Integer::intValue).toArray();
     alive.clear();
     rewound = false;
     int preferred = preferredParent();
@@ -131,9 +129,9 @@ final class Feed {
             && preferred != upstream.pulse().leader()
             && host.nowMillis() - relayHeardAtMillis <= Upstream.FRESH_MILLIS;
     int other = fed ? upstream.parent() : patient ? Network.NOBODY : anyOther();
-    send(preferred, follow);
-    if (other != preferred) {
-      send(other, follow);
+    send(other, new Follow(history.index(), false, fed ? below : new int[0]));
+    if (preferred != other) {
+      send(preferred, new Follow(history.index(), false, fed ? new int[] {self} : new int[0]));
     }
   }
 
@@ -171,7 +169,7 @@ final class Feed {
     }
     for (int node : follow.alive()) {
       onAlive.accept(node);
-      if (node == from && upstream.parent() != self) {
+      if (upstream.parent() != self) {
         alive.add(node);
       }
     }

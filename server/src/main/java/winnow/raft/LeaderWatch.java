@@ -21,6 +21,7 @@ final class LeaderWatch {
   private final long silenceMillis;
   private int leader = Network.NOBODY;
   private long heardAtMillis;
+  private boolean hopeless;
 
   LeaderWatch(Host host, Loop loop, RatisServer server, Supplier<Testimony> own) {
     this.host = host;
@@ -34,6 +35,7 @@ final class LeaderWatch {
 
   void heard(int from) {
     leader = from;
+    hopeless = false;
     heardAtMillis = host.nowMillis();
   }
 
@@ -44,6 +46,10 @@ final class LeaderWatch {
   boolean isLeaderless() {
     long limit = host.network().suspects(leader) ? BROKEN_MILLIS : silenceMillis;
     return silentMillis() > limit && !server.leads();
+  }
+
+  boolean isHopeless() {
+    return hopeless;
   }
 
   private void check() {
@@ -69,9 +75,13 @@ final class LeaderWatch {
   }
 
   private void decide(Succession succession) {
-    if (server.trouble() == null && succession.falls(own.get())) {
-      server.stand();
-      heard(server.self());
+    if (server.trouble() == null) {
+      Testimony now = own.get();
+      hopeless = now.leaderless() && succession.isHopeless(now);
+      if (succession.falls(now)) {
+        server.stand();
+        heard(server.self());
+      }
     }
     loop.after(silentMillis() < 4 * silenceMillis ? 0 : ASK_MILLIS, this::check);
   }

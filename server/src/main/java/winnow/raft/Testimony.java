@@ -7,7 +7,8 @@ import winnow.host.Request;
  *
  * @param committed an index that it knows to have been committed
  * @param leaderless whether it runs Ratis and hears no leader
+ * @param hopeless whether, since it lost the leader, it last found no majority that could elect it
  */
-record Testimony(Standing standing, long committed, boolean leaderless) {
+record Testimony(Standing standing, long committed, boolean leaderless, boolean hopeless) {
   record Ask() implements Request<Testimony> {}
 }

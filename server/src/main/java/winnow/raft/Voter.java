@@ -148,7 +148,11 @@ final class Voter {
       standing = salvage();
     }
     long known = roster.index();
-    return new Testimony(standing(), known, watch != null && watch.isLeaderless());
+    return new Testimony(
+        standing(),
+        known,
+        watch != null && watch.isLeaderless(),
+        watch != null && watch.isHopeless());
   }
 
   private Standing standing() {

@@ -16,6 +16,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.ledger.Cluster;
@@ -135,6 +137,31 @@ class RaftLedgerTest {
   }
 
   @Test
+  void theOnlyVoterThatALeaderStillReachesSucceedsItBeforeAChangeIsRefused() {
+    try (TestCluster cluster = new TestCluster(folder, 5)) {
+      TestNode leader = cluster.leader();
+      write(leader, 1);
+      int old = leader.id();
+      List<TestNode> others = cluster.others(leader);
+      int bridge = others.getFirst().id();
+      int absent = others.getLast().id();
+      cluster.cut(
+          (from, to) ->
+              from == absent
+                  || to == absent
+                  || (from == old && to != bridge)
+                  || (to == old && from != bridge));
+      // Now the bridge has the only log that can win, and the old leader's is as recent.
+      leader.ledger().propose(new MemberCommand.SetWritable(old, true));
+
+      WinnowException.await(
+          others.get(1).ledger().propose(new MemberCommand.SetWritable(bridge, true)));
+
+      assertThat(cluster.leader().id()).isEqualTo(bridge);
+    }
+  }
+
+  @Test
   void aNodeThatCannotReachTheLeaderIsServedThroughAnother() {
     try (TestCluster cluster = new TestCluster(folder, 3)) {
       TestNode leader = cluster.leader();
@@ -143,6 +170,31 @@ class RaftLedgerTest {
       cluster.cut((from, to) -> ends.contains(from) && ends.contains(to));
 
       assertThat(write(far, 3)).isEqualTo(version(leader));
+    }
+  }
+
+  @Test
+  void aNodeThreeHopsFromTheLeaderIsUpUntilItFallsSilent() {
+    try (TestCluster cluster = new TestCluster(folder, 4, 0, Map.of())) {
+      TestNode leader = cluster.leader();
+      List<Integer> chain =
+          Stream.concat(Stream.of(leader), cluster.others(leader).stream())
+              .map(TestNode::id)
+              .toList();
+      int last = chain.getLast();
+      BiPredicate<Integer, Integer> apart =
+          (from, to) -> Math.abs(chain.indexOf(from) - chain.indexOf(to)) > 1;
+      BiPredicate<Integer, Integer> lastGone = apart.or((from, to) -> from == last || to == last);
+      cluster.cut(lastGone);
+      awaitState(leader, state -> !state.cluster().isUp(last));
+
+      cluster.cut(apart);
+      awaitState(leader, state -> chain.stream().allMatch(state.cluster()::isUp));
+
+      cluster.cut(lastGone);
+      assertThat(
+              awaitState(leader, state -> !state.cluster().isUp(last)).cluster().isUp(leader.id()))
+          .isTrue();
     }
   }
 

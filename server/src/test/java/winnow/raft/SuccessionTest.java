@@ -9,7 +9,14 @@ class SuccessionTest {
   private static Testimony at(long index, boolean leaderless) {
     Voters voters = Voters.of(List.of(1, 2, 3));
     return new Testimony(
-        new Standing(4, new LogEnd(4, index), voters, Standing.Trust.CURRENT), 0, leaderless);
+        new Standing(4, new LogEnd(4, index), voters, Standing.Trust.CURRENT),
+        0,
+        leaderless,
+        false);
+  }
+
+  private static Testimony hopelessAt(long index) {
+    return new Testimony(at(index, true).standing(), 0, true, true);
   }
 
   private static boolean stands(int self, Testimony own, int other, Testimony answer) {
@@ -24,6 +31,18 @@ class SuccessionTest {
     assertThat(stands(2, at(10, true), 3, at(11, true))).isFalse();
     assertThat(stands(2, at(10, true), 3, at(10, true))).isTrue();
     assertThat(stands(3, at(10, true), 2, at(10, true))).isFalse();
+  }
+
+  @Test
+  void nobodyWaitsForAMoreRecentLogThatCannotWin() {
+    Succession succession = new Succession(2);
+    succession.add(1, hopelessAt(12));
+    assertThat(succession.isHopeless(at(11, true))).isTrue();
+    assertThat(succession.falls(at(11, true))).isFalse();
+
+    succession.add(3, at(10, true));
+    assertThat(succession.isHopeless(at(11, true))).isFalse();
+    assertThat(succession.falls(hopelessAt(11))).isTrue();
   }
 
   @Test
