@@ -30,8 +30,14 @@ public final class Advice {
 
   /** Starts reading the page that has this position. It does nothing for a simulated file. */
   public static void prefetch(MemorySegment mapping, long position) {
+    prefetch(mapping, position, 1);
+  }
+
+  /** Starts reading about this many bytes, or up to the end. */
+  public static void prefetch(MemorySegment mapping, long position, long bytes) {
     if (mapping.isMapped()) {
-      advise((mapping.address() + position) & -PAGE_BYTES, 1, MADV_WILLNEED);
+      long wanted = Math.min(bytes, mapping.byteSize() - position);
+      advise((mapping.address() + position) & -PAGE_BYTES, wanted, MADV_WILLNEED);
     }
   }
 

@@ -3,14 +3,23 @@ package winnow.segment;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
+import winnow.host.Advice;
 import winnow.row.Checksum;
 
 /**
  * Reads the chunks of a mapped file. Each is copied out and then checked, every time, so bytes that
  * go bad after an earlier read, or during this one, are never used.
+ *
+ * <p>The kernel's read-ahead is off for the mapping: it takes megabytes of other columns around each
+ * miss, and thrashes a cache that is smaller than the table. This class reads ahead instead.
  */
 final class ChunkReader {
   private static final int SCRATCH_BYTES = 96 << 10;
+  private static final int READ_AHEAD_BYTES = 128 << 10;
+
+  /** A copy that takes longer probably waited for the disk. A wrong guess costs a system call. */
+  private static final long MISS_NANOS = 50_000;
+
   private static final ThreadLocal<byte[]> SCRATCH =
       ThreadLocal.withInitial(() -> new byte[SCRATCH_BYTES]);
 
@@ -50,8 +59,15 @@ final class ChunkReader {
 
   private void copy(long position, int length, byte[] into) {
     requireInside(position, length);
+    if (length > READ_AHEAD_BYTES / 4) {
+      Advice.prefetch(file, position, length);
+    }
     try {
+      long began = System.nanoTime();
       MemorySegment.copy(file, ValueLayout.JAVA_BYTE, position, into, 0, length);
+      if (System.nanoTime() - began > MISS_NANOS) {
+        Advice.prefetch(file, position + length, READ_AHEAD_BYTES);
+      }
     } catch (InternalError fault) {
       // How the JVM reports a mapped page that the disk cannot supply.
       throw SegmentFormat.damaged("the bytes at " + position + " cannot be read: " + fault);

@@ -23,7 +23,7 @@ public final class Segment implements Rows, AutoCloseable {
 
   private Segment(DiskFile file) {
     this.file = file;
-    in = new ChunkReader(file.map());
+    in = new ChunkReader(file.mapForProbes());
     footer = SegmentFormat.readFooter(in);
     seqs = SegmentFormat.readNumbers(in.borrowBuffer(footer.numbers()));
     losers = SegmentFormat.readFrozen(in.borrowBuffer(footer.frozen()));
