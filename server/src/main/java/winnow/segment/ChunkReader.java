@@ -10,8 +10,8 @@ import winnow.row.Checksum;
  * Reads the chunks of a mapped file. Each is copied out and then checked, every time, so bytes that
  * go bad after an earlier read, or during this one, are never used.
  *
- * <p>The kernel's read-ahead is off for the mapping: it takes megabytes of other columns around each
- * miss, and thrashes a cache that is smaller than the table. This class reads ahead instead.
+ * <p>The kernel's read-ahead is off for the mapping: it takes megabytes of other columns around
+ * each miss, and thrashes a cache that is smaller than the table. This class reads ahead instead.
  */
 final class ChunkReader {
   private static final int SCRATCH_BYTES = 96 << 10;
