@@ -9,7 +9,7 @@ import winnow.lab.larchmere.Shape;
 import winnow.lab.larchmere.Workload;
 
 /**
- * Makes a run's tables. The table {@code bench_run} records the run's shape. It marks the other
+ * Makes a run's tables. The table {@code bench_shape} records the run's shape. It marks the other
  * tables as the benchmark's own, and since a key's first row wins, load machines agree through it.
  */
 final class Tables {
@@ -19,7 +19,7 @@ final class Tables {
 
   /** The shape of the run that the cluster holds, if any. */
   static Optional<Shape> loaded(Client client) throws SQLException {
-    return rowsIfExists(client, "SELECT setting FROM bench_run WHERE name = 'shape'")
+    return rowsIfExists(client, "SELECT setting FROM bench_shape WHERE name = 'shape'")
         .flatMap(rows -> rows.stream().findFirst())
         .map(Shape::fromText);
   }
@@ -50,14 +50,14 @@ final class Tables {
         client.execute("DROP TABLE IF EXISTS " + Workload.tableName(table));
       }
       client.execute("DROP TABLE IF EXISTS " + Disturbance.GIANT_TABLE);
-      client.execute("DROP TABLE IF EXISTS bench_run");
+      client.execute("DROP TABLE IF EXISTS bench_shape");
     }
-    client.execute("CREATE TABLE IF NOT EXISTS bench_run (name text PRIMARY KEY, setting text)");
+    client.execute("CREATE TABLE IF NOT EXISTS bench_shape (name text PRIMARY KEY, setting text)");
     if (count(client, "name = 'part " + part + "'") > 0) {
       throw new IllegalArgumentException(
-          "drop the tables trades and bench_run of the last run first");
+          "drop the tables trades and bench_shape of the last run first");
     }
-    client.execute("INSERT INTO bench_run VALUES ('shape', '" + wanted.toText() + "')");
+    client.execute("INSERT INTO bench_shape VALUES ('shape', '" + wanted.toText() + "')");
     Workload workload = new Workload(loaded(client).orElseThrow());
     for (int table = 0; table < workload.shape().tables(); table++) {
       client.execute(workload.createTable(Workload.tableName(table)));
@@ -67,13 +67,13 @@ final class Tables {
 
   /** Returns when every part has called this. */
   static void awaitParts(Client client, int parts, int part) throws SQLException {
-    client.execute("INSERT INTO bench_run VALUES ('part " + part + "', 'ready')");
+    client.execute("INSERT INTO bench_shape VALUES ('part " + part + "', 'ready')");
     while (count(client, "setting = 'ready'") < parts) {
       Pause.millis(100);
     }
   }
 
   private static long count(Client client, String condition) throws SQLException {
-    return client.number("SELECT count(*) FROM bench_run WHERE " + condition);
+    return client.number("SELECT count(*) FROM bench_shape WHERE " + condition);
   }
 }
