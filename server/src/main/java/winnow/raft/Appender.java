@@ -85,6 +85,8 @@ final class Appender extends LogAppenderBase {
         answering = false;
         if (isNewcomer()) {
           askAfterFollower();
+          // A busy Ratis checks on newcomers only when told this, and would never give one up.
+          getLeaderState().onFollowerSuccessAppendEntries(getFollower());
         }
         Thread.sleep(RETRY_MILLIS);
       }
