@@ -22,7 +22,8 @@ not the row's exact number. Clients use that number only to wait for their own r
 The check treats an acknowledgement as a bound only when it equals a segment's end. A second model, which had not written the
 change, judged it as strict about the promises.
 
-**Runs.** Seeds 10,000 to 109,999 passed at commit fa66891, in about 25 minutes of spare time on 32 cores.
+**Runs.** Seeds 10,000 to 109,999 passed at commit fa66891, in about 25 minutes of spare time on 32 cores. Seeds 200,000 to
+204,999 passed at 501dc6c, after the last change to the code that it runs.
 
 **What it cannot see.** Work takes no time in it, so it missed both cases of overload: the stall of a cold cluster
 (`scale.md`), and a backlog of cold resends (`checked-assumptions.md`), which needed a disk that takes time.
@@ -36,3 +37,6 @@ one disk emptied.
 | Commit | Rows checked | Result | Longest stall |
 |---|---|---|---|
 | 643b371 | 3,062,191 | No promise broken; all verdicts agree | 19.6 s |
+
+This was not repeated on later commits, since no machines could be had. They were checked on one machine, with power loss
+imitated by cutting files back (`promise-check.md`).
