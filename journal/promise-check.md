@@ -88,3 +88,66 @@ No run of unpatched code lost a row or gave a wrong answer. All findings were ab
 
 With 4 of 9 nodes killed, paused, split off or muted, the leader among them, it stood for 0.69 to
 0.93 s. After a power loss of all 9 on 6 busy cores, service was back 18 s after they were started.
+
+## The check of the release
+
+The documented promises were listed afresh and compared with the check. It gained binary COPY, pipelines without
+BEGIN, JSON uploads, HTTP queries, cursors, joins, top-N and large groupings, and two rules: `57P03` stores nothing,
+and an answered HTTP write is readable. What is still uncovered is listed in `docs/promises.md`.
+
+No judged run lost or invented a row, or gave a wrong answer. Six broke `THE_CLUSTER_RECOVERS`, which ends a run's
+faults. Runs shared one busy machine, at 10,000 nominal rows/s unless stated. "Stall" is the longest in the table of faults
+while a majority was left; brackets give the longest of all.
+
+| Run | Commit | Nodes, cores | Faults | Rows | Result | Stall, s |
+|---|---|---|---|---|---|---|
+| 1 | d1f0686 | 5, 7 | 43 random, 50,000 rows/s; ended at 19 of 30 minutes | 35.2 M | **Broken** (A) | 5.1 (20.9) |
+| 2 | d1f0686 | 5, 7 | 33 wipes of two nodes, 150,000 rows/s, full fingerprints | 42.8 M | Passed | 0.35 (0.55) |
+| 3 | bd78911 | 3, 8 | kill, isolate, no majority, pause; 20,000 rows/s | 1.3 M | Passed | 0.56 (8.8) |
+| 4 | bd78911 | 5, 9 | all 25, 20,000 rows/s | 5.6 M | Passed | 1.3 (12.6) |
+| 5 | bd78911 | 5, 9 | 4 kills, clock jumps and slow disks, 60,000 rows/s | 1.2 M | Passed | 0.19 (0.26) |
+| 6 | bd78911 | 5, 9 | 10 kills and clock jumps, 150,000 rows/s | 6.6 M | Passed | 0.11 (0.40) |
+| 7 | fec5280 | 3, 2 | the short form | 0.6 M | Passed | 1.2 (12.2) |
+| 8 | fec5280 | 3, 2 | the first 17 of 25 | 5.1 M | **Broken** (B) | 1.6 (7.5) |
+| 9 | fec5280 | 5, 4 | the first 10, seed 344084918 | 2.7 M | **Broken** (C) | 1.7 |
+| 10 | fec5280 | 7, 4 | the first 10, seed 741144088 | 3.5 M | **Broken** (C) | 2.2 |
+| 11 | fec5280 | 9, 5 | all 25 | 8.3 M | Passed | 1.9 (26.6) |
+| 12 | 129e666 | 5, 4 | 4 wipes aimed at a repair | 1.0 M | Passed | 0.36 (0.73) |
+| 13 | 129e666 | 5, 4 | all 25 | 5.1 M | Passed | 1.8 (15.6) |
+| 14 | 129e666 | 7, 4 | wipe, restore | 2.4 M | **Broken** (D) | 0.29 (1.6) |
+| 15 | cafe21f | 5, 4 | run 9's seed: the first 11; the wipe healed in 1.9 s | 3.9 M | **Broken** (D) | 2.4 (2.5) |
+| 16 | cafe21f | 7, 4 | run 10's seed: 20 applied | | Stopped unfinished; the wipe and 18 others healed, rows not judged | |
+| 17 | cafe21f and the fix of D | 3, 2 | restore, and the last 8, aimed at a repair | | Stopped after the last fault was lifted; 8 healed, rows not judged | |
+
+**A. Key shards took over two minutes to rebuild. Open.** At 35 million rows the last learner caught up 129 s after the
+fault was lifted, and healing had slowed all along: 24, 55, 71, 122 s. Raw rows had their copies. The run had drawn
+18-bit fingerprints, with which each insert meets more false matches as the shard grows. Run 2 had the same seed and
+full fingerprints, and healed in at most 13.4 s up to 43 million rows. So the test setting is the likely cause, but run 2
+also had other faults and another rate. No run has lasted 30 minutes.
+
+**B. Repair of many tiny segments on 2 cores. Open.** A wiped node steadily gained 8 segments a second, and still lacked
+181 of 1,215 at the limit. Three nodes and the clients shared the cores with the slow query below.
+
+**C. A new voter that died held up every change of voters. Fixed in 129e666.** This is the 135 s finding above, which
+was still there. Ratis looks at a newcomer's timeout only when one of its appends succeeds, or after an idle second. Under
+load neither happens, so 5 nodes ran on 3 voters until the feeds stopped. Now a failed append prompts the look too. In run 12
+all four wipes hit that window, and each change was given up within 6 s.
+
+**D. The check's own mistake. Fixed.** A restore aimed at a repair copied the folder, wiped the node, and put the copy
+back. That is a retired member's folder, which is not promised to work, and the member that replaced it was gone for good. The
+copy is now taken after the wipe. One oddity remains: `docs/ledger.md` says that such a node exits, but while it is
+still a voter and nobody can replace it, it stays and serves. Its answers were right.
+
+### Against the targets
+
+With one node killed or paused, the watermark stood for at most 0.29 s for a follower and 1.39 s for the leader, and
+no read failed elsewhere. Partial partitions stalled it for up to 2.4 s. Under other faults, reads on spared nodes did fail, at most
+33 in one fault. Two causes are known:
+
+- `SELECT ..., _differs FROM excluded.t ORDER BY _seq DESC LIMIT 20` takes 6 s at 6.6 million raw rows, and on few cores
+  passes the clients' 20 s. It seems to fetch every loser's winner before the limit. Slow reads that the next fault
+  kills are also counted against the one before.
+- A GROUP BY fails with `57P03`, "the node is still starting", on a healthy node while another one starts. It
+  was seen with `exchange.minRows=1000`.
+
+In run 4 two reads failed around one follower's power loss. Its history was not kept, so their cause is unknown.

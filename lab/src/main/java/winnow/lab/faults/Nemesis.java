@@ -86,16 +86,17 @@ public final class Nemesis {
     requireAllRunning(List.of());
     long began = System.nanoTime();
     List<Integer> victims = choose(fault, aim, minority);
+    if (aim == Aim.REPAIR) {
+      rig.wipe(victims.getFirst());
+      rig.start(victims.subList(0, 1));
+      Pause.millis(random.nextInt(500));
+    }
+    // After any wipe, since a copy from before it would be the folder of a retired member.
     if (fault == Fault.RESTORE) {
       for (int node : victims) {
         rig.backUp(node);
       }
       Pause.millis(STALE_MILLIS);
-    }
-    if (aim == Aim.REPAIR) {
-      rig.wipe(victims.getFirst());
-      rig.start(victims.subList(0, 1));
-      Pause.millis(random.nextInt(500));
     }
     int leader = rig.leader();
     if (aim == Aim.FREEZE) {
