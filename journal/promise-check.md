@@ -117,7 +117,7 @@ while a majority was left; brackets give the longest of all.
 | 14 | 129e666 | 7, 4 | wipe, restore | 2.4 M | **Broken** (D) | 0.29 (1.6) |
 | 15 | cafe21f | 5, 4 | run 9's seed: the first 11; the wipe healed in 1.9 s | 3.9 M | **Broken** (D) | 2.4 (2.5) |
 | 16 | cafe21f | 7, 4 | run 10's seed: 20 applied | | Stopped unfinished; the wipe and 18 others healed, rows not judged | |
-| 17 | cafe21f and the fix of D | 3, 2 | restore, and the last 8, aimed at a repair | | Stopped after the last fault was lifted; 8 healed, rows not judged | |
+| 17 | cafe21f and the fix of D | 3, 2 | restore, and the last 8, aimed at a repair | | All 9 healed; stopped before its rows were judged | 2.8 (28.3) |
 
 **A. Key shards took over two minutes to rebuild. Open.** At 35 million rows the last learner caught up 129 s after the
 fault was lifted, and healing had slowed all along: 24, 55, 71, 122 s. Raw rows had their copies. The run had drawn
