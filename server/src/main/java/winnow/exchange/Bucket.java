@@ -16,7 +16,7 @@ import winnow.row.WinnowException;
 /** One bucket of a finished stage, from every node that holds some of it. */
 final class Bucket implements Batches {
   private static final int FETCHES_AT_ONCE = 4;
-  private static final long FETCH_TIMEOUT_MILLIS = 10_000;
+  private static final long FETCH_TIMEOUT_MILLIS = 5000;
 
   private record Asked(int node, Step.Fetch fetch, CompletableFuture<Step.Blocks> answer) {}
 

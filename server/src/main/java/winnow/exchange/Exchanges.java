@@ -18,7 +18,7 @@ public final class Exchanges {
   /** What all of a node's exchanges use. */
   record Shared(Host host, Ledger ledger, int threads, Counter retries) {
     int bucketsFor(long rows) {
-      long all = (long) Job.reducers(this, 0).size() * threads;
+      long all = (long) new Partners(ledger, host.network()).reducers(0).size() * threads;
       return (int)
           Math.min(MAX_BUCKETS, Math.max(1, Math.ceilDiv(rows, ROWS_PER_BUCKET * all)) * all);
     }
@@ -37,7 +37,7 @@ public final class Exchanges {
             1,
             host.settings()
                 .getInt("exchange.threads", Math.min(host.cores() / 2, MAX_DEFAULT_THREADS)));
-    new Worker(host, reads, workspace, threads).serve();
+    new Worker(host, ledger, reads, workspace, threads).serve();
     return new Exchanges(
         new Shared(host, ledger, threads, host.meters().counter("winnow.exchange.retries")));
   }

@@ -2,8 +2,6 @@ package winnow.exchange;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,12 +13,9 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import winnow.host.Network;
-import winnow.ledger.Cluster;
-import winnow.ledger.Member;
 import winnow.plan.Plan;
 import winnow.read.Fragment;
 import winnow.read.ReadPlan;
-import winnow.read.Shares;
 import winnow.row.BatchCodec;
 import winnow.row.Batches;
 import winnow.row.WinnowException;
@@ -31,9 +26,9 @@ final class Job implements AutoCloseable {
   private static final long SILENCE_MILLIS = 3000;
 
   private static final long KEEP_EVERY_MILLIS = 2000;
-  private static final int MAX_REDUCERS = 32;
 
   private final Exchanges.Shared shared;
+  private final Partners partners;
   private final Network network;
   private final long id;
   private final Fragment fragment;
@@ -46,29 +41,15 @@ final class Job implements AutoCloseable {
   private long keptMillis;
   private long shuffledRows;
 
-  Job(Exchanges.Shared shared, long id, Fragment fragment, int bucketCount) {
+  Job(Exchanges.Shared shared, Partners partners, long id, Fragment fragment, int bucketCount) {
     this.shared = shared;
+    this.partners = partners;
     this.network = shared.host().network();
     this.id = id;
     this.fragment = fragment;
     this.bucketCount = bucketCount;
-    this.reducers = reducers(shared, id);
+    this.reducers = partners.reducers(id);
     this.keptMillis = shared.host().nowMillis();
-  }
-
-  /** Healthy nodes, and different ones for different jobs in a large cluster. */
-  static List<Integer> reducers(Exchanges.Shared shared, long job) {
-    Cluster cluster = shared.ledger().state().cluster();
-    List<Integer> nodes =
-        new ArrayList<>(
-            cluster.active().stream()
-                .map(Member::id)
-                .filter(node -> cluster.isUp(node) && !shared.host().network().suspects(node))
-                .toList());
-    Collections.rotate(nodes, (int) job);
-    return nodes.isEmpty()
-        ? List.of(shared.ledger().self())
-        : nodes.subList(0, Math.min(MAX_REDUCERS, nodes.size()));
   }
 
   /** Runs all stages, for the buckets from one on. */
@@ -96,7 +77,8 @@ final class Job implements AutoCloseable {
                             stage.spread(),
                             bucketCount)));
       } else {
-        Shares.of(scans.apply(stage.scan()), shared.ledger(), network)
+        partners
+            .shares(scans.apply(stage.scan()))
             .forEach(
                 (node, rows) ->
                     starts.put(
@@ -161,6 +143,10 @@ final class Job implements AutoCloseable {
     return small == null
         ? new Bucket(network, id, lastStage, bucket, List.of(node))
         : Batches.of(requireNonNull(small.get(bucket)).stream().map(BatchCodec::decode).toList());
+  }
+
+  Set<Integer> involved() {
+    return involved;
   }
 
   long shuffledRows() {

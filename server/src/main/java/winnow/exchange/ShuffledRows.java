@@ -3,9 +3,8 @@ package winnow.exchange;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import winnow.exec.Execution;
 import winnow.exec.Spool;
@@ -29,10 +28,9 @@ import winnow.row.WinnowException;
  * just the buckets that have not been taken. No row is repeated and none is missed.
  */
 public final class ShuffledRows implements Batches {
-  private static final int MAX_FAILURES_IN_A_ROW = 4;
-  private static final long RETRY_PAUSE_MILLIS = 200;
 
   private final Exchanges.Shared shared;
+  private final Partners partners;
   private final LedgerState state;
   private final Fragment fragment;
   private final Execution execution;
@@ -46,6 +44,7 @@ public final class ShuffledRows implements Batches {
 
   ShuffledRows(Exchanges.Shared shared, LedgerState state, Fragment fragment, Execution execution) {
     this.shared = shared;
+    this.partners = new Partners(shared.ledger(), shared.host().network());
     this.state = state;
     this.fragment = fragment;
     this.execution = execution;
@@ -87,7 +86,7 @@ public final class ShuffledRows implements Batches {
 
   private @Nullable Batches nextBucket() {
     bucketCount = bucketCount == 0 ? chooseBucketCount() : bucketCount;
-    for (int failures = 1; taken < bucketCount; failures++) {
+    while (taken < bucketCount) {
       Spool whole = new Spool(fragment.plan().types(), execution.scratch());
       try {
         int end = hasMiddleStage() ? bucketCount : taken + 1;
@@ -98,15 +97,14 @@ public final class ShuffledRows implements Batches {
         return Streams.closing(whole.read(), whole::close);
       } catch (WinnowException failure) {
         whole.close();
+        Set<Integer> involved = job == null ? Set.of() : job.involved();
         dropJob();
-        if (!failure.state().equals(SqlState.UNAVAILABLE) || failures == MAX_FAILURES_IN_A_ROW) {
+        if (!failure.state().equals(SqlState.UNAVAILABLE)
+            || !partners.learnFromFailure(involved, state.index())) {
           throw failure;
         }
         retries++;
         shared.retries().increment();
-        WinnowException.await(
-            new CompletableFuture<Boolean>()
-                .completeOnTimeout(true, RETRY_PAUSE_MILLIS, TimeUnit.MILLISECONDS));
       }
     }
     dropJob();
@@ -123,7 +121,8 @@ public final class ShuffledRows implements Batches {
 
   private Job finishedJob() {
     if (job == null) {
-      job = new Job(shared, ThreadLocalRandom.current().nextLong(), fragment, bucketCount);
+      job =
+          new Job(shared, partners, ThreadLocalRandom.current().nextLong(), fragment, bucketCount);
       job.run(stages, this::rowsOf, taken);
       shuffledRows += job.shuffledRows();
     }

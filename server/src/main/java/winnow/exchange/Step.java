@@ -63,6 +63,9 @@ interface Step {
   /** Batches in {@link BatchCodec}'s layout. */
   record Blocks(List<byte[]> blocks, boolean more) {}
 
+  /** Asks whether a node has started, and has applied this entry of the ledger. */
+  record Ready(long ledgerIndex) implements Request<Boolean> {}
+
   /** Tells a node that a job is still wanted. One that is not heard of for long is dropped. */
   record Keep(long job) implements Message {}
 

@@ -16,6 +16,7 @@ import winnow.exec.Workspace;
 import winnow.host.Host;
 import winnow.host.Loop;
 import winnow.host.Network;
+import winnow.ledger.Ledger;
 import winnow.read.Reads;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
@@ -24,10 +25,12 @@ import winnow.row.WinnowException;
 final class Worker {
   static final long POLL_MILLIS = 250;
   private static final long LEASE_MILLIS = 20_000;
+  private static final long CATCH_UP_MILLIS = 500;
   private static final int MAX_JOBS = 256;
   private static final int MAX_BUSY_SHARES = 4;
 
   private final Host host;
+  private final Ledger ledger;
   private final Reads reads;
   private final Workspace workspace;
   private final Loop loop;
@@ -51,8 +54,9 @@ final class Worker {
     }
   }
 
-  Worker(Host host, Reads reads, Workspace workspace, int threads) {
+  Worker(Host host, Ledger ledger, Reads reads, Workspace workspace, int threads) {
     this.host = host;
+    this.ledger = ledger;
     this.reads = reads;
     this.workspace = workspace;
     this.threads = threads;
@@ -61,11 +65,24 @@ final class Worker {
 
   void serve() {
     Network network = host.network();
-    network.serve(Step.Start.class, loop, (_, stage) -> statusSoon(start(stage)));
+    network.serve(
+        Step.Start.class,
+        loop,
+        (_, stage) ->
+            caughtUp(stage.rows() == null ? 0 : stage.rows().ledgerIndex())
+                .thenComposeAsync(_ -> statusSoon(start(stage)), loop));
+    network.serve(Step.Ready.class, loop, (_, ready) -> caughtUp(ready.ledgerIndex()));
     network.serve(Step.Poll.class, loop, (_, poll) -> statusSoon(share(poll.job(), poll.stage())));
     network.serve(Step.Fetch.class, loop, (_, fetch) -> fetch(fetch));
     network.listen(Step.Keep.class, loop, (_, keep) -> heardOf(keep.job()));
     network.listen(Step.Drop.class, loop, (_, drop) -> drop(drop.job()));
+  }
+
+  /** With an older state, a node would take a new table for a dropped one. */
+  private CompletableFuture<Boolean> caughtUp(long ledgerIndex) {
+    return ledger
+        .await(state -> state.index() >= ledgerIndex, CATCH_UP_MILLIS)
+        .thenApply(_ -> true);
   }
 
   private Share start(Step.Start stage) {

@@ -9,6 +9,9 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.BitSet;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -119,6 +122,31 @@ class ExchangeTest {
       cluster.resume(1);
     }
     readEveryRowOnce(() -> cluster.kill(2));
+  }
+
+  @Test
+  void aNodeThatIsStartingFailsNoQuery() throws Exception {
+    String grouped =
+        "SELECT count(*), sum(s) FROM (SELECT sum(amount) AS s FROM ours GROUP BY id / 10) g";
+    if (cluster.process(2).isPresent()) {
+      cluster.kill(2);
+    }
+    try (Connection connection = cluster.connect(0);
+        ExecutorService starter = Executors.newSingleThreadExecutor()) {
+      Sql.execute(connection, "SET winnow.cache = off");
+      Future<Connection> started =
+          starter.submit(
+              () -> {
+                cluster.start(2);
+                return cluster.connect(2);
+              });
+      do {
+        assertThat(Sql.rows(connection, grouped)).containsExactly("10000|4999950000.00");
+      } while (!started.isDone());
+      try (Connection restarted = started.get()) {
+        assertThat(Sql.rows(restarted, grouped)).containsExactly("10000|4999950000.00");
+      }
+    }
   }
 
   private static void readEveryRowOnce(Runnable fault) throws SQLException {
