@@ -73,6 +73,9 @@ final class Filter {
 
   private final Part[] parts = new Part[PARTS];
 
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping reads that warm the cache.
+  private long touched;
+
   Filter() {
     Arrays.fill(parts, new Part(Size.NONE));
   }
@@ -90,19 +93,27 @@ final class Filter {
     return Arrays.stream(parts).mapToLong(part -> part.words.length).sum() * Long.BYTES;
   }
 
+  /** Adds the fingerprints of hashes {@code [from, to)}, and notes which may have been there. */
+  void screen(long[] hashes, int from, int to, int fingerprintBits, boolean[] passed) {
+    long read = 0;
+    for (int i = from; i < to; i++) {
+      read += touch(Entry.fingerprintOfHash(hashes[i], fingerprintBits));
+    }
+    touched = read;
+    for (int i = from; i < to; i++) {
+      long fingerprint = Entry.fingerprintOfHash(hashes[i], fingerprintBits);
+      passed[i] = partOf(fingerprint).add(fingerprint);
+    }
+  }
+
   /** Reads the fingerprint's word, so that many cache misses can overlap. */
-  long touch(long fingerprint) {
+  private long touch(long fingerprint) {
     Part part = partOf(fingerprint);
     return part.words[part.word(fingerprint)];
   }
 
   boolean mayContain(long fingerprint) {
     return (partOf(fingerprint).mask(fingerprint) & ~touch(fingerprint)) == 0;
-  }
-
-  /** Adds the fingerprint, and tells whether it may have been there already. */
-  boolean add(long fingerprint) {
-    return partOf(fingerprint).add(fingerprint);
   }
 
   private static long[][] patterns() {

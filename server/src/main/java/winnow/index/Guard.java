@@ -53,7 +53,8 @@ final class Guard {
     failure = new WinnowException(SqlState.UNAVAILABLE, "the key index is closed");
   }
 
-  private <T> T watch(Supplier<T> work) {
+  /** Runs work without the lock. */
+  <T> T watch(Supplier<T> work) {
     WinnowException stopped = failure;
     if (stopped != null) {
       throw stopped;
@@ -62,8 +63,11 @@ final class Guard {
       return work.get();
     } catch (RuntimeException | InternalError thrown) {
       // InternalError is how the JVM reports a mapped page that cannot be read.
-      stopped = WinnowException.of(thrown);
-      failure = stopped;
+      stopped = failure;
+      if (stopped == null) {
+        stopped = WinnowException.of(thrown);
+        failure = stopped;
+      }
       throw stopped;
     }
   }

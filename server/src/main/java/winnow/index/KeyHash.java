@@ -30,6 +30,12 @@ public final class KeyHash {
     return of(table, keys.data(), keys.offsets()[row], keys.length(row));
   }
 
+  void all(long table, BytesColumn keys, long[] into, int at) {
+    for (int row = 0; row < keys.size(); row++) {
+      into[at + row] = of(table, keys, row);
+    }
+  }
+
   /** The key's place in the hash space. */
   public long place(long table, BytesColumn keys, int row) {
     return of(table, keys, row) >>> 32;

@@ -4,8 +4,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
@@ -17,12 +18,13 @@ import winnow.row.WinnowException;
  * The exact index of the winners in one range of hashes, on disk and within a memory budget.
  *
  * <p>One thread at a time judges, one does the upkeep (tidying, scrubbing and checkpoints), and any
- * may read. The lock is fair and held for a few hundred keys at most, so none waits long. After any
- * failure, above all DATA_CORRUPTED, every call fails until the index is opened again.
+ * may read. The lock is fair, held for a few hundred keys at most and not while files are read, so
+ * none waits long. After any failure, above all DATA_CORRUPTED, every call fails until the index is
+ * opened again.
  */
 public final class KeyIndex implements AutoCloseable {
   private static final int CHUNK_ROWS = 512;
-  private static final int SCATTERED_SEARCHES = 3;
+  private static final int BATCH_ROWS = 1 << 16;
   private static final int MAX_STRETCH_RECORDS = 1 << 20;
 
   private final IndexFiles files;
@@ -31,13 +33,10 @@ public final class KeyIndex implements AutoCloseable {
   private final long salt;
   private final KeyLog log;
   private final Runs runs;
-  private final Guard guard = new Guard();
+  private final Guard guard;
   private final Upkeep upkeep;
   private final Search judging;
   private final Search lookingUp;
-  private final ReadAhead readAhead;
-  private final long[] fingerprints = new long[CHUNK_ROWS];
-  private final boolean[] maybeKnown = new boolean[CHUNK_ROWS];
   private final Map<Long, Long> keysByTable = new ConcurrentSkipListMap<>();
 
   private volatile Budget budget;
@@ -48,14 +47,15 @@ public final class KeyIndex implements AutoCloseable {
 
   private int indexedPage = KeyLog.FIRST_PAGE;
 
-  /** Whether {@code judging} is on the winner of the key that was judged last. */
-  private boolean following;
-
-  private int searchesInRow;
-  private boolean readAheadToEnd;
-
   private KeyIndex(
-      IndexFiles files, KeyHash hash, int bits, long salt, KeyLog log, long memoryBytes) {
+      IndexFiles files,
+      KeyHash hash,
+      int bits,
+      long salt,
+      Guard guard,
+      KeyLog log,
+      long memoryBytes) {
+    this.guard = guard;
     this.files = files;
     this.hash = hash;
     this.fingerprintBits = bits;
@@ -63,10 +63,9 @@ public final class KeyIndex implements AutoCloseable {
     this.log = log;
     this.budget = new Budget(memoryBytes);
     this.runs = new Runs(files, salt, budget);
-    this.upkeep = new Upkeep(guard, runs, log);
-    this.judging = new Search(runs, log);
-    this.lookingUp = new Search(runs, log);
-    this.readAhead = new ReadAhead(runs, log, CHUNK_ROWS);
+    this.judging = new Search(guard, runs, log, hash);
+    this.lookingUp = new Search(guard, runs, log, hash);
+    this.upkeep = new Upkeep(guard, runs, log, judging, lookingUp);
   }
 
   /**
@@ -79,10 +78,11 @@ public final class KeyIndex implements AutoCloseable {
   public static KeyIndex open(
       IndexFiles files, KeyHash hash, int fingerprintBits, long memoryBytes, long salt) {
     int bits = Math.min(fingerprintBits, Entry.FINGERPRINT_BITS);
+    Guard guard = new Guard();
     if (!files.disk().exists(files.manifest())) {
       files.delete();
-      KeyLog log = KeyLog.create(files.disk(), files.log(), salt);
-      KeyIndex index = new KeyIndex(files, hash, bits, salt, log, memoryBytes);
+      KeyLog log = KeyLog.create(guard, files.disk(), files.log(), salt);
+      KeyIndex index = new KeyIndex(files, hash, bits, salt, guard, log, memoryBytes);
       index.tidy();
       return index;
     }
@@ -90,8 +90,8 @@ public final class KeyIndex implements AutoCloseable {
     if (manifest.hashSeed() != hash.seed() || manifest.fingerprintBits() != bits) {
       throw Damage.in(files.manifest(), "it was made for another hash");
     }
-    KeyLog log = KeyLog.open(files.disk(), files.log(), manifest.salt(), manifest.endPage());
-    KeyIndex index = new KeyIndex(files, hash, bits, manifest.salt(), log, memoryBytes);
+    KeyLog log = KeyLog.open(guard, files.disk(), files.log(), manifest.salt(), manifest.endPage());
+    KeyIndex index = new KeyIndex(files, hash, bits, manifest.salt(), guard, log, memoryBytes);
     try {
       index.recover(manifest);
     } catch (RuntimeException failure) {
@@ -140,21 +140,37 @@ public final class KeyIndex implements AutoCloseable {
   /**
    * Judges rows. The caller has passed every earlier row of the range, and may pass any again.
    *
-   * @param losers takes the number of each row whose key is held at a lower number
-   * @return false if a row that was passed before has no winner at or below its number. Unless its
-   *     table was dropped, the index is then not of this sequence, and must not be used.
+   * @param pieces in sequence order; the more at once, the fewer reads and waits for each row
+   * @param losers takes, in order, the number of each row whose key is held at a lower number
+   * @return the tables with a row that was passed before and has no winner at or below its number.
+   *     Unless they were dropped, the index is then not of this sequence, and must not be used.
    */
-  public boolean judge(Piece piece, LongConsumer losers) {
-    boolean consistent = true;
-    for (int from = 0; from < piece.rows(); from += CHUNK_ROWS) {
-      int first = from;
-      int count = Math.min(CHUNK_ROWS, piece.rows() - from);
-      for (int i = 0; i < count; i++) {
-        fingerprints[i] = fingerprint(hash.of(piece.table(), piece.keys(), from + i));
-      }
-      consistent &= guard.get(() -> judgeChunk(piece, first, count, losers));
+  public Set<Long> judge(List<Piece> pieces, LongConsumer losers) {
+    Set<Long> inconsistent = new TreeSet<>();
+    for (Batch batch : Batch.of(pieces, BATCH_ROWS, hash)) {
+      judging.inTurn(() -> guard.unlocked(() -> judge(batch, losers, inconsistent)));
     }
-    return consistent;
+    return inconsistent;
+  }
+
+  /** As {@link #judge(List, LongConsumer)}, for one piece. Returns whether it was consistent. */
+  public boolean judge(Piece piece, LongConsumer losers) {
+    return judge(List.of(piece), losers).isEmpty();
+  }
+
+  /**
+   * Takes in another index's {@link #winners} from {@link #judged} on. They are known to be first
+   * with their keys, so nothing is searched.
+   */
+  public void adopt(Stretch winners) {
+    for (Batch batch : Batch.of(winners.pieces(), BATCH_ROWS, hash)) {
+      judging.inTurn(
+          () -> {
+            screen(batch);
+            batch.inChunks(CHUNK_ROWS, chunk -> guard.locked(() -> adopt(batch, chunk)));
+          });
+    }
+    advance(winners.endSeq());
   }
 
   /** Notes that the range has no more rows below this number. */
@@ -163,15 +179,28 @@ public final class KeyIndex implements AutoCloseable {
   }
 
   /** The winner of one key, whatever its number, or null if none is judged yet. */
-  public @Nullable Winner find(long table, BytesColumn wanted, int row) {
-    long fingerprint = fingerprint(hash.of(table, wanted, row));
-    return guard
-        .get(
-            () ->
-                runs.mayContain(fingerprint) && lookingUp.find(fingerprint, table, wanted, row)
-                    ? Optional.of(lookingUp.winner())
-                    : Optional.<Winner>empty())
-        .orElse(null);
+  public @Nullable Winner find(long table, BytesColumn keys, int row) {
+    return find(table, keys, row, row + 1).getFirst();
+  }
+
+  /** As {@link #find(long, BytesColumn, int)}, for rows {@code [from, to)} in one search. */
+  public List<@Nullable Winner> find(long table, BytesColumn keys, int from, int to) {
+    Wanted wanted = new Wanted(to - from, fingerprintBits);
+    int[] numbers = new int[to - from];
+    guard.locked(
+        () -> {
+          for (int row = from; row < to; row++) {
+            long keyHash = hash.of(table, keys, row);
+            boolean passes = runs.filter().mayContain(fingerprint(keyHash));
+            numbers[row - from] = passes ? wanted.add(keyHash, table, keys, row) : Wanted.NONE;
+          }
+        });
+    lookingUp.inTurn(() -> guard.unlocked(() -> lookingUp.find(wanted, false)));
+    List<@Nullable Winner> winners = new ArrayList<>(numbers.length);
+    for (int number : numbers) {
+      winners.add(number == Wanted.NONE ? null : wanted.winner(number));
+    }
+    return winners;
   }
 
   /**
@@ -183,18 +212,7 @@ public final class KeyIndex implements AutoCloseable {
   public Stretch winners(
       HashRange range, long fromSeq, long untilSeq, long maxBytes, LongPredicate tables) {
     long endSeq = Math.min(untilSeq, judged);
-    StretchBuilder stretch = new StretchBuilder();
-    KeyLog.Cursor at = log.new Cursor();
-    guard.locked(() -> at.seek(fromSeq));
-    for (int scanned = 0;
-        guard.get(() -> copyChunk(at, range, fromSeq, endSeq, tables, stretch)); ) {
-      scanned += CHUNK_ROWS;
-      if (at.seq() >= fromSeq
-          && (stretch.sizeBytes() >= maxBytes || scanned >= MAX_STRETCH_RECORDS)) {
-        return stretch.build(at.seq() + 1);
-      }
-    }
-    return stretch.build(endSeq);
+    return guard.watch(() -> copy(range, fromSeq, endSeq, maxBytes, tables));
   }
 
   /** Whether {@link #tidy} may have something to do. */
@@ -276,53 +294,76 @@ public final class KeyIndex implements AutoCloseable {
     checkpointed = manifest.judged();
     indexedPage = manifest.indexedPage();
     keysByTable.putAll(manifest.keysByTable());
-    KeyLog.Cursor at = log.new Cursor();
-    for (at.load(indexedPage); at.next(); ) {
+    KeyCursor at = new KeyCursor(log);
+    for (at.load(indexedPage, Entry.MAX_PAGE); at.next(); ) {
       enter(fingerprint(hash.of(at.table, at.key, 0, at.keyLength)), at.page());
     }
   }
 
-  private boolean judgeChunk(Piece piece, int first, int count, LongConsumer losers) {
-    runs.screen(fingerprints, count, maybeKnown);
-    readAhead.forPassers(fingerprints, maybeKnown, count);
-    readAheadToEnd = false;
+  private void judge(Batch batch, LongConsumer losers, Set<Long> inconsistent) {
+    screen(batch);
+    Wanted wanted = batch.passers(fingerprintBits);
+    judging.find(wanted, batch.hasStreak());
+    batch.inChunks(
+        CHUNK_ROWS,
+        chunk -> {
+          if (!guard.get(() -> decide(batch, chunk, wanted, losers))) {
+            inconsistent.add(chunk.piece().table());
+          }
+        });
+  }
+
+  private void screen(Batch batch) {
+    for (int from = 0; from < batch.hashes.length; from += CHUNK_ROWS) {
+      int first = from;
+      int end = Math.min(batch.hashes.length, from + CHUNK_ROWS);
+      guard.locked(
+          () -> runs.filter().screen(batch.hashes, first, end, fingerprintBits, batch.passed));
+    }
+  }
+
+  /** A row that did not pass the filter is new, but a later one of the batch may repeat it. */
+  private boolean decide(Batch batch, Batch.Chunk chunk, Wanted wanted, LongConsumer losers) {
+    Piece piece = chunk.piece();
     long judgedBefore = judged;
     long added = 0;
     boolean consistent = true;
-    for (int i = 0; i < count; i++) {
-      int row = first + i;
-      following = maybeKnown[i] && findWinner(piece, first, i, count);
-      if (following) {
-        consistent &= judging.winnerSeq() <= piece.seq(row);
-        if (judging.winnerSeq() < piece.seq(row)) {
-          losers.accept(piece.seq(row));
+    for (int row = chunk.from(); row < chunk.to(); row++) {
+      long seq = piece.seq(row);
+      int key = batch.numberIn(wanted, piece, chunk.base(), row);
+      if (key != Wanted.NONE && wanted.isFound(key)) {
+        consistent &= wanted.winnerSeq(key) <= seq;
+        if (wanted.winnerSeq(key) < seq) {
+          losers.accept(seq);
         }
-      } else if (piece.seq(row) >= judgedBefore) {
-
-        enter(fingerprints[i], log.append(piece, row));
+      } else if (seq >= judgedBefore) {
+        enter(fingerprint(batch.hashes[chunk.base() + row]), log.append(piece, row));
         added++;
+        if (key != Wanted.NONE) {
+          wanted.found(key, seq, piece.extent(), piece.offsets()[row]);
+        }
       } else {
         consistent = false;
       }
     }
-    keysByTable.merge(piece.table(), added, Long::sum);
-    logBytes = log.sizeBytes();
-    judged = Math.max(judgedBefore, piece.seq(first + count - 1) + 1);
+    finish(chunk, added);
     return consistent;
   }
 
-  /** Puts {@code judging} on the winner of the chunk's row {@code i}, if it has one. */
-  private boolean findWinner(Piece piece, int first, int i, int count) {
-    if (following && judging.follow(piece.table(), piece.keys(), first + i)) {
-      searchesInRow = 0;
-      return true;
+  private void adopt(Batch batch, Batch.Chunk chunk) {
+    if (chunk.piece().seq(chunk.from()) < judged) {
+      throw new IllegalStateException("a key index was given winners that it has");
     }
-    searchesInRow = following ? searchesInRow + 1 : 0;
-    if (searchesInRow >= SCATTERED_SEARCHES && !readAheadToEnd) {
-      readAheadToEnd = true;
-      readAhead.forDuplicates(fingerprints, maybeKnown, i, count);
+    for (int row = chunk.from(); row < chunk.to(); row++) {
+      enter(fingerprint(batch.hashes[chunk.base() + row]), log.append(chunk.piece(), row));
     }
-    return judging.find(fingerprints[i], piece.table(), piece.keys(), first + i);
+    finish(chunk, chunk.to() - chunk.from());
+  }
+
+  private void finish(Batch.Chunk chunk, long added) {
+    keysByTable.merge(chunk.piece().table(), added, Long::sum);
+    logBytes = log.sizeBytes();
+    judged = Math.max(judged, chunk.piece().seq(chunk.to() - 1) + 1);
   }
 
   private void enter(long fingerprint, int page) {
@@ -332,31 +373,29 @@ public final class KeyIndex implements AutoCloseable {
     }
   }
 
-  /** Returns false once no record below {@code endSeq} is left. */
-  private boolean copyChunk(
-      KeyLog.Cursor at,
-      HashRange range,
-      long fromSeq,
-      long endSeq,
-      LongPredicate tables,
-      StretchBuilder into) {
+  private Stretch copy(
+      HashRange range, long fromSeq, long endSeq, long maxBytes, LongPredicate tables) {
+    StretchBuilder stretch = new StretchBuilder();
+    KeyCursor at = new KeyCursor(log);
     long table = -1;
     boolean included = false;
-    for (int i = 0; i < CHUNK_ROWS; i++) {
-      if (!at.next() || at.seq() >= endSeq) {
-        return false;
+    int scanned = 0;
+    for (at.seek(fromSeq); at.next() && at.seq() < endSeq; ) {
+      if (at.seq() < fromSeq) {
+        continue;
       }
       if (at.table != table) {
         table = at.table;
         included = tables.test(table);
       }
-      if (at.seq() >= fromSeq
-          && included
-          && range.contains(hash.place(at.table, at.key, at.keyLength))) {
-        into.add(at);
+      if (included && range.contains(hash.place(at.table, at.key, at.keyLength))) {
+        stretch.add(at);
+      }
+      if (stretch.sizeBytes() >= maxBytes || ++scanned >= MAX_STRETCH_RECORDS) {
+        return stretch.build(at.seq() + 1);
       }
     }
-    return true;
+    return stretch.build(endSeq);
   }
 
   private long fingerprint(long keyHash) {

@@ -54,11 +54,11 @@ final class Memtable {
     return read;
   }
 
-  void nominate(long fingerprint, Pages into) {
+  void nominate(long fingerprint, int key, Nominations into) {
     int bucket = bucket(fingerprint);
     for (int slot = bucket * STRIDE, end = slot + sizes[bucket]; slot < end; slot++) {
       if (Entry.fingerprint(slots[slot]) == fingerprint) {
-        into.add(Entry.page(slots[slot]));
+        into.add(Entry.page(slots[slot]), key);
       }
     }
   }

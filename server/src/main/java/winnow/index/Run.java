@@ -41,8 +41,7 @@ final class Run implements AutoCloseable {
   private final Shape shape;
   private final DiskFile file;
   private final MemorySegment mapped;
-  private final byte[] probed = new byte[BLOCK_BYTES];
-  private final CRC32C probeCrc = new CRC32C();
+  private final Warmth warmth = new Warmth();
   private boolean synced;
 
   private Run(String name, Shape shape, DiskFile file, boolean synced) {
@@ -102,46 +101,20 @@ final class Run implements AutoCloseable {
     }
   }
 
-  /** Reads both ends of some fingerprints' home blocks, so that the cache misses overlap. */
-  long touch(long[] fingerprints, int count) {
-    long read = 0;
-    for (int i = 0; i < count; i++) {
-      long at = homeBlock(fingerprints[i]) * BLOCK_BYTES;
-      read +=
-          mapped.get(ValueLayout.JAVA_BYTE, at) ^ mapped.get(ValueLayout.JAVA_BYTE, at + SEAL_AT);
-    }
-    return read;
+  /** Reads both ends of a fingerprint's home block, so that many cache misses can overlap. */
+  long touch(long fingerprint) {
+    long at = homeBlock(fingerprint) * BLOCK_BYTES;
+    return mapped.get(ValueLayout.JAVA_BYTE, at) ^ mapped.get(ValueLayout.JAVA_BYTE, at + SEAL_AT);
   }
 
-  boolean isCached(long fingerprint) {
-    return !mapped.isMapped() || mapped.asSlice(homeBlock(fingerprint) * BLOCK_BYTES, 1).isLoaded();
+  /** Whether searches like this fingerprint's are likely to wait for the disk. */
+  boolean isCold(long fingerprint) {
+    return warmth.isCold(mapped, homeBlock(fingerprint) * BLOCK_BYTES);
   }
 
-  /** Asks the disk for some fingerprints' home blocks, without waiting for them. */
-  void willRead(long[] fingerprints, int count) {
-    for (int i = 0; i < count; i++) {
-      Advice.prefetch(mapped, homeBlock(fingerprints[i]) * BLOCK_BYTES);
-    }
-  }
-
-  /** Adds the blocks that the fingerprint nominates. One thread at a time may call it. */
-  void nominate(long fingerprint, Pages into) {
-    long home = Entry.home(fingerprint, shape.homes);
-    int slot = (int) (home % SLOTS);
-    for (long block = home / SLOTS; block < shape.blocks; block++, slot = 0) {
-      MemorySegment.copy(
-          mapped, ValueLayout.JAVA_BYTE, block * BLOCK_BYTES, probed, 0, BLOCK_BYTES);
-      check(probeCrc, probed, 0, block);
-      for (; slot < SLOTS; slot++) {
-        long entry = (long) LONGS.get(probed, slot * Long.BYTES);
-        if (entry == Entry.NONE || Entry.fingerprint(entry) > fingerprint) {
-          return;
-        }
-        if (Entry.fingerprint(entry) == fingerprint) {
-          into.add(Entry.page(entry));
-        }
-      }
-    }
+  /** Asks the disk for a fingerprint's home block, without waiting for it. */
+  void willRead(long fingerprint) {
+    Advice.prefetch(mapped, homeBlock(fingerprint) * BLOCK_BYTES);
   }
 
   /** The entries of fingerprints {@code [from, to)}, checked as they are read, for any thread. */
@@ -168,6 +141,32 @@ final class Run implements AutoCloseable {
     crc.reset();
     crc.update(bytes, at, SEAL_AT);
     return crc.getValue() ^ salt ^ (block << 32);
+  }
+
+  /** One thread's means to search the run. */
+  final class Probe {
+    private final byte[] probed = new byte[BLOCK_BYTES];
+    private final CRC32C crc = new CRC32C();
+
+    /** Adds the blocks that a key's fingerprint nominates. */
+    void nominate(long fingerprint, int key, Nominations into) {
+      long home = Entry.home(fingerprint, shape.homes);
+      int slot = (int) (home % SLOTS);
+      for (long block = home / SLOTS; block < shape.blocks; block++, slot = 0) {
+        MemorySegment.copy(
+            mapped, ValueLayout.JAVA_BYTE, block * BLOCK_BYTES, probed, 0, BLOCK_BYTES);
+        check(crc, probed, 0, block);
+        for (; slot < SLOTS; slot++) {
+          long entry = (long) LONGS.get(probed, slot * Long.BYTES);
+          if (entry == Entry.NONE || Entry.fingerprint(entry) > fingerprint) {
+            return;
+          }
+          if (Entry.fingerprint(entry) == fingerprint) {
+            into.add(Entry.page(entry), key);
+          }
+        }
+      }
+    }
   }
 
   private final class Reader implements Entries {

@@ -15,9 +15,6 @@ final class Runs implements AutoCloseable {
   private int nextId;
   private Memtable memtable;
 
-  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping reads that warm the cache.
-  private long touched;
-
   Runs(IndexFiles files, long salt, Budget budget) {
     this.files = files;
     this.salt = salt;
@@ -40,37 +37,18 @@ final class Runs implements AutoCloseable {
     return filter.bytes() + memtable.bytes();
   }
 
+  Filter filter() {
+    return filter;
+  }
+
+  Memtable memtable() {
+    return memtable;
+  }
+
   /**
-   * Adds fingerprints to the filter, and notes which may have been there. The caller must then
-   * {@link #add} each one that it does not find.
+   * Adds an entry, which the filter must have. Returns true if that wrote all entries so far to a
+   * run.
    */
-  void screen(long[] fingerprints, int count, boolean[] maybeKnown) {
-    long read = 0;
-    for (int i = 0; i < count; i++) {
-      read += filter.touch(fingerprints[i]);
-    }
-    touched = read;
-    for (int i = 0; i < count; i++) {
-      maybeKnown[i] = filter.add(fingerprints[i]);
-    }
-  }
-
-  boolean mayContain(long fingerprint) {
-    return filter.mayContain(fingerprint);
-  }
-
-  void touchRecent(long[] fingerprints, int count) {
-    for (int i = 0; i < count; i++) {
-      touched += memtable.touch(fingerprints[i]);
-    }
-  }
-
-  /** Adds the blocks that the memtable nominates. */
-  void nominateRecent(long fingerprint, Pages into) {
-    memtable.nominate(fingerprint, into);
-  }
-
-  /** Adds an entry. Returns true if that wrote all entries so far to a run. */
   boolean add(long entry, Budget budget) {
     memtable.add(entry);
     if (!memtable.isFull()) {

@@ -1,62 +1,173 @@
 package winnow.index;
 
-import java.util.List;
-import winnow.row.BytesColumn;
+import java.util.concurrent.locks.ReentrantLock;
 
-/** Finds a key's record in the key log, and stays on it. Guarded by its index's lock. */
+/**
+ * Finds many keys' winners at once: in the newest entries, then in one run after another. The
+ * blocks that they nominate are read in order, each once, and all asked of the disk beforehand. A
+ * fingerprint only nominates: the table and the full key bytes decide.
+ *
+ * <p>It reads files without the index's lock, so a search that waits for the disk holds up no
+ * other.
+ */
 final class Search {
+  private static final int KEYS_PER_LOCK = 512;
+
+  /** How many reads from memory are started together. */
+  private static final int TOUCHED_KEYS = 32;
+
+  /** How many reads from the disk are started together, while as many before them are used. */
+  private static final int FETCHED_PAGES = 1024;
+
+  /** Blocks this near each other are read in one call. */
+  private static final int NEAR_PAGES = 4;
+
+  /** One key in this many is looked for first, when keys may lie together in the log. */
+  private static final int SAMPLE_STEP = 16;
+
+  private final Guard guard;
   private final Runs runs;
-  private final KeyLog.Cursor at;
-  private final Pages nominated = new Pages();
+  private final KeyLog log;
+  private final KeyHash hash;
+  private final KeyCursor at;
+  private final ReentrantLock turn = new ReentrantLock(true);
 
-  Search(Runs runs, KeyLog log) {
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping reads that warm the cache.
+  private long touched;
+
+  Search(Guard guard, Runs runs, KeyLog log, KeyHash hash) {
+    this.guard = guard;
     this.runs = runs;
-    this.at = log.new Cursor();
+    this.log = log;
+    this.hash = hash;
+    this.at = new KeyCursor(log);
   }
 
-  /** The record that the last successful call found. */
-  Winner winner() {
-    return new Winner(at.seq(), at.extent, at.offset);
-  }
-
-  long winnerSeq() {
-    return at.seq();
+  /** Every {@link #find} runs inside this, and so does whatever must fall between two of them. */
+  void inTurn(Runnable work) {
+    turn.lock();
+    try {
+      work.run();
+    } finally {
+      turn.unlock();
+    }
   }
 
   /**
-   * After a successful call, tries the same record and the next. So a hot key costs no read, and a
-   * replay reads the log in order and the runs hardly at all.
+   * @param neighbours whether the keys may be a replay. The block of one then has its neighbours
+   *     too, so most need no search of their own.
    */
-  boolean follow(long table, BytesColumn keys, int row) {
-    int from = keys.offsets()[row];
-    int to = keys.offsets()[row + 1];
-    return at.isOn(table, keys.data(), from, to)
-        || (at.next() && at.isOn(table, keys.data(), from, to));
+  void find(Wanted wanted, boolean neighbours) {
+    if (neighbours) {
+      find(wanted, SAMPLE_STEP, true);
+    }
+    find(wanted, 1, false);
   }
 
-  /** Tries the runs oldest first, since those hold the most keys. */
-  boolean find(long fingerprint, long table, BytesColumn keys, int row) {
-    nominated.clear();
-    runs.nominateRecent(fingerprint, nominated);
-    List<Run> older = runs.list();
-    for (int next = 0; !confirm(table, keys, row); next++) {
-      if (next == older.size()) {
-        return false;
-      }
-      nominated.clear();
-      older.get(next).nominate(fingerprint, nominated);
+  private void find(Wanted wanted, int step, boolean wholeBlocks) {
+    int[] keys = new int[Math.ceilDiv(wanted.count(), step)];
+    for (int i = 0; i < keys.length; i++) {
+      keys[i] = i * step;
     }
-    return true;
+    int count = keepMissing(wanted, keys, keys.length);
+    confirm(wanted, nominateRecent(wanted, keys, count), wholeBlocks);
+    // Listed only now, so that entries which have left the memtable meanwhile are in one of them.
+    for (Run run : guard.get(runs::list)) {
+      count = keepMissing(wanted, keys, count);
+      if (count > 0) {
+        confirm(wanted, nominate(run, wanted, keys, count), wholeBlocks);
+      }
+    }
   }
 
-  /** A fingerprint only nominates blocks: the table and the full key bytes decide. */
-  private boolean confirm(long table, BytesColumn keys, int row) {
-    for (int i = 0; i < nominated.count(); i++) {
-      at.load(nominated.get(i));
-      if (at.find(table, keys.data(), keys.offsets()[row], keys.offsets()[row + 1])) {
-        return true;
+  private static int keepMissing(Wanted wanted, int[] keys, int count) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      keys[kept] = keys[i];
+      kept += wanted.isFound(keys[i]) ? 0 : 1;
+    }
+    return kept;
+  }
+
+  private Nominations nominateRecent(Wanted wanted, int[] keys, int count) {
+    Nominations nominated = new Nominations();
+    for (int from = 0; from < count; from += KEYS_PER_LOCK) {
+      int first = from;
+      int end = Math.min(count, from + KEYS_PER_LOCK);
+      guard.locked(
+          () -> {
+            Memtable recent = runs.memtable();
+            for (int i = first; i < end; i++) {
+              if ((i - first) % TOUCHED_KEYS == 0) {
+                for (int next = i; next < Math.min(end, i + TOUCHED_KEYS); next++) {
+                  touched += recent.touch(wanted.fingerprint(keys[next]));
+                }
+              }
+              recent.nominate(wanted.fingerprint(keys[i]), keys[i], nominated);
+            }
+          });
+    }
+    return nominated;
+  }
+
+  private Nominations nominate(Run run, Wanted wanted, int[] keys, int count) {
+    Nominations nominated = new Nominations();
+    boolean cold = count > 1 && run.isCold(wanted.fingerprint(keys[0]));
+    int ahead = cold ? FETCHED_PAGES : TOUCHED_KEYS;
+    Run.Probe probe = run.new Probe();
+    for (int i = 0, started = 0; i < count; i++) {
+      if (i % ahead == 0) {
+        for (int end = Math.min(count, i + 2 * ahead); started < end; started++) {
+          if (cold) {
+            run.willRead(wanted.fingerprint(keys[started]));
+          } else {
+            touched += run.touch(wanted.fingerprint(keys[started]));
+          }
+        }
+      }
+      probe.nominate(wanted.fingerprint(keys[i]), keys[i], nominated);
+    }
+    return nominated;
+  }
+
+  private void confirm(Wanted wanted, Nominations nominated, boolean wholeBlocks) {
+    int blocks = nominated.sort();
+    boolean cold = blocks > 0 && log.isCold(nominated.page(blocks / 2));
+    for (int i = 0, started = 0, nearEnd = 0; i < blocks; i++) {
+      while (cold && started < Math.min(blocks, i + FETCHED_PAGES)) {
+        int end = nearEnd(nominated, started, blocks);
+        log.willRead(nominated.page(started), nominated.page(end - 1));
+        started = end;
+      }
+      nearEnd = i < nearEnd ? nearEnd : nearEnd(nominated, i, blocks);
+      at.load(nominated.page(i), nominated.page(nearEnd - 1));
+      int key = nominated.key(i);
+      if (wholeBlocks || key == Nominations.MANY) {
+        matchBlock(wanted);
+      } else if (wanted.isIn(at, key)) {
+        wanted.found(key, at.seq(), at.extent, at.offset);
       }
     }
-    return false;
+  }
+
+  /** Where the blocks end that one read from {@code first} on should take in. */
+  private static int nearEnd(Nominations nominated, int first, int blocks) {
+    int end = first + 1;
+    while (end < blocks
+        && nominated.page(end) - nominated.page(end - 1) <= NEAR_PAGES
+        && nominated.page(end) - nominated.page(first) < KeyCursor.WINDOW_PAGES) {
+      end++;
+    }
+    return end;
+  }
+
+  private void matchBlock(Wanted wanted) {
+    while (at.nextInBlock()) {
+      long keyHash = hash.of(at.table, at.key, 0, at.keyLength);
+      int key = wanted.numberOf(keyHash, at.table, at.key, 0, at.keyLength);
+      if (key != Wanted.NONE) {
+        wanted.found(key, at.seq(), at.extent, at.offset);
+      }
+    }
   }
 }

@@ -17,7 +17,7 @@ final class StretchBuilder {
   private int[] starts = new int[257];
   private byte[] keys = new byte[4096];
 
-  void add(KeyLog.Cursor record) {
+  void add(KeyCursor record) {
     if (record.extent != extent || record.seqBase != seqBase) {
       endPiece();
     }

@@ -6,21 +6,22 @@ import java.util.List;
 final class Upkeep {
   private static final int MAX_SCRUB_STEPS = 1024;
   private static final int MIN_SCRUB_KEYS = 32_768;
-  private static final int PAGES_PER_LOCK = 16;
 
   private final Guard guard;
   private final Runs runs;
   private final KeyLog log;
-  private final KeyLog.Cursor scrubbed;
+  private final Search judging;
+  private final Search lookingUp;
   private Filter.Size filterSize = Filter.Size.NONE;
   private long scrubFingerprint;
   private int scrubPage = KeyLog.FIRST_PAGE;
 
-  Upkeep(Guard guard, Runs runs, KeyLog log) {
+  Upkeep(Guard guard, Runs runs, KeyLog log, Search judging, Search lookingUp) {
     this.guard = guard;
     this.runs = runs;
     this.log = log;
-    this.scrubbed = log.new Cursor();
+    this.judging = judging;
+    this.lookingUp = lookingUp;
   }
 
   void resizeFilter(Budget budget, long keys) {
@@ -41,6 +42,9 @@ final class Upkeep {
     List<Run> inputs = seen.subList(first, seen.size());
     Run merged = runs.merge(guard.get(runs::takeId), inputs);
     guard.always(() -> runs.replace(first, inputs.size(), merged));
+    // A search that began before this may still be reading them.
+    judging.inTurn(() -> {});
+    lookingUp.inTurn(() -> {});
     inputs.forEach(Run::close);
     return inputs;
   }
@@ -60,16 +64,8 @@ final class Upkeep {
     scrubFingerprint = end % Entry.FINGERPRINTS;
     int pages = guard.get(log::openPage);
     int until = Math.min(pages, scrubPage + Math.ceilDiv(pages, steps));
-    while (scrubPage < until) {
-      guard.locked(() -> scrubLog(Math.min(until, scrubPage + PAGES_PER_LOCK)));
-    }
+    scrubPage = new KeyCursor(log).verify(scrubPage, until);
     scrubPage = scrubPage < pages ? scrubPage : KeyLog.FIRST_PAGE;
-  }
-
-  private void scrubLog(int until) {
-    while (scrubPage < until) {
-      scrubPage = scrubbed.verify(scrubPage);
-    }
   }
 
   private void build(int part, Filter.Part built) {
@@ -77,6 +73,7 @@ final class Upkeep {
     for (Run run : seen) {
       built.addAll(run.entries(Filter.start(part), Filter.start(part + 1)));
     }
-    guard.locked(() -> runs.install(part, built, seen.size()));
+    // Within a batch, the filter has keys that are in no run or memtable yet.
+    judging.inTurn(() -> guard.locked(() -> runs.install(part, built, seen.size())));
   }
 }

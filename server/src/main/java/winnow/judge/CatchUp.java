@@ -19,6 +19,9 @@ import winnow.ledger.LedgerState;
  * bytes and starts from the index's own position, so a rebuild resumes at the last checkpoint.
  */
 final class CatchUp {
+  /** Keys to catch up with, and whether all of them are known to be winners. */
+  record Step(Stretch stretch, boolean winnersOnly) {}
+
   private static final long DONOR_TIMEOUT_MILLIS = 2000;
   private static final long HOLDER_TIMEOUT_MILLIS = 5000;
   private static final long LEDGER_LAG_MILLIS = 1000;
@@ -37,7 +40,7 @@ final class CatchUp {
   }
 
   /** A stretch that starts at {@code fromSeq}, ends after it, and is wholly covered. */
-  CompletableFuture<Stretch> fetch(LedgerState state, long fromSeq) {
+  CompletableFuture<Step> fetch(LedgerState state, long fromSeq) {
     KeyMap map = state.keyMap();
     List<Integer> donors = new ArrayList<>(List.of(context.self()));
     for (int node :
@@ -47,7 +50,10 @@ final class CatchUp {
       }
     }
     return firstOf(donors, 0, donor -> fromDonor(donor, fromSeq, state.watermark()))
-        .exceptionallyComposeAsync(_ -> fromRawRows(state, fromSeq), context.loop());
+        .thenApply(winners -> new Step(winners, true))
+        .exceptionallyComposeAsync(
+            _ -> fromRawRows(state, fromSeq).thenApply(all -> new Step(all, false)),
+            context.loop());
   }
 
   private CompletableFuture<Stretch> fromDonor(int donor, long fromSeq, long untilSeq) {

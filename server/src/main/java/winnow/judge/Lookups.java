@@ -96,8 +96,10 @@ final class Lookups implements KeyLookup {
     }
     boolean behind = index.judged() < request.watermark();
     Winners found = none(request.keys().size());
-    for (int row = 0; row < request.keys().size(); row++) {
-      Winner winner = index.find(request.table(), request.keys(), row);
+    List<@Nullable Winner> winners =
+        index.find(request.table(), request.keys(), 0, request.keys().size());
+    for (int row = 0; row < winners.size(); row++) {
+      Winner winner = winners.get(row);
       if (winner == null && behind) {
         throw new WinnowException(SqlState.UNAVAILABLE, "the key's shard is behind the watermark");
       }

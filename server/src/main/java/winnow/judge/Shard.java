@@ -1,7 +1,9 @@
 package winnow.judge;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
@@ -12,7 +14,6 @@ import winnow.index.IndexFiles;
 import winnow.index.KeyHash;
 import winnow.index.KeyIndex;
 import winnow.index.Piece;
-import winnow.index.Stretch;
 import winnow.judge.Inbox.Arrivals;
 import winnow.ledger.KeyMap;
 import winnow.ledger.LedgerState;
@@ -190,7 +191,7 @@ final class Shard {
       head = inbox.at(next);
     }
     if (!batch.isEmpty()) {
-      keeper.work(index, open -> batch.forEach(work -> judge(open, work)));
+      keeper.work(index, open -> judge(open, batch));
     } else if (next < state.watermark() && !isExpected(state, head)) {
       fetch(state, index);
     }
@@ -220,27 +221,43 @@ final class Shard {
   }
 
   /** Runs on the judging thread. */
-  private void judge(KeyIndex index, Work work) {
-    Round round = work.round;
-    RoaringBitmap losers = new RoaringBitmap();
+  private void judge(KeyIndex index, List<Work> batch) {
+    List<Piece> pieces = new ArrayList<>();
+    batch.forEach(work -> pieces.addAll(work.pieces));
+    RoaringBitmap[] losers = new RoaringBitmap[batch.size()];
+    Arrays.setAll(losers, _ -> new RoaringBitmap());
+    int[] at = {0};
+    LongConsumer lose =
+        seq -> {
+          while (seq >= batch.get(at[0]).round.endSeq()) {
+            at[0]++;
+          }
+          losers[at[0]].add((int) (seq - batch.get(at[0]).round.firstSeq()));
+        };
+    for (long table : index.judge(pieces, lose)) {
+      if (!Shards.isDropped(context.ledger().state(), table)) {
+        throw new WinnowException(
+            SqlState.DATA_CORRUPTED,
+            "the index differs from the rounds up to " + batch.getLast().round.number());
+      }
+    }
+    index.advance(batch.getLast().round.endSeq());
+    for (int i = 0; i < losers.length && keeper.index() == index; i++) {
+      report(batch.get(i), losers[i]);
+    }
+  }
+
+  private void report(Work work, RoaringBitmap losers) {
     int rows = 0;
     for (Piece piece : work.pieces) {
-      if (!index.judge(piece, seq -> losers.add((int) (seq - round.firstSeq())))
-          && !Shards.isDropped(context.ledger().state(), piece.table())) {
-        throw new WinnowException(
-            SqlState.DATA_CORRUPTED, "the index differs from round " + round.number());
-      }
       rows += piece.rows();
     }
-    index.advance(round.endSeq());
-    if (keeper.index() == index) {
-      losers.runOptimize();
-      context
-          .reports()
-          .submit(
-              new Report.Verdict(
-                  context.self(), round.number(), range.from(), range.to(), rows, losers));
-    }
+    losers.runOptimize();
+    context
+        .reports()
+        .submit(
+            new Report.Verdict(
+                context.self(), work.round.number(), range.from(), range.to(), rows, losers));
   }
 
   private void fetch(LedgerState state, KeyIndex index) {
@@ -252,13 +269,13 @@ final class Shard {
     Callbacks.on(
         context.loop(),
         catchUp.fetch(state, index.judged()),
-        stretch -> {
+        step -> {
           fetching = false;
           if (keeper.index() == index) {
-            if (stretch.endSeq() >= state.watermark()) {
+            if (step.stretch().endSeq() >= state.watermark()) {
               caughtUpUntilMillis = startMillis + CAUGHT_UP_MILLIS;
             }
-            keeper.work(index, open -> absorb(open, stretch));
+            keeper.work(index, open -> absorb(open, step));
           }
           onChange.run();
         },
@@ -269,10 +286,12 @@ final class Shard {
         });
   }
 
-  private static void absorb(KeyIndex index, Stretch stretch) {
-    for (Piece piece : stretch.pieces()) {
-      index.judge(piece, _ -> {});
+  private static void absorb(KeyIndex index, CatchUp.Step step) {
+    if (step.winnersOnly()) {
+      index.adopt(step.stretch());
+    } else {
+      index.judge(step.stretch().pieces(), _ -> {});
+      index.advance(step.stretch().endSeq());
     }
-    index.advance(stretch.endSeq());
   }
 }

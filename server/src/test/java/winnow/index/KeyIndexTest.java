@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -118,6 +119,48 @@ class KeyIndexTest {
       }
       assertThat(steps).isGreaterThan(20);
       assertFindsAll(pupil);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 64})
+  void anIndexThatAdoptedWinnersJudgesAsTheirSourceWould(int bits) {
+    try (KeyIndex donor = open("a", bits);
+        KeyIndex pupil = open("b", bits)) {
+      for (int piece = 0; piece < 10; piece++) {
+        judgeAndCheck(donor, nextKeys(500, piece % 4 == 0));
+      }
+      while (pupil.judged() < donor.judged()) {
+        pupil.adopt(donor.winners(ALL, pupil.judged(), Long.MAX_VALUE, 8192, _ -> true));
+        pupil.tidy();
+      }
+      assertThat(pupil.keys()).isEqualTo(winners.size());
+      judgeAndCheck(pupil, List.copyOf(sent));
+      judgeAndCheck(pupil, nextKeys(500, false));
+      assertFindsAll(pupil);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 18, 64})
+  void manyPiecesAtOnceFindRepeatsAmongThemselvesAndInHistory(int bits) {
+    try (KeyIndex index = open("a", bits)) {
+      for (int batch = 0; batch < 3; batch++) {
+        List<Piece> pieces = new ArrayList<>();
+        for (int piece = 0; piece < 12; piece++) {
+          pieces.add(send(nextKeys(1000, piece == 5)));
+        }
+        List<Long> losers = new ArrayList<>();
+        assertThat(index.judge(pieces, losers::add)).isEmpty();
+        assertThat(losers).isEqualTo(pieces.stream().flatMap(this::losersOf).toList());
+        index.tidy();
+      }
+      List<String> asked = new ArrayList<>(sent);
+      asked.add("never sent");
+      List<Winner> found =
+          index.find(TABLE, BytesColumn.of(asked.toArray(String[]::new)), 0, asked.size());
+      assertThat(found.stream().map(winner -> winner == null ? null : winner.seq()).toList())
+          .isEqualTo(asked.stream().map(winners::get).toList());
     }
   }
 
@@ -238,6 +281,12 @@ class KeyIndexTest {
   }
 
   private Piece judgeAndCheck(KeyIndex index, List<String> keys) {
+    Piece piece = send(keys);
+    check(index, piece);
+    return piece;
+  }
+
+  private Piece send(List<String> keys) {
     int[] offsets = IntStream.range(0, keys.size()).toArray();
     Piece piece =
         new Piece(
@@ -250,20 +299,19 @@ class KeyIndexTest {
       winners.putIfAbsent(key, (long) sent.size());
       sent.add(key);
     }
-    check(index, piece);
     return piece;
   }
 
   private void check(KeyIndex index, Piece piece) {
     List<Long> losers = new ArrayList<>();
     index.judge(piece, losers::add);
-    assertThat(losers)
-        .isEqualTo(
-            IntStream.range(0, piece.rows())
-                .filter(
-                    row -> winners.get(new String(piece.keys().copy(row), UTF_8)) < piece.seq(row))
-                .mapToObj(piece::seq)
-                .toList());
+    assertThat(losers).isEqualTo(losersOf(piece).toList());
+  }
+
+  private Stream<Long> losersOf(Piece piece) {
+    return IntStream.range(0, piece.rows())
+        .filter(row -> winners.get(new String(piece.keys().copy(row), UTF_8)) < piece.seq(row))
+        .mapToObj(piece::seq);
   }
 
   private void assertFindsAll(KeyIndex index) {

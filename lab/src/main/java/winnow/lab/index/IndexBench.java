@@ -53,6 +53,9 @@ public final class IndexBench implements Callable<Integer> {
   @Option(names = "--bytes-per-key", description = "Memory for each of the rows.")
   double bytesPerKey = 2;
 
+  @Option(names = "--fingerprint-bits", description = "Narrows Winnow's fingerprints, as tests do.")
+  int fingerprintBits = Long.SIZE;
+
   @Option(names = "--stores", split = ",", description = "Which to run: winnow, rocksdb.")
   List<Store> stores = List.of(Store.values());
 
@@ -91,7 +94,7 @@ public final class IndexBench implements Callable<Integer> {
 
   private Contender open(Store store, Path folder, long memoryBytes) throws Exception {
     return switch (store) {
-      case WINNOW -> new IndexContender(folder, memoryBytes, seed);
+      case WINNOW -> new IndexContender(folder, memoryBytes, fingerprintBits, seed);
       case ROCKSDB -> new RocksContender(folder, memoryBytes);
     };
   }
@@ -109,6 +112,13 @@ public final class IndexBench implements Callable<Integer> {
     all.print("whole run");
     System.out.printf(
         "  %-12s %13.1f bytes a key%n", "disk", (double) Folders.bytes(folder) / stream.keys());
+    if (contender instanceof IndexContender index) {
+      long wallNanos = -System.nanoTime();
+      long cpuNanos = -processCpuNanos();
+      allRight &= index.copy() == stream.keys();
+      new Cost(stream.keys(), wallNanos + System.nanoTime(), cpuNanos + processCpuNanos())
+          .print("new copy");
+    }
     run(contender, stream, Traffic.REPLAY, rows / TENTHS, false).print("replay");
     run(contender, stream, Traffic.SCATTERED, rows / 50, false).print("scattered");
     run(contender, stream, Traffic.HOT, rows / TENTHS, false).print("one hot key");

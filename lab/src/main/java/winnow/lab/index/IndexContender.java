@@ -5,29 +5,34 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import winnow.host.LocalDisk;
+import winnow.index.HashRange;
 import winnow.index.IndexFiles;
 import winnow.index.KeyHash;
 import winnow.index.KeyIndex;
 import winnow.index.PackedKeys;
 import winnow.index.Piece;
+import winnow.index.Stretch;
 
 /** Winnow's key index, with its upkeep on a second thread as in a node. */
 final class IndexContender implements Contender {
   private static final long CHECKPOINT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final HashRange ALL = new HashRange(0, 1L << 32);
+  private static final long STRETCH_BYTES = 2 << 20;
 
-  private final Supplier<KeyIndex> opener;
+  private final IndexFiles files;
+  private final Function<IndexFiles, KeyIndex> opener;
   private KeyIndex index;
   private final ExecutorService background = Executors.newSingleThreadExecutor();
   private CompletableFuture<Void> upkeep = CompletableFuture.completedFuture(null);
   private long checkpointNanos = System.nanoTime();
 
-  IndexContender(Path folder, long memoryBytes, long seed) {
-    IndexFiles files = new IndexFiles(new LocalDisk(folder), "bench");
-    opener = () -> KeyIndex.open(files, new KeyHash(seed), Long.SIZE, memoryBytes, seed);
-    index = opener.get();
+  IndexContender(Path folder, long memoryBytes, int fingerprintBits, long seed) {
+    files = new IndexFiles(new LocalDisk(folder), "bench");
+    opener = where -> KeyIndex.open(where, new KeyHash(seed), fingerprintBits, memoryBytes, seed);
+    index = opener.apply(files);
   }
 
   @Override
@@ -51,6 +56,24 @@ final class IndexContender implements Contender {
     }
   }
 
+  /**
+   * Fills a second index from this one's winners, as a new copy of a shard does. Counts its keys.
+   */
+  long copy() {
+    IndexFiles other = new IndexFiles(files.disk(), "copy");
+    try (KeyIndex pupil = opener.apply(other)) {
+      while (pupil.judged() < index.judged()) {
+        Stretch stretch =
+            index.winners(ALL, pupil.judged(), Long.MAX_VALUE, STRETCH_BYTES, _ -> true);
+        pupil.adopt(stretch);
+        pupil.tidy();
+      }
+      return pupil.keys();
+    } finally {
+      other.delete();
+    }
+  }
+
   @Override
   public void settle() {
     upkeep.join();
@@ -62,7 +85,7 @@ final class IndexContender implements Contender {
   public void unmap() {
     settle();
     index.close();
-    index = opener.get();
+    index = opener.apply(files);
     index.tidy();
   }
 
