@@ -132,6 +132,7 @@ final class Simulation {
             "judge.directNodes", oneOf(2, 32),
             "order.windowRows", oneOf(20, 200_000),
             "repair.downMillis", oneOf(500, 60_000),
+            "balance.leastRows", oneOf(1, 8 << 20),
             "scrub.pauseMillis", oneOf(1_000, 20_000));
     Map<String, String> texts = new TreeMap<>();
     values.forEach((name, value) -> texts.put(name, value.toString()));

@@ -140,6 +140,58 @@ class RepairTest {
     assertThat(Rig.files(leaving)).isEmpty();
   }
 
+  @Test
+  void segmentsMoveOntoAddedNodesAndThenStayPut() {
+    Rig rig = new Rig(9, 5, Map.of("extent.rows", "50", "balance.leastRows", "1"));
+    rig.stream(6_000);
+    rig.settleAndCheck();
+    rig.world.await(rig.node(0).ledger().propose(new MemberCommand.SetTolerance(2)));
+
+    rig.world.addNodes(4);
+    rig.world.runFor(60_000);
+    rig.settleAndCheck();
+
+    List<Holding> settled = rig.holdings();
+    long mean = settled.stream().mapToLong(h -> rowsOn(h, h.holders().getFirst())).sum() * 3 / 9;
+    for (SimNode node : rig.world.nodes()) {
+      assertThat(settled.stream().mapToLong(holding -> rowsOn(holding, node.id())).sum())
+          .isBetween(mean * 8 / 10, mean * 13 / 10);
+    }
+    var cluster = rig.state().cluster();
+    for (Holding holding : settled) {
+      assertThat(holding.holders().stream().map(id -> cluster.member(id).place().zone()))
+          .hasSize(3)
+          .doesNotHaveDuplicates();
+    }
+    rig.world.runFor(10_000);
+    assertThat(rig.holdings()).isEqualTo(settled);
+  }
+
+  private static long rowsOn(Holding holding, int node) {
+    return holding.isSegment() && holding.holders().contains(node) ? holding.rows() : 0;
+  }
+
+  @Test
+  void repairOfSmallSegmentsKeepsToItsRate() {
+    int rate = 2_000;
+    Rig rig = new Rig(10, 3, Map.of("extent.rows", "50", "repair.bytesPerSecond", "" + rate));
+    rig.stream(6_000);
+    rig.settleAndCheck();
+    SimNode node = rig.node(1);
+    long bytes =
+        Rig.files(node).stream().mapToLong(name -> node.host().disk().open(name).size()).sum();
+
+    node.wipe();
+    node.start();
+    long began = rig.world.nowMillis();
+    rig.world.runFor(1_000);
+    rig.world.runUntil(() -> Redundancy.of(rig.state()).underReplicated() == 0, 300_000);
+
+    long due = 1000 * bytes / rate;
+    assertThat(rig.world.nowMillis() - began).isBetween(due * 9 / 10, due + 5_000);
+    rig.settleAndCheck();
+  }
+
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("seeds", 12));
   }

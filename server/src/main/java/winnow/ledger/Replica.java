@@ -7,7 +7,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import winnow.host.Loop;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
@@ -29,24 +28,6 @@ public final class Replica {
 
   public LedgerState state() {
     return state;
-  }
-
-  /**
-   * Applies the next committed entry. One thread at a time may apply or install.
-   *
-   * @return why the command was rejected, or null
-   */
-  public @Nullable WinnowException apply(long index, Command command) {
-    LedgerState before = state.at(index);
-    LedgerState after;
-    try {
-      after = command.apply(before);
-    } catch (WinnowException rejection) {
-      install(before);
-      return rejection;
-    }
-    install(after);
-    return null;
   }
 
   /** Moves to a later state, such as a snapshot's. An earlier one is ignored. */

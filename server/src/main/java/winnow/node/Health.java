@@ -4,12 +4,11 @@ import io.micrometer.core.instrument.Gauge;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import winnow.host.Host;
 import winnow.host.Network;
 import winnow.judge.Placement;
 import winnow.ledger.Cluster;
-import winnow.ledger.Extent;
-import winnow.ledger.Frozen;
 import winnow.ledger.KeyMap;
 import winnow.ledger.Ledger;
 import winnow.ledger.LedgerState;
@@ -24,9 +23,12 @@ final class Health {
   private static final long ASK_TIMEOUT_MILLIS = 1_000;
   private static final long NOTABLE_AGE_MILLIS = 500;
 
+  private record Counted(long index, Redundancy redundancy) {}
+
   private final Host host;
   private final Ledger ledger;
   private final Lag lag;
+  private volatile @Nullable Counted counted;
 
   Health(Host host, Ledger ledger, Lag lag) {
     this.host = host;
@@ -66,22 +68,24 @@ final class Health {
   }
 
   /** Copies of extents and key shards that should be on nodes that are up, and are not. */
-  static long missingCopies(LedgerState state) {
+  long missingCopies(LedgerState state) {
     Cluster cluster = state.cluster();
     int wanted = cluster.copies();
-    long missing = 0;
-    for (Extent extent : state.extents().unfrozen().values()) {
-      missing += extent.rows() == 0 ? 0 : lacking(cluster, wanted, extent.holders());
-    }
-    for (var segments : state.extents().frozen().values()) {
-      for (Frozen segment : segments.values()) {
-        missing += lacking(cluster, wanted, segment.holders());
-      }
-    }
+    long missing = redundancy(state).missingCopies();
     for (KeyMap.Range range : state.keyMap().ranges()) {
-      missing += lacking(cluster, wanted, range.copies());
+      missing += Math.max(0, wanted - range.copies().stream().filter(cluster::isUp).count());
     }
     return missing;
+  }
+
+  /** It walks every extent, so the columns of one query share it. */
+  Redundancy redundancy(LedgerState state) {
+    Counted last = counted;
+    if (last == null || last.index() != state.index()) {
+      last = new Counted(state.index(), Redundancy.of(state));
+      counted = last;
+    }
+    return last.redundancy();
   }
 
   /** Whether voters and key shards are where they belong, so that F nodes may fail. */
@@ -89,11 +93,11 @@ final class Health {
     return state.cluster().hasItsVoters() && Placement.isSettled(state);
   }
 
-  static String alarms(LedgerState state) {
+  String alarms(LedgerState state) {
     return String.join("; ", listAlarms(state));
   }
 
-  private static List<String> listAlarms(LedgerState state) {
+  private List<String> listAlarms(LedgerState state) {
     List<String> alarms = new ArrayList<>();
     for (Table table : state.catalog().tables().values()) {
       Long seq = state.order().doubted().get(table.id());
@@ -101,15 +105,11 @@ final class Health {
         alarms.add("verdicts of %s are in doubt from row %d".formatted(table.name(), seq));
       }
     }
-    int lost = Redundancy.of(state).lost();
+    int lost = redundancy(state).lost();
     if (lost > 0) {
       alarms.add(lost + " extents have lost every holder");
     }
     return alarms;
-  }
-
-  private static long lacking(Cluster cluster, int wanted, List<Integer> nodes) {
-    return Math.max(0, wanted - nodes.stream().filter(cluster::isUp).count());
   }
 
   private void gauge(String name, Supplier<Number> value) {

@@ -15,7 +15,6 @@ import winnow.ledger.Ledger;
 import winnow.ledger.LedgerState;
 import winnow.ledger.Member;
 import winnow.query.QueryEngine.SystemTable;
-import winnow.repair.Redundancy;
 import winnow.row.Field;
 import winnow.row.Table;
 import winnow.session.Roles;
@@ -77,13 +76,13 @@ final class SysTables {
             .number("ledger_index", LedgerState::index)
             .number("cluster_id", s -> s.cluster().id())
             .number("tolerance", s -> s.cluster().tolerance())
-            .number("may_lose", s -> Redundancy.of(s).tolerance())
-            .number("repairing", s -> Redundancy.of(s).repairing())
+            .number("may_lose", s -> health.redundancy(s).tolerance())
+            .number("repairing", s -> health.redundancy(s).repairing())
             .number("copies", s -> s.cluster().copies())
-            .number("missing_copies", Health::missingCopies)
+            .number("missing_copies", health::missingCopies)
             .flag("settled", Health::isSettled)
             .text("held_back_by", health::heldBackBy)
-            .text("alarms", Health::alarms),
+            .text("alarms", health::alarms),
         new Listing<>("tables", SysTables::tables)
             .text("name", t -> t.table.name())
             .text(

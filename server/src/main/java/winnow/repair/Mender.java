@@ -15,6 +15,7 @@ import winnow.row.SqlState;
 import winnow.row.WinnowException;
 import winnow.store.FileId;
 import winnow.store.LocalStore;
+import winnow.store.Throttle;
 
 /** Carries out single repairs. Its methods run on the loop that the janitor runs on. */
 final class Mender {
@@ -31,16 +32,13 @@ final class Mender {
   private final LocalStore store;
   private final Loop loop;
   private final Janitor janitor;
-  private final long bytesPerSecond;
 
-  Mender(
-      Host host, Ledger ledger, LocalStore store, Loop loop, Janitor janitor, long bytesPerSecond) {
+  Mender(Host host, Ledger ledger, LocalStore store, Loop loop, Janitor janitor) {
     this.host = host;
     this.ledger = ledger;
     this.store = store;
     this.loop = loop;
     this.janitor = janitor;
-    this.bytesPerSecond = bytesPerSecond;
   }
 
   CompletableFuture<?> close(Holding holding) {
@@ -48,7 +46,7 @@ final class Mender {
   }
 
   /** Fetches the copy afresh. What is left of this node's own is the last resort. */
-  CompletableFuture<?> fetch(Holding holding) {
+  CompletableFuture<?> fetch(Holding holding, Throttle throttle) {
     int self = ledger.self();
     List<Integer> sources = new ArrayList<>(holding.holders());
     Collections.rotate(sources, Long.hashCode(holding.extent()));
@@ -58,18 +56,18 @@ final class Mender {
       return CompletableFuture.failedFuture(
           new WinnowException(SqlState.UNAVAILABLE, "no holder is up"));
     }
-    return store.transfers().fetch(FileId.of(holding), holding.rows(), sources, bytesPerSecond);
+    return store.transfers().fetch(FileId.of(holding), holding.rows(), sources, throttle);
   }
 
   /** Makes this node one more holder. */
-  CompletableFuture<?> join(Holding holding, List<Integer> holders) {
+  CompletableFuture<?> join(Holding holding, List<Integer> holders, Throttle throttle) {
     FileId file = FileId.of(holding);
     janitor.spare(file);
     // A log that is already here may never have been synced, so only a segment is taken as it is.
     CompletableFuture<?> fetched =
         holding.isSegment() && isSound(holding)
             ? CompletableFuture.completedFuture(true)
-            : fetch(holding);
+            : fetch(holding, throttle);
     return fetched
         .thenCompose(_ -> ledger.propose(holding.moveTo(holders)))
         .whenCompleteAsync((_, failure) -> janitor.release(file, failure == null), loop);

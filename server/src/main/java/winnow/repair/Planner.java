@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import winnow.ledger.Cluster;
 import winnow.ledger.Member;
 import winnow.store.Placement;
@@ -25,12 +26,14 @@ final class Planner {
   private final Cluster cluster;
   private final Placement placement;
   private final IntPredicate longDown;
+  private final IntToLongFunction rowsHeld;
   private final Map<List<Integer>, Optional<Step>> steps = new HashMap<>();
 
-  Planner(Cluster cluster, IntPredicate longDown) {
+  Planner(Cluster cluster, IntPredicate longDown, IntToLongFunction rowsHeld) {
     this.cluster = cluster;
     this.placement = new Placement(cluster);
     this.longDown = longDown;
+    this.rowsHeld = rowsHeld;
   }
 
   Optional<Step> next(List<Integer> holders) {
@@ -68,7 +71,8 @@ final class Planner {
     while (kept.size() > placement.copies()) {
       Comparator<Integer> usefulness =
           Comparator.comparing((Integer holder) -> cluster.isUp(holder))
-              .thenComparingInt(holder -> -placement.inZoneOf(holder, kept));
+              .thenComparingInt(holder -> -placement.inZoneOf(holder, kept))
+              .thenComparingLong(holder -> -rowsHeld.applyAsLong(holder));
       kept.remove(/* element */ kept.stream().min(usefulness).orElseThrow());
     }
     return !kept.isEmpty() && kept.stream().allMatch(cluster::isUp)

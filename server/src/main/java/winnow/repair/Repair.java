@@ -23,6 +23,7 @@ import winnow.ledger.LedgerState;
 import winnow.row.WinnowException;
 import winnow.store.FileId;
 import winnow.store.LocalStore;
+import winnow.store.Throttle;
 
 /**
  * Keeps this node's files and the ledger in step. Again and again it compares the two, and does its
@@ -33,7 +34,12 @@ public final class Repair {
   private static final long SURVEY_MILLIS = 1_000;
   private static final long RETRY_MILLIS = 1_000;
   private static final long MAX_RETRY_MILLIS = 16_000;
-  private static final int AT_ONCE = 4;
+
+  /** A small extent is mostly waiting, so it takes one slot, and a large one up to eight. */
+  private static final int SLOTS = 32;
+
+  private static final int MAX_SLOTS_EACH = 8;
+  private static final int ROWS_PER_SLOT = 1 << 15;
 
   private record Setback(long untilMillis, long forMillis) {}
 
@@ -43,6 +49,9 @@ public final class Repair {
   private final Loop loop;
   private final Janitor janitor;
   private final Mender mender;
+  private final Throttle repairRate;
+  private final Throttle balanceRate;
+  private final long balanceRows;
   private final long downMillis;
   private final int openSegments;
   private final Map<Integer, Long> downSinceMillis = new HashMap<>();
@@ -51,7 +60,9 @@ public final class Repair {
   private final Set<Long> underWay = new HashSet<>();
   private final Set<Long> lackedAtStart = new HashSet<>();
   private volatile int lacking;
+  private int busySlots;
   private boolean surveyed;
+  private Set<Holding> wanted = Set.of();
   private Planner planner;
 
   private Repair(Host host, Ledger ledger, LocalStore store) {
@@ -60,12 +71,13 @@ public final class Repair {
     this.store = store;
     this.loop = host.loop("repair");
     this.janitor = new Janitor(host, ledger.self(), store);
-    long bytesPerSecond = host.settings().getLong("repair.bytesPerSecond", 128 << 20);
-    this.mender =
-        new Mender(host, ledger, store, loop, janitor, Math.max(1, bytesPerSecond / AT_ONCE));
+    this.mender = new Mender(host, ledger, store, loop, janitor);
+    this.repairRate = new Throttle(host.settings().getLong("repair.bytesPerSecond", 128 << 20));
+    this.balanceRate = new Throttle(host.settings().getLong("balance.bytesPerSecond", 32 << 20));
+    this.balanceRows = host.settings().getLong("balance.leastRows", 8 << 20);
     this.downMillis = host.settings().getLong("repair.downMillis", 60_000);
     this.openSegments = host.settings().getInt("store.openSegments", 2_048);
-    this.planner = new Planner(ledger.state().cluster(), _ -> false);
+    this.planner = new Planner(ledger.state().cluster(), _ -> false, _ -> 0);
   }
 
   public static Repair start(Host host, Ledger ledger, LocalStore store) {
@@ -101,7 +113,8 @@ public final class Repair {
     LedgerState state = ledger.state();
     janitor.sweep(state);
     store.shelf().limitOpen(openSegments);
-    planner = plannerFor(state.cluster());
+    Balance balance = new Balance(state, balanceRows);
+    planner = plannerFor(state.cluster(), balance);
     List<Holding> lacked = new ArrayList<>();
     List<Holding> moves = new ArrayList<>();
     Holding.forEach(
@@ -119,11 +132,14 @@ public final class Repair {
     queue.clear();
     queue.addAll(lacked);
     queue.addAll(moves);
+    List<Holding> spare = queue.isEmpty() ? balance.wantedBy(ledger.self(), planner) : List.of();
+    wanted = spare.isEmpty() || !store.health().hasRoomToSpare() ? Set.of() : Set.copyOf(spare);
+    spare.stream().filter(wanted::contains).forEach(queue::add);
     setbacks.values().removeIf(old -> old.untilMillis + MAX_RETRY_MILLIS < host.nowMillis());
     dispatch();
   }
 
-  private Planner plannerFor(Cluster cluster) {
+  private Planner plannerFor(Cluster cluster, Balance balance) {
     long now = host.nowMillis();
     for (int id : cluster.members().keySet()) {
       if (cluster.isUp(id)) {
@@ -132,7 +148,10 @@ public final class Repair {
         downSinceMillis.putIfAbsent(id, now);
       }
     }
-    return new Planner(cluster, id -> now - downSinceMillis.getOrDefault(id, now) >= downMillis);
+    return new Planner(
+        cluster,
+        id -> now - downSinceMillis.getOrDefault(id, now) >= downMillis,
+        balance::rowsHeld);
   }
 
   /** A node that starts without its rows counts as faulty until it has tried for each of them. */
@@ -163,7 +182,7 @@ public final class Repair {
   }
 
   private void dispatch() {
-    while (underWay.size() < AT_ONCE && !queue.isEmpty()) {
+    while (busySlots < SLOTS && !queue.isEmpty()) {
       Holding queued = queue.remove();
       long extent = queued.extent();
       Setback setback = setbacks.get(extent);
@@ -174,6 +193,7 @@ public final class Repair {
       CompletableFuture<?> work = begin(queued.table(), extent);
       if (work != null) {
         underWay.add(extent);
+        busySlots += slotsFor(queued);
         Callbacks.on(loop, work, _ -> succeeded(queued), failure -> failed(queued, failure));
       }
     }
@@ -183,6 +203,9 @@ public final class Repair {
   private @Nullable CompletableFuture<?> begin(long table, long extent) {
     LedgerState state = ledger.state();
     Holding holding = Holding.find(state, table, extent);
+    if (holding != null && wanted.contains(holding)) {
+      return mender.join(holding, Balance.with(holding.holders(), ledger.self()), balanceRate);
+    }
     if (holding == null || !(lacks(holding) || actsOn(holding))) {
       return null;
     }
@@ -190,24 +213,33 @@ public final class Repair {
       return mender.close(holding);
     }
     if (lacks(holding)) {
-      return mender.fetch(holding);
+      return mender.fetch(holding, repairRate);
     }
     Planner.Step step = planner.next(holding.holders()).orElseThrow();
     return step.adds()
-        ? mender.join(holding, step.holders())
+        ? mender.join(holding, step.holders(), repairRate)
         : mender.keepOnly(holding, step.holders(), state.index());
+  }
+
+  private static int slotsFor(Holding holding) {
+    return Math.clamp(holding.rows() / ROWS_PER_SLOT, 1, MAX_SLOTS_EACH);
+  }
+
+  private void ended(Holding holding) {
+    underWay.remove(holding.extent());
+    busySlots -= slotsFor(holding);
   }
 
   private void succeeded(Holding holding) {
     host.meters().counter("winnow.repair.steps").increment();
-    underWay.remove(holding.extent());
+    ended(holding);
     queue.addFirst(holding);
     dispatch();
   }
 
   private void failed(Holding holding, WinnowException failure) {
     LOG.warn("Extent {} is not repaired yet: {}", holding.extent(), failure.getMessage());
-    underWay.remove(holding.extent());
+    ended(holding);
     lackedAtStart.remove(holding.extent());
     Setback last = setbacks.get(holding.extent());
     long pause = last == null ? RETRY_MILLIS : Math.min(MAX_RETRY_MILLIS, 2 * last.forMillis);

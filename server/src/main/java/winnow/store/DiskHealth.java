@@ -23,6 +23,7 @@ public final class DiskHealth {
   private static final long PROBE_AFTER_MILLIS = 10_000;
   private static final long LEAST_RESERVE = 16 << 20;
   private static final long MOST_RESERVE = 1 << 30;
+  private static final int SPARE_RESERVES = 4;
   private static final int PROBE_BYTES = 4096;
 
   private final Host host;
@@ -61,6 +62,11 @@ public final class DiskHealth {
           SqlState.IO_ERROR,
           "the disk of node " + ledger.self() + (full ? " is full" : " is failing"));
     }
+  }
+
+  /** Whether there is space for copies that could as well stay where they are. */
+  public boolean hasRoomToSpare() {
+    return host.disk().freeBytes() > SPARE_RESERVES * reserveBytes;
   }
 
   /** Says that a write or an fsync failed. */

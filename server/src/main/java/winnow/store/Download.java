@@ -18,7 +18,7 @@ import winnow.segment.Segment;
 final class Download {
   private static final long TIMEOUT_MILLIS = 5_000;
 
-  record Order(FileId file, int rows, List<Integer> sources, long bytesPerSecond) {}
+  record Order(FileId file, int rows, List<Integer> sources, Throttle throttle) {}
 
   private final Host host;
   private final Loop loop;
@@ -29,8 +29,7 @@ final class Download {
   private @Nullable Draft draft;
   private @Nullable ExtentLog log;
   private long position;
-  private long bytes;
-  private long startMillis;
+  private long askedAtMillis;
   private int source;
   private int failuresInARow;
 
@@ -43,12 +42,12 @@ final class Download {
   }
 
   CompletableFuture<Boolean> start() {
-    startMillis = host.nowMillis();
     loop.execute(this::pull);
     return done;
   }
 
   private void pull() {
+    askedAtMillis = host.nowMillis();
     Transfers.Pull pull = new Transfers.Pull(order.file, position, order.rows);
     Callbacks.on(
         loop,
@@ -59,10 +58,11 @@ final class Download {
 
   private void receive(Transfers.Chunk chunk) {
     try {
-      Draft target = store(chunk.parts());
+      long length = chunk.parts().stream().mapToLong(part -> part.length).sum();
+      Draft target = store(chunk.parts(), length);
+      long pause = order.throttle.pauseAfter(length, askedAtMillis, host.nowMillis());
       if (position < chunk.end()) {
-        long due = startMillis + (long) (1000.0 * bytes / order.bytesPerSecond);
-        loop.after(Math.max(0, due - host.nowMillis()), this::pull);
+        loop.after(pause, this::pull);
         return;
       }
       if (order.file.segment()) {
@@ -72,7 +72,7 @@ final class Download {
       }
       shelf.install(target, order.file);
       discard();
-      done.complete(true);
+      loop.after(pause, () -> done.complete(true));
     } catch (UncheckedIOException failure) {
       health.failed(failure);
       fail(WinnowException.of(failure));
@@ -81,8 +81,7 @@ final class Download {
     }
   }
 
-  private Draft store(List<byte[]> parts) {
-    long length = parts.stream().mapToLong(part -> part.length).sum();
+  private Draft store(List<byte[]> parts, long length) {
     health.reserve(length);
     if (draft == null) {
       draft = shelf.draft();
@@ -101,7 +100,6 @@ final class Download {
       position = log.rows();
       failuresInARow = 0;
     }
-    bytes += length;
     return draft;
   }
 

@@ -3,6 +3,7 @@ package winnow.store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import winnow.host.DiskFile;
 import winnow.host.Host;
 import winnow.host.Loop;
@@ -12,6 +13,9 @@ import winnow.host.Request;
 public final class Transfers {
   private static final int PART_BYTES = 256 << 10;
   private static final int CHUNK_BYTES = 4 * PART_BYTES;
+
+  /** A small file is mostly two waits for the disk, which several files can share. */
+  private static final int LOOPS = 4;
 
   /** Asks for a segment's bytes from a position, or for a log's blocks in a range of rows. */
   public record Pull(FileId file, long from, long to) implements Request<Chunk> {
@@ -25,13 +29,13 @@ public final class Transfers {
   public record Chunk(List<byte[]> parts, long end) {}
 
   private final Host host;
-  private final Loop loop;
+  private final List<Loop> loops;
   private final Shelf shelf;
   private final DiskHealth health;
 
   private Transfers(Host host, Shelf shelf, DiskHealth health) {
     this.host = host;
-    this.loop = host.loop("transfer");
+    this.loops = IntStream.range(0, LOOPS).mapToObj(i -> host.loop("transfer-" + i)).toList();
     this.shelf = shelf;
     this.health = health;
   }
@@ -51,14 +55,20 @@ public final class Transfers {
    *
    * @param rows how many rows of a log are needed
    * @param sources tried in turn; this node may be one
-   * @param bytesPerSecond the most it may take
    */
   public CompletableFuture<Boolean> fetch(
+      FileId file, int rows, List<Integer> sources, Throttle throttle) {
+    // One file is always installed by the same loop.
+    Loop loop = loops.get(Math.floorMod(Long.hashCode(file.extent() * 0x9E3779B97F4A7C15L), LOOPS));
+    return new Download(
+            host, loop, shelf, health, new Download.Order(file, rows, sources, throttle))
+        .start();
+  }
+
+  /** The same, at a rate that it shares with no other file. */
+  public CompletableFuture<Boolean> fetch(
       FileId file, int rows, List<Integer> sources, long bytesPerSecond) {
-    Download download =
-        new Download(
-            host, loop, shelf, health, new Download.Order(file, rows, sources, bytesPerSecond));
-    return download.start();
+    return fetch(file, rows, sources, new Throttle(bytesPerSecond));
   }
 
   private Chunk lend(Pull pull) {

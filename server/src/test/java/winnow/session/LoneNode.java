@@ -197,11 +197,14 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
 
   @Override
   public synchronized CompletableFuture<Long> propose(Command command) {
-    long index = state().index() + 1;
-    WinnowException rejection = replica.apply(index, command);
-    return rejection == null
-        ? CompletableFuture.completedFuture(index)
-        : CompletableFuture.failedFuture(rejection);
+    LedgerState before = state().at(state().index() + 1);
+    try {
+      replica.install(command.apply(before));
+      return CompletableFuture.completedFuture(before.index());
+    } catch (WinnowException rejection) {
+      replica.install(before);
+      return CompletableFuture.failedFuture(rejection);
+    }
   }
 
   @Override
