@@ -149,6 +149,18 @@ class QueriesTest {
         .isEqualTo(500);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"true", "_differs", "NOT _differs AND id % 2 = 0"})
+  void theLatestLosersAreTheSameWhenOnlyTheirWinnersAreFetched(String filter) throws SQLException {
+    String losers =
+        "SELECT _seq, id, _winner_seq, _differs FROM excluded.trades WHERE %s ORDER BY _seq DESC"
+            .formatted(filter);
+    assertThat(Sql.rows(sql, losers + " LIMIT 20 OFFSET 3"))
+        .isEqualTo(Sql.rows(sql, losers).subList(3, 23));
+    assertThat(Sql.rows(sql, "EXPLAIN " + losers + " LIMIT 20"))
+        .satisfies(lines -> assertThat(lines.get(1)).doesNotContain("Sort"));
+  }
+
   @Test
   void aCachedAggregateFollowsNewRowsAndStillAnswersEarlierWatermarks() throws SQLException {
     Sql.execute(sql, "CREATE TABLE grows (id bigint PRIMARY KEY)");

@@ -2,31 +2,41 @@ package winnow.query;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import winnow.exec.Typing;
+import winnow.exec.vector.Appender;
+import winnow.exec.vector.Decimals;
 import winnow.judge.KeyLookup;
-import winnow.plan.Datum;
 import winnow.plan.Expr;
 import winnow.plan.Plan;
+import winnow.plan.SortKey;
 import winnow.read.Fragment;
 import winnow.read.ReadPlan;
 import winnow.row.Batch;
 import winnow.row.Batches;
+import winnow.row.BytesColumn;
 import winnow.row.Column;
-import winnow.row.ColumnBuilder;
+import winnow.row.DictColumn;
 import winnow.row.KeyEncoding;
+import winnow.row.Kind;
 import winnow.row.LongColumn;
 import winnow.row.SqlState;
 import winnow.row.Table;
+import winnow.row.Type;
 import winnow.row.WinnowException;
 
-/** Adds {@code _winner_seq} and {@code _differs} to losers, by finding their winners. */
+/**
+ * Adds {@code _winner_seq} and {@code _differs} to losers, in their order, by finding their
+ * winners. It starts with a few, since its reader may want no more, and then takes many at once, so
+ * that winners share the blocks that are read for them.
+ */
 final class ExcludedRows implements Batches {
-  private static final int ROWS_PER_LOOKUP = 8192;
-  private static final long BYTES_PER_LOOKUP = 2 << 20;
+  private static final int FIRST_ROWS = 256;
+  private static final int MAX_ROWS = 1 << 17;
+  private static final long MAX_BYTES = 8 << 20;
 
   private final Query query;
   private final Plan.Scan scan;
@@ -37,8 +47,9 @@ final class ExcludedRows implements Batches {
 
   private final Plan.Scan loserScan;
   private final Batches losers;
+  private int wantedRows = FIRST_ROWS;
 
-  private ExcludedRows(Query query, Plan.Scan scan, Expr filter) {
+  private ExcludedRows(Query query, Plan.Scan scan, Expr filter, UnaryOperator<Plan> arrange) {
     this.query = query;
     this.scan = scan;
     table = scan.table();
@@ -50,7 +61,7 @@ final class ExcludedRows implements Batches {
     columns.replaceAll(column -> needsWinner(column) ? Plan.Scan.SEQ : column);
     columns.addAll(compared);
     loserScan = new Plan.Scan(table, scan.mode(), columns, filter);
-    losers = query.run(new Splitter(query, false).split(loserScan));
+    losers = query.run(new Splitter(query, false).split(arrange.apply(loserScan)));
   }
 
   static boolean isNeededFor(Plan.Scan scan) {
@@ -59,23 +70,52 @@ final class ExcludedRows implements Batches {
 
   /** A plan for the coordinator. Holders test what they can of the filter. */
   static Plan plan(Query query, Plan.Scan scan) {
+    return plan(query, scan, UnaryOperator.identity());
+  }
+
+  /**
+   * A plan for the coordinator that starts with the first rows of a sort, and finds winners only
+   * for losers that are read. Null unless the sort is of losers, by keys that need no winner.
+   *
+   * @param most how many rows are wanted at most
+   */
+  static @Nullable Plan sorted(Query query, Plan.Sort sort, Expr most) {
+    if (sort.input() instanceof Plan.Project project) {
+      List<SortKey> keys = SortKey.map(sort.keys(), key -> key.substitute(project.outputs()::get));
+      Plan rows = sorted(query, new Plan.Sort(project.input(), keys), most);
+      return rows == null ? null : new Plan.Project(rows, project.outputs());
+    }
+    if (!(sort.input() instanceof Plan.Scan scan)
+        || !isNeededFor(scan)
+        || Plans.anyExpr(sort, Typing::isVolatile)
+        || SortKey.values(sort.keys()).stream().anyMatch(key -> needsWinner(scan, key))) {
+      return null;
+    }
+    return plan(
+        query,
+        scan,
+        losers -> {
+          Plan ordered = new Plan.Sort(losers, sort.keys());
+          return needsWinner(scan, scan.filter()) ? ordered : new Plan.Limit(ordered, most, null);
+        });
+  }
+
+  private static Plan plan(Query query, Plan.Scan scan, UnaryOperator<Plan> arrange) {
     List<Expr> early = new ArrayList<>();
     List<Expr> late = new ArrayList<>();
-    for (Expr term : scan.filter().conjuncts()) {
-      boolean needs = term.columns().stream().anyMatch(i -> needsWinner(scan.columns().get(i)));
-      (needs ? late : early).add(term);
-    }
-    Plan rows = query.input(scan.types(), new ExcludedRows(query, scan, Expr.and(early)));
+    scan.filter().conjuncts().forEach(term -> (needsWinner(scan, term) ? late : early).add(term));
+    Plan rows = query.input(scan.types(), new ExcludedRows(query, scan, Expr.and(early), arrange));
     return late.isEmpty() ? rows : new Plan.Filter(rows, Expr.and(late));
   }
 
   @Override
   public @Nullable Batch next() {
-    Pulled pulled = new Pulled(losers, ROWS_PER_LOOKUP, BYTES_PER_LOOKUP);
+    Pulled pulled = new Pulled(losers, wantedRows, MAX_BYTES);
     if (pulled.rows() == 0) {
       return null;
     }
-    Batch rows = concatenate(pulled.batches(), loserScan);
+    wantedRows = Math.min(MAX_ROWS, 8 * wantedRows);
+    Batch rows = asStored(pulled.batches());
     int own = scan.columns().size();
     Batch key =
         rows.project(table.key().stream().mapToInt(c -> own + compared.indexOf(c)).toArray());
@@ -94,33 +134,101 @@ final class ExcludedRows implements Batches {
     return new Batch(rows.rows(), columns);
   }
 
+  /** Keys are encoded and rows compared in the table's form, which a sort may change. */
+  private Batch asStored(List<Batch> batches) {
+    List<Type> types = loserScan.types();
+    Batch rows = Appender.concat(batches, types);
+    List<Column> columns = new ArrayList<>(rows.columns());
+    for (int i = scan.columns().size(); i < columns.size(); i++) {
+      if (types.get(i).kind() == Kind.NUMERIC) {
+        columns.set(i, Decimals.stored(columns.get(i), types.get(i)));
+      }
+    }
+    return new Batch(rows.rows(), columns);
+  }
+
   private static boolean needsWinner(int column) {
     return column == Plan.Scan.WINNER_SEQ || column == Plan.Scan.DIFFERS;
   }
 
+  private static boolean needsWinner(Plan.Scan scan, Expr expr) {
+    return expr.columns().stream().anyMatch(place -> needsWinner(scan.columns().get(place)));
+  }
+
+  /** Each page of winners is compared as it comes, so wide winners of narrow losers fit too. */
   private Column differences(Batch rows, KeyLookup.Winners winners) {
     List<Integer> columns = new ArrayList<>(compared);
     columns.add(Plan.Scan.SEQ);
     Plan.Scan winnerScan = new Plan.Scan(table, Plan.Mode.WINNERS, columns, Expr.Literal.TRUE);
     Fragment fragment = query.fragment(winnerScan, List.of());
     ReadPlan plan = ReadPlan.of(query.state(), query.watermark(), table.id(), winners);
-    Batch found = concatenate(Pulled.all(new RemoteRows(query, fragment, plan)), winnerScan);
-    Map<Long, Integer> bySeq = new HashMap<>();
-    for (int row = 0; row < found.rows(); row++) {
-      bySeq.put(((LongColumn) found.columns().getLast()).values()[row], row);
-    }
+    Rivals rivals = new Rivals(winners.seqs());
     long[] differs = new long[rows.rows()];
-    for (int row = 0; row < differs.length; row++) {
-      Integer winner = bySeq.get(winners.seqs()[row]);
-      if (winner == null) {
-        throw noWinner();
+    int paired = 0;
+    try (Batches found = new RemoteRows(query, fragment, plan)) {
+      for (Batch batch = found.next(); batch != null; batch = found.next()) {
+        long[] seqs = ((LongColumn) batch.columns().getLast()).values();
+        for (int winner = 0; winner < batch.rows(); winner++) {
+          for (int row = rivals.first(seqs[winner]); row >= 0; row = rivals.next[row]) {
+            differs[row] = differ(rows, row, batch, winner) ? 1 : 0;
+            paired++;
+          }
+        }
       }
-      for (int i = 0; i < compared.size() && differs[row] == 0; i++) {
-        Datum mine = Datum.of(rows.column(scan.columns().size() + i), row);
-        differs[row] = mine.equals(Datum.of(found.column(i), winner)) ? 0 : 1;
-      }
+    }
+    if (paired != rows.rows()) {
+      throw noWinner();
     }
     return LongColumn.of(differs);
+  }
+
+  /** The losers of each winner, as chains of their rows that end in -1. */
+  private static final class Rivals {
+    final long[] seqs;
+    final int[] firsts;
+    final int[] next;
+
+    Rivals(long[] winnerSeqs) {
+      seqs = Arrays.stream(winnerSeqs).sorted().distinct().toArray();
+      firsts = new int[seqs.length];
+      next = new int[winnerSeqs.length];
+      Arrays.fill(firsts, -1);
+      for (int row = 0; row < next.length; row++) {
+        int winner = Arrays.binarySearch(seqs, winnerSeqs[row]);
+        next[row] = firsts[winner];
+        firsts[winner] = row;
+      }
+    }
+
+    int first(long seq) {
+      int winner = Arrays.binarySearch(seqs, seq);
+      return winner < 0 ? -1 : firsts[winner];
+    }
+  }
+
+  private boolean differ(Batch rows, int row, Batch winners, int winner) {
+    for (int i = 0; i < compared.size(); i++) {
+      if (!isSame(rows.column(scan.columns().size() + i), row, winners.column(i), winner)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isSame(Column a, int inA, Column b, int inB) {
+    if (a.isNull(inA) || b.isNull(inB)) {
+      return a.isNull(inA) == b.isNull(inB);
+    } else if (a instanceof DictColumn coded) {
+      return isSame(coded.dictionary(), coded.codes()[inA], b, inB);
+    } else if (b instanceof DictColumn coded) {
+      return isSame(a, inA, coded.dictionary(), coded.codes()[inB]);
+    } else if (a instanceof BytesColumn left && b instanceof BytesColumn right) {
+      int[] mine = left.offsets();
+      int[] theirs = right.offsets();
+      return Arrays.equals(
+          left.data(), mine[inA], mine[inA + 1], right.data(), theirs[inB], theirs[inB + 1]);
+    }
+    return ((LongColumn) a).values()[inA] == ((LongColumn) b).values()[inB];
   }
 
   private WinnowException noWinner() {
@@ -128,16 +236,5 @@ final class ExcludedRows implements Batches {
         SqlState.DATA_CORRUPTED,
         "the key index names no winner for an excluded row of " + table.name(),
         "Run winnow verify.");
-  }
-
-  private static Batch concatenate(List<Batch> batches, Plan.Scan source) {
-    int rows = batches.stream().mapToInt(Batch::rows).sum();
-    List<Column> columns = new ArrayList<>();
-    for (var type : source.types()) {
-      ColumnBuilder builder = new ColumnBuilder(type.form(), rows);
-      batches.forEach(batch -> builder.addAll(batch.column(columns.size()), 0, batch.rows()));
-      columns.add(builder.build());
-    }
-    return new Batch(rows, columns);
   }
 }

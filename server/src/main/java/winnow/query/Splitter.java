@@ -113,6 +113,10 @@ final class Splitter {
     }
     Expr most = Expr.Literal.of(count + offset, Type.INT8);
     Plan.Sort sort = limit.input() instanceof Plan.Sort sorted ? sorted : null;
+    Plan losers = sort == null ? null : ExcludedRows.sorted(query, sort, most);
+    if (losers != null) {
+      return limit.mapChildren(_ -> losers);
+    }
     TopGroups groups = mayRun && sort != null ? TopGroups.of(query, sort, count + offset) : null;
     List<Batch> first = groups == null ? null : groups.rows();
     if (first != null) {
