@@ -21,6 +21,11 @@ public record Cluster(
     return members.get(memberId);
   }
 
+  public boolean isRetired(int id) {
+    Member member = member(id);
+    return member != null && member.phase() == Member.Phase.RETIRED;
+  }
+
   public boolean isUp(int memberId) {
     Member member = members.get(memberId);
     return member != null && member.up() && member.phase() != Member.Phase.RETIRED;

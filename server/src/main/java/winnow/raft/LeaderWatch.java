@@ -3,10 +3,14 @@ package winnow.raft;
 import java.util.function.Supplier;
 import winnow.host.Host;
 import winnow.host.Loop;
+import winnow.host.Message;
 import winnow.host.Network;
 
 /** Notices that the leader has gone, and holds a {@link Succession}. Runs on the voter's loop. */
 final class LeaderWatch {
+  /** A leader that has stepped down says so, to spare its last followers the wait. */
+  record Resigned() implements Message {}
+
   private static final long CHECK_MILLIS = 100;
   private static final long ANSWER_MILLIS = 40;
   private static final long ASK_MILLIS = 1000;
@@ -39,6 +43,12 @@ final class LeaderWatch {
     heardAtMillis = host.nowMillis();
   }
 
+  void resigned(int from) {
+    if (from == leader) {
+      heardAtMillis = Math.min(heardAtMillis, host.nowMillis() - silenceMillis);
+    }
+  }
+
   long silentMillis() {
     return host.nowMillis() - heardAtMillis;
   }
@@ -63,7 +73,8 @@ final class LeaderWatch {
       loop.after(CHECK_MILLIS, this::check);
       return;
     }
-    Succession succession = new Succession(server.self());
+    Succession succession =
+        new Succession(server.self(), silentMillis() > silenceMillis + BROKEN_MILLIS);
     for (int voter : server.voters().all()) {
       if (voter != server.self()) {
         host.network()
@@ -71,16 +82,20 @@ final class LeaderWatch {
             .thenAcceptAsync(answer -> succession.add(voter, answer), loop);
       }
     }
-    loop.after(ANSWER_MILLIS, () -> decide(succession));
+    loop.after(ANSWER_MILLIS, () -> decide(succession, ANSWER_MILLIS));
   }
 
-  private void decide(Succession succession) {
+  private void decide(Succession succession, long waitedMillis) {
     if (server.trouble() == null) {
       Testimony now = own.get();
       hopeless = now.leaderless() && succession.isHopeless(now);
       if (succession.falls(now)) {
         server.stand();
         heard(server.self());
+      } else if (now.leaderless() && succession.lacksAnswers(now) && waitedMillis < silenceMillis) {
+        // Busy voters answer late, and asking afresh would throw their answers away.
+        loop.after(ANSWER_MILLIS, () -> decide(succession, waitedMillis + ANSWER_MILLIS));
+        return;
       }
     }
     loop.after(silentMillis() < 4 * silenceMillis ? 0 : ASK_MILLIS, this::check);

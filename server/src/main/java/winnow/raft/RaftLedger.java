@@ -257,15 +257,19 @@ public final class RaftLedger implements Ledger, AutoCloseable {
 
   @Override
   public CompletableFuture<LedgerState> read() {
-    return unlessAlarmed(() -> core.read().copy());
+    return unlessUnfit(() -> core.read().copy());
   }
 
   @Override
   public CompletableFuture<Long> propose(Command command) {
-    return unlessAlarmed(() -> core.propose(command));
+    return unlessUnfit(() -> core.propose(command));
   }
 
-  private <T> CompletableFuture<T> unlessAlarmed(Supplier<CompletableFuture<T>> call) {
+  /** A retired voter that nobody can replace goes on voting, but serves no client. */
+  private <T> CompletableFuture<T> unlessUnfit(Supplier<CompletableFuture<T>> call) {
+    if (state().cluster().isRetired(self())) {
+      return CompletableFuture.failedFuture(Refusals.retired(self()));
+    }
     List<Integer> witnesses = core.witnesses();
     return witnesses.isEmpty()
         ? call.get()

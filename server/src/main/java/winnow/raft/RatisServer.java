@@ -237,8 +237,8 @@ final class RatisServer {
     return transferTo(Peers.id(heir));
   }
 
-  void stepDown() {
-    transferTo(null);
+  CompletableFuture<?> stepDown() {
+    return transferTo(null);
   }
 
   private CompletableFuture<?> transferTo(@Nullable RaftPeerId heir) {

@@ -18,6 +18,13 @@ final class Refusals {
         "Try again, or try another node.");
   }
 
+  static WinnowException retired(int member) {
+    return new WinnowException(
+        SqlState.UNAVAILABLE,
+        "member " + member + " has been retired, and only votes until another node can",
+        "Try another node. This one exits once the cluster has a node to replace it.");
+  }
+
   static WinnowException lostEntries(List<Integer> witnesses) {
     return new WinnowException(
         SqlState.DATA_CORRUPTED,

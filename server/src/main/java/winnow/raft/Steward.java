@@ -83,7 +83,10 @@ final class Steward {
     failedAtMillis.values().removeIf(at -> now - at >= awayMillis);
     if (server.hasLostMajority(2 * RatisOptions.silenceMillis(host.settings()))) {
       LOG.warn("Most voters are out of reach, so this node steps down");
-      server.stepDown();
+      List<Integer> told = server.voters().all();
+      server
+          .stepDown()
+          .thenRun(() -> told.forEach(id -> host.network().send(id, new LeaderWatch.Resigned())));
       return;
     }
     Cluster cluster = state.cluster();
@@ -98,7 +101,13 @@ final class Steward {
     }
     if (isDiskStuck(now)) {
       handOver(cluster, voters.current());
-    } else if (!cluster.voters().equals(voters.current())) {
+      return;
+    }
+    // A retired member runs nothing but Raft, so under its lead no rows would be numbered.
+    if (cluster.isRetired(self) && handOver(cluster, voters.current())) {
+      return;
+    }
+    if (!cluster.voters().equals(voters.current())) {
       decree(new MemberCommand.SetVoters(voters.current()));
     } else if (!adjustVoters(cluster, voters.current())) {
       retireDrained(state);

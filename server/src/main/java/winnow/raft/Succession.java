@@ -11,14 +11,21 @@ import java.util.TreeMap;
  * only starts an ordinary election, so a wrong pick costs time and nothing else.
  *
  * <p>Nobody waits for a voter that cannot win. A leader that was cut off from most voters has the
- * most recent log, and the few that still reach it may be the only ones who can succeed it.
+ * most recent log, and the few that still reach it may be the only ones who can succeed it. Nor
+ * does a majority that can elect one of its own wait long for voters who still hear the leader.
  */
 final class Succession {
   private final int self;
+  private final boolean impatient;
   private final SortedMap<Integer, Testimony> answers = new TreeMap<>();
 
-  Succession(int self) {
+  /**
+   * @param impatient whether the leader has been silent for so long that, if it were dead, every
+   *     voter would have missed it
+   */
+  Succession(int self, boolean impatient) {
     this.self = self;
+    this.impatient = impatient;
   }
 
   void add(int voter, Testimony answer) {
@@ -33,7 +40,7 @@ final class Succession {
         Comparator.comparing(answer -> answer.getValue().standing().end());
     int best =
         answers.entrySet().stream()
-            .filter(answer -> answer.getKey() == self || !answer.getValue().hopeless())
+            .filter(answer -> answer.getKey() == self || mayStand(answer.getValue()))
             .max(byLog.thenComparingInt(answer -> -answer.getKey()))
             .orElseThrow()
             .getKey();
@@ -51,6 +58,15 @@ final class Succession {
   /** Whether too few voters have answered with a log that lets them vote for this one. */
   boolean isHopeless(Testimony own) {
     return !own.standing().voters().hasMajority(voter -> voter == self || couldVoteFor(own, voter));
+  }
+
+  /** Whether so few have answered that nothing can be decided yet. */
+  boolean lacksAnswers(Testimony own) {
+    return !own.standing().voters().hasMajority(id -> id == self || answers.containsKey(id));
+  }
+
+  private boolean mayStand(Testimony answer) {
+    return !answer.hopeless() && (answer.leaderless() || !impatient);
   }
 
   private boolean couldVoteFor(Testimony own, int voter) {

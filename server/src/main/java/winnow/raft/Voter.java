@@ -94,6 +94,7 @@ final class Voter {
                   Testimony.Ask.class,
                   loop,
                   (_, _) -> CompletableFuture.completedFuture(testify()));
+          host.network().listen(LeaderWatch.Resigned.class, loop, (from, _) -> resigned(from));
           listenUntilMillis = host.nowMillis() + LISTEN_MILLIS;
           calledAtMillis = host.nowMillis();
           if (founder) {
@@ -140,6 +141,12 @@ final class Voter {
       return CompletableFuture.completedFuture(reply);
     } catch (IOException | RuntimeException refused) {
       throw new WinnowException(SqlState.UNAVAILABLE, "Raft refused: " + refused, null, refused);
+    }
+  }
+
+  private void resigned(int leader) {
+    if (watch != null) {
+      watch.resigned(leader);
     }
   }
 

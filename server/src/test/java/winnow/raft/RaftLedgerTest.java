@@ -287,6 +287,52 @@ class RaftLedgerTest {
   }
 
   @Test
+  void aNewVoterThatDiesIsGivenUpWhileTheLeaderIsBusy() {
+    try (TestCluster cluster = new TestCluster(folder, 3, 1, Map.of())) {
+      TestNode leader = cluster.leader();
+      TestNode doomed = cluster.add("");
+      write(doomed, 1);
+      TestNode spare = cluster.add("");
+      write(spare, 1);
+      // Its Raft log cannot start, so it stays a newcomer until it dies.
+      doomed.stallDisk().completeExceptionally(new IOException("No space left on device"));
+      int leaving = cluster.others(leader).getFirst().id();
+      retry(
+          () ->
+              leader.ledger().propose(new MemberCommand.SetPhase(leaving, Member.Phase.DRAINING)));
+      await("the call to vote", () -> write(leader, 1) > 0 && doomed.hasHitGate());
+      doomed.stop();
+
+      int heir = spare.id();
+      await(
+          "another voter",
+          () -> write(leader, 1) > 0 && leader.ledger().state().cluster().member(heir).voter());
+    }
+  }
+
+  @Test
+  void aRetiredVoterThatCannotBeReplacedVotesButDoesNotServe() {
+    try (TestCluster cluster = new TestCluster(folder, 3, 1, Map.of())) {
+      TestNode retired = cluster.leader();
+      List<TestNode> others = cluster.others(retired);
+      TestNode absent = cluster.add("");
+      write(absent, 1);
+      absent.stop();
+      awaitState(retired, state -> !state.cluster().isUp(absent.id()));
+      Command retire = new MemberCommand.SetPhase(retired.id(), Member.Phase.RETIRED);
+      retry(() -> others.getFirst().ledger().propose(retire));
+      awaitState(retired, state -> state.cluster().isRetired(retired.id()));
+
+      assertThatThrownBy(() -> WinnowException.await(retired.ledger().read()))
+          .hasMessageContaining("has been retired");
+      await("another leader", () -> others.stream().anyMatch(node -> node.ledger().leads()));
+      others.getLast().stop();
+      assertThat(write(others.getFirst(), 1)).isPositive();
+      assertThat(retired.ledger().stopped()).isNotDone();
+    }
+  }
+
+  @Test
   void aVoterThatMissedAChangeOfVotersVotesForTheNewOne() {
     try (TestCluster cluster = new TestCluster(folder, 3)) {
       TestNode leader = cluster.leader();

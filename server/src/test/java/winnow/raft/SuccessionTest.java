@@ -20,7 +20,7 @@ class SuccessionTest {
   }
 
   private static boolean stands(int self, Testimony own, int other, Testimony answer) {
-    Succession succession = new Succession(self);
+    Succession succession = new Succession(self, false);
     succession.add(other, answer);
     return succession.falls(own);
   }
@@ -35,7 +35,7 @@ class SuccessionTest {
 
   @Test
   void nobodyWaitsForAMoreRecentLogThatCannotWin() {
-    Succession succession = new Succession(2);
+    Succession succession = new Succession(2, false);
     succession.add(1, hopelessAt(12));
     assertThat(succession.isHopeless(at(11, true))).isTrue();
     assertThat(succession.falls(at(11, true))).isFalse();
@@ -46,8 +46,20 @@ class SuccessionTest {
   }
 
   @Test
+  void aMajorityWaitsOnlyBrieflyForAMoreRecentLogThatStillHasALeader() {
+    for (boolean impatient : new boolean[] {false, true}) {
+      Succession succession = new Succession(2, impatient);
+      succession.add(1, at(12, false));
+      assertThat(succession.falls(at(10, true))).isFalse();
+
+      succession.add(3, at(10, true));
+      assertThat(succession.falls(at(10, true))).isEqualTo(impatient);
+    }
+  }
+
+  @Test
   void aVoterThatAloneHasLostTheLeaderDoesNotDeposeIt() {
     assertThat(stands(2, at(10, true), 3, at(10, false))).isFalse();
-    assertThat(new Succession(2).falls(at(10, true))).isFalse();
+    assertThat(new Succession(2, false).falls(at(10, true))).isFalse();
   }
 }
