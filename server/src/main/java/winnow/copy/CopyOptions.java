@@ -28,6 +28,7 @@ public record CopyOptions(
   private static final Set<String> CSV_ONLY =
       Set.of("quote", "escape", "force_quote", "force_not_null", "force_null");
   private static final Set<String> NOT_BINARY = Set.of("delimiter", "null", "header");
+  private static final Set<String> UTF8_NAMES = Set.of("utf8", "utf-8", "unicode");
   private static final Set<String> ANY_FORMAT = Set.of("format", "encoding", "freeze");
 
   public enum Format {
@@ -61,7 +62,7 @@ public record CopyOptions(
     }
     String encoding = word(given, "encoding", "utf8");
     require(
-        encoding.matches("utf-?8|unicode"),
+        UTF8_NAMES.contains(encoding),
         "COPY encoding \"" + encoding + "\" is not supported: convert the data to UTF-8");
     byte quote = character(given, "quote", '"');
     byte delimiter = character(given, "delimiter", csv ? ',' : '\t');

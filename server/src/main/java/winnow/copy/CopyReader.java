@@ -115,32 +115,44 @@ public final class CopyReader implements Batches {
     return table.indexOf(name) >= 0 ? name : name.strip().toLowerCase(Locale.ROOT);
   }
 
-  /** Moves what is left to the front, and reads until the buffer is full or the input ends. */
+  /**
+   * Moves what is left to the front, and reads until the buffer is full or the input ends. A small
+   * buffer grows meanwhile, so that a short statement makes one batch.
+   */
   private void fill(long line) {
-    int capacity = buffer.length - Splitter.SLACK_BYTES;
-    int left = end - start;
-    int wanted = capacity;
-    if (left == capacity) {
-      if (capacity >= MAX_LINE_BYTES) {
+    if (end - start == capacity()) {
+      if (capacity() >= MAX_LINE_BYTES) {
         throw target.locate(Target.tooLarge("row", Target.MAX_ROW_BYTES), line, null);
       }
-      wanted = capacity * 2;
-      longRow.resize(wanted);
-    } else if (end == capacity
-        && capacity < USUAL_BUFFER_BYTES
-        && usualBuffer.tryResize(capacity * 4L)) {
-      wanted = capacity * 4;
+      longRow.resize(capacity() * 2L);
+      moveInto(new byte[capacity() * 2 + Splitter.SLACK_BYTES]);
+    } else {
+      moveInto(buffer);
     }
-    byte[] filled = wanted == capacity ? buffer : new byte[wanted + Splitter.SLACK_BYTES];
-    System.arraycopy(buffer, start, filled, 0, left);
-    buffer = filled;
-    start = 0;
-    end = left;
-    while (end < wanted && !last) {
-      int count = source.read(buffer, end, wanted - end);
+    while (!last && (end < capacity() || grow())) {
+      int count = source.read(buffer, end, capacity() - end);
       last = count < 0;
       end += Math.max(0, count);
     }
+  }
+
+  private boolean grow() {
+    boolean grows = capacity() < USUAL_BUFFER_BYTES && usualBuffer.tryResize(capacity() * 4L);
+    if (grows) {
+      moveInto(new byte[capacity() * 4 + Splitter.SLACK_BYTES]);
+    }
+    return grows;
+  }
+
+  private void moveInto(byte[] next) {
+    System.arraycopy(buffer, start, next, 0, end - start);
+    buffer = next;
+    end -= start;
+    start = 0;
+  }
+
+  private int capacity() {
+    return buffer.length - Splitter.SLACK_BYTES;
   }
 
   @Override

@@ -33,6 +33,7 @@ final class LocalFile implements DiskFile {
   private final Path path;
   private final AsynchronousFileChannel channel;
   private final FileChannel mappable;
+  private final WriteBehind behind;
   private @Nullable Arena mappings;
   private @Nullable MemorySegment mapped;
 
@@ -45,6 +46,7 @@ final class LocalFile implements DiskFile {
       mappable.close();
       throw failure;
     }
+    this.behind = new WriteBehind(path, () -> channel.force(false));
   }
 
   static AsynchronousFileChannel channel(Path path, OpenOption... options) throws IOException {
@@ -67,14 +69,16 @@ final class LocalFile implements DiskFile {
   @Override
   public void write(long position, ByteBuffer from) {
     for (long at = position; from.hasRemaining(); ) {
-      at += advance(from, channel.write(window(from), at));
+      int written = advance(from, channel.write(window(from), at));
+      behind.wrote(written);
+      at += written;
     }
   }
 
   @Override
   public void sync() {
     try {
-      channel.force(false);
+      behind.sync();
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

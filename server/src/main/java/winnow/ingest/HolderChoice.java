@@ -4,7 +4,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import winnow.host.Host;
+import winnow.ledger.Cluster;
 import winnow.ledger.Ledger;
+import winnow.order.Pace;
 import winnow.store.Placement;
 
 /** Where this writer puts new extents, given the ledger and its own bad experiences. */
@@ -13,6 +15,9 @@ final class HolderChoice {
   private static final long MAX_SHUN_MILLIS = 160_000;
   private static final int LAGS_REMEMBERED = 32;
   private static final int MAX_PATIENCE_FACTOR = 4;
+  private static final long MAX_PATIENCE_MILLIS = 4_000;
+  private static final int LARGEST_SMALL_CLUSTER = 16;
+  private static final int PACES_OF_PATIENCE = 6;
 
   private record Shunned(long untilMillis, long forMillis) {}
 
@@ -73,11 +78,22 @@ final class HolderChoice {
     usualLagMillis += (millis - usualLagMillis) / LAGS_REMEMBERED;
   }
 
-  /** How long one holder may lag. On a crowded machine, moving on would only add to the load. */
+  /**
+   * How long one holder may lag. On a crowded machine, or when one holder after another is slow,
+   * moving on would only add to the load. A large cluster's rounds are long anyway.
+   */
   long patienceMillis() {
-    return Math.min(
-        MAX_PATIENCE_FACTOR * slowMillis,
-        slowMillis + (long) (MAX_PATIENCE_FACTOR * usualLagMillis));
+    long patience =
+        Math.min(
+            MAX_PATIENCE_FACTOR * slowMillis,
+            slowMillis + (long) (MAX_PATIENCE_FACTOR * usualLagMillis));
+    Cluster cluster = ledger.state().cluster();
+    if (cluster.members().size() > LARGEST_SMALL_CLUSTER) {
+      patience += PACES_OF_PATIENCE * Pace.millis(cluster);
+    }
+    // One failure is one node's, and must not slow the answer to a second.
+    long doublings = Math.clamp(shunned.keySet().stream().filter(this::shuns).count() - 1, 0, 8);
+    return Math.max(patience, Math.min(MAX_PATIENCE_MILLIS, patience << doublings));
   }
 
   boolean shuns(int holder) {

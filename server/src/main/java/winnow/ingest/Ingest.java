@@ -1,8 +1,10 @@
 package winnow.ingest;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import winnow.row.Batch;
 import winnow.row.Table;
+import winnow.store.LogBlock;
 
 /** The way in for rows. Safe from any thread. */
 public interface Ingest {
@@ -22,4 +24,7 @@ public interface Ingest {
    *     take rows.
    */
   CompletableFuture<Long> write(long feed, Table table, Batch rows);
+
+  /** The same for rows that the caller has made into {@link LogBlock}s, which it gives away. */
+  CompletableFuture<Long> write(long feed, Table table, List<byte[]> blocks);
 }

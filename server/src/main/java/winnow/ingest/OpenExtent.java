@@ -108,7 +108,7 @@ final class OpenExtent implements Replication.Listener {
   /** Sends pieces from the head of the queue until it is full, or one has rows of a barred feed. */
   void send(Deque<Piece> queue, Set<Long> barred) {
     List<byte[]> blocks = new ArrayList<>();
-    long appendStart = bytes;
+    long appendBytes = 0;
     while (!queue.isEmpty() && takes(queue.getFirst()) && !queue.getFirst().isFromAny(barred)) {
       Piece piece = queue.removeFirst();
       long waited = context.host().nowMillis() - piece.statements().getFirst().arrivalMillis();
@@ -122,11 +122,12 @@ final class OpenExtent implements Replication.Listener {
         block.place(id, rows);
         blocks.add(encoded);
         rows += block.rows();
-        bytes += encoded.length;
-        if (bytes - appendStart >= APPEND_BYTES) {
+        bytes += block.plainBytes();
+        appendBytes += encoded.length;
+        if (appendBytes >= APPEND_BYTES) {
           replication.send(new Append(table, id, blocks), rows);
           blocks = new ArrayList<>();
-          appendStart = bytes;
+          appendBytes = 0;
         }
       }
       unnumbered.add(new Placed(piece, rows, context.host().nowMillis()));

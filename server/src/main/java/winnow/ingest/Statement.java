@@ -29,8 +29,10 @@ record Statement(
   private static final int BIG_COST = LogBlock.TARGET_BYTES / 4;
 
   static Statement of(long feed, Table table, Batch batch, long nowMillis) {
-    long cost = STATEMENT_COST + Math.max(batch.sizeBytes(), (long) LEAST_ROW_COST * batch.rows());
-    boolean big = cost >= BIG_COST;
+    long cost = cost(batch.sizeBytes(), batch.rows());
+    if (cost >= BIG_COST) {
+      return of(feed, table, LogBlock.encode(batch), nowMillis);
+    }
     return new Statement(
         feed,
         nowMillis,
@@ -38,8 +40,35 @@ record Statement(
         batch.rows(),
         batch.columns().size(),
         cost,
-        big ? null : batch,
-        big ? LogBlock.encode(batch) : List.of(),
+        batch,
+        List.of(),
         new CompletableFuture<>());
+  }
+
+  static Statement of(long feed, Table table, List<byte[]> blocks, long nowMillis) {
+    int rows = 0;
+    long bytes = 0;
+    for (byte[] encoded : blocks) {
+      LogBlock block = new LogBlock(encoded, 0);
+      if (block.columns() != table.fields().size()) {
+        throw new IllegalArgumentException("the block does not fit table " + table.name());
+      }
+      rows += block.rows();
+      bytes += block.plainBytes();
+    }
+    return new Statement(
+        feed,
+        nowMillis,
+        table.id(),
+        rows,
+        table.fields().size(),
+        cost(bytes, rows),
+        null,
+        blocks,
+        new CompletableFuture<>());
+  }
+
+  private static long cost(long bytes, int rows) {
+    return STATEMENT_COST + Math.max(bytes, (long) LEAST_ROW_COST * rows);
   }
 }

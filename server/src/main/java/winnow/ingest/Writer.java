@@ -2,6 +2,7 @@ package winnow.ingest;
 
 import io.micrometer.core.instrument.Counter;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -15,12 +16,8 @@ import winnow.ledger.LedgerState;
 import winnow.order.Backlog;
 import winnow.order.Reports;
 import winnow.row.Batch;
-import winnow.row.Column;
-import winnow.row.LongColumn;
-import winnow.row.ObjectColumn;
 import winnow.row.SqlState;
 import winnow.row.Table;
-import winnow.row.Type;
 import winnow.row.WinnowException;
 
 /** A node's writer: admits statements, and hands them to one {@link TableWriter} a table. */
@@ -78,27 +75,21 @@ public final class Writer implements Ingest {
           new WinnowException(
               SqlState.LIMIT_EXCEEDED, "a write may hold " + MAX_WRITE_BYTES + " bytes at most"));
     }
-    requireShape(table, rows);
-    Statement statement = Statement.of(feed, table, rows, context.host().nowMillis());
-    rowsOffered.increment(rows.rows());
-    context.loop().execute(() -> offer(statement));
-    return statement.acknowledgement().thenCompose(backlog::hold);
+    table.requireStored(rows);
+    return submit(Statement.of(feed, table, rows, context.host().nowMillis()));
   }
 
-  /** A misshapen batch would be stored and numbered, and then stop the watermark for good. */
-  private static void requireShape(Table table, Batch rows) {
-    boolean fits = rows.columns().size() == table.fields().size();
-    for (int i = 0; fits && i < rows.columns().size(); i++) {
-      Column column = rows.column(i);
-      boolean longs = table.fields().get(i).type().form() == Type.Form.LONG;
-      fits =
-          column.size() == rows.rows()
-              && !(column instanceof ObjectColumn)
-              && longs == column instanceof LongColumn;
-    }
-    if (!fits) {
-      throw new IllegalArgumentException("the batch does not fit table " + table.name());
-    }
+  @Override
+  public CompletableFuture<Long> write(long feed, Table table, List<byte[]> blocks) {
+    return blocks.isEmpty()
+        ? CompletableFuture.completedFuture(0L)
+        : submit(Statement.of(feed, table, blocks, context.host().nowMillis()));
+  }
+
+  private CompletableFuture<Long> submit(Statement statement) {
+    rowsOffered.increment(statement.rows());
+    context.loop().execute(() -> offer(statement));
+    return statement.acknowledgement().thenCompose(backlog::hold);
   }
 
   private void offer(Statement statement) {

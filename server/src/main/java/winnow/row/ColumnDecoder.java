@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads what {@link ColumnEncoder} wrote, which must have passed its checksum. An instance joins
- * rows of several encoded LONGS or BYTES columns into one column.
+ * rows of several encoded columns of longs, or of bytes, into one column.
  */
 public final class ColumnDecoder {
   private static final byte[] NO_BYTES = {};
@@ -23,13 +23,15 @@ public final class ColumnDecoder {
   private int size;
 
   /** Where the parts of one encoded column lie. */
-  private record Layout(int form, int nullsAt, int width, long least, int packedAt, int restAt) {
+  private record Layout(
+      int form, int rows, int nullsAt, int width, long least, int packedAt, int restAt) {
     static Layout of(byte[] bytes, int start, int rows) {
       boolean hasNulls = (bytes[start] & ColumnEncoder.HAS_NULLS) != 0;
       int at = start + 1 + (hasNulls ? Math.ceilDiv(rows, Byte.SIZE) : 0);
       int packedAt = at + ColumnEncoder.PACKED_HEADER_BYTES;
       return new Layout(
           bytes[start] & (ColumnEncoder.HAS_NULLS - 1),
+          rows,
           hasNulls ? start + 1 : -1,
           bytes[at],
           LittleEndian.getLong(bytes, at + 1),
@@ -53,6 +55,15 @@ public final class ColumnDecoder {
         sum += LittleEndian.get(bytes, packedAt + row * width, width);
       }
       return (int) sum;
+    }
+
+    /** An array that has the byte values end to end, from {@link #valuesAt}. */
+    byte[] values(byte[] bytes) {
+      return form == ColumnEncoder.COMPRESSED ? CompressedValues.read(bytes, restAt) : bytes;
+    }
+
+    int valuesAt() {
+      return form == ColumnEncoder.COMPRESSED ? 0 : restAt;
     }
 
     boolean isNull(byte[] bytes, int row) {
@@ -90,24 +101,31 @@ public final class ColumnDecoder {
     if (layout.form == ColumnEncoder.LONGS) {
       addLongs(bytes, layout, from, to);
     } else {
-      addBytes(bytes, layout, layout.restAt + layout.sum(bytes, 0, from), from, to);
+      addBytes(bytes, layout, from, to);
     }
   }
 
   /** Adds the rows {@code picked[from..to)}, which ascend, each less {@code base}. */
   public void pick(byte[] bytes, int at, int rows, int[] picked, int from, int to, int base) {
     Layout layout = open(bytes, at, rows);
-    int passed = 0;
-    int start = layout.restAt;
-    for (int i = from; i < to; i++) {
-      int row = picked[i] - base;
-      if (layout.form == ColumnEncoder.LONGS) {
-        addLongs(bytes, layout, row, row + 1);
-      } else {
-        start += layout.sum(bytes, passed, row);
-        passed = row;
-        addBytes(bytes, layout, start, row, row + 1);
+    if (layout.form == ColumnEncoder.LONGS || layout.form == ColumnEncoder.PLANES) {
+      for (int i = from; i < to; i++) {
+        int row = picked[i] - base;
+        if (layout.form == ColumnEncoder.LONGS) {
+          addLongs(bytes, layout, row, row + 1);
+        } else {
+          addBytes(bytes, layout, row, row + 1);
+        }
       }
+      return;
+    }
+    byte[] values = layout.values(bytes);
+    for (int i = from, passed = 0, start = layout.valuesAt(); i < to; i++) {
+      int row = picked[i] - base;
+      start += layout.sum(bytes, passed, row);
+      passed = row;
+      int first = addLengths(bytes, layout, row, row + 1, 0);
+      System.arraycopy(values, start, data, offsets[first], offsets[size] - offsets[first]);
     }
   }
 
@@ -149,7 +167,21 @@ public final class ColumnDecoder {
     addNulls(bytes, layout, from, to);
   }
 
-  private void addBytes(byte[] bytes, Layout layout, int source, int from, int to) {
+  private void addBytes(byte[] bytes, Layout layout, int from, int to) {
+    if (layout.form == ColumnEncoder.PLANES) {
+      int first = addLengths(bytes, layout, from, to, WordPlanes.slackBytes(bytes, layout.restAt));
+      WordPlanes.read(bytes, layout.restAt, layout.rows, from, to, data, offsets, first);
+    } else if (from < to) {
+      int first = addLengths(bytes, layout, from, to, 0);
+      int source = layout.valuesAt() + layout.sum(bytes, 0, from);
+      int length = offsets[size] - offsets[first];
+      System.arraycopy(layout.values(bytes), source, data, offsets[first], length);
+    }
+  }
+
+  /** Adds all of some rows but their bytes, makes room for those, and returns the first's place. */
+  private int addLengths(byte[] bytes, Layout layout, int from, int to, int slackBytes) {
+    int first = size;
     int[] out = offsets;
     int shift = size - from + 1;
     int start = out[size];
@@ -168,19 +200,19 @@ public final class ColumnDecoder {
         out[row + shift] = end;
       }
     }
-    if (end < start) {
+    if (end < start || end + slackBytes < start) {
       throw new WinnowException(SqlState.LIMIT_EXCEEDED, "a batch's column exceeds 2 GB");
     }
     addNulls(bytes, layout, from, to);
-    if (end > data.length) {
-      data = Arrays.copyOf(data, roomFor(end));
+    if (end + slackBytes > data.length) {
+      data = Arrays.copyOf(data, Math.max(end + slackBytes, roomFor(end) + slackBytes));
     }
-    System.arraycopy(bytes, source, data, start, end - start);
+    return first;
   }
 
   /** Room for all rows if the rest are like those so far, which a few big ones must not inflate. */
   private int roomFor(int needed) {
-    long expected = (long) needed * capacity / size;
+    long expected = (long) needed * capacity / Math.max(1, size);
     long generous = size == capacity ? needed : expected + expected / 16;
     long cautious = Math.max(2L * needed, 64L * capacity);
     return Math.clamp(Math.min(generous, cautious), needed, Integer.MAX_VALUE - 8);

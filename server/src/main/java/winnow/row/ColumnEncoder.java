@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * column     u8 form, plus 0x80 if a bitmap of NULLs follows; the bitmap; then by form:
  *  LONGS       packed values
  *  BYTES       packed lengths, the values end to end
+ *  PLANES      packed lengths, the values as {@link WordPlanes}
+ *  COMPRESSED  packed lengths, the values as {@link CompressedValues}
  *  DICTIONARY  packed codes, i32 entries, a BYTES column of them
  *  OBJECTS     as BYTES; a value is 0, i32 scale, unscaled bytes or 1, months, days, micros
  * packed     u8 width, i64 least value, each value less the least in that many bytes
@@ -21,6 +23,8 @@ public final class ColumnEncoder {
   static final int BYTES = 1;
   static final int DICTIONARY = 2;
   static final int OBJECTS = 3;
+  static final int PLANES = 4;
+  static final int COMPRESSED = 5;
   static final int HAS_NULLS = 0x80;
   static final int PACKED_HEADER_BYTES = 9;
   static final byte DECIMAL = 0;
@@ -32,7 +36,9 @@ public final class ColumnEncoder {
   private final int to;
   private final boolean @Nullable [] nulls;
   private final @Nullable ColumnEncoder dictionary;
+  private @Nullable ValuePacking packing;
   private long least;
+  private long most;
   private int width;
 
   private ColumnEncoder(int form, Column column, boolean @Nullable [] nulls, int from, int to) {
@@ -63,9 +69,21 @@ public final class ColumnEncoder {
     };
   }
 
+  /** As {@link #of}, for bytes that will be stored or sent several times: it spends more time. */
+  public static ColumnEncoder tight(Column column, int from, int to) {
+    ColumnEncoder encoder = of(column, from, to);
+    if (encoder.form == BYTES && encoder.column instanceof BytesColumn bytes) {
+      encoder.packing =
+          ValuePacking.choose(bytes, from, to, (int) encoder.least, (int) encoder.most);
+    }
+    return encoder;
+  }
+
   public int sizeBytes() {
     long size = 1L + nullBytes() + PACKED_HEADER_BYTES + (long) width * (to - from);
-    if (column instanceof BytesColumn bytes) {
+    if (packing != null) {
+      size += packing.sizeBytes();
+    } else if (column instanceof BytesColumn bytes) {
       size += bytes.offsets()[to] - bytes.offsets()[from];
     } else if (dictionary != null) {
       size += Integer.BYTES + dictionary.sizeBytes();
@@ -76,7 +94,8 @@ public final class ColumnEncoder {
   /** Writes the column at {@code start} and returns its end. May overwrite 8 bytes past that. */
   public int write(byte[] out, int start) {
     int at = start;
-    out[at++] = (byte) (nulls == null ? form : form | HAS_NULLS);
+    out[at++] =
+        (byte) ((packing == null ? form : packing.form()) | (nulls == null ? 0 : HAS_NULLS));
     if (nulls != null) {
       for (int first = from; first < to; first += Byte.SIZE) {
         int bits = 0;
@@ -89,6 +108,9 @@ public final class ColumnEncoder {
     out[at] = (byte) width;
     LittleEndian.putLong(out, at + 1, least);
     at = pack(out, at + PACKED_HEADER_BYTES);
+    if (packing != null) {
+      return packing.write(out, at);
+    }
     if (column instanceof BytesColumn bytes) {
       int length = bytes.offsets()[to] - bytes.offsets()[from];
       System.arraycopy(bytes.data(), bytes.offsets()[from], out, at, length);
@@ -101,59 +123,87 @@ public final class ColumnEncoder {
     return at;
   }
 
-  private int pack(byte[] out, int start) {
-    int step = width;
-    long base = least;
-    int at = start;
-    if (step == 0) {
+  private int pack(byte[] out, int at) {
+    if (width == 0) {
       return at;
     }
     if (column instanceof LongColumn longs) {
-      long[] values = longs.values();
-      for (int row = from; row < to; row++, at += step) {
-        LittleEndian.put(out, at, step, values[row] - base);
-      }
+      packLongs(longs.values(), out, at, width, least);
     } else if (column instanceof BytesColumn bytes) {
-      int[] offsets = bytes.offsets();
-      for (int row = from; row < to; row++, at += step) {
-        LittleEndian.put(out, at, step, offsets[row + 1] - offsets[row] - base);
-      }
+      packLengths(bytes.offsets(), out, at, width, least);
     } else if (column instanceof DictColumn coded) {
-      int[] codes = coded.codes();
-      for (int row = from; row < to; row++, at += step) {
-        LittleEndian.put(out, at, step, codes[row]);
-      }
+      packCodes(coded.codes(), out, at, width);
     }
-    return at;
+    return at + width * (to - from);
+  }
+
+  // Each loop has a method to itself, which the JIT compiles early and once.
+  private void packLongs(long[] values, byte[] out, int start, int step, long base) {
+    for (int row = from, at = start; row < to; row++, at += step) {
+      LittleEndian.put(out, at, step, values[row] - base);
+    }
+  }
+
+  private void packLengths(int[] offsets, byte[] out, int start, int step, long base) {
+    for (int row = from, at = start; row < to; row++, at += step) {
+      LittleEndian.put(out, at, step, offsets[row + 1] - offsets[row] - base);
+    }
+  }
+
+  private void packCodes(int[] codes, byte[] out, int start, int step) {
+    for (int row = from, at = start; row < to; row++, at += step) {
+      LittleEndian.put(out, at, step, codes[row]);
+    }
   }
 
   private void measure() {
-    long min = Long.MAX_VALUE;
-    long max = Long.MIN_VALUE;
     if (column instanceof LongColumn longs) {
-      long[] values = longs.values();
-      for (int row = from; row < to; row++) {
-        if (nulls == null || !nulls[row]) {
-          min = Math.min(min, values[row]);
-          max = Math.max(max, values[row]);
-        }
+      if (nulls == null) {
+        measureLongs(longs.values());
+      } else {
+        measureLongs(longs.values(), nulls);
       }
     } else if (column instanceof BytesColumn bytes) {
-      int[] offsets = bytes.offsets();
-      int shortest = Integer.MAX_VALUE;
-      int longest = 0;
-      for (int row = from; row < to; row++) {
-        shortest = Math.min(shortest, offsets[row + 1] - offsets[row]);
-        longest = Math.max(longest, offsets[row + 1] - offsets[row]);
-      }
-      min = shortest;
-      max = longest;
+      measureLengths(bytes.offsets());
     } else if (dictionary != null) {
-      min = 0;
-      max = dictionary.to - 1L;
+      span(0, dictionary.to - 1L);
     }
+  }
+
+  private void measureLongs(long[] values) {
+    long min = Long.MAX_VALUE;
+    long max = Long.MIN_VALUE;
+    for (int row = from; row < to; row++) {
+      min = Math.min(min, values[row]);
+      max = Math.max(max, values[row]);
+    }
+    span(min, max);
+  }
+
+  private void measureLongs(long[] values, boolean[] skipped) {
+    long min = Long.MAX_VALUE;
+    long max = Long.MIN_VALUE;
+    for (int row = from; row < to; row++) {
+      min = Math.min(min, skipped[row] ? min : values[row]);
+      max = Math.max(max, skipped[row] ? max : values[row]);
+    }
+    span(min, max);
+  }
+
+  private void measureLengths(int[] offsets) {
+    int shortest = Integer.MAX_VALUE;
+    int longest = 0;
+    for (int row = from; row < to; row++) {
+      shortest = Math.min(shortest, offsets[row + 1] - offsets[row]);
+      longest = Math.max(longest, offsets[row + 1] - offsets[row]);
+    }
+    span(shortest, longest);
+  }
+
+  private void span(long min, long max) {
     if (min <= max) {
       least = min;
+      most = max;
       width = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(max - min), Byte.SIZE);
     }
   }

@@ -32,4 +32,23 @@ public record Table(long id, String name, List<Field> fields, List<Integer> key)
   public int[] keyColumns() {
     return key.stream().mapToInt(Integer::intValue).toArray();
   }
+
+  /**
+   * Insists that a batch has every column, in its stored form. A misshapen one would be stored and
+   * numbered, and then stop the watermark for good.
+   */
+  public void requireStored(Batch rows) {
+    boolean fits = rows.columns().size() == fields.size();
+    for (int i = 0; fits && i < fields.size(); i++) {
+      Column column = rows.column(i);
+      boolean longs = fields.get(i).type().form() == Type.Form.LONG;
+      fits =
+          column.size() == rows.rows()
+              && !(column instanceof ObjectColumn)
+              && longs == column instanceof LongColumn;
+    }
+    if (!fits) {
+      throw new IllegalArgumentException("the batch does not fit table " + name);
+    }
+  }
 }

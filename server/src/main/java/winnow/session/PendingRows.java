@@ -12,18 +12,22 @@ import org.jspecify.annotations.Nullable;
 import winnow.copy.MemoryPool;
 import winnow.copy.OpenRows;
 import winnow.row.Batch;
-import winnow.row.BatchCodec;
+import winnow.row.Joining;
 import winnow.row.SqlState;
 import winnow.row.Table;
 import winnow.row.WinnowException;
+import winnow.store.LogBlock;
 
-/** A transaction's checked rows until it commits: in memory while there is room, else on disk. */
+/**
+ * A transaction's checked rows until it commits: in memory while there is room, else on disk. A
+ * long statement's rows become log blocks as they arrive, while they are still in the CPU's cache.
+ */
 final class PendingRows implements AutoCloseable {
   /** Open rows are sealed into a chunk at this size. */
   static final int CHUNK_BYTES = 64 << 10;
 
   private static final int UNCOUNTED_BYTES = 4 << 10;
-  private static final int BYTES_PER_COLUMN = 64;
+  private static final int BYTES_PER_ARRAY = 64;
   private static final long MAX_HELD_BYTES = RowCommit.ATOMIC_BYTES + (1 << 20);
   private static final int MAX_CHUNKS = 1 << 20;
 
@@ -32,17 +36,27 @@ final class PendingRows implements AutoCloseable {
   private final Map<Long, List<Chunk>> chunks = new LinkedHashMap<>();
   private final Map<Long, OpenRows> open = new LinkedHashMap<>();
   private final Set<Long> written = new HashSet<>();
+  private final List<Batch> gathered = new ArrayList<>();
   private @Nullable Spool spool;
+  private int gatheredRows;
+  private long gatheredBytes;
   private long heldBytes;
   private boolean statementHasChunk;
 
   /**
-   * Some rows, held or spooled.
+   * Some rows, in one of three forms.
    *
+   * @param blocks log blocks in memory
+   * @param spooled log blocks on disk
+   * @param bytes their size as a batch
    * @param continues whether its first rows belong to the same statement as the last before it
    */
   record Chunk(
-      @Nullable Batch held, Spool.@Nullable Piece spooled, long bytes, boolean continues) {}
+      @Nullable Batch loose,
+      List<byte[]> blocks,
+      List<Spool.Piece> spooled,
+      long bytes,
+      boolean continues) {}
 
   PendingRows(Sessions node) {
     this.node = node;
@@ -60,25 +74,30 @@ final class PendingRows implements AutoCloseable {
     return rows;
   }
 
-  /** Makes a chunk of the open rows, in the middle of a statement. */
+  /** Takes the open rows, in the middle of a statement. */
   void seal(Table table) {
-    flush(table.id());
-    statementHasChunk = true;
+    OpenRows rows = open.remove(table.id());
+    if (rows != null && rows.rows > 0) {
+      gather(table, rows.batch());
+    }
   }
 
   /** Adds rows of the current statement, which adds none one by one. */
   void add(Table table, Batch rows) {
     flush(table.id());
-    store(table.id(), rows);
-    statementHasChunk = true;
+    gather(table, rows);
   }
 
   void endStatement(Table table) {
+    if (statementHasChunk || !gathered.isEmpty()) {
+      seal(table);
+      storeGathered(table, statementHasChunk);
+    }
     long openBytes = 0;
     for (OpenRows rows : open.values()) {
       openBytes += rows.bytes;
     }
-    if (statementHasChunk || !memory.tryResize(heldBytes + openBytes)) {
+    if (!memory.tryResize(heldBytes + openBytes)) {
       flush(table.id());
     }
     statementHasChunk = false;
@@ -109,47 +128,95 @@ final class PendingRows implements AutoCloseable {
 
   void dropSince(Map<Long, Integer> mark) {
     open.clear();
+    forgetGathered();
     statementHasChunk = false;
     chunks.forEach((table, list) -> list.subList(mark.getOrDefault(table, 0), list.size()).clear());
     chunks.values().removeIf(List::isEmpty);
     written.retainAll(chunks.keySet());
   }
 
-  Batch load(Chunk chunk) {
-    if (chunk.held() != null) {
-      return chunk.held();
+  /** The blocks of a chunk that is not loose. */
+  List<byte[]> blocks(Chunk chunk) {
+    List<byte[]> blocks = new ArrayList<>(chunk.blocks());
+    for (Spool.Piece piece : chunk.spooled()) {
+      blocks.add(new byte[piece.length()]);
+      Objects.requireNonNull(spool).read(piece, blocks.getLast(), 0);
     }
-    Spool.Piece piece = Objects.requireNonNull(chunk.spooled());
-    byte[] bytes = new byte[piece.length()];
-    Objects.requireNonNull(spool).read(piece, bytes, 0);
-    return BatchCodec.decode(bytes);
+    return blocks;
   }
 
   private void flush(long table) {
     OpenRows rows = open.remove(table);
     if (rows != null && rows.rows > 0) {
-      store(table, rows.batch());
+      store(rows.table, rows.batch(), false);
     }
   }
 
-  private void store(long table, Batch rows) {
-    List<Chunk> list = chunks.computeIfAbsent(table, id -> new ArrayList<>());
+  /** Collects the current statement's batches until they fill a block. */
+  private void gather(Table table, Batch rows) {
+    long bytes = heapBytes(rows);
+    if (gatheredRows + rows.rows() > LogBlock.MAX_ROWS
+        || gatheredBytes + bytes > LogBlock.MAX_BYTES) {
+      storeGathered(table, true);
+    }
+    gathered.add(rows);
+    gatheredRows += rows.rows();
+    gatheredBytes += bytes;
+    if (gatheredBytes > LogBlock.MAX_BYTES || !memory.tryResize(heldBytes + gatheredBytes)) {
+      storeGathered(table, true);
+    }
+  }
+
+  private void storeGathered(Table table, boolean asBlocks) {
+    if (!gathered.isEmpty()) {
+      Batch rows = Joining.join(gathered);
+      forgetGathered();
+      store(table, rows, asBlocks);
+      statementHasChunk = true;
+    }
+  }
+
+  private void forgetGathered() {
+    gathered.clear();
+    gatheredRows = 0;
+    gatheredBytes = 0;
+  }
+
+  private void store(Table table, Batch rows, boolean asBlocks) {
+    List<Chunk> list = chunks.computeIfAbsent(table.id(), id -> new ArrayList<>());
     if (list.size() == MAX_CHUNKS) {
       throw new WinnowException(
           SqlState.LIMIT_EXCEEDED, "the transaction has too many rows", "Commit more often.");
     }
     long bytes = rows.sizeBytes();
-    long held = heldBytes + bytes + (long) BYTES_PER_COLUMN * rows.columns().size();
-    if (held <= MAX_HELD_BYTES && memory.tryResize(held)) {
-      heldBytes = held;
-      list.add(new Chunk(rows, null, bytes, statementHasChunk));
+    if (!asBlocks && hold(heapBytes(rows))) {
+      list.add(new Chunk(rows, List.of(), List.of(), bytes, statementHasChunk));
+      return;
+    }
+    table.requireStored(rows);
+    List<byte[]> blocks = LogBlock.encode(rows);
+    if (hold(BYTES_PER_ARRAY + blocks.stream().mapToLong(block -> block.length).sum())) {
+      list.add(new Chunk(null, blocks, List.of(), bytes, statementHasChunk));
       return;
     }
     if (spool == null) {
       spool = node.newSpool();
     }
-    byte[] encoded = BatchCodec.encode(rows);
-    list.add(new Chunk(null, spool.write(encoded, encoded.length), bytes, statementHasChunk));
+    List<Spool.Piece> pieces = new ArrayList<>(blocks.size());
+    for (byte[] block : blocks) {
+      pieces.add(spool.write(block, block.length));
+    }
+    list.add(new Chunk(null, List.of(), pieces, bytes, statementHasChunk));
+  }
+
+  private boolean hold(long bytes) {
+    boolean held = heldBytes + bytes <= MAX_HELD_BYTES && memory.tryResize(heldBytes + bytes);
+    heldBytes += held ? bytes : 0;
+    return held;
+  }
+
+  private static long heapBytes(Batch rows) {
+    return rows.sizeBytes() + (long) BYTES_PER_ARRAY * rows.columns().size();
   }
 
   @Override

@@ -1,14 +1,17 @@
 package winnow.session;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import winnow.copy.MemoryPool;
 import winnow.row.Batch;
+import winnow.row.Joining;
 import winnow.row.SqlState;
 import winnow.row.Table;
 import winnow.row.WinnowException;
 import winnow.session.PendingRows.Chunk;
+import winnow.store.LogBlock;
 
 /** Hands a transaction's rows to the cluster: each table's as one write, or as pipelined pieces. */
 final class RowCommit {
@@ -19,6 +22,7 @@ final class RowCommit {
   private static final long UNDIVIDED_BYTES = ATOMIC_BYTES + (1 << 20);
 
   private static final long PIECE_BYTES = 2 << 20;
+  private static final int TINY_BLOCK_BYTES = 16 << 10;
   private static final int PIECES_IN_FLIGHT = 8;
 
   private final Sessions node;
@@ -100,20 +104,53 @@ final class RowCommit {
     Cancellation.check();
     long spooledBytes = 0;
     for (Chunk chunk : piece) {
-      spooledBytes += chunk.held() == null ? chunk.bytes() : 0;
+      spooledBytes += chunk.spooled().isEmpty() ? 0 : chunk.bytes();
     }
     MemoryPool.Claim memory = node.memory().writing().claim(0);
     try {
       memory.resize(spooledBytes);
-      Batch rows = Joining.join(table, piece.stream().map(pending::load).toList());
+      CompletableFuture<Long> write = start(table, piece);
       piece.clear();
-      CompletableFuture<Long> write = node.ingest().write(feed, table, rows);
       write.whenComplete((seq, failure) -> memory.close());
       inFlight.add(write);
       writes++;
     } catch (RuntimeException failure) {
       memory.close();
       throw failure;
+    }
+  }
+
+  /** Sends the chunks' blocks as they are, except those that are tiny or lack a new column. */
+  private CompletableFuture<Long> start(Table table, List<Chunk> piece) {
+    List<byte[]> blocks = new ArrayList<>();
+    List<Batch> loose = new ArrayList<>();
+    for (Chunk chunk : piece) {
+      if (chunk.loose() != null) {
+        loose.add(chunk.loose());
+      }
+      for (byte[] bytes : pending.blocks(chunk)) {
+        LogBlock block = new LogBlock(bytes, 0);
+        if (block.columns() == table.fields().size() && block.plainBytes() >= TINY_BLOCK_BYTES) {
+          encode(table, loose, blocks);
+          blocks.add(bytes);
+        } else {
+          loose.add(block.decode());
+        }
+      }
+    }
+    if (blocks.isEmpty()) {
+      return node.ingest().write(feed, table, Joining.join(table, loose));
+    }
+    encode(table, loose, blocks);
+    return node.ingest().write(feed, table, blocks);
+  }
+
+  private static void encode(Table table, List<Batch> loose, List<byte[]> blocks) {
+    if (!loose.isEmpty()) {
+      Batch rows = Joining.join(table, loose);
+      table.requireStored(rows);
+      blocks.addAll(LogBlock.encode(rows));
+      loose.clear();
     }
   }
 

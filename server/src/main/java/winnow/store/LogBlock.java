@@ -10,6 +10,7 @@ import winnow.row.Batch;
 import winnow.row.BytesColumn;
 import winnow.row.Checksum;
 import winnow.row.Column;
+import winnow.row.ColumnDecoder;
 import winnow.row.ColumnEncoder;
 import winnow.row.DictColumn;
 import winnow.row.SqlState;
@@ -21,14 +22,16 @@ import winnow.row.WinnowException;
  * of an earlier log.
  *
  * <pre>
- * u32 "WLG" and the version, 1
- * i32 size of the block, i32 offset of its first row, i32 rows, i32 columns
+ * u32 "WLG" and the version, 2
+ * i32 size of the block, i32 offset of its first row
+ * u16 rows, u16 size of their values in KiB before any packing, i32 columns
  * u32 CRC32C of the rest of the header and the directory, xor a hash of the extent's id
  * the directory: for each column, i32 its end within the block and u32 its CRC32C
- * the columns, as LONGS or BYTES of {@link ColumnEncoder}
+ * the columns, as LONGS, BYTES, PLANES or COMPRESSED of {@link ColumnEncoder}
  * </pre>
  *
  * Numbers are little-endian. A checksum for each column lets a scan read only those it needs.
+ * Version 1 had only LONGS and BYTES, and zero for the size of the values.
  *
  * @param at where the header starts in {@code bytes}
  */
@@ -38,8 +41,13 @@ public record LogBlock(byte[] bytes, int at) {
 
   public static final int MAX_ROWS = 4096;
 
+  /** Rows that take more than this, before packing, are shared between blocks. */
+  public static final int MAX_BYTES = TARGET_BYTES * 3 / 2;
+
   static final int FIXED_BYTES = 24;
-  private static final int MAGIC = 'W' | 'L' << 8 | 'G' << 16 | 1 << 24;
+  private static final int NAME = 'W' | 'L' << 8 | 'G' << 16;
+  private static final int MAGIC = NAME | 2 << 24;
+  private static final int FIRST_MAGIC = NAME | 1 << 24;
   private static final int SIZE = 4;
   private static final int FIRST_ROW = 8;
   private static final int ROWS = 12;
@@ -57,7 +65,7 @@ public record LogBlock(byte[] bytes, int at) {
     List<byte[]> blocks = new ArrayList<>();
     for (int from = 0; from < batch.rows(); ) {
       int rows = Math.min(MAX_ROWS, batch.rows() - from);
-      while (rows > 1 && plainBytes(columns, from, from + rows) > TARGET_BYTES * 3L / 2) {
+      while (rows > 1 && plainBytes(columns, from, from + rows) > MAX_BYTES) {
         rows /= 2;
       }
       blocks.add(encode(columns, from, from + rows));
@@ -73,7 +81,21 @@ public record LogBlock(byte[] bytes, int at) {
   }
 
   public int rows() {
-    return getInt(bytes, at + ROWS);
+    return getInt(bytes, at + ROWS) & 0xffff;
+  }
+
+  /** About how much memory its rows take when they are read. */
+  public int plainBytes() {
+    return Math.max(size(), (getInt(bytes, at + ROWS) >>> Short.SIZE) << 10);
+  }
+
+  /** All the rows of a block that has passed its checksums, or has never left this process. */
+  public Batch decode() {
+    List<Column> columns = new ArrayList<>(columns());
+    for (int column = 0; column < columns(); column++) {
+      columns.add(ColumnDecoder.decode(bytes, at + columnStart(column), rows(), 0, rows()));
+    }
+    return new Batch(rows(), columns);
   }
 
   int size() {
@@ -88,13 +110,15 @@ public record LogBlock(byte[] bytes, int at) {
     return firstRow() + rows();
   }
 
-  int columns() {
+  public int columns() {
     return getInt(bytes, at + COLUMNS);
   }
 
   /** The length that the fixed part claims for the header with its directory, or -1. */
   int claimedHeaderBytes() {
-    boolean plausible = getInt(bytes, at) == MAGIC && columns() > 0 && columns() <= MAX_COLUMNS;
+    int magic = getInt(bytes, at);
+    boolean plausible =
+        (magic == MAGIC || magic == FIRST_MAGIC) && columns() > 0 && columns() <= MAX_COLUMNS;
     return plausible ? headerBytes(columns()) : -1;
   }
 
@@ -158,13 +182,14 @@ public record LogBlock(byte[] bytes, int at) {
     int start = headerBytes(encoders.length);
     int size = start;
     for (int column = 0; column < encoders.length; column++) {
-      encoders[column] = ColumnEncoder.of(columns.get(column), from, to);
+      encoders[column] = ColumnEncoder.tight(columns.get(column), from, to);
       size += encoders[column].sizeBytes();
     }
     byte[] bytes = new byte[size];
     putInt(bytes, 0, MAGIC);
     putInt(bytes, SIZE, size);
-    putInt(bytes, ROWS, to - from);
+    int plainKibibytes = Math.clamp(plainBytes(columns, from, to) >> 10, 0, 0xffff);
+    putInt(bytes, ROWS, (to - from) | plainKibibytes << Short.SIZE);
     putInt(bytes, COLUMNS, encoders.length);
     for (int column = 0; column < encoders.length; column++) {
       int end = encoders[column].write(bytes, start);

@@ -6,9 +6,19 @@ import java.util.Arrays;
  * Where a log's rows lie. It lists spans, each one big block or a run of small ones, so that a log
  * of tiny statements costs little memory and is read in large pieces. Immutable: only the newest
  * version is extended, and it shares its arrays with the older.
+ *
+ * @param plainPositions where the spans would lie if their values were not packed
  */
-record LogIndex(int[] firstRows, long[] positions, int spans, int rows, int columns, long size) {
-  static final LogIndex EMPTY = new LogIndex(new int[0], new long[0], 0, 0, 0, 0);
+record LogIndex(
+    int[] firstRows,
+    long[] positions,
+    long[] plainPositions,
+    int spans,
+    int rows,
+    int columns,
+    long size,
+    long plainSize) {
+  static final LogIndex EMPTY = new LogIndex(new int[0], new long[0], new long[0], 0, 0, 0, 0, 0);
   private static final int SMALL_BYTES = 16 << 10;
 
   /** A longer span is a single block. */
@@ -20,15 +30,30 @@ record LogIndex(int[] firstRows, long[] positions, int spans, int rows, int colu
 
   LogIndex plus(LogBlock block) {
     long end = size + block.size();
-    if (spans > 0 && block.size() < SMALL_BYTES && size - positions[spans - 1] < SMALL_BYTES) {
-      return new LogIndex(firstRows, positions, spans, block.endRow(), columns, end);
+    long plainEnd = plainSize + block.plainBytes();
+    if (spans > 0
+        && block.size() < SMALL_BYTES
+        && size - positions[spans - 1] < SMALL_BYTES
+        && plainSize - plainPositions[spans - 1] < LogBlock.TARGET_BYTES) {
+      return new LogIndex(
+          firstRows, positions, plainPositions, spans, block.endRow(), columns, end, plainEnd);
     }
     boolean full = spans == firstRows.length;
     int[] moreRows = full ? Arrays.copyOf(firstRows, 2 * spans + 4) : firstRows;
     long[] morePositions = full ? Arrays.copyOf(positions, 2 * spans + 4) : positions;
+    long[] morePlain = full ? Arrays.copyOf(plainPositions, 2 * spans + 4) : plainPositions;
     moreRows[spans] = rows;
     morePositions[spans] = size;
-    return new LogIndex(moreRows, morePositions, spans + 1, block.endRow(), block.columns(), end);
+    morePlain[spans] = plainSize;
+    return new LogIndex(
+        moreRows,
+        morePositions,
+        morePlain,
+        spans + 1,
+        block.endRow(),
+        block.columns(),
+        end,
+        plainEnd);
   }
 
   int spanOf(int row) {
@@ -38,10 +63,10 @@ record LogIndex(int[] firstRows, long[] positions, int spans, int rows, int colu
 
   int endWithin(int from, long bytes) {
     int first = spanOf(from);
-    if (size - positions[first] <= bytes) {
+    if (plainSize - plainPositions[first] <= bytes) {
       return rows;
     }
-    int found = Arrays.binarySearch(positions, first, spans, positions[first] + bytes);
+    int found = Arrays.binarySearch(plainPositions, first, spans, plainPositions[first] + bytes);
     int end = Math.max(first + 1, found >= 0 ? found : -found - 2);
     return end < spans ? firstRows[end] : rows;
   }

@@ -35,12 +35,14 @@ import winnow.row.Batch;
 import winnow.row.Batches;
 import winnow.row.Column;
 import winnow.row.Field;
+import winnow.row.Joining;
 import winnow.row.LongColumn;
 import winnow.row.SqlState;
 import winnow.row.Table;
 import winnow.row.Type;
 import winnow.row.WinnowException;
 import winnow.session.door.Door;
+import winnow.store.LogBlock;
 import winnow.value.ValueWriter;
 
 /**
@@ -132,6 +134,12 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
     long end = state().order().numbered() + rows.rows();
     advance(end, judging ? end : state().watermark());
     return CompletableFuture.completedFuture(end);
+  }
+
+  @Override
+  public CompletableFuture<Long> write(long feed, Table table, List<byte[]> blocks) {
+    List<Batch> parts = blocks.stream().map(block -> new LogBlock(block, 0).decode()).toList();
+    return write(feed, table, Joining.join(parts));
   }
 
   /** Stops the watermark, or lets it catch up. */

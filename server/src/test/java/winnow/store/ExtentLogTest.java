@@ -120,7 +120,9 @@ class ExtentLogTest {
   void aReadCanBeSizedByBytes() {
     try (ExtentLog log = write(4096, 4096, 4096)) {
       assertThat(log.endWithin(10, 1)).isEqualTo(4096);
-      assertThat(log.endWithin(10, blocks(0, 4096).getFirst().length * 5L / 2)).isEqualTo(8192);
+      assertThat(
+              log.endWithin(10, new LogBlock(blocks(0, 4096).getFirst(), 0).plainBytes() * 5L / 2))
+          .isEqualTo(8192);
       assertThat(log.endWithin(9000, 1)).isEqualTo(log.rows());
       assertThat(log.endWithin(0, 1 << 30)).isEqualTo(log.rows());
     }

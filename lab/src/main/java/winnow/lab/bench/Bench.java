@@ -22,6 +22,7 @@ import winnow.lab.peers.Shapes;
     subcommands = {
       ReportsBench.class,
       LookupsBench.class,
+      WaysBench.class,
       Peers.class,
       Shapes.class,
       IndexBench.class

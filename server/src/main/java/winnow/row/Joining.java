@@ -1,39 +1,49 @@
-package winnow.session;
+package winnow.row;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import winnow.row.Batch;
-import winnow.row.BytesColumn;
-import winnow.row.Column;
-import winnow.row.DictColumn;
-import winnow.row.LongColumn;
-import winnow.row.Table;
-import winnow.row.Type;
 
-/** Makes one batch, in a table's stored forms, out of the chunks that were read for it. */
-final class Joining {
+/** Makes one batch out of several batches of a table's rows, which are in its stored forms. */
+public final class Joining {
   private Joining() {}
 
   /** Columns that were added to the table after a part was read are NULL in that part's rows. */
-  static Batch join(Table table, List<Batch> parts) {
-    if (parts.size() == 1 && parts.getFirst().columns().size() == table.fields().size()) {
-      return parts.getFirst();
+  public static Batch join(Table table, List<Batch> parts) {
+    return join(parts.stream().map(part -> widen(table, part)).toList());
+  }
+
+  /** The parts have the same columns. */
+  public static Batch join(List<Batch> parts) {
+    Batch first = parts.getFirst();
+    if (parts.size() == 1) {
+      return first;
     }
-    int rows = parts.stream().mapToInt(Batch::rows).sum();
-    List<Column> columns = new ArrayList<>();
-    for (Type type : table.types()) {
-      int position = columns.size();
+    int rows = 0;
+    for (Batch part : parts) {
+      rows += part.rows();
+    }
+    List<Column> columns = new ArrayList<>(first.columns().size());
+    for (int position = 0; position < first.columns().size(); position++) {
       List<Column> pieces = new ArrayList<>(parts.size());
       for (Batch part : parts) {
-        pieces.add(
-            position < part.columns().size()
-                ? part.column(position)
-                : Column.allNull(type, part.rows()));
+        pieces.add(part.column(position));
       }
-      columns.add(type.form() == Type.Form.LONG ? longs(pieces, rows) : bytes(pieces, rows));
+      columns.add(
+          pieces.getFirst() instanceof LongColumn ? longs(pieces, rows) : bytes(pieces, rows));
     }
     return new Batch(rows, columns);
+  }
+
+  private static Batch widen(Table table, Batch part) {
+    if (part.columns().size() == table.fields().size()) {
+      return part;
+    }
+    List<Column> columns = new ArrayList<>(part.columns());
+    for (Field added : table.fields().subList(columns.size(), table.fields().size())) {
+      columns.add(Column.allNull(added.type(), part.rows()));
+    }
+    return new Batch(part.rows(), columns);
   }
 
   private static Column longs(List<Column> pieces, int rows) {
@@ -50,8 +60,13 @@ final class Joining {
   }
 
   private static Column bytes(List<Column> columns, int rows) {
-    List<BytesColumn> pieces = columns.stream().map(DictColumn::plain).toList();
-    byte[] data = new byte[pieces.stream().mapToInt(Joining::dataBytes).sum()];
+    List<BytesColumn> pieces = new ArrayList<>(columns.size());
+    int length = 0;
+    for (Column column : columns) {
+      pieces.add(DictColumn.plain(column));
+      length = Math.addExact(length, dataBytes(pieces.getLast()));
+    }
+    byte[] data = new byte[length];
     int[] offsets = new int[rows + 1];
     boolean[] nulls = null;
     int row = 0;
