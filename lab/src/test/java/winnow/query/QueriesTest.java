@@ -74,6 +74,17 @@ class QueriesTest {
         "SELECT count(*), sum(amount), min(at), avg(wide), count(DISTINCT account) FROM trades",
         "SELECT count(*), sum(amount) FROM trades WHERE false",
         "SELECT account, count(*), sum(amount) FROM trades GROUP BY 1",
+        "SELECT count(*), count(amount), avg(amount), sum(amount), count(id) FROM trades",
+        "SELECT count(*), sum(amount) FROM trades WHERE account = 'a4'",
+        "SELECT count(*), sum(amount) FROM trades WHERE account = 'none'",
+        "SELECT account, avg(amount) FROM trades WHERE account IN ('a1', 'a9') AND at > '2001-01-01' GROUP BY 1",
+        "SELECT length(account), sum(amount), count(account) FROM trades GROUP BY 1",
+        "SELECT upper(account), sum(amount) FROM trades WHERE account LIKE 'a1%' OR account IS NULL GROUP BY 1",
+        "SELECT code, count(1), count(NULL) FROM trades GROUP BY 1",
+        "SELECT code, sum(amount) FROM trades WHERE code = 'c1' GROUP BY 1",
+        "SELECT wide, count(*) FROM trades GROUP BY 1",
+        "SELECT flag, sum(amount) FROM trades WHERE NOT flag GROUP BY 1",
+        "SELECT DISTINCT venue FROM trades",
         "SELECT venue, id FROM trades WHERE at >= '2026-01-10' AND at < '2026-01-11'",
         "SELECT venue, id FROM trades WHERE '2020-01-01' > at",
         "SELECT venue, id FROM trades WHERE at::date = '2026-01-10'",
@@ -184,6 +195,23 @@ class QueriesTest {
       assertThat(Sql.rows(pinned, "SELECT id FROM grows WHERE id IN (9999, 10000, 20000)"))
           .containsExactly("9999");
     }
+  }
+
+  @Test
+  void totalsAnswerForWinnersLosersAndRawRows() throws SQLException, InterruptedException {
+    String query = "SELECT venue, count(*), sum(amount%s) FROM %s GROUP BY 1";
+    Sql.execute(sql, "SET winnow.cache = off");
+    for (String table : List.of("trades", "raw.trades", "excluded.trades")) {
+      String totaled = query.formatted("", table);
+      for (int tries = 0;
+          !Sql.rows(sql, "EXPLAIN ANALYZE " + totaled).toString().contains("their totals");
+          tries++) {
+        assertThat(tries).as("waiting for a segment").isLessThan(300);
+        Thread.sleep(100);
+      }
+      assertThat(sorted(totaled)).isEqualTo(sorted(query.formatted(" + 0", table)));
+    }
+    Sql.execute(sql, "RESET winnow.cache");
   }
 
   @Test

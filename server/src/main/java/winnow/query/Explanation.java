@@ -86,6 +86,9 @@ final class Explanation {
       lines.add("  Read from sequence number " + plan.firstSeq());
     }
     lines.add("  Segments: %d, pruned: %d".formatted(plan.parts().size(), scanned.extentsPruned()));
+    if (scanned.extentsTotaled() > 0) {
+      lines.add("  Segments answered from their totals: " + scanned.extentsTotaled());
+    }
     lines.add(
         "  Rows skipped: %d, examined: %d, excluded: %d, passed: %d"
             .formatted(

@@ -48,6 +48,7 @@ final class ExtentScan implements AutoCloseable {
   record Source(Copy copy, Sieve sieve, int from, int to) {}
 
   private final Store store;
+  private final Tails tails;
   private final LedgerState state;
   private final ScanRequest request;
   private final Pipeline pipeline;
@@ -56,9 +57,16 @@ final class ExtentScan implements AutoCloseable {
   private @Nullable Copy copy;
   private @Nullable Source source;
   private volatile int next;
+  private volatile int likelyRows;
 
-  ExtentScan(Store store, LedgerState state, ScanRequest request, Pipeline pipeline, Piece piece) {
-    this.store = store;
+  ExtentScan(
+      Holder.Shared shared,
+      LedgerState state,
+      ScanRequest request,
+      Pipeline pipeline,
+      Piece piece) {
+    this.store = shared.store();
+    this.tails = shared.tails();
     this.state = state;
     this.request = request;
     this.pipeline = pipeline;
@@ -70,6 +78,34 @@ final class ExtentScan implements AutoCloseable {
   /** At most how many rows no morsel has taken. */
   int rowsLeft() {
     return piece.end() - next;
+  }
+
+  /** How many rows lie in windows that may hold wanted ones; 0 until the first morsel is taken. */
+  int likelyRows() {
+    return likelyRows;
+  }
+
+  Piece piece() {
+    return piece;
+  }
+
+  /** The totals that stand for the whole piece, if it has any. No morsel is then left. */
+  synchronized Totaling.@Nullable Found takeTotals(Totaling totaling) {
+    if (copy != null || rowsLeft() == 0) {
+      return null;
+    }
+    Totaling.Found found =
+        guarded(
+            () -> {
+              Copy opened = copy();
+              return opened.rows() instanceof Segment segment
+                      && piece.rows() == segment.rows()
+                      && endRow(opened) - firstRow(opened) == segment.rows()
+                  ? totaling.find(segment)
+                  : null;
+            });
+    next = found == null ? next : piece.end();
+    return found;
   }
 
   /** The next run of windows that may hold wanted rows, with those before it that cannot. */
@@ -150,24 +186,49 @@ final class ExtentScan implements AutoCloseable {
     return offset - offset % Segment.WINDOW_ROWS;
   }
 
-  private Source open() {
+  private Copy copy() {
+    if (copy != null) {
+      return copy;
+    }
     Copy opened = store.open(state, table, piece.extent());
     copy = opened;
     if (piece.end() > Math.min(opened.seqs().rows(), opened.rows().rows())) {
       throw new WinnowException(SqlState.UNAVAILABLE, "the copy ends before row " + piece.end());
     }
-    Pushdown pushdown = pipeline.pushdown();
-    int from = opened.seqs().rowsBelow(Math.max(request.firstSeq(), pushdown.firstSeq()));
-    int to = opened.seqs().rowsBelow(Math.min(request.watermark(), pushdown.endSeq()));
-    List<Condition> conditions = pushdown.conditions();
+    return opened;
+  }
+
+  private int firstRow(Copy opened) {
+    return opened.seqs().rowsBelow(Math.max(request.firstSeq(), pipeline.pushdown().firstSeq()));
+  }
+
+  private int endRow(Copy opened) {
+    return opened.seqs().rowsBelow(Math.min(request.watermark(), pipeline.pushdown().endSeq()));
+  }
+
+  private Source open() {
+    Copy opened = copy();
+    int from = firstRow(opened);
+    int to = endRow(opened);
+    List<Condition> conditions = pipeline.pushdown().conditions();
     if (conditions.stream().anyMatch(each -> each.column() >= opened.rows().columnCount())) {
       // The column was added later, so it is NULL here and no row passes.
       return new Source(opened, Sieve.plain(opened.rows(), List.of()), from, from);
     }
-    Sieve sieve =
-        piece.rows() < ROWS_WORTH_SUMMARIES
-            ? Sieve.plain(opened.rows(), conditions)
-            : Sieve.of(opened.rows(), conditions);
+    Sieve sieve;
+    if (piece.rows() < ROWS_WORTH_SUMMARIES || conditions.isEmpty()) {
+      sieve = Sieve.plain(opened.rows(), conditions);
+    } else if (opened.rows() instanceof Segment) {
+      sieve = Sieve.of(opened.rows(), conditions);
+    } else {
+      sieve = tails.sieve(state, piece.extent(), opened, conditions);
+    }
+    int likely = 0;
+    int end = Math.min(to, piece.end());
+    for (int at = windowOf(Math.max(from, piece.start())); at < end; at += Segment.WINDOW_ROWS) {
+      likely += sieve.mayPass(at) ? Segment.WINDOW_ROWS : 0;
+    }
+    likelyRows = likely;
     return new Source(opened, sieve, from, to);
   }
 

@@ -13,9 +13,10 @@ final class Holder {
   private static final long CATCH_UP_MILLIS = 500;
 
   private static final int MAX_DEFAULT_THREADS = 16;
+  private static final int TAILS_PERCENT = 2;
 
   /** What all of a holder's turns use. */
-  record Shared(Host host, Store store, Workspace workspace) {}
+  record Shared(Host host, Store store, Workspace workspace, Tails tails) {}
 
   private final Shared shared;
   private final Ledger ledger;
@@ -23,7 +24,8 @@ final class Holder {
   private final Scheduler lookups;
 
   private Holder(Host host, Ledger ledger, Store store, Workspace workspace) {
-    this.shared = new Shared(host, store, workspace);
+    this.shared =
+        new Shared(host, store, workspace, new Tails(host.memoryBytes() * TAILS_PERCENT / 100));
     this.ledger = ledger;
     int threads =
         host.settings()

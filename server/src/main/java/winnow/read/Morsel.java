@@ -113,7 +113,7 @@ final class Morsel implements Batches {
 
   ScanStats stats() {
     long skipped = Math.max(0, covered().rows() - examined);
-    return new ScanStats(pruned ? 1 : 0, skipped, examined, excluded, passed);
+    return new ScanStats(pruned ? 1 : 0, 0, skipped, examined, excluded, passed);
   }
 
   @Override

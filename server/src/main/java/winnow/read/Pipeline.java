@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import winnow.exec.Execution;
 import winnow.plan.Datum;
 import winnow.plan.Expr;
@@ -22,6 +23,7 @@ final class Pipeline {
   private final Plan.Scan scan;
   private final Pushdown pushdown;
   private final Plan plan;
+  private final @Nullable Totaling totaling;
   private int[] yielded = {};
 
   Pipeline(Fragment fragment, Execution execution) {
@@ -30,6 +32,19 @@ final class Pipeline {
     scan = fragment.scan();
     pushdown = Pushdown.of(scan);
     plan = narrow(fragment.plan());
+    totaling = Totaling.of(fragment, pushdown, execution);
+  }
+
+  @Nullable Totaling totaling() {
+    return totaling;
+  }
+
+  /** How many rows repay one more worker, which has to make and merge its own groups. */
+  int rowsPerWorker() {
+    if (fragment.sketch() != null) {
+      return 1 << 19;
+    }
+    return fragment.aggregates() ? 1 << 18 : 1 << 16;
   }
 
   Plan.Scan scan() {

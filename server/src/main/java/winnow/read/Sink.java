@@ -7,6 +7,11 @@ import winnow.row.Batch;
 interface Sink extends AutoCloseable {
   void add(Batch batch);
 
+  /** Takes partial states of the aggregate, in place of their rows. */
+  default void addStates(Batch states) {
+    throw new IllegalStateException("the fragment makes no states");
+  }
+
   /** How much it counts toward the size of the page. */
   long sizeBytes();
 

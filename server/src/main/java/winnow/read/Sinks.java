@@ -60,6 +60,7 @@ final class Sinks {
     private final KeyHashes hashes;
     private @Nullable UnaryOperator<Batch> keys;
     private @Nullable Aggregation groups;
+    private @Nullable Aggregation merged;
     private int[] selected = {};
 
     Groups(Execution execution, Plan.Aggregate aggregate, @Nullable Sketch sketch) {
@@ -85,17 +86,32 @@ final class Sinks {
     }
 
     @Override
+    public void addStates(Batch states) {
+      if (merged == null) {
+        merged = execution.aggregation(aggregate.as(Plan.Phase.MERGE, aggregate.input()));
+      }
+      merged.add(states, null, states.rows());
+    }
+
+    @Override
     public long sizeBytes() {
-      return groups == null ? 0 : Math.max(0, groups.sizeBytes() - COMMON_BYTES);
+      long bytes =
+          (groups == null ? 0 : groups.sizeBytes()) + (merged == null ? 0 : merged.sizeBytes());
+      return Math.max(0, bytes - COMMON_BYTES);
     }
 
     @Override
     public List<Batch> finish() {
       List<Batch> states = new ArrayList<>();
-      Aggregation finished = groups;
+      Aggregation ofRows = groups;
       groups = null;
-      if (finished != null) {
-        Pipeline.drain(finished.finish(), states::add);
+      if (ofRows != null) {
+        Pipeline.drain(ofRows.finish(), states::add);
+      }
+      Aggregation ofStates = merged;
+      merged = null;
+      if (ofStates != null) {
+        Pipeline.drain(ofStates.finish(), states::add);
       }
       return states;
     }
@@ -104,6 +120,9 @@ final class Sinks {
     public void close() {
       if (groups != null) {
         groups.close();
+      }
+      if (merged != null) {
+        merged.close();
       }
     }
   }

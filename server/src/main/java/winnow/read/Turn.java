@@ -11,6 +11,7 @@ import winnow.ledger.LedgerState;
 import winnow.row.Batch;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
+import winnow.segment.Segment;
 import winnow.segment.Supply;
 
 /**
@@ -29,6 +30,11 @@ final class Turn {
 
   private static final long MAX_PENALTY_MILLIS = 200;
 
+  /** Extents that are pruned or totaled are taken one after another for this long. */
+  private static final long SLICE_MILLIS = 2;
+
+  private static final long MILLIS_PER_WORKER = 4;
+
   /** One thread's share. What it made counts only together with the rows it covered. */
   private final class Worker {
     final Sink sink = pipeline.sink();
@@ -37,8 +43,14 @@ final class Turn {
     final List<Piece> covered = new ArrayList<>();
     ScanStats stats = ScanStats.ZERO;
     @Nullable ExtentScan current;
+    Totaling.@Nullable Feeder feeder;
     long reportedBytes;
     long stepMillis;
+
+    void account(Piece piece, ScanStats cost) {
+      covered.add(piece);
+      stats = stats.plus(cost);
+    }
 
     /** Adds its growth to the page's, and says whether that is full. */
     boolean fillsPage() {
@@ -72,6 +84,7 @@ final class Turn {
   private @Nullable WinnowException failure;
   private boolean stopping;
   private int workers = 1;
+  private int enlisted = 1;
   private int contributors;
   private long busyMillis;
 
@@ -114,32 +127,49 @@ final class Turn {
     }
   }
 
-  /** Scans up to one morsel, after any number that the summaries rule out. */
+  /** Works for one slice, or one morsel if that is longer. False when the worker is done. */
   private boolean scanOne(Worker worker) {
+    worker.stepMillis = shared.host().nowMillis();
     for (ExtentScan extent = choose(worker); extent != null; extent = choose(worker)) {
       worker.current = extent;
-      Morsel morsel;
-      try {
-        morsel = extent.nextMorsel();
-      } catch (ExtentScan.Unreadable unreadable) {
-        noteLack(unreadable.lack());
-        continue;
-      }
-      if (morsel != null) {
-        boolean real = morsel.mayYield();
-        if (real) {
-          enlist();
-          worker.stepMillis = shared.host().nowMillis();
-          pipeline.feed(morsel.until(worker::mustStop, worker.cutoff, worker.supply), worker.sink);
-        }
-        worker.covered.add(morsel.covered());
-        worker.stats = worker.stats.plus(morsel.stats());
-        if (real) {
-          return proceed(worker.fillsPage(), worker.stepMillis);
-        }
+      boolean scanned = take(worker, extent);
+      if (scanned || shared.host().nowMillis() - worker.stepMillis >= SLICE_MILLIS) {
+        boolean more = proceed(worker.fillsPage(), worker.stepMillis);
+        enlist();
+        return more;
       }
     }
     return false;
+  }
+
+  /** Takes an extent's totals or its next morsel, and says whether that was much work. */
+  private boolean take(Worker worker, ExtentScan extent) {
+    Totaling totaling = pipeline.totaling();
+    Totaling.Found totals;
+    Morsel morsel;
+    try {
+      totals = totaling == null ? null : extent.takeTotals(totaling);
+      morsel = extent.nextMorsel();
+    } catch (ExtentScan.Unreadable unreadable) {
+      noteLack(unreadable.lack());
+      return false;
+    }
+    if (totaling != null && totals != null) {
+      worker.feeder = worker.feeder == null ? totaling.new Feeder() : worker.feeder;
+      Piece all = extent.piece();
+      worker.account(all, worker.feeder.feed(totals, all.rows(), worker.sink::addStates));
+      return totals.size() > Segment.WINDOW_ROWS;
+    }
+    if (morsel == null) {
+      return false;
+    }
+    boolean real = morsel.mayYield();
+    if (real) {
+      enlist();
+      pipeline.feed(morsel.until(worker::mustStop, worker.cutoff, worker.supply), worker.sink);
+    }
+    worker.account(morsel.covered(), morsel.stats());
+    return real;
   }
 
   /**
@@ -155,7 +185,7 @@ final class Turn {
     }
     if (started.size() < request.pieces().size()) {
       Piece piece = request.pieces().get(started.size());
-      started.add(new ExtentScan(shared.store(), state, request, pipeline, piece));
+      started.add(new ExtentScan(shared, state, request, pipeline, piece));
       return started.getLast();
     }
     ExtentScan longest = null;
@@ -167,17 +197,28 @@ final class Turn {
     return longest;
   }
 
-  /** Adds a worker while threads are idle. On a busy node, more would only add work. */
+  /**
+   * Adds a worker while threads are idle, if the rows found or the time spent would repay it. On a
+   * busy node, more would only add work.
+   */
   private synchronized void enlist() {
-    boolean hasWork =
-        started.size() < request.pieces().size()
-            || started.stream().anyMatch(extent -> extent.rowsLeft() > 0);
+    if (!scheduler.hasIdleThread()) {
+      return;
+    }
+    long likelyRows = 0;
+    boolean hasWork = started.size() < request.pieces().size();
+    for (ExtentScan extent : started) {
+      likelyRows += extent.likelyRows();
+      hasWork |= extent.rowsLeft() > 0;
+    }
     if (hasWork
+        && (likelyRows / pipeline.rowsPerWorker() > enlisted
+            || busyMillis / MILLIS_PER_WORKER >= enlisted)
         && !stopping
         && !request.isLookup()
-        && pageBytes.get() < request.pageBytes() / 2
-        && scheduler.hasIdleThread()) {
+        && pageBytes.get() < request.pageBytes() / 2) {
       workers++;
+      enlisted++;
       scheduler.submit(penaltyMillis(), () -> step(new Worker()));
     }
   }

@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import winnow.row.BytesColumn;
-import winnow.row.Column;
 import winnow.segment.ColumnIndex.Block;
 
 /** One condition, prepared for one column of a segment. A test of bytes becomes one of codes. */
@@ -13,8 +12,6 @@ final class ColumnSieve {
   private static final int MAX_FILTER_PROBES = 64;
 
   private static final int[] NONE = {};
-  private static final ThreadLocal<int[]> PLACES =
-      ThreadLocal.withInitial(() -> new int[Segment.WINDOW_ROWS]);
 
   private final ColumnReader column;
   private final ColumnIndex index;
@@ -24,12 +21,12 @@ final class ColumnSieve {
   private int[] passingOutliers = NONE;
   private int[] failingOutliers = NONE;
 
-  private ColumnSieve(
-      ColumnReader column, Condition condition, Condition.OnLongs onPacked, long[] hashes) {
+  private ColumnSieve(ColumnReader column, Condition condition, Condition.OnLongs onPacked) {
     this.column = column;
     this.index = column.index();
     this.condition = condition;
     this.onPacked = onPacked;
+    long[] hashes = index.filter().isEmpty() ? new long[0] : ValueFilter.hashesOf(condition);
     this.filterAllows =
         hashes.length == 0
             || hashes.length > MAX_FILTER_PROBES
@@ -38,14 +35,7 @@ final class ColumnSieve {
   }
 
   static ColumnSieve ofLongs(ColumnReader column, Condition.OnLongs condition) {
-    long[] wanted =
-        switch (condition) {
-          case Condition.AnyLong any -> any.values();
-          case Condition.Between(_, long low, long high) ->
-              low == high ? new long[] {low} : new long[0];
-        };
-    long[] hashes = LongStream.of(wanted).map(ValueFilter::hash).toArray();
-    ColumnSieve sieve = new ColumnSieve(column, condition, condition, hashes);
+    ColumnSieve sieve = new ColumnSieve(column, condition, condition);
     sieve.testOutliers();
     return sieve;
   }
@@ -55,14 +45,16 @@ final class ColumnSieve {
     int[] places = new int[entries.size()];
     long[] codes =
         Arrays.stream(places, 0, condition.test(entries, places)).asLongStream().toArray();
-    List<byte[]> wanted = condition.values();
-    return new ColumnSieve(
-        column,
-        condition,
-        codes.length == 1
-            ? new Condition.Between(condition.column(), codes[0], codes[0])
-            : new Condition.AnyLong(condition.column(), codes),
-        wanted.stream().mapToLong(value -> ValueFilter.hash(value, 0, value.length)).toArray());
+    return new ColumnSieve(column, condition, Condition.anyOf(condition.column(), codes));
+  }
+
+  static boolean allPass(ColumnReader column, Condition.Between range) {
+    for (Block block : column.index().blocks()) {
+      if (block.hasNulls() || !range.passesAll(block.min(), block.max())) {
+        return false;
+      }
+    }
+    return ofLongs(column, range).failingOutliers.length == 0;
   }
 
   boolean mayPass(int window) {
@@ -84,7 +76,7 @@ final class ColumnSieve {
     int position = index.blockAt(rows.first());
     Block block = index.blocks().get(position);
     if (rows.end() > block.end()) {
-      return keep(rows, condition, column.read(rows, Supply.FRESH));
+      return rows.passing(condition, column.read(rows, Supply.FRESH));
     }
     if (!isPacked(position)) {
       Selection likely = rows;
@@ -92,9 +84,14 @@ final class ColumnSieve {
         byte[] bytes = column.chunks().borrow(block.chunk());
         likely =
             BytesBlock.candidates(
-                bytes, block.first(), block.rows(), values.getFirst(), rows, PLACES.get());
+                bytes,
+                block.first(),
+                block.rows(),
+                values.getFirst(),
+                rows,
+                Selection.PLACES.get());
       }
-      return keep(likely, condition, column.read(likely, Supply.FRESH));
+      return likely.passing(condition, column.read(likely, Supply.FRESH));
     }
     if (!onPacked.passesAny(block.min(), block.max())) {
       int[] listed = passingOutliers;
@@ -111,7 +108,7 @@ final class ColumnSieve {
               .markBetween(low, high, rows.first() - block.first(), rows.end() - block.first());
       return rows.marked(marks, block.first());
     }
-    return keep(rows, onPacked, column.readLongs(rows, Supply.FRESH));
+    return rows.passing(onPacked, column.readLongs(rows, Supply.FRESH));
   }
 
   private boolean isPacked(int block) {
@@ -138,10 +135,5 @@ final class ColumnSieve {
 
   private static int before(int[] offsets, int offset) {
     return Selection.lowerBound(offsets, 0, offsets.length, offset);
-  }
-
-  private static Selection keep(Selection rows, Condition test, Column values) {
-    int[] places = PLACES.get();
-    return rows.pick(places, test.test(values, places));
   }
 }

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import winnow.row.BytesColumn;
 import winnow.row.Column;
@@ -42,7 +43,7 @@ final class ColumnWriter {
   private int codedBlocks;
   private int written;
 
-  ColumnWriter(
+  private ColumnWriter(
       Rows source,
       int column,
       int rows,
@@ -59,8 +60,19 @@ final class ColumnWriter {
     this.bytes = bytes;
   }
 
-  /** Returns where the column's index is. */
-  Chunk write() {
+  /** Writes the first rows of every column, and returns where their indexes are. */
+  static List<Chunk> writeAll(Rows source, int rows, IntFunction<Role> roles, ChunkWriter out) {
+    LongEncoder longs = new LongEncoder();
+    BytesEncoder bytes = new BytesEncoder(longs);
+    List<Chunk> indexes = new ArrayList<>();
+    for (int column = 0; column < source.columnCount(); column++) {
+      indexes.add(
+          new ColumnWriter(source, column, rows, roles.apply(column), out, longs, bytes).write());
+    }
+    return indexes;
+  }
+
+  private Chunk write() {
     Column start = read(Math.min(rows, FIRST_READ_ROWS));
     boolean isBytes = !(start instanceof LongColumn);
     if (isBytes) {

@@ -14,6 +14,13 @@ public sealed interface Condition {
   /** Lists the rows that pass in {@code places}, and returns their count. */
   int test(Column values, int[] places);
 
+  /** One of these ascending, distinct longs. A range of one is the quickest to test. */
+  static OnLongs anyOf(int column, long[] values) {
+    return values.length == 1
+        ? new Between(column, values[0], values[0])
+        : new AnyLong(column, values);
+  }
+
   /** A condition on longs. */
   sealed interface OnLongs extends Condition {
     boolean passes(long value);

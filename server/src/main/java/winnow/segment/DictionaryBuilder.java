@@ -8,7 +8,7 @@ final class DictionaryBuilder {
   private static final int MAX_ENTRIES = 1 << 17;
   private static final int MAX_BYTES = 4 << 20;
   private static final int SHORT_BYTES = 12;
-  private static final int MAX_PROBES = 256;
+  static final int MAX_PROBES = 256;
   private static final int SLOT_LONGS = 2;
 
   /**

@@ -45,11 +45,16 @@ final class LongEncoder {
 
   /** Appends a block of values, with outliers and a step where they pay. */
   void encodeValues(LongColumn column, ByteBuffer out) {
+    summarise(column);
+    write(column, commonStep(column), out);
+  }
+
+  /** Finds the range and the outliers that a block of these values would have. */
+  void summarise(LongColumn column) {
     measure(column, Long.MIN_VALUE, Long.MAX_VALUE);
     if (min < max && column.size() >= 2 * SAMPLES) {
       setOutliersApart(column);
     }
-    write(column, commonStep(column), out);
   }
 
   /** Appends a block of dictionary codes. */

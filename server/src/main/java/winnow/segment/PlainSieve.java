@@ -1,5 +1,6 @@
 package winnow.segment;
 
+import java.util.Arrays;
 import java.util.List;
 import winnow.row.Batch;
 
@@ -15,9 +16,8 @@ record PlainSieve(Rows source, List<Condition> conditions) implements Sieve {
     Selection passing = rows;
     for (Condition condition : conditions) {
       if (passing.count() > 0) {
-        int[] places = new int[passing.count()];
         Batch values = read(new int[] {condition.column()}, passing, Supply.FRESH);
-        passing = passing.pick(places, condition.test(values.column(0), places));
+        passing = passing.passing(condition, values.column(0));
       }
     }
     return passing;
@@ -31,8 +31,17 @@ record PlainSieve(Rows source, List<Condition> conditions) implements Sieve {
     if (source instanceof Segment segment) {
       return segment.read(columns, rows, supply);
     }
-    return rows.end() - rows.first() == rows.count()
-        ? source.read(columns, rows.first(), rows.end())
-        : source.fetch(columns, rows.offsets(), rows.count());
+    int span = rows.end() - rows.first();
+    if (span > 2 * rows.count()) {
+      return source.fetch(columns, rows.offsets(), rows.count());
+    }
+    Batch all = source.read(columns, rows.first(), rows.end());
+    if (span == rows.count()) {
+      return all;
+    }
+    int[] places = new int[rows.count()];
+    int[] offsets = rows.offsets();
+    Arrays.setAll(places, place -> offsets[place] - offsets[0]);
+    return all.gather(places, places.length);
   }
 }

@@ -1,12 +1,13 @@
 package winnow.segment;
 
-import java.util.ArrayList;
+import com.google.common.base.Suppliers;
+import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import winnow.host.DiskFile;
 import winnow.row.Batch;
-import winnow.row.Column;
 import winnow.row.SeqMap;
 
 /** An open segment file, laid out as {@link SegmentFormat} says. */
@@ -19,7 +20,8 @@ public final class Segment implements Rows, AutoCloseable {
   private final SegmentFormat.Footer footer;
   private final SeqMap seqs;
   private final RoaringBitmap losers;
-  private final AtomicReferenceArray<ColumnReader> columns;
+  private final Columns columns;
+  private final Supplier<List<Totals>> totals = Suppliers.memoize(this::openTotals);
 
   private Segment(DiskFile file) {
     this.file = file;
@@ -27,7 +29,7 @@ public final class Segment implements Rows, AutoCloseable {
     footer = SegmentFormat.readFooter(in);
     seqs = SegmentFormat.readNumbers(in.borrowBuffer(footer.numbers()));
     losers = SegmentFormat.readFrozen(in.borrowBuffer(footer.frozen()));
-    columns = new AtomicReferenceArray<>(footer.columns().size());
+    columns = new Columns(in, footer.columns(), footer.rows());
   }
 
   /**
@@ -52,7 +54,7 @@ public final class Segment implements Rows, AutoCloseable {
 
   @Override
   public int columnCount() {
-    return columns.length();
+    return columns.count();
   }
 
   public SeqMap seqs() {
@@ -90,7 +92,41 @@ public final class Segment implements Rows, AutoCloseable {
     }
     in.borrow(footer.numbers());
     in.borrow(footer.frozen());
-    footer.columns().forEach(index -> new ColumnReader(in, index).verify());
+    columns.verify();
+    openTotals().forEach(Totals::verify);
+  }
+
+  /** Those of the winners or the losers, by a column or {@link Totals#WHOLE}, if it has them. */
+  public @Nullable Totals totals(int by, boolean ofLosers) {
+    for (Totals table : totals.get()) {
+      if (table.entry().by() == by && table.entry().ofLosers() == ofLosers) {
+        return table;
+      }
+    }
+    return null;
+  }
+
+  /** Whether every table of totals adds up to what the rows themselves do. */
+  public boolean totalsAddUp() {
+    if (totals.get().isEmpty()) {
+      return true;
+    }
+    Tally tally = new Tally(columns, Totals.WHOLE, totals.get().getFirst().entry().measures(), 1);
+    tally.count(losers.toArray());
+    return totals.get().stream()
+        .allMatch(table -> Arrays.equals(table.addUp(), tally.first(table.entry().ofLosers())));
+  }
+
+  /** True only if the summaries show that every row meets the condition. */
+  public boolean allPass(Condition condition) {
+    return condition instanceof Condition.Between range
+        && range.column() < columnCount()
+        && ColumnSieve.allPass(column(range.column()), range);
+  }
+
+  private List<Totals> openTotals() {
+    Chunk list = footer.totals();
+    return list == null ? List.of() : Totals.open(in, list);
   }
 
   /** No read may be running. */
@@ -100,20 +136,10 @@ public final class Segment implements Rows, AutoCloseable {
   }
 
   Batch read(int[] wanted, Selection rows, Supply supply) {
-    if (rows.count() > 0 && (rows.first() < 0 || rows.end() > rows())) {
-      throw new IllegalArgumentException("row " + (rows.end() - 1) + " of " + rows());
-    }
-    List<Column> values = new ArrayList<>(wanted.length);
-    for (int column : wanted) {
-      values.add(column(column).read(rows, supply));
-    }
-    return new Batch(rows.count(), values);
+    return columns.read(wanted, rows, supply);
   }
 
   ColumnReader column(int position) {
-    if (columns.get(position) == null) {
-      columns.compareAndSet(position, null, new ColumnReader(in, footer.columns().get(position)));
-    }
     return columns.get(position);
   }
 }

@@ -7,20 +7,22 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import winnow.row.SeqMap;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
 
 /**
- * The layout of a segment file, version 1. Numbers are little-endian.
+ * The layout of a segment file, version 2. Version 1 has no totals. Numbers are little-endian.
  *
  * <pre>
- * file      = column* numbers frozen footer trailer
+ * file      = column* column* totals numbers frozen footer trailer
  * column    = block* dictionary-page* outliers filter-page* index      see {@link ColumnIndex}
+ * totals    = where the second run of columns is                       see {@link Totals}
  * numbers   = runs:int (end:int firstSeq:long)*
  * frozen    = a portable Roaring bitmap, present also when it is empty
- * footer    = rows:int columns:int ref(index)* ref(numbers) ref(frozen)
+ * footer    = rows:int columns:int ref(index)* ref(numbers) ref(frozen) ref(totals)
  * ref       = position:long length:int crc32c:int
  * trailer   = footerLength:int checksum:long version:int "WINNOWSG"
  * </pre>
@@ -30,11 +32,17 @@ import winnow.row.WinnowException;
  * are described in {@link LongBlock} and {@link BytesBlock}.
  */
 final class SegmentFormat {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final long MAGIC = 0x4753574F4E4E4957L;
   private static final int TRAILER_BYTES = 24;
 
-  record Footer(int rows, List<Chunk> columns, Chunk numbers, Chunk frozen, long checksum) {}
+  record Footer(
+      int rows,
+      List<Chunk> columns,
+      Chunk numbers,
+      Chunk frozen,
+      @Nullable Chunk totals,
+      long checksum) {}
 
   private SegmentFormat() {}
 
@@ -48,15 +56,21 @@ final class SegmentFormat {
 
   /** Writes all that follows the columns, and returns the file's checksum. */
   static long finish(
-      ChunkWriter out, int rows, List<Chunk> columns, SeqMap seqs, RoaringBitmap losers) {
+      ChunkWriter out,
+      int rows,
+      List<Chunk> columns,
+      Chunk totals,
+      SeqMap seqs,
+      RoaringBitmap losers) {
     Chunk numbers = out.write(encode(seqs));
     Chunk frozen = out.write(encode(losers));
-    byte[] bytes = new byte[8 + Chunk.BYTES * (columns.size() + 2)];
+    byte[] bytes = new byte[8 + Chunk.BYTES * (columns.size() + 3)];
     ByteBuffer footer = BitPacking.view(bytes);
     footer.putInt(rows).putInt(columns.size());
     columns.forEach(column -> column.put(footer));
     numbers.put(footer);
     frozen.put(footer);
+    totals.put(footer);
     long checksum = checksumOf(bytes);
     out.write(footer);
     out.write(
@@ -75,8 +89,8 @@ final class SegmentFormat {
     int length = trailer.getInt();
     long checksum = trailer.getLong();
     int version = trailer.getInt();
-    if (trailer.getLong() != MAGIC || version != VERSION) {
-      throw damaged("it does not end as a segment of version " + VERSION + " does");
+    if (trailer.getLong() != MAGIC || version < 1 || version > VERSION) {
+      throw damaged("it does not end as a segment of version 1 to " + VERSION + " does");
     }
     byte[] bytes = in.unchecked(end - length, length);
     if (checksumOf(bytes) != checksum) {
@@ -88,7 +102,13 @@ final class SegmentFormat {
     for (int left = footer.getInt(); left > 0; left--) {
       columns.add(Chunk.get(footer));
     }
-    return new Footer(rows, columns, Chunk.get(footer), Chunk.get(footer), checksum);
+    Chunk numbers = Chunk.get(footer);
+    Chunk frozen = Chunk.get(footer);
+    if (footer.remaining() != (version == 1 ? 0 : Chunk.BYTES)) {
+      throw damaged("its footer is not of version " + version);
+    }
+    return new Footer(
+        rows, columns, numbers, frozen, version == 1 ? null : Chunk.get(footer), checksum);
   }
 
   static SeqMap readNumbers(ByteBuffer in) {

@@ -2,6 +2,7 @@ package winnow.segment;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import winnow.row.Column;
 
 /**
  * Some offsets of an extent, ascending. A range with a few holes, which is what exclusion leaves,
@@ -11,6 +12,10 @@ public final class Selection {
   public static final Selection NONE = new Selection(null, new int[0], 0);
 
   private static final int SHORTEST_AVERAGE_RUN = 16;
+
+  /** Room for a window's places, for any use that calls no other. */
+  static final ThreadLocal<int[]> PLACES =
+      ThreadLocal.withInitial(() -> new int[Segment.WINDOW_ROWS]);
 
   /** Run i is {@code [bounds[2i], bounds[2i + 1])}, never empty. */
   private final int @Nullable [] bounds;
@@ -188,12 +193,24 @@ public final class Selection {
     if (size == count) {
       return this;
     }
-    int[] all = offsets();
     int[] picked = new int[size];
-    for (int i = 0; i < size; i++) {
-      picked[i] = all[places[i]];
+    if (bounds != null && bounds.length == 2) {
+      for (int i = 0, first = bounds[0]; i < size; i++) {
+        picked[i] = first + places[i];
+      }
+    } else if (size > 0) {
+      int[] all = offsets();
+      for (int i = 0; i < size; i++) {
+        picked[i] = all[places[i]];
+      }
     }
     return of(picked, size);
+  }
+
+  /** Those of these offsets whose values, given in their order, meet a condition. */
+  Selection passing(Condition condition, Column values) {
+    int[] places = count <= Segment.WINDOW_ROWS ? PLACES.get() : new int[count];
+    return pick(places, condition.test(values, places));
   }
 
   /** The index of the first of the ascending {@code values[from..to)} that is at least value. */

@@ -5,6 +5,10 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
+import winnow.row.BytesColumn;
+import winnow.row.Column;
+import winnow.row.LongColumn;
 
 /**
  * A Bloom filter of a column's values, at 8 bits a row. A value sets four bits of one word, and the
@@ -31,6 +35,27 @@ final class ValueFilter {
     return mixed ^ (mixed >>> 32);
   }
 
+  /** 0 for NULL. */
+  static long hash(Column column, int row) {
+    if (column.isNull(row)) {
+      return 0;
+    }
+    return column instanceof BytesColumn bytes
+        ? hash(bytes.data(), bytes.offsets()[row], bytes.length(row))
+        : hash(((LongColumn) column).values()[row]);
+  }
+
+  /** Those of the values that a condition names; none for a range. */
+  static long[] hashesOf(Condition condition) {
+    return switch (condition) {
+      case Condition.Between(_, long low, long high) ->
+          low == high ? new long[] {hash(low)} : new long[0];
+      case Condition.AnyLong any -> LongStream.of(any.values()).map(ValueFilter::hash).toArray();
+      case Condition.AnyBytes any ->
+          any.values().stream().mapToLong(value -> hash(value, 0, value.length)).toArray();
+    };
+  }
+
   /** True also for a column that has no filter. */
   static boolean mayHold(ChunkReader in, List<Chunk> pages, long hash) {
     if (pages.isEmpty()) {
@@ -39,6 +64,10 @@ final class ValueFilter {
     int word = wordOf(hash, pages.size() * (pages.getFirst().length() / Long.BYTES));
     byte[] page = in.borrow(pages.get(word / PAGE_WORDS));
     return (~BitPacking.word(page, word % PAGE_WORDS * Long.BYTES) & bitsOf(hash)) == 0;
+  }
+
+  boolean mayHold(long hash) {
+    return (~words[wordOf(hash, words.length)] & bitsOf(hash)) == 0;
   }
 
   void add(long hash) {

@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -24,6 +27,7 @@ import winnow.plan.Datum;
 import winnow.row.Batch;
 import winnow.row.Column;
 import winnow.row.ColumnBuilder;
+import winnow.row.LongColumn;
 import winnow.row.SeqMap;
 import winnow.row.SqlState;
 import winnow.row.Type;
@@ -34,28 +38,6 @@ class SegmentTest {
 
   private final SplittableRandom random = new SplittableRandom(7);
   private Disk disk;
-
-  private record Held(Batch batch) implements Rows {
-    @Override
-    public int rows() {
-      return batch.rows();
-    }
-
-    @Override
-    public int columnCount() {
-      return batch.columns().size();
-    }
-
-    @Override
-    public Batch read(int[] columns, int from, int to) {
-      return batch.project(columns).slice(from, to);
-    }
-
-    @Override
-    public Batch fetch(int[] columns, int[] offsets, int count) {
-      return batch.project(columns).gather(offsets, count);
-    }
-  }
 
   @BeforeEach
   void openDisk(@TempDir Path folder) {
@@ -144,6 +126,65 @@ class SegmentTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 70_000})
+  void totalsAreThoseOfTheRowsOrAbsent(int rows) {
+    Batch batch =
+        Batch.of(
+            longs(rows, row -> (long) row),
+            texts(rows, row -> row % 7 == 0 ? null : "account " + random.nextInt(6000)),
+            longs(
+                rows, row -> row % 5 == 0 ? null : Long.valueOf((random.nextInt(90) - 45L) << 40)),
+            longs(rows, row -> row % 3 == 0 ? null : Long.valueOf(random.nextInt() - 9)),
+            longs(rows, _ -> Long.MAX_VALUE - random.nextInt(3)));
+    RoaringBitmap losers = new RoaringBitmap();
+    IntStream.range(0, rows).filter(_ -> random.nextInt(30) == 0).forEach(losers::add);
+    try (Segment segment = write(batch, losers)) {
+      assertThat(segment.totalsAddUp()).isTrue();
+      assertThat(segment.totals(3, false)).as("too many values").isNull();
+      for (int by : rows == 1 ? new int[] {Totals.WHOLE} : new int[] {Totals.WHOLE, 1, 2, 4}) {
+        for (boolean ofLosers : new boolean[] {false, true}) {
+          Totals totals = Objects.requireNonNull(segment.totals(by, ofLosers));
+          assertThat(totals.sums(List.of(4))).as("would overflow").isFalse();
+          Map<Datum, List<Long>> expected = new HashMap<>();
+          for (int row = 0; row < rows; row++) {
+            if (losers.contains(row) == ofLosers) {
+              Datum value = by < 0 ? new Datum.Word(0) : Datum.of(batch.column(by), row);
+              boolean isNull = batch.column(3).isNull(row);
+              long number = isNull ? 0 : ((LongColumn) batch.column(3)).values()[row];
+              expected.merge(
+                  value,
+                  List.of(1L, number, isNull ? 1L : 0L),
+                  (a, b) -> IntStream.range(0, 3).mapToObj(i -> a.get(i) + b.get(i)).toList());
+            }
+          }
+          assertThat(groupsOf(totals, List.of())).isEqualTo(expected);
+          for (Datum value : expected.keySet().stream().limit(50).toList()) {
+            Condition only = conditionOn(by, value, value, false);
+            if (only != null) {
+              assertThat(groupsOf(totals, List.of(only)))
+                  .isEqualTo(Map.of(value, expected.get(value)));
+            }
+          }
+        }
+      }
+    }
+  }
+
+  private static Map<Datum, List<Long>> groupsOf(Totals totals, List<Condition> conditions) {
+    Map<Datum, List<Long>> groups = new HashMap<>();
+    for (Batch batch : totals.read(conditions, List.of(3))) {
+      for (int row = 0; row < batch.rows(); row++) {
+        List<Long> numbers = new ArrayList<>();
+        for (Column column : batch.columns().subList(1, 4)) {
+          numbers.add(((LongColumn) column).values()[row]);
+        }
+        assertThat(groups.put(Datum.of(batch.column(0), row), numbers)).isNull();
+      }
+    }
+    return groups;
+  }
+
   @Test
   void equalRowsGiveEqualBytesInWhateverFormTheyCome() {
     Batch batch = shapes(9000);
@@ -152,7 +193,9 @@ class SegmentTest {
     try (Segment first = write(batch, losers);
         DiskFile file = disk.create("again")) {
       RoaringBitmap asRun = RoaringBitmap.bitmapOfRange(100, 6000);
-      long checksum = SegmentWriter.write(first, 9000, List.of(0, 1), first.seqs(), asRun, file);
+      long checksum =
+          SegmentWriter.write(
+              first, 9000, typesOf(batch), List.of(0, 1), first.seqs(), asRun, file);
       assertThat(checksum).isEqualTo(first.checksum());
       assertThat(disk.readAll("again")).isEqualTo(disk.readAll("segment"));
     }
@@ -208,6 +251,7 @@ class SegmentTest {
 
   private void checkConditions(Segment segment, Batch batch) {
     int rows = batch.rows();
+    LogSummaries log = new LogSummaries();
     for (int column = 0; column < batch.columns().size(); column++) {
       for (int round = 0; round < 8; round++) {
         Datum a = Datum.of(batch.column(column), random.nextInt(rows));
@@ -224,6 +268,8 @@ class SegmentTest {
           assertThat(select(Sieve.of(segment, List.of(condition)), rows, holes))
               .isEqualTo(expected);
           assertThat(select(Sieve.of(new Held(batch), List.of(condition)), rows, holes))
+              .isEqualTo(expected);
+          assertThat(select(log.sieve(new Held(batch), List.of(condition), rows), rows, holes))
               .isEqualTo(expected);
         }
       }
@@ -344,8 +390,20 @@ class SegmentTest {
     int rows = batch.rows();
     DiskFile file = disk.create("segment");
     SegmentWriter.write(
-        new Held(batch), rows, List.of(0, 1), SeqMap.EMPTY.plus(rows, 1000), losers, file);
+        new Held(batch),
+        rows,
+        typesOf(batch),
+        List.of(0, 1),
+        SeqMap.EMPTY.plus(rows, 1000),
+        losers,
+        file);
     return Segment.open(file);
+  }
+
+  private static List<Type> typesOf(Batch batch) {
+    return batch.columns().stream()
+        .map(c -> c instanceof LongColumn ? Type.INT8 : Type.BYTEA)
+        .toList();
   }
 
   private static void assertSame(Batch actual, Batch expected) {

@@ -1,0 +1,159 @@
+package winnow.segment;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import winnow.row.Batch;
+import winnow.row.Column;
+import winnow.row.DictColumn;
+import winnow.row.LongColumn;
+
+/**
+ * Summaries of the full windows of one log, each made when a condition first needs it. Numbered
+ * rows never change, so none is ever stale. Safe from any thread.
+ */
+public final class LogSummaries {
+  private static final int MAX_PROBES = 64;
+  private static final int OVERHEAD_BYTES = 96;
+
+  private record Key(int column, boolean filters, int window) {}
+
+  /** What is known of one column in one window. */
+  private sealed interface Summary {
+    long sizeBytes();
+
+    /** Those of the rows that pass, or null if only their values can tell. */
+    @Nullable Selection select(Condition condition, long[] hashes, Selection rows);
+  }
+
+  /** As in a segment, a few stray values are listed, and do not widen the range. */
+  private record Range(long min, long max, boolean hasNulls, int[] strayRows, long[] strays)
+      implements Summary {
+    @Override
+    public long sizeBytes() {
+      return OVERHEAD_BYTES + 12L * strays.length;
+    }
+
+    @Override
+    public @Nullable Selection select(Condition condition, long[] hashes, Selection rows) {
+      Condition.OnLongs test = (Condition.OnLongs) condition;
+      boolean any = test.passesAny(min, max);
+      if (any && (hasNulls || !test.passesAll(min, max))) {
+        return null;
+      }
+      int[] odd = new int[strays.length];
+      int count = 0;
+      for (int i = 0; i < strays.length; i++) {
+        odd[count] = strayRows[i];
+        count += test.passes(strays[i]) == any ? 0 : 1;
+      }
+      return any ? rows.without(odd, 0, count) : rows.only(odd, 0, count);
+    }
+  }
+
+  private record Filter(ValueFilter values) implements Summary {
+    @Override
+    public long sizeBytes() {
+      return OVERHEAD_BYTES + Segment.WINDOW_ROWS;
+    }
+
+    @Override
+    public @Nullable Selection select(Condition condition, long[] hashes, Selection rows) {
+      for (long hash : hashes) {
+        if (values.mayHold(hash)) {
+          return null;
+        }
+      }
+      return Selection.NONE;
+    }
+  }
+
+  private final Map<Key, Summary> summaries = new ConcurrentHashMap<>();
+  private final AtomicLong sizeBytes = new AtomicLong();
+
+  public long sizeBytes() {
+    return sizeBytes.get();
+  }
+
+  /**
+   * A sieve that uses these summaries of the log.
+   *
+   * @param summarisedRows it adds those that it lacks for windows that end by this row
+   */
+  public Sieve sieve(Rows log, List<Condition> conditions, int summarisedRows) {
+    List<long[]> hashes = conditions.stream().map(ValueFilter::hashesOf).toList();
+    PlainSieve plain = new PlainSieve(log, conditions);
+    return new Sieve() {
+      @Override
+      public boolean mayPass(int window) {
+        return true;
+      }
+
+      @Override
+      public Selection select(Selection rows) {
+        Selection passing = rows;
+        List<Condition> open = new ArrayList<>(0);
+        for (int i = 0; i < conditions.size() && passing.count() > 0; i++) {
+          Condition condition = conditions.get(i);
+          Summary summary = find(log, condition, hashes.get(i).length, passing, summarisedRows);
+          Selection known =
+              summary == null ? null : summary.select(condition, hashes.get(i), passing);
+          if (known == null) {
+            open.add(condition);
+          } else {
+            passing = known;
+          }
+        }
+        return new PlainSieve(log, open).select(passing);
+      }
+
+      @Override
+      public Batch read(int[] columns, Selection rows, Supply supply) {
+        return plain.read(columns, rows, supply);
+      }
+    };
+  }
+
+  private @Nullable Summary find(
+      Rows log, Condition condition, int namedValues, Selection rows, int summarisedRows) {
+    boolean filters = namedValues > 0 && namedValues <= MAX_PROBES;
+    int window = rows.first() - rows.first() % Segment.WINDOW_ROWS;
+    Key key = new Key(condition.column(), filters, window);
+    Summary summary = summaries.get(key);
+    int end = window + Segment.WINDOW_ROWS;
+    if (!filters && !(condition instanceof Condition.OnLongs)) {
+      return null;
+    } else if (summary == null && end <= summarisedRows && 2 * rows.count() > Segment.WINDOW_ROWS) {
+      Column values = log.read(new int[] {condition.column()}, window, end).column(0);
+      summary = filters ? filterOf(values) : rangeOf((LongColumn) values, window);
+      if (summaries.putIfAbsent(key, summary) == null) {
+        sizeBytes.addAndGet(summary.sizeBytes());
+      }
+    }
+    return summary;
+  }
+
+  private static Summary filterOf(Column values) {
+    Column plain = values instanceof DictColumn ? DictColumn.plain(values) : values;
+    ValueFilter filter = new ValueFilter(plain.size());
+    for (int row = 0; row < plain.size(); row++) {
+      filter.add(ValueFilter.hash(plain, row));
+    }
+    return new Filter(filter);
+  }
+
+  private static Summary rangeOf(LongColumn values, int window) {
+    LongEncoder fence = new LongEncoder();
+    fence.summarise(values);
+    int[] rows = new int[fence.outliers()];
+    long[] strays = new long[rows.length];
+    for (int i = 0; i < rows.length; i++) {
+      rows[i] = window + fence.outlierRow(i);
+      strays[i] = values.values()[fence.outlierRow(i)];
+    }
+    return new Range(fence.min(), fence.max(), fence.hasNulls(), rows, strays);
+  }
+}
