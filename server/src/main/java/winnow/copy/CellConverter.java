@@ -2,14 +2,17 @@ package winnow.copy;
 
 import java.time.ZoneId;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import winnow.row.Batch;
 import winnow.row.BytesColumn;
 import winnow.row.Column;
 import winnow.row.ColumnBuilder;
 import winnow.row.Field;
+import winnow.row.Kind;
 import winnow.row.Type;
 import winnow.row.WinnowException;
 import winnow.value.Bytes;
+import winnow.value.Texts;
 import winnow.value.ValueReader;
 
 /** Turns cells into checked rows, a column at a time, which keeps each loop's branches regular. */
@@ -32,11 +35,8 @@ final class CellConverter {
     Column[] columns = new Column[target.table().fields().size()];
     try {
       for (int column = 0; column < readers.length; column++) {
-        Type type = target.field(column).type();
-        columns[target.position(column)] =
-            cells.ascii && type.kind().isText() && type.precision() == Type.ANY
-                ? copy(bytes, cells, column)
-                : read(bytes, cells, column);
+        Column whole = wholeText(bytes, cells, column);
+        columns[target.position(column)] = whole != null ? whole : read(bytes, cells, column);
       }
     } catch (WinnowException someError) {
       throwFirstError(bytes, cells);
@@ -69,8 +69,34 @@ final class CellConverter {
     return builder.build();
   }
 
-  /** Text that needs no check. */
-  private static Column copy(byte[] bytes, Cells cells, int column) {
+  /** A column of text that is copied and checked at once, or null if values may need changing. */
+  private @Nullable Column wholeText(byte[] bytes, Cells cells, int column) {
+    Type type = target.field(column).type();
+    if (!type.kind().isText()) {
+      return null;
+    }
+    BytesColumn values = copy(bytes, cells, column);
+    boolean ascii = cells.ascii || Texts.check(values);
+    if (type.precision() == Type.ANY) {
+      return values;
+    }
+    boolean padded = type.kind() == Kind.CHAR;
+    return (ascii || !padded) && fits(values, padded ? type.precision() : 0, type.precision())
+        ? values
+        : null;
+  }
+
+  private static boolean fits(BytesColumn values, int leastBytes, int mostBytes) {
+    for (int row = 0; row < values.size(); row++) {
+      int length = values.length(row);
+      if (length > mostBytes || (length < leastBytes && !values.isNull(row))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static BytesColumn copy(byte[] bytes, Cells cells, int column) {
     int rows = cells.rows;
     int width = cells.width;
     int[] starts = cells.starts;

@@ -13,8 +13,8 @@ import winnow.row.WinnowException;
 import winnow.value.Bytes;
 
 /**
- * Splits CSV and PostgreSQL's text format. A row with nothing to undo is scanned 64 bytes at a
- * time; any other is first measured and then decoded, byte by byte.
+ * Splits CSV and PostgreSQL's text format. A usual row is scanned 64 bytes at a time; any other is
+ * first measured and then decoded, byte by byte.
  */
 final class LineSplitter implements Splitter {
   private static final VarHandle WORDS =
@@ -104,7 +104,7 @@ final class LineSplitter implements Splitter {
     return nextRow;
   }
 
-  /** Takes a whole row of the right width whose values are bare or in simple quotes. */
+  /** Takes a whole row of the right width that lies on one line. Otherwise it changes no byte. */
   private int plainRow(byte[] bytes, int from, int to, Cells cells) {
     int[] starts = cells.starts;
     int[] ends = cells.ends;
@@ -113,6 +113,8 @@ final class LineSplitter implements Splitter {
     byte special = csv ? quote : escape;
     int start = from;
     int marksInValue = 0;
+    int escaped = -1;
+    boolean encoded = false;
     for (int at = from; at < to; at += Long.SIZE) {
       for (long found = marks(bytes, at, special); found != 0; found &= found - 1) {
         int stop = at + Long.numberOfTrailingZeros(found);
@@ -122,6 +124,13 @@ final class LineSplitter implements Splitter {
         }
         if (c == special) {
           marksInValue++;
+          escaped = stop == escaped ? -1 : stop + 1;
+          continue;
+        }
+        if (marksInValue > 0 && (csv ? marksInValue % 2 == 1 : stop == escaped)) {
+          if (c != delimiter) {
+            return INCOMPLETE;
+          }
           continue;
         }
         int next = stop + 1;
@@ -137,18 +146,23 @@ final class LineSplitter implements Splitter {
         starts[cell] = start;
         ends[cell] = stop;
         if (stop - start == nullText.length && isNullText(bytes, start, stop)) {
-          if (!csv && stop > start && bytes[stop - 1] == escape) {
-            return INCOMPLETE;
-          }
           starts[cell] = Cells.NULL;
         } else if (marksInValue > 0) {
-          if (!csv || marksInValue != 2 || !isSimplyQuoted(bytes, start, stop)) {
+          if (csv && escape != quote) {
             return INCOMPLETE;
           }
-          starts[cell]++;
-          ends[cell]--;
+          if (csv && marksInValue == 2 && bytes[start] == quote && bytes[stop - 1] == quote) {
+            starts[cell]++;
+            ends[cell]--;
+          } else {
+            ends[cell] = ~stop;
+            encoded = true;
+          }
         }
         if (cell++ == lastCell) {
+          if (encoded) {
+            decodeMarked(bytes, cells);
+          }
           cells.lines[cells.rows++] = line++;
           return next;
         }
@@ -157,6 +171,40 @@ final class LineSplitter implements Splitter {
       }
     }
     return INCOMPLETE;
+  }
+
+  /** Decodes the values of the newest row whose ends are inverted. */
+  private void decodeMarked(byte[] bytes, Cells cells) {
+    for (int cell = cells.rows * cells.width, end = cell + cells.width; cell < end; cell++) {
+      if (cells.ends[cell] < 0) {
+        if (csv) {
+          cells.ends[cell] = unquote(bytes, cells.starts[cell], ~cells.ends[cell]);
+        } else {
+          decodeText(bytes, cells.starts[cell], ~cells.ends[cell]);
+          cells.ends[cell] = decodedEnd;
+          cells.ascii = false;
+        }
+      }
+    }
+  }
+
+  /**
+   * Removes the quotes of a value in which they are escaped by doubling, and returns its new end. A
+   * quote stays if it opens just where one closed. JSON has too many for a branch on each.
+   */
+  private int unquote(byte[] bytes, int from, int to) {
+    int out = from;
+    int inside = 0;
+    int justClosed = 0;
+    for (int at = from; at < to; at++) {
+      byte c = bytes[at];
+      int isQuote = (((c ^ quote) & 0xff) - 1) >>> 31;
+      bytes[out] = c;
+      out += (isQuote ^ 1) | justClosed;
+      justClosed = isQuote & inside;
+      inside ^= isQuote;
+    }
+    return out;
   }
 
   /** A bit for each of 64 bytes that is a delimiter, the special byte or a control character. */
@@ -178,10 +226,6 @@ final class LineSplitter implements Splitter {
     }
     seen |= all;
     return marks;
-  }
-
-  private boolean isSimplyQuoted(byte[] bytes, int from, int to) {
-    return escape == quote && bytes[from] == quote && bytes[to - 1] == quote;
   }
 
   private int anyRow(byte[] bytes, int from, int to, boolean last, Cells cells) {

@@ -1,5 +1,8 @@
 package winnow.value;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.fasterxml.jackson.core.io.NumberInput;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -12,19 +15,24 @@ final class Floats {
   /** Up to here a double holds every whole number, so one division rounds correctly. */
   private static final int EXACT_DIGITS = 15;
 
+  private static final int EXACT_SINGLE_DIGITS = 7;
+
+  /** So many digits neither overflow a real nor vanish in it. */
+  private static final int IN_RANGE_DIGITS = 30;
+
   private Floats() {}
 
   static ValueReader reader(Type type) {
     Kind kind = type.kind();
     return (bytes, from, to, into) -> {
-      double value = kind == Kind.FLOAT8 ? plain(bytes, from, to) : Double.NaN;
+      double value = plain(kind == Kind.FLOAT4, bytes, from, to);
       into.addLong(
           Double.doubleToLongBits(Double.isNaN(value) ? parse(kind, bytes, from, to) : value));
     };
   }
 
-  /** The value of a few digits with no exponent, else NaN. */
-  private static double plain(byte[] bytes, int from, int to) {
+  /** The value of digits with no exponent, else NaN. */
+  private static double plain(boolean single, byte[] bytes, int from, int to) {
     int first = from < to && bytes[from] == '-' ? from + 1 : from;
     int point = -1;
     long digits = 0;
@@ -38,10 +46,15 @@ final class Floats {
       }
     }
     int count = point < 0 ? to - first : to - first - 1;
-    if (count == 0 || count > EXACT_DIGITS) {
+    if (count == 0 || count > IN_RANGE_DIGITS) {
       return Double.NaN;
     }
-    double value = (double) digits / (double) Numerics.powerOfTen(point < 0 ? 0 : to - point - 1);
+    if (count > (single ? EXACT_SINGLE_DIGITS : EXACT_DIGITS)) {
+      String text = new String(bytes, from, to - from, ISO_8859_1);
+      return single ? NumberInput.parseFloat(text, true) : NumberInput.parseDouble(text, true);
+    }
+    long divisor = Numerics.powerOfTen(point < 0 ? 0 : to - point - 1);
+    double value = single ? (float) digits / (float) divisor : (double) digits / (double) divisor;
     return first == from ? value : -value;
   }
 

@@ -1,6 +1,7 @@
 package winnow.value;
 
 import java.util.HexFormat;
+import winnow.row.BytesColumn;
 import winnow.row.ColumnBuilder;
 import winnow.row.Kind;
 import winnow.row.Type;
@@ -46,11 +47,42 @@ public final class Texts {
   }
 
   /**
+   * Checks all of a column's values in one pass, and says whether they are all ASCII.
+   *
+   * @throws WinnowException unless each is well-formed UTF-8 without a zero byte
+   */
+  public static boolean check(BytesColumn values) {
+    byte[] data = values.data();
+    int[] offsets = values.offsets();
+    int end = offsets[values.size()];
+    if (countCharacters(data, offsets[0], end) == end - offsets[0]) {
+      return true;
+    }
+    for (int row = 0; row < values.size(); row++) {
+      // A character that began in the value before.
+      if (offsets[row] < end && (data[offsets[row]] & 0xc0) == 0x80) {
+        countCharacters(data, offsets[row], end);
+      }
+    }
+    return false;
+  }
+
+  /**
    * The number of characters in a range.
    *
    * @throws WinnowException unless it is well-formed UTF-8 without a zero byte
    */
   public static int countCharacters(byte[] bytes, int from, int to) {
+    int continuations = 0;
+    for (int at = asciiEnd(bytes, from, to); at < to; ) {
+      int length = sequenceLength(bytes, at, to);
+      continuations += length - 1;
+      at = asciiEnd(bytes, at + length, to);
+    }
+    return to - from - continuations;
+  }
+
+  private static int asciiEnd(byte[] bytes, int from, int to) {
     int at = from;
     for (; at + Long.BYTES <= to; at += Long.BYTES) {
       long word = Bytes.getLong(bytes, at);
@@ -61,11 +93,7 @@ public final class Texts {
     while (at < to && bytes[at] > 0) {
       at++;
     }
-    int characters = at - from;
-    for (; at < to; characters++) {
-      at += bytes[at] > 0 ? 1 : sequenceLength(bytes, at, to);
-    }
-    return characters;
+    return at;
   }
 
   private static int sequenceLength(byte[] bytes, int at, int to) {

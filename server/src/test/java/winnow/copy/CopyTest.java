@@ -80,6 +80,35 @@ class CopyTest {
   }
 
   @Test
+  void theFastScanAgreesWithTheSlowOneOnAnyMixOfQuotesAndEscapes() {
+    Random random = new Random(3);
+    CopyOptions slowCsv = options("format", "csv", "force_not_null", "k");
+    String[] parts = {
+      "\"", "\"", "\"\"", "\\", "\\\\", ",", "\t", "\\N", "x41", "é", "y".repeat(29)
+    };
+    int accepted = 0;
+    for (int round = 0; round < 20_000; round++) {
+      boolean csv = round % 2 == 0;
+      StringBuilder line = new StringBuilder("k");
+      for (String after : List.of(csv ? ",1," : "\t1\t", "\n")) {
+        random.ints(random.nextInt(6), 0, parts.length).forEach(part -> line.append(parts[part]));
+        line.append(after);
+      }
+      // A forced column, or a backslash at the start of a line, rules the fast scan out.
+      Object slow = csv ? outcome(line.toString(), slowCsv) : outcome("\\" + line, options());
+      assertThat(outcome(line.toString(), csv ? CSV : options())).as("%s", line).isEqualTo(slow);
+      accepted += slow instanceof List ? 1 : 0;
+    }
+    assertThat(accepted).isGreaterThan(5000);
+  }
+
+  @Test
+  void aCharacterCannotBeSplitBetweenTwoRows() {
+    byte[] csv = {'a', ',', '1', ',', (byte) 0xc3, '\n', 'b', ',', '2', ',', (byte) 0xa9, '\n'};
+    assertThatThrownBy(() -> read(csv, CSV)).hasMessageContainingAll("0xc3", "line 1");
+  }
+
+  @Test
   void readsFilesAsSpreadsheetsSaveThem() {
     assertThat(
             read(
@@ -136,6 +165,14 @@ class CopyTest {
         };
     assertThatThrownBy(() -> read(endless, CSV)).hasMessageContaining("row is larger");
     assertThat(memory.usedBytes()).isZero();
+  }
+
+  private Object outcome(String text, CopyOptions options) {
+    try {
+      return read(text, options);
+    } catch (WinnowException error) {
+      return error.state();
+    }
   }
 
   private static CopyOptions options(String... pairs) {
