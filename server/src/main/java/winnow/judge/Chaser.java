@@ -19,6 +19,12 @@ final class Chaser {
   private static final long RETRY_MILLIS = 50;
   private static final int MAX_PATIENCE = 8;
 
+  /**
+   * Where keys take two hops, a second holder stands by to send them. Asking sooner would have a
+   * busy cluster's every node call every other.
+   */
+  private static final int TWO_HOP_PATIENCE = 5;
+
   private static final class Chase {
     int attempts;
     long againMillis;
@@ -48,10 +54,19 @@ final class Chaser {
     return context.tuning().overdueMillis() + state.keyMap().ranges().size() / 3;
   }
 
+  /** How long a shard waits for a slice before it first asks for it. */
+  private long patienceMillis(LedgerState state) {
+    boolean direct = state.cluster().active().size() <= context.tuning().directNodes();
+    return overdueMillis(context, state) * (direct ? 1 : TWO_HOP_PATIENCE);
+  }
+
   /** Chases what is overdue of the rounds from {@code head} on that the shard has to judge. */
   void chase(LedgerState state, Arrivals head, Predicate<Round> judged) {
     chases.headMap(head.round.firstSeq()).clear();
-    long dueBefore = context.now() - overdueMillis(context, state);
+    if (head.seenMillis > context.now() - overdueMillis(context, state)) {
+      return;
+    }
+    long dueBefore = context.now() - patienceMillis(state);
     for (Arrivals arrivals : inbox.from(head)) {
       if (arrivals.seenMillis > dueBefore || (arrivals != head && !inbox.hasRoom())) {
         return;

@@ -22,11 +22,12 @@ import winnow.store.Store;
 
 /** Reads keys from this node's raw rows, and sorts them by hash. Safe from any thread. */
 record KeyReader(Store store) {
-  private static final int CHUNK_ROWS = 8192;
+  static final int CHUNK_ROWS = 8192;
   private static final int MAX_SCAN_ROWS = 1 << 20;
 
-  /** The keys of a slice, for each range of a layout. */
-  List<List<Piece>> split(LedgerState state, Round.Slice slice, List<Integer> key, Layout layout) {
+  /** The keys of a slice's rows at offsets {@code [first, end)}, for each range of a layout. */
+  List<List<Piece>> split(
+      LedgerState state, Round.Slice slice, int first, int end, List<Integer> key, Layout layout) {
     KeyHash hash = new KeyHash(state.cluster().hashSeed());
     long seqBase = slice.firstSeq() - slice.from();
     List<List<Piece>> byRange = new ArrayList<>();
@@ -38,8 +39,8 @@ record KeyReader(Store store) {
         slice.table(),
         slice.extent(),
         copy -> {
-          for (int from = slice.from(), to; from < slice.to(); from = to) {
-            to = chunkEnd(from, slice.to());
+          for (int from = first, to; from < end; from = to) {
+            to = chunkEnd(from, end);
             BytesColumn keys = keys(copy, key, from, to);
             int[][] picked = layout.rowsByRange(hash, slice.table(), keys);
             for (int range = 0; range < picked.length; range++) {

@@ -3,9 +3,11 @@ package winnow.judge;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import winnow.host.Callbacks;
 import winnow.host.Loop;
 import winnow.index.Piece;
 import winnow.judge.Messages.Delivery;
@@ -25,7 +27,7 @@ final class Shuffle {
   private static final Logger LOG = LoggerFactory.getLogger(Shuffle.class);
 
   private final Context context;
-  private final KeyReader reader;
+  private final Splitter splitter;
   private final Router router;
   private final Shards shards;
   private final Loop loop;
@@ -34,7 +36,7 @@ final class Shuffle {
 
   Shuffle(Context context, KeyReader reader, Router router, Shards shards, Loop loop) {
     this.context = context;
-    this.reader = reader;
+    this.splitter = new Splitter(context, reader);
     this.router = router;
     this.shards = shards;
     this.loop = loop;
@@ -101,33 +103,46 @@ final class Shuffle {
           }
         };
     if (!slices.isEmpty()) {
-      context.loop().after(Chaser.overdueMillis(context, state) / 2, check);
+      context.loop().after(Chaser.overdueMillis(context, state), check);
     }
   }
 
   private void send(LedgerState state, Round round, List<Integer> slices) {
-    List<Delivery> deliveries = new ArrayList<>();
-    for (int slice : slices) {
-      Extent extent = state.extents().unfrozen().get(round.slices().get(slice).extent());
-      if (extent != null) {
-        split(state, round, slice, extent, deliveries);
-      }
+    if (slices.isEmpty()) {
+      return;
     }
-    router.send(state, deliveries);
-  }
-
-  private void split(
-      LedgerState state, Round round, int slice, Extent extent, List<Delivery> into) {
     if (layout == null || layout.map().version() != round.keyMap().version()) {
       layout = new Layout(round.keyMap());
     }
-    List<List<Piece>> byRange;
-    try {
-      byRange = reader.split(state, round.slices().get(slice), extent.key(), layout);
-    } catch (RuntimeException failure) {
-      LOG.warn("cannot send the keys of extent {}: {}", extent.id(), failure.toString());
-      return;
+    Layout by = layout;
+    List<Delivery> ready = new ArrayList<>();
+    for (int slice : slices) {
+      Extent extent = state.extents().unfrozen().get(round.slices().get(slice).extent());
+      if (extent == null) {
+        continue;
+      }
+      CompletableFuture<List<Delivery>> split =
+          splitter
+              .split(state, round.slices().get(slice), extent.key(), by)
+              .thenApply(byRange -> deliveries(round, slice, by, byRange))
+              .exceptionally(
+                  failure -> {
+                    LOG.warn(
+                        "cannot send the keys of extent {}: {}", extent.id(), failure.toString());
+                    return List.of();
+                  });
+      if (split.isDone()) {
+        ready.addAll(split.resultNow());
+      } else {
+        Callbacks.on(loop, split, late -> router.send(context.ledger().state(), late), _ -> {});
+      }
     }
+    router.send(state, ready);
+  }
+
+  private static List<Delivery> deliveries(
+      Round round, int slice, Layout layout, List<List<Piece>> byRange) {
+    List<Delivery> deliveries = new ArrayList<>();
     layout
         .rangesByNode()
         .forEach(
@@ -138,7 +153,8 @@ final class Shuffle {
                   parts.add(new Part(round.keyMap().ranges().get(range).from(), piece));
                 }
               }
-              into.add(new Delivery(node, round.number(), slice, parts));
+              deliveries.add(new Delivery(node, round.number(), slice, parts));
             });
+    return deliveries;
   }
 }

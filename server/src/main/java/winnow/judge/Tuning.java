@@ -16,6 +16,7 @@ record Tuning(
     int directNodes,
     int threads) {
   private static final int MIN_FINGERPRINT_BITS = 8;
+  private static final int MAX_THREADS = 8;
 
   Tuning {
     if (fingerprintBits < MIN_FINGERPRINT_BITS || fingerprintBits > Long.SIZE) {
@@ -40,7 +41,7 @@ record Tuning(
         settings.getLong("judge.replaceAfterMillis", 30_000),
         settings.getLong("judge.splitBytes", 32L << 30),
         settings.getInt("judge.directNodes", 32),
-        settings.getInt("judge.threads", Math.min(4, host.cores())));
+        settings.getInt("judge.threads", Math.min(MAX_THREADS, host.cores())));
   }
 
   /** How many bytes of keys a copy that is catching up asks for at once. */
