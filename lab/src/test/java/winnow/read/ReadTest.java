@@ -19,10 +19,15 @@ import winnow.plan.Expr;
 import winnow.plan.Plan;
 import winnow.row.Batch;
 import winnow.row.SqlState;
+import winnow.row.Type;
 import winnow.row.WinnowException;
 import winnow.sim.SimNode;
 
 class ReadTest {
+  private static final AggregateCall COUNT =
+      Typing.aggregate(
+          "count", List.of(new Expr.Ref(0, Type.INT8)), false, Expr.Literal.TRUE, List.of());
+
   @Test
   void everyModeIsExactAtAnyWatermarkAcrossLogsAndSegments() {
     Stage stage = filled(1);
@@ -128,6 +133,21 @@ class ReadTest {
   }
 
   @Test
+  void aReadOutlastsHoldersThatAreAliveButAnswerLate() {
+    Stage stage = new Stage(5, 7);
+    stage.number(stage.open(List.of(4, 5, 6, 7)), 100);
+    stage.cover();
+    stage.world.runFor(100);
+    for (SimNode holder : stage.nodes.subList(3, 7)) {
+      stage.world.wires().cut(holder, stage.nodes.get(1));
+    }
+    stage.world.after(9_000, stage.world.wires()::heal);
+
+    assertThat(stage.world.await(stage.read(stage.nodes.get(1), WINNERS, 100)))
+        .isEqualTo(stage.expected(WINNERS, 100));
+  }
+
+  @Test
   void uncoveredAndDoubtedRowsAreRefused() {
     Stage stage = filled(6);
     assertRefused(stage, stage.state().watermark() + 1, SqlState.UNAVAILABLE);
@@ -152,7 +172,6 @@ class ReadTest {
 
   @Test
   void relaysCountEveryRowOnceWhileSomeOfThemFail() {
-    AggregateCall count = Typing.aggregate("count", List.of(), false, Expr.Literal.TRUE, List.of());
     for (int seed = 0; seed < 12; seed++) {
       Stage stage = new Stage(seed, 25);
       for (int extent = 0; extent < 60; extent++) {
@@ -165,7 +184,7 @@ class ReadTest {
         stage.nodes.get(2 * seed + 1).pause(seed * 100L);
       }
       Plan.Scan scan = stage.scan(WINNERS);
-      Plan partial = new Plan.Aggregate(scan, List.of(), List.of(count), Plan.Phase.PARTIAL);
+      Plan partial = new Plan.Aggregate(scan, List.of(), List.of(COUNT), Plan.Phase.PARTIAL);
       Read read =
           stage
               .readsOf(stage.nodes.getFirst())
@@ -177,6 +196,40 @@ class ReadTest {
           .isEqualTo(stage.expected(WINNERS, 60_000).length);
       assertThat(read.progress().pages()).isLessThanOrEqualTo(seed == 0 ? 5 : 25);
     }
+  }
+
+  @Test
+  void smallExtentsAreReadByAFewOfTheirHolders() {
+    Stage stage = new Stage(3, 25);
+    for (int extent = 0; extent < 40; extent++) {
+      stage.number(stage.open(), 20);
+    }
+    stage.cover();
+    stage.world.runFor(100);
+    Read read = open(stage);
+    List<Batch> rows = new ArrayList<>();
+    drain(stage, read, rows);
+    assertThat(Stage.sortedIds(rows)).isEqualTo(stage.expected(WINNERS, 800));
+    assertThat(read.progress().pages()).isLessThanOrEqualTo(12);
+  }
+
+  @Test
+  void closingAReadStopsItsHolders() {
+    Stage stage = new Stage(8, 3);
+    stage.number(stage.open(List.of(2, 3, 1)), 1_000_000);
+    stage.cover();
+    stage.world.runFor(100);
+    stage.nodes.get(1).pause(50);
+    Plan.Scan scan = stage.scan(WINNERS);
+    Plan partial = new Plan.Aggregate(scan, List.of(), List.of(COUNT), Plan.Phase.PARTIAL);
+    ReadPlan plan = ReadPlan.of(stage.state(), 0, 1_000_000, scan);
+    Read read =
+        stage.readsOf(stage.nodes.getFirst()).open(plan, Fragment.of(partial, Bindings.NONE));
+    CompletableFuture<?> page = read.next();
+    read.close();
+    stage.world.runFor(1000);
+    assertThat(page).isCompletedExceptionally();
+    assertThat(stage.rowsRead.get()).isLessThan(500_000);
   }
 
   private static Read open(Stage stage) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 import winnow.exec.Workspace;
@@ -53,6 +54,7 @@ final class Stage {
   final List<SimNode> nodes;
   final Table table;
   final Set<Integer> reportedDamage = new HashSet<>();
+  final AtomicLong rowsRead = new AtomicLong();
 
   private final Random random;
   private final Map<Integer, Reads> reads = new HashMap<>();
@@ -67,7 +69,8 @@ final class Stage {
     world =
         new World(
             seed,
-            new Settings(Map.of("read.threads", "3", "read.directNodes", "4")),
+            new Settings(
+                Map.of("read.threads", "3", "read.directNodes", "4", "read.smallRows", "500")),
             (host, ledger) ->
                 reads.put(
                     ledger.self(),
@@ -184,7 +187,8 @@ final class Stage {
           throw new WinnowException(SqlState.UNAVAILABLE, "no copy here");
         }
         int sound = damagedFrom.getOrDefault(new Holding(node, id), Integer.MAX_VALUE);
-        return new Opened(new Ids(id, extent.rows() + 5, sound), extent.seqs(), extent.losers());
+        return new Opened(
+            new Ids(id, extent.rows() + 5, sound, rowsRead), extent.seqs(), extent.losers());
       }
 
       @Override
@@ -194,7 +198,7 @@ final class Stage {
     };
   }
 
-  private record Ids(long extent, int rows, int soundRows) implements Rows {
+  private record Ids(long extent, int rows, int soundRows, AtomicLong rowsRead) implements Rows {
     @Override
     public int columnCount() {
       return 1;
@@ -210,6 +214,7 @@ final class Stage {
       if (offsets[count - 1] >= soundRows) {
         throw new WinnowException(SqlState.DATA_CORRUPTED, "a block fails its checksum");
       }
+      rowsRead.addAndGet(count);
       Column ids =
           LongColumn.of(
               Arrays.stream(offsets, 0, count).mapToLong(at -> idOf(extent, at)).toArray());

@@ -89,8 +89,15 @@ final class Query {
   }
 
   /** What a fragment makes on the holders. It is closed with the query, if not before. */
-  Batches remote(Fragment fragment) {
-    inputs.add(new RemoteRows(this, fragment));
+  RemoteRows remote(Fragment fragment) {
+    RemoteRows rows = new RemoteRows(this, fragment);
+    inputs.add(rows);
+    return rows;
+  }
+
+  /** The same, of just the planned rows. */
+  Batches remote(Fragment fragment, ReadPlan plan) {
+    inputs.add(new RemoteRows(this, fragment, plan));
     return inputs.getLast();
   }
 

@@ -49,6 +49,13 @@ final class RemoteRows implements Batches {
     return plan;
   }
 
+  /**
+   * After the last pull: the planned extents in which any row passed the filter, if any was read.
+   */
+  @Nullable ReadPlan fruitfulPlan() {
+    return read == null ? null : read.fruitfulPlan();
+  }
+
   Read.@Nullable Progress progress() {
     return read == null ? null : read.progress();
   }

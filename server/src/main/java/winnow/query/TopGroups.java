@@ -13,6 +13,7 @@ import winnow.plan.Expr;
 import winnow.plan.Plan;
 import winnow.plan.SortKey;
 import winnow.read.Fragment;
+import winnow.read.ReadPlan;
 import winnow.read.Sketch;
 import winnow.row.Batch;
 import winnow.row.Batches;
@@ -139,10 +140,15 @@ final class TopGroups {
             ? call.arguments().getFirst()
             : Expr.Literal.of(1, Type.INT8));
     Fragment counting = query.fragment(new Plan.Project(aggregate.input(), outputs), List.of());
-    float[] counters = sketch.sum(Pulled.all(query.remote(counting.with(sketch))));
+    RemoteRows counted = query.remote(counting.with(sketch));
+    float[] counters = sketch.sum(Pulled.all(counted));
+    ReadPlan extents = counted.fruitfulPlan();
+    if (extents == null) {
+      return List.of();
+    }
     Sketch.Levels levels = new Sketch.Levels(counters);
     double bound = levels.boundLeaving(tried.counters);
-    List<Batch> rows = finish(query.remote(whole.with(sketch.above(counters, bound))));
+    List<Batch> rows = finish(query.remote(whole.with(sketch.above(counters, bound)), extents));
     double last = lastValue(rows);
     int used = levels.countAbove(0);
     int needed = levels.countAbove(last);
@@ -157,7 +163,7 @@ final class TopGroups {
     if (last > bound || !prunes) {
       return prunes ? rows : null;
     }
-    return finish(query.remote(whole.with(sketch.above(counters, Math.nextDown(last)))));
+    return finish(query.remote(whole.with(sketch.above(counters, Math.nextDown(last))), extents));
   }
 
   private List<Batch> finish(Batches states) {

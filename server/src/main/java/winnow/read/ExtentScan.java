@@ -15,6 +15,7 @@ import winnow.row.LongColumn;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
 import winnow.segment.Condition;
+import winnow.segment.Rows;
 import winnow.segment.Segment;
 import winnow.segment.Selection;
 import winnow.segment.Sieve;
@@ -211,8 +212,7 @@ final class ExtentScan implements AutoCloseable {
     int from = firstRow(opened);
     int to = endRow(opened);
     List<Condition> conditions = pipeline.pushdown().conditions();
-    if (conditions.stream().anyMatch(each -> each.column() >= opened.rows().columnCount())) {
-      // The column was added later, so it is NULL here and no row passes.
+    if (conditions.stream().anyMatch(condition -> rulesOut(condition, opened.rows()))) {
       return new Source(opened, Sieve.plain(opened.rows(), List.of()), from, from);
     }
     Sieve sieve;
@@ -230,6 +230,15 @@ final class ExtentScan implements AutoCloseable {
     }
     likelyRows = likely;
     return new Source(opened, sieve, from, to);
+  }
+
+  /** A column that was added later is NULL here, so no row passes. */
+  private boolean rulesOut(Condition condition, Rows rows) {
+    return condition.column() >= rows.columnCount()
+        || (pipeline.scan().mode() == Plan.Mode.WINNERS
+            && piece.rows() >= ROWS_WORTH_SUMMARIES
+            && rows instanceof Segment segment
+            && !segment.anyWinnerMayPass(condition));
   }
 
   private Column derive(Copy open, int column, Selection rows) {

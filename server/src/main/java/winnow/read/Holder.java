@@ -1,6 +1,8 @@
 package winnow.read;
 
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import winnow.exec.Workspace;
 import winnow.host.Host;
 import winnow.host.Loop;
@@ -22,6 +24,7 @@ final class Holder {
   private final Ledger ledger;
   private final Scheduler scans;
   private final Scheduler lookups;
+  private final Set<Turn> turns = ConcurrentHashMap.newKeySet();
 
   private Holder(Host host, Ledger ledger, Store store, Workspace workspace) {
     this.shared =
@@ -44,6 +47,12 @@ final class Holder {
             (_, ask) -> new Relay(holder.shared, holder.scans, ask).start(loop));
     host.network()
         .serve(Probe.class, Runnable::run, (_, _) -> CompletableFuture.completedFuture(true));
+    host.network()
+        .listen(
+            Cancel.class,
+            Runnable::run,
+            (_, cancel) -> holder.turns.forEach(turn -> turn.cancelIfOf(cancel.read())));
+    host.meters().gauge("winnow.read.turns", holder.turns, Set::size);
     RowFetch rows = new RowFetch(host.network(), ledger, store);
     host.network()
         .serve(
@@ -58,6 +67,11 @@ final class Holder {
     Scheduler scheduler = request.isLookup() ? lookups : scans;
     return ledger
         .await(state -> state.index() >= request.ledgerIndex(), CATCH_UP_MILLIS)
-        .thenCompose(state -> new Turn(shared, scheduler, state, request).start());
+        .thenCompose(state -> run(new Turn(shared, scheduler, state, request)));
+  }
+
+  private CompletableFuture<Page> run(Turn turn) {
+    turns.add(turn);
+    return turn.start().whenComplete((_, _) -> turns.remove(turn));
   }
 }

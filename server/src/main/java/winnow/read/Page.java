@@ -8,9 +8,15 @@ import winnow.row.Batch;
  *
  * @param covered exactly the rows that went into the batches, or were found not to belong there; at
  *     most one piece for an extent
+ * @param fruitful the covered extents in which any row passed the filter
  * @param lacking extents that this holder cannot read
  */
-record Page(List<Piece> covered, List<Batch> batches, List<Lack> lacking, ScanStats stats) {
+record Page(
+    List<Piece> covered,
+    long[] fruitful,
+    List<Batch> batches,
+    List<Lack> lacking,
+    ScanStats stats) {
   /** An extent that is missing or damaged on a holder. */
   record Lack(long extent, boolean damaged, String reason) {}
 

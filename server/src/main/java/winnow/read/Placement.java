@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import winnow.host.Network;
 import winnow.ledger.Ledger;
-import winnow.ledger.LedgerState;
 
 /** Chooses a holder for each extent of a read. */
 final class Placement {
@@ -15,6 +14,8 @@ final class Placement {
   private static final int LOCAL_ROWS = 4096;
 
   private static final long SUSPECT = Long.MAX_VALUE / 2;
+  private static final int FEW_NODES = 5;
+  private static final int JOINED_EXTENTS = 4;
 
   /** One extent of a read, and where it has been tried. */
   static final class Need {
@@ -34,40 +35,68 @@ final class Placement {
     }
   }
 
-  private Placement() {}
+  private final Ledger ledger;
+  private final Network network;
+  private final Map<Integer, long[]> loads = new HashMap<>();
+  private final Map<Integer, List<Need>> placed = new LinkedHashMap<>();
+
+  private Placement(Ledger ledger, Network network) {
+    this.ledger = ledger;
+    this.network = network;
+  }
 
   /**
-   * Gives each extent in turn to its healthy holder with the fewest rows so far. Neighbours in time
-   * so land on different nodes, and all coordinators choose alike, so that each segment stays in
-   * one node's page cache.
+   * Gives each extent to its home if that is healthy, and otherwise to its healthy holder with the
+   * fewest rows so far.
    *
+   * @param smallRows once several nodes are asked, an extent of up to this many rows joins one of
+   *     those if it can, since a request costs about as much as reading them
    * @return by node; under {@link Network#NOBODY}, those that have failed on all their holders
    */
-  static Map<Integer, List<Need>> place(List<Need> needs, Ledger ledger, Network network) {
-    LedgerState state = ledger.state();
-    Map<Integer, long[]> loads = new HashMap<>();
-    Map<Integer, List<Need>> placed = new LinkedHashMap<>();
-    boolean small = needs.stream().mapToLong(need -> need.rows).sum() <= LOCAL_ROWS;
+  static Map<Integer, List<Need>> place(
+      List<Need> needs, int smallRows, Ledger ledger, Network network) {
+    Placement placement = new Placement(ledger, network);
+    boolean local = needs.stream().mapToLong(need -> need.rows).sum() <= LOCAL_ROWS;
     for (Need need : needs) {
-      int best = Network.NOBODY;
-      long[] least = {Long.MAX_VALUE};
-      for (int i = 0; i < need.holders.size(); i++) {
-        Integer holder = need.holders.get((int) ((i + need.extent) % need.holders.size()));
-        long[] load = loads.get(holder);
-        if (load == null) {
-          boolean healthy = state.cluster().isUp(holder) && !network.suspects(holder);
-          load = new long[] {healthy ? 0 : SUSPECT};
-          load[0] = small && holder == ledger.self() ? -2 * LOCAL_ROWS : load[0];
-          loads.put(holder, load);
-        }
-        if (load[0] < least[0] && !need.failedOn.contains(holder)) {
-          best = holder;
-          least = load;
-        }
+      boolean joins = need.rows <= smallRows && placement.placed.size() >= FEW_NODES;
+      int node = placement.choose(need, local, joins ? JOINED_EXTENTS * (long) smallRows : 0);
+      placement.placed.computeIfAbsent(node, _ -> new ArrayList<>()).add(need);
+      if (node != Network.NOBODY) {
+        placement.loadOf(node)[0] += need.rows;
       }
-      least[0] += need.rows;
-      placed.computeIfAbsent(best, _ -> new ArrayList<>()).add(need);
     }
-    return placed;
+    return placement.placed;
+  }
+
+  /** A node that has been given rows, but fewer than {@code joinBelow}, comes before the home. */
+  private int choose(Need need, boolean local, long joinBelow) {
+    int best = Network.NOBODY;
+    long least = Long.MAX_VALUE;
+    for (int i = 0; i < need.holders.size() && (least >= 0 || local || joinBelow > 0); i++) {
+      Integer holder = need.holders.get(i);
+      long cost = loadOf(holder)[0];
+      if (cost < SUSPECT && local && holder == ledger.self()) {
+        cost = Long.MIN_VALUE;
+      } else if (cost > 0 && cost < joinBelow) {
+        cost -= joinBelow + 1;
+      } else if (cost < SUSPECT && i == 0) {
+        cost = -1;
+      }
+      if (cost < least && !need.failedOn.contains(holder)) {
+        best = holder;
+        least = cost;
+      }
+    }
+    return best;
+  }
+
+  private long[] loadOf(Integer node) {
+    long[] load = loads.get(node);
+    if (load == null) {
+      boolean healthy = ledger.state().cluster().isUp(node) && !network.suspects(node);
+      load = new long[] {healthy ? 0 : SUSPECT};
+      loads.put(node, load);
+    }
+    return load;
   }
 }

@@ -3,12 +3,14 @@ package winnow.read;
 import com.google.common.collect.Lists;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import winnow.host.Loop;
 import winnow.host.Network;
@@ -37,6 +39,9 @@ public final class Read implements AutoCloseable {
   /** How long a read goes on with no holder for some rows, before it is refused. */
   private static final long PATIENCE_MILLIS = 4000;
 
+  /** The same while a holder that was too slow to answer is alive, as in a burst of load. */
+  private static final long BUSY_PATIENCE_MILLIS = 12_000;
+
   /** What a read has done so far. */
   public record Progress(ScanStats scanned, int pages, int retries) {}
 
@@ -62,6 +67,7 @@ public final class Read implements AutoCloseable {
   }
 
   private final Reads.Shared shared;
+  private final long id;
   private final Loop loop;
   private final ReadPlan plan;
   private final Fragment fragment;
@@ -73,23 +79,29 @@ public final class Read implements AutoCloseable {
   private final ArrayDeque<Attempt> unsent = new ArrayDeque<>();
   private final Set<Attempt> awaited = new LinkedHashSet<>();
   private final ArrayDeque<Page> pages = new ArrayDeque<>();
+  private final Set<Long> fruitful = new HashSet<>();
   private @Nullable CompletableFuture<Optional<List<Batch>>> consumer;
   private @Nullable WinnowException failure;
   private @Nullable WinnowException damage;
   private String lastReason = "";
   private long stuckSinceMillis = Long.MAX_VALUE;
+  private boolean metSilence;
   private int pulls;
   private volatile Progress progress = new Progress(ScanStats.ZERO, 0, 0);
 
-  Read(Reads.Shared shared, ReadPlan plan, Fragment fragment) {
+  Read(Reads.Shared shared, long id, ReadPlan plan, Fragment fragment) {
     this.shared = shared;
+    this.id = id;
     this.loop = shared.loop();
     this.plan = plan;
     this.fragment = fragment;
     this.tiling = new Tiling(plan);
     this.firstPlacement =
         Placement.place(
-            plan.parts().stream().map(Need::new).toList(), shared.ledger(), shared.network());
+            plan.parts().stream().map(Need::new).toList(),
+            shared.smallRows(),
+            shared.ledger(),
+            shared.network());
   }
 
   /**
@@ -116,7 +128,12 @@ public final class Read implements AutoCloseable {
     return progress;
   }
 
-  /** Asks for nothing more. Holders stop by themselves at the end of their turn. */
+  /** Once the read is complete: its plan, less the extents in which no row passed the filter. */
+  public ReadPlan fruitfulPlan() {
+    return plan.only(fruitful);
+  }
+
+  /** Asks for nothing more, and stops the holders. */
   @Override
   public void close() {
     loop.execute(() -> fail(new WinnowException(SqlState.CANCELED, "the read was closed")));
@@ -153,7 +170,7 @@ public final class Read implements AutoCloseable {
 
   private void place(List<Need> needs) {
     List<Need> missing = needs.stream().filter(need -> tiling.lacks(need.extent)).toList();
-    enqueue(Placement.place(missing, shared.ledger(), shared.network()));
+    enqueue(Placement.place(missing, shared.smallRows(), shared.ledger(), shared.network()));
   }
 
   private void useRelays() {
@@ -190,7 +207,7 @@ public final class Read implements AutoCloseable {
     LedgerState state = shared.ledger().state();
     if (state.catalog().table(plan.table()) == null) {
       fail(new WinnowException(SqlState.UNDEFINED_TABLE, "the table has been dropped"));
-    } else if (shared.host().nowMillis() - stuckSinceMillis >= PATIENCE_MILLIS) {
+    } else if (shared.host().nowMillis() - stuckSinceMillis >= patienceMillis(state, stuck)) {
       fail(damage != null ? damage : unavailable(stuck));
     } else {
       for (Need need : needs) {
@@ -200,6 +217,13 @@ public final class Read implements AutoCloseable {
       place(needs);
       advance();
     }
+  }
+
+  private long patienceMillis(LedgerState state, Need need) {
+    boolean alive =
+        shared.ledger().leader() != Network.NOBODY
+            && need.holders.stream().anyMatch(state.cluster()::isUp);
+    return metSilence && alive ? BUSY_PATIENCE_MILLIS : PATIENCE_MILLIS;
   }
 
   private WinnowException unavailable(Need need) {
@@ -218,6 +242,7 @@ public final class Read implements AutoCloseable {
     int pageBytes = shared.buffers().pageBytes(attempt.turn, fragment.aggregates());
     ScanRequest request =
         new ScanRequest(
+            id,
             plan.ledgerIndex(),
             plan.firstSeq(),
             plan.watermark(),
@@ -266,6 +291,7 @@ public final class Read implements AutoCloseable {
       List<Need> moved = new ArrayList<>();
       attempt.needs.forEach(need -> (need.hasHolderBesides(attempt.node) ? moved : kept).add(need));
       attempt.needs = kept;
+      metSilence = true;
       if (kept.isEmpty()) {
         stopAwaiting(attempt);
       }
@@ -286,6 +312,7 @@ public final class Read implements AutoCloseable {
       attempt.timer = loop.after(PROBE_AFTER_MILLIS, () -> watch(attempt));
     } else {
       lastReason = "node " + attempt.node + " does not answer";
+      metSilence = true;
       retry(stopAwaiting(attempt), attempt.node);
       advance();
     }
@@ -342,6 +369,7 @@ public final class Read implements AutoCloseable {
       return;
     }
     stuckSinceMillis = Long.MAX_VALUE;
+    LongStream.of(page.fruitful()).forEach(fruitful::add);
     progress =
         new Progress(progress.scanned.plus(page.stats()), progress.pages + 1, progress.retries);
     if (!page.batches().isEmpty()) {
@@ -377,7 +405,12 @@ public final class Read implements AutoCloseable {
 
   private void fail(WinnowException cause) {
     failure = failure == null ? cause : failure;
-    List.copyOf(awaited).forEach(this::stopAwaiting);
+    for (Attempt attempt : List.copyOf(awaited)) {
+      for (Attempt asked : attempt.relayed.isEmpty() ? List.of(attempt) : attempt.relayed) {
+        shared.network().send(asked.node, new Cancel(id));
+      }
+      stopAwaiting(attempt);
+    }
     pages.forEach(page -> shared.buffers().hold(-page.sizeBytes()));
     pages.clear();
     advance();

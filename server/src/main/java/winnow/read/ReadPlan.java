@@ -1,7 +1,11 @@
 package winnow.read;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import winnow.judge.KeyLookup;
 import winnow.ledger.Extent;
@@ -19,7 +23,7 @@ import winnow.row.WinnowException;
  */
 public record ReadPlan(
     long ledgerIndex, long firstSeq, long watermark, long table, List<Part> parts) {
-  /** Some rows of an extent, any one of whose holders may read them. */
+  /** Some rows of an extent, any one of whose holders may read them. The first is its home. */
   public record Part(Piece piece, List<Integer> holders) {}
 
   /** Every row from {@code fromSeq} up to the watermark that conditions on {@code _seq} allow. */
@@ -30,11 +34,15 @@ public record ReadPlan(
     long firstSeq = Math.max(fromSeq, pushdown.firstSeq());
     long endSeq = Math.min(watermark, pushdown.endSeq());
     List<Part> parts = new ArrayList<>();
+    Map<Integer, long[]> homed = new HashMap<>();
     for (Frozen segment : state.extents().frozenOf(table).values()) {
+      int home = chooseHome(segment, homed);
       // The ledger has dropped a segment's numbers, so its holder finds where the read ends.
       boolean needed = scan.mode() != Plan.Mode.EXCLUDED || segment.losers() > 0;
       if (needed && Math.max(firstSeq, segment.firstSeq()) < Math.min(endSeq, segment.endSeq())) {
-        parts.add(new Part(Piece.of(segment.id(), 0, segment.rows()), segment.holders()));
+        parts.add(
+            new Part(
+                Piece.of(segment.id(), 0, segment.rows()), startingAt(home, segment.holders())));
       }
     }
     for (Extent log : state.extents().unfrozen().values()) {
@@ -42,11 +50,46 @@ public record ReadPlan(
         Piece piece =
             Piece.of(log.id(), log.seqs().rowsBelow(firstSeq), log.seqs().rowsBelow(endSeq));
         if (!piece.isEmpty()) {
-          parts.add(new Part(piece, log.holders()));
+          parts.add(
+              new Part(piece, startingAt(log.holders().indexOf(log.writer()), log.holders())));
         }
       }
     }
     return new ReadPlan(state.index(), firstSeq, watermark, table, parts);
+  }
+
+  /**
+   * Each segment in turn gets the holder that is home to the fewest rows so far, so neighbours in
+   * time have different homes. Every segment counts, read or not. All reads then choose alike, and
+   * a segment fills one node's page cache only.
+   */
+  private static int chooseHome(Frozen segment, Map<Integer, long[]> homed) {
+    int home = 0;
+    long[] least = {Long.MAX_VALUE};
+    for (int i = 0; i < segment.holders().size(); i++) {
+      long[] rows = homed.computeIfAbsent(segment.holders().get(i), _ -> new long[1]);
+      if (rows[0] < least[0]) {
+        home = i;
+        least = rows;
+      }
+    }
+    least[0] += segment.rows();
+    return home;
+  }
+
+  private static List<Integer> startingAt(int first, List<Integer> holders) {
+    if (first <= 0) {
+      return holders;
+    }
+    List<Integer> rotated = new ArrayList<>(holders);
+    Collections.rotate(rotated, -first);
+    return rotated;
+  }
+
+  /** The part of this plan in some extents. */
+  public ReadPlan only(Set<Long> extents) {
+    List<Part> kept = parts.stream().filter(part -> extents.contains(part.piece.extent())).toList();
+    return new ReadPlan(ledgerIndex, firstSeq, watermark, table, kept);
   }
 
   /** The rows that the key shards named. */
@@ -71,7 +114,8 @@ public record ReadPlan(
                 "the key index names extent " + extent + ", which is unknown");
           }
           int[] sorted = listed.stream().mapToInt(Integer::intValue).sorted().toArray();
-          parts.add(new Part(Piece.at(extent, sorted), holders));
+          int home = (int) (extent % holders.size());
+          parts.add(new Part(Piece.at(extent, sorted), startingAt(home, holders)));
         });
     return new ReadPlan(state.index(), 0, watermark, table, parts);
   }

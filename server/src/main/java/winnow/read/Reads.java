@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import winnow.exec.Workspace;
 import winnow.host.Host;
 import winnow.host.Loop;
@@ -19,10 +20,17 @@ import winnow.store.Store;
 public final class Reads {
   private static final int BUFFER_PERCENT = 6;
   private static final int DIRECT_NODES = 24;
+  private static final int SMALL_ROWS = 1 << 17;
 
   /** What all of a node's reads use. Those of more than {@code directNodes} go through relays. */
   record Shared(
-      Host host, Ledger ledger, Loop loop, Buffers buffers, Counter retries, int directNodes) {
+      Host host,
+      Ledger ledger,
+      Loop loop,
+      Buffers buffers,
+      Counter retries,
+      int directNodes,
+      int smallRows) {
     Network network() {
       return host.network();
     }
@@ -30,6 +38,7 @@ public final class Reads {
 
   private final Shared shared;
   private final RowFetch rowFetch;
+  private final AtomicLong opened = new AtomicLong();
 
   private Reads(Shared shared, RowFetch rowFetch) {
     this.rowFetch = rowFetch;
@@ -41,8 +50,10 @@ public final class Reads {
     RowFetch rowFetch = Holder.start(host, ledger, store, workspace, loop);
     Buffers buffers = new Buffers(host.memoryBytes() * BUFFER_PERCENT / 100);
     int directNodes = host.settings().getInt("read.directNodes", DIRECT_NODES);
+    int smallRows = host.settings().getInt("read.smallRows", SMALL_ROWS);
     Counter retries = host.meters().counter("winnow.read.retries");
-    return new Reads(new Shared(host, ledger, loop, buffers, retries, directNodes), rowFetch);
+    return new Reads(
+        new Shared(host, ledger, loop, buffers, retries, directNodes, smallRows), rowFetch);
   }
 
   public RowFetch rowFetch() {
@@ -51,7 +62,8 @@ public final class Reads {
 
   /** A read of the planned rows, which the caller closes. It starts at its first pull. */
   public Read open(ReadPlan plan, Fragment fragment) {
-    return new Read(shared, plan, fragment);
+    return new Read(
+        shared, ((long) shared.ledger.self() << 40) + opened.incrementAndGet(), plan, fragment);
   }
 
   /** All rows of a small scan at a watermark, in no particular order. It never blocks. */

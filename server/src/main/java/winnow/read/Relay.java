@@ -3,6 +3,7 @@ package winnow.read;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import winnow.exec.Execution;
 import winnow.host.Loop;
@@ -86,6 +87,7 @@ final class Relay {
       result.complete(
           new Page(
               pages.stream().flatMap(page -> page.covered().stream()).toList(),
+              pages.stream().flatMapToLong(page -> LongStream.of(page.fruitful())).toArray(),
               fragment.merge(execution, batches),
               List.of(),
               pages.stream().map(Page::stats).reduce(ScanStats.ZERO, ScanStats::plus)));

@@ -19,7 +19,7 @@ public final class Shares {
             .map(ReadPlan.Part::piece)
             .collect(Collectors.toMap(Piece::extent, piece -> piece));
     Map<Integer, ReadPlan> shares = new LinkedHashMap<>();
-    Placement.place(plan.parts().stream().map(Placement.Need::new).toList(), ledger, network)
+    Placement.place(plan.parts().stream().map(Placement.Need::new).toList(), 0, ledger, network)
         .forEach(
             (holder, needs) -> {
               List<ReadPlan.Part> parts =

@@ -1,8 +1,11 @@
 package winnow.read;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +44,7 @@ final class Turn {
     final Supply supply = pipeline.supply();
     final @Nullable Cutoff cutoff = Cutoff.of(request.fragment().plan());
     final List<Piece> covered = new ArrayList<>();
+    final Set<Long> fruitful = new HashSet<>();
     ScanStats stats = ScanStats.ZERO;
     @Nullable ExtentScan current;
     Totaling.@Nullable Feeder feeder;
@@ -49,6 +53,9 @@ final class Turn {
 
     void account(Piece piece, ScanStats cost) {
       covered.add(piece);
+      if (cost.rowsPassed() > 0) {
+        fruitful.add(piece.extent());
+      }
       stats = stats.plus(cost);
     }
 
@@ -61,7 +68,7 @@ final class Turn {
     }
 
     boolean mustStop() {
-      return fillsPage() || shared.host().nowMillis() - stepMillis >= STEP_MILLIS;
+      return cancelled || fillsPage() || shared.host().nowMillis() - stepMillis >= STEP_MILLIS;
     }
   }
 
@@ -74,10 +81,12 @@ final class Turn {
   private final CompletableFuture<Page> result = new CompletableFuture<>();
   private final AtomicLong pageBytes = new AtomicLong();
   private final long arrivalMillis;
+  private volatile boolean cancelled;
 
   // Guarded by this.
   private final List<ExtentScan> started = new ArrayList<>();
   private final TreeMap<Long, Piece> covered = new TreeMap<>();
+  private final Set<Long> fruitful = new TreeSet<>();
   private final List<Batch> batches = new ArrayList<>();
   private final List<Page.Lack> lacking = new ArrayList<>();
   private ScanStats stats = ScanStats.ZERO;
@@ -102,6 +111,14 @@ final class Turn {
   CompletableFuture<Page> start() {
     scheduler.submit(penaltyMillis(), () -> step(new Worker()));
     return result;
+  }
+
+  /** Whoever still waits for the page, as an earlier run of its coordinator may, asks again. */
+  void cancelIfOf(long read) {
+    if (read == request.read()) {
+      cancelled = true;
+      stop(null, new WinnowException(SqlState.UNAVAILABLE, "the read was cancelled"));
+    }
   }
 
   private void step(Worker worker) {
@@ -240,6 +257,7 @@ final class Turn {
 
   private synchronized void contribute(Worker worker, List<Batch> made) {
     worker.covered.forEach(piece -> covered.merge(piece.extent(), piece, Piece::plus));
+    fruitful.addAll(worker.fruitful);
     stats = stats.plus(worker.stats);
     batches.addAll(made);
     contributors += made.isEmpty() ? 0 : 1;
@@ -269,7 +287,8 @@ final class Turn {
         throw failure;
       }
       List<Batch> rows = contributors > 1 ? pipeline.combine(batches) : batches;
-      result.complete(new Page(List.copyOf(covered.values()), rows, lacking, stats));
+      long[] extents = fruitful.stream().mapToLong(Long::longValue).toArray();
+      result.complete(new Page(List.copyOf(covered.values()), extents, rows, lacking, stats));
     } catch (RuntimeException error) {
       result.completeExceptionally(WinnowException.of(error));
     }

@@ -3,6 +3,8 @@ package winnow.segment;
 import com.google.common.base.Suppliers;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -21,6 +23,7 @@ public final class Segment implements Rows, AutoCloseable {
   private final SeqMap seqs;
   private final RoaringBitmap losers;
   private final Columns columns;
+  private final Map<Integer, Reach> reaches = new ConcurrentHashMap<>();
   private final Supplier<List<Totals>> totals = Suppliers.memoize(this::openTotals);
 
   private Segment(DiskFile file) {
@@ -122,6 +125,14 @@ public final class Segment implements Rows, AutoCloseable {
     return condition instanceof Condition.Between range
         && range.column() < columnCount()
         && ColumnSieve.allPass(column(range.column()), range);
+  }
+
+  /** False only if no winner meets the condition. After its first use for a column it is quick. */
+  public boolean anyWinnerMayPass(Condition condition) {
+    return !(condition instanceof Condition.OnLongs onLongs)
+        || reaches
+            .computeIfAbsent(condition.column(), position -> Reach.of(column(position), losers))
+            .mayPass(onLongs);
   }
 
   private List<Totals> openTotals() {

@@ -107,6 +107,23 @@ class SegmentTest {
   }
 
   @Test
+  void resentRowsFromAllOfHistoryDoNotKeepASegmentInAReadOfWinners() {
+    int rows = 10 * Segment.WINDOW_ROWS;
+    RoaringBitmap resent = new RoaringBitmap();
+    IntStream.range(0, rows / 200).forEach(i -> resent.add(200 * i));
+    IntFunction<Long> timeOf =
+        row ->
+            row % 200 == 0
+                ? 1900 * DAY + row / 400 * DAY
+                : row % 901 == 0 ? row * 99L : 2000 * DAY + row;
+    try (Segment segment = write(Batch.of(longs(rows, timeOf)), resent)) {
+      Condition oneDay = new Condition.Between(0, 1950 * DAY, 1951 * DAY - 1);
+      assertThat(windowsLeft(segment, oneDay)).isPositive();
+      assertThat(segment.anyWinnerMayPass(oneDay)).isFalse();
+    }
+  }
+
+  @Test
   void absentValuesArePrunedInCodedPlainAndKeyColumns() {
     int rows = 20_000;
     Batch batch =
@@ -265,6 +282,7 @@ class SegmentTest {
                   .filter(row -> Arrays.binarySearch(holes, row) < 0)
                   .filter(row -> passes(condition, Datum.of(values, row), a, b))
                   .toArray();
+          assertThat(segment.anyWinnerMayPass(condition) || expected.length == 0).isTrue();
           assertThat(select(Sieve.of(segment, List.of(condition)), rows, holes))
               .isEqualTo(expected);
           assertThat(select(Sieve.of(new Held(batch), List.of(condition)), rows, holes))
