@@ -66,6 +66,8 @@ public final class NodeJvm {
               "-XX:+UseG1GC",
               "-XX:G1HeapRegionSize=8m",
               "-XX:MaxGCPauseMillis=50",
+              // Memory that is given back has to be zeroed again in the next burst's pauses.
+              "-XX:MaxHeapFreeRatio=100",
               "-XX:+UseTransparentHugePages",
               "-XX:ParallelGCThreads=" + Math.min(4, cores),
               "-XX:CICompilerCount=" + Math.clamp(cores / 2, 2, 4),

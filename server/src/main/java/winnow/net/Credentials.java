@@ -10,7 +10,7 @@ import javax.net.ssl.SSLException;
 
 /**
  * What a node shows to its peers and clients. Whoever holds a certificate signed by the cluster's
- * authority is a node.
+ * authority is a node. Netty runs TLS on BoringSSL, which is fast before any Java code is compiled.
  *
  * @param certificate names the node's advertised host
  */

@@ -21,7 +21,7 @@ import winnow.wire.Codec;
  * @param tag names the class of a message or request
  */
 record Frame(Kind kind, long call, int tag, long cluster, int from, int to) {
-  static final byte VERSION = 1;
+  static final byte VERSION = 2;
 
   enum Kind {
     MESSAGE,

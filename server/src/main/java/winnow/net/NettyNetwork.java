@@ -1,6 +1,5 @@
 package winnow.net;
 
-import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -55,9 +54,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private final AtomicLong calls = new AtomicLong();
   private final EventLoopGroup threads;
   private final Bootstrap dialer;
-  private final Counter framesOut;
-  private final Counter bytesOut;
-  private final Counter framesIn;
+  private final Traffic traffic;
   private volatile Identity identity = new Identity(0, NOBODY, _ -> Optional.empty());
 
   /** Starts listening at HOST:PORT. */
@@ -66,9 +63,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     threads =
         new MultiThreadIoEventLoopGroup(
             count, new DefaultThreadFactory("link", true), NioIoHandler.newFactory());
-    framesOut = meters.counter("winnow.link.sent.messages");
-    bytesOut = meters.counter("winnow.link.sent.bytes");
-    framesIn = meters.counter("winnow.link.received.messages");
+    traffic = new Traffic(meters);
     meters.gauge("winnow.link.connections", links, Map::size);
     SslContext dialingTls = credentials == null ? null : credentials.forDialingNodes();
     SslContext acceptingTls = credentials == null ? null : credentials.forAcceptingNodes();
@@ -179,13 +174,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private ByteBuf frame(Frame.Kind kind, long call, int to, Message body) {
     Identity me = identity;
     Frame header = new Frame(kind, call, Codec.tag(body.getClass()), me.cluster, me.self, to);
-    return counted(header.with(body.getClass(), body));
-  }
-
-  private ByteBuf counted(ByteBuf frame) {
-    framesOut.increment();
-    bytesOut.increment(frame.readableBytes());
-    return frame;
+    return traffic.sent(body.getClass(), header.with(body.getClass(), body));
   }
 
   private Link link(int node, String address, Message.Lane lane) {
@@ -196,6 +185,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   private Link dial(Route route) {
     Identity me = identity;
+    traffic.dialed();
     var registering = dialer.register();
     Channel channel = registering.channel();
     Frame ping = new Frame(Frame.Kind.PING, 0, 0, me.cluster, me.self, route.node);
@@ -214,7 +204,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     return new Link.Watcher() {
       @Override
       public void heard() {
-        framesIn.increment();
+        traffic.received();
         suspects.remove(route.node);
       }
 
@@ -273,13 +263,13 @@ public final class NettyNetwork implements Network, AutoCloseable {
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
       Frame frame = Frame.read(in);
-      framesIn.increment();
+      traffic.received();
       CompletableFuture<?> outcome;
       Class<?> type = Boolean.class;
       try {
         checkAddressee(frame);
         if (frame.kind() == Frame.Kind.PING) {
-          context.writeAndFlush(counted(frame.reply(Frame.Kind.PONG).with(type, true)));
+          context.writeAndFlush(traffic.sent(Link.class, frame.reply(Frame.Kind.PONG).with(type, true)));
           return;
         }
         type = handlers.typeOf(frame.tag());
@@ -315,7 +305,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
                     .reply(Frame.Kind.FAILURE)
                     .with(Frame.Failure.class, Frame.Failure.of(failure));
               })
-          .thenAccept(frame -> channel.writeAndFlush(counted(frame)));
+          .thenAccept(frame -> channel.writeAndFlush(traffic.sent(type, frame)));
     }
 
     @Override
