@@ -269,7 +269,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
       try {
         checkAddressee(frame);
         if (frame.kind() == Frame.Kind.PING) {
-          context.writeAndFlush(traffic.sent(Link.class, frame.reply(Frame.Kind.PONG).with(type, true)));
+          context.writeAndFlush(
+              traffic.sent(Link.class, frame.reply(Frame.Kind.PONG).with(type, true)));
           return;
         }
         type = handlers.typeOf(frame.tag());

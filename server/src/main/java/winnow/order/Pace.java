@@ -1,34 +1,50 @@
 package winnow.order;
 
 import java.util.List;
+import winnow.host.Settings;
 import winnow.ledger.Cluster;
 import winnow.ledger.Round;
 
-/** The rhythm of rounds, which follows the cluster's size. */
-public final class Pace {
+/**
+ * The rhythm of rounds, which follows the cluster's size.
+ *
+ * @param leastMillis between two of the leader's entries
+ * @param mostMillis between them, however many writers there are
+ * @param openRounds how many may await their answers. In a large cluster a round's messages cost
+ *     more than its rows, so one that is short of processor time must make fewer, not queue them.
+ */
+public record Pace(long leastMillis, long mostMillis, int openRounds) {
+  static final int LARGEST_SMALL_CLUSTER = 16;
+
   private static final int SHORTEST_MILLIS = 2;
   private static final int LONGEST_MILLIS = 200;
   private static final int LOADED_MILLIS = 16;
-  private static final int ROWS_PER_MILLI = 500;
   private static final int MILLIS_PER_SLICE = 2;
+  private static final int OPEN_ROUNDS = 2;
 
-  private Pace() {}
-
-  /** The least time between two of the leader's entries. */
+  /** The least time between two of the leader's entries, by default. */
   public static long millis(Cluster cluster) {
     return Math.clamp(cluster.active().size() / 2, SHORTEST_MILLIS, LONGEST_MILLIS);
   }
 
+  static Pace of(Cluster cluster, Settings settings) {
+    int nodes = cluster.active().size();
+    long leastMillis = settings.getLong("order.paceMillis", millis(cluster));
+    return new Pace(
+        leastMillis,
+        Math.max(leastMillis, Math.clamp(2L * nodes, LOADED_MILLIS, LONGEST_MILLIS)),
+        nodes > LARGEST_SMALL_CLUSTER ? OPEN_ROUNDS : Integer.MAX_VALUE);
+  }
+
   /**
-   * The time to the next entry. A round has a fixed cost on every node, so many rows or many
-   * writers share longer rounds, while a lone client keeps short ones.
+   * The time to the next entry. A round has a fixed cost on every node, so many writers share
+   * longer rounds, while a lone client keeps short ones.
    */
-  static long underLoad(long leastMillis, List<Round> uncovered) {
+  long millisAfter(List<Round> uncovered) {
     if (uncovered.isEmpty()) {
       return leastMillis;
     }
-    Round last = uncovered.getLast();
-    long extra = last.rows() / ROWS_PER_MILLI + MILLIS_PER_SLICE * (last.slices().size() - 1L);
-    return Math.max(leastMillis, Math.min(LOADED_MILLIS, leastMillis + extra));
+    long extra = MILLIS_PER_SLICE * (uncovered.getLast().slices().size() - 1L);
+    return Math.min(mostMillis, leastMillis + extra);
   }
 }

@@ -20,7 +20,6 @@ import winnow.ledger.Member;
  * a large cluster they pass through one of about √N relays.
  */
 final class Reporter implements Reports {
-  private static final int LARGEST_DIRECT_CLUSTER = 16;
   private static final long REPEAT_MILLIS = 100;
   private static final int PACES_BEFORE_REPEAT = 4;
 
@@ -39,7 +38,7 @@ final class Reporter implements Reports {
   private List<Report> relayed = new ArrayList<>();
   private @Nullable Cluster cluster;
   private List<Integer> relays = List.of();
-  private long paceMillis;
+  private Pace pace;
   private int lastLeader = Network.NOBODY;
   private int repeats;
   private boolean watching;
@@ -48,6 +47,7 @@ final class Reporter implements Reports {
     this.host = host;
     this.ledger = ledger;
     this.loop = loop;
+    this.pace = Pace.of(ledger.state().cluster(), host.settings());
     host.network().listen(Bundle.ToRelay.class, loop, (_, bundle) -> relay(bundle.reports()));
   }
 
@@ -104,7 +104,7 @@ final class Reporter implements Reports {
       if (isSettled(sent.report, state)) {
         all.remove();
       } else if (newLeader
-          || now - sent.atMillis >= REPEAT_MILLIS + PACES_BEFORE_REPEAT * paceMillis) {
+          || now - sent.atMillis >= REPEAT_MILLIS + PACES_BEFORE_REPEAT * usualMillis()) {
         overdue.add(sent.report);
         entry.setValue(new Sent(sent.report, now));
       }
@@ -116,6 +116,10 @@ final class Reporter implements Reports {
     if (watching) {
       loop.after(REPEAT_MILLIS / 2, this::repeat);
     }
+  }
+
+  private long usualMillis() {
+    return relays.isEmpty() ? pace.leastMillis() : pace.mostMillis();
   }
 
   private static boolean isSettled(Report report, LedgerState state) {
@@ -160,7 +164,7 @@ final class Reporter implements Reports {
     findRelays();
     if (relayed.isEmpty()) {
       loop.after(
-          paceMillis / 4,
+          pace.leastMillis() / 4,
           () -> {
             sendToLeader(relayed);
             relayed = new ArrayList<>();
@@ -182,10 +186,10 @@ final class Reporter implements Reports {
       return;
     }
     cluster = current;
-    paceMillis = Pace.millis(current);
+    pace = Pace.of(current, host.settings());
     List<Integer> members = current.active().stream().map(Member::id).toList();
     relays = List.of();
-    if (members.size() > LARGEST_DIRECT_CLUSTER) {
+    if (members.size() > Pace.LARGEST_SMALL_CLUSTER) {
       int groupSize = (int) Math.ceil(Math.sqrt(members.size()));
       int first = Math.max(0, members.indexOf(ledger.self())) / groupSize * groupSize;
       // From the group's end, since the oldest members are the voters and have other work.

@@ -61,7 +61,7 @@ public final class Sequencer {
   private final TreeMap<Long, Entry> rounds = new TreeMap<>();
   private LedgerState state;
   private @Nullable Cluster sized;
-  private long paceMillis;
+  private Pace pace;
   private long windowRows;
   private long nextEntryMillis;
   private @Nullable CompletableFuture<Long> proposal;
@@ -74,6 +74,7 @@ public final class Sequencer {
     this.ledger = ledger;
     this.loop = loop;
     this.state = ledger.state();
+    this.pace = Pace.of(state.cluster(), host.settings());
     this.windowRowsPerNode = host.settings().getLong("order.windowRows", 200_000);
   }
 
@@ -161,7 +162,7 @@ public final class Sequencer {
     LedgerState latest = ledger.state();
     if (sized != latest.cluster()) {
       sized = latest.cluster();
-      paceMillis = host.settings().getLong("order.paceMillis", Pace.millis(sized));
+      pace = Pace.of(sized, host.settings());
       windowRows = Math.min(MAX_WINDOW_ROWS, Backlog.rowsFor(sized, windowRowsPerNode));
     } else if (latest.order() == state.order()) {
       state = latest;
@@ -220,7 +221,7 @@ public final class Sequencer {
     }
     List<Round> uncovered = state.order().uncovered();
     proposedMillis = now;
-    nextEntryMillis = now + Pace.underLoad(paceMillis, uncovered);
+    nextEntryMillis = now + pace.millisAfter(uncovered);
     proposal = ledger.propose(new OrderCommand.Advance(coverage, lengths));
     proposal.whenComplete((_, _) -> loop.execute(() -> wakeAt(nextEntryMillis)));
     wakeAt(now + PROPOSAL_PATIENCE_MILLIS);
@@ -248,12 +249,13 @@ public final class Sequencer {
     long watermark = order.numbered();
     if (covering < order.uncovered().size()) {
       Round oldest = order.uncovered().get(covering);
-      if (now - entry(oldest.number()).sinceMillis > STALL_MILLIS + 2 * paceMillis) {
+      if (order.uncovered().size() - covering >= pace.openRounds()
+          || now - entry(oldest.number()).sinceMillis > STALL_MILLIS + 2 * pace.leastMillis()) {
         return 0;
       }
       watermark = oldest.firstSeq();
     }
-    long second = progress.secondFastest(state, watermark - 4 * windowRows, now, paceMillis);
+    long second = progress.secondFastest(state, watermark - 4 * windowRows, now, pace.mostMillis());
     long base = second < watermark ? Math.min(watermark, second + windowRows) : watermark;
     return base + windowRows - order.numbered();
   }

@@ -59,6 +59,7 @@ final class Reads {
   private long batches;
   private long attemptAtMillis;
   private long retryMillis;
+  private long lastPollMillis;
   private boolean ticking;
 
   Reads(Host host, Loop timers, Roster roster, Supplier<Answer> ownAnswer) {
@@ -104,7 +105,9 @@ final class Reads {
     if (open == null || !asked.isEmpty()) {
       return null;
     }
-    retryMillis = polls() ? TICK_MILLIS : MAX_RETRY_MILLIS;
+    // Asking every voter again only adds to whatever made the last poll slow.
+    retryMillis =
+        polls() ? Math.clamp(2 * lastPollMillis, TICK_MILLIS, MAX_RETRY_MILLIS) : MAX_RETRY_MILLIS;
     if (!ticking) {
       ticking = true;
       timers.after(TICK_MILLIS, this::tick);
@@ -181,6 +184,9 @@ final class Reads {
     List<Batch> done = new ArrayList<>(1);
     Attempt attempt;
     synchronized (this) {
+      if (isWaiting(upTo)) {
+        lastPollMillis = host.nowMillis() - asked.getFirst().madeAtMillis();
+      }
       while (isWaiting(upTo)) {
         done.add(asked.removeFirst());
       }
