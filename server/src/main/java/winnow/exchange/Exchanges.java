@@ -49,7 +49,7 @@ public final class Exchanges {
 
   /**
    * The rows of a fragment in which every scan lies under a {@link Plan.Shuffle}, and no expression
-   * is volatile. A shuffle by range must be the only one. Its first pull starts the work.
+   * is volatile. A shuffle by range must be the only one in it. Its first pull starts the work.
    */
   public ShuffledRows open(LedgerState state, Fragment fragment, Execution execution) {
     return new ShuffledRows(shared, state, fragment, execution);

@@ -27,8 +27,12 @@ record Stage(Plan plan, @Nullable Spread spread, Plan.@Nullable Scan scan) {
 
   private static Plan cut(Plan plan, List<Stage> stages) {
     if (plan instanceof Plan.Shuffle shuffle) {
-      add(shuffle.input(), shuffle.spread(), stages);
-      return new Plan.Input(inputId(stages.size() - 1), shuffle.types());
+      List<Plan> inputs = new ArrayList<>();
+      for (Plan branch : shuffle.input().branches()) {
+        add(branch, shuffle.spread(), stages);
+        inputs.add(new Plan.Input(inputId(stages.size() - 1), shuffle.types()));
+      }
+      return inputs.size() == 1 ? inputs.getFirst() : new Plan.Union(List.copyOf(inputs));
     }
     return plan.mapChildren(child -> cut(child, stages));
   }

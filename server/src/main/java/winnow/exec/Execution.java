@@ -1,6 +1,7 @@
 package winnow.exec;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import winnow.exec.aggregate.Distincts;
@@ -24,6 +25,7 @@ public final class Execution implements AutoCloseable {
   private final Constants constants;
   private final Scratch scratch;
   private final JoinTables tables = new JoinTables();
+  private final AtomicInteger sharedIds = new AtomicInteger();
 
   Execution(Bindings bindings, Scratch scratch) {
     this.compiler = new Compiler(new Context(bindings));
@@ -37,7 +39,29 @@ public final class Execution implements AutoCloseable {
    */
   public Plan bind(Plan plan) {
     Plan bound = plan.map(this::bind, constants::fold);
-    return bound instanceof Plan.Aggregate aggregate ? Distincts.rewrite(aggregate) : bound;
+    return bound instanceof Plan.Aggregate aggregate
+        ? Distincts.rewrite(aggregate, this::rereadable)
+        : bound;
+  }
+
+  /**
+   * An expression with its constant parts computed, except those that fail: no row may reach them.
+   */
+  public Expr foldIfSafe(Expr expr) {
+    return constants.fold(expr, true);
+  }
+
+  private Plan rereadable(Plan plan) {
+    // The planner's own ids are not negative.
+    return isRepeatable(plan) ? plan : new Plan.Shared(sharedIds.decrementAndGet(), plan);
+  }
+
+  /** A limit or a window may break ties another way each time. */
+  private static boolean isRepeatable(Plan plan) {
+    return plan instanceof Plan.Shared
+        || (!(plan instanceof Plan.Limit || plan instanceof Plan.Window)
+            && plan.exprs().stream().noneMatch(Typing::isVolatile)
+            && plan.children().stream().allMatch(Execution::isRepeatable));
   }
 
   /**

@@ -58,13 +58,9 @@ final class JoinPass {
         2, step -> step == 0 ? Streams.flatMap(left, Probe::new) : unmatchedRight());
   }
 
-  private boolean keepsRight() {
-    return plan.kind() == Plan.JoinKind.RIGHT || plan.kind() == Plan.JoinKind.FULL;
-  }
-
   private Batches unmatchedRight() {
     int[] rows =
-        IntStream.range(0, keepsRight() ? table.rows().rows() : 0)
+        IntStream.range(0, plan.kind().keepsRight() ? table.rows().rows() : 0)
             .filter(row -> !matchedRight.get(row))
             .toArray();
     return Streams.map(
@@ -126,7 +122,7 @@ final class JoinPass {
         matched[lefts[i]] = true;
         inPlace &= lefts[i] == i;
       }
-      for (int i = 0; keepsRight() && i < count; i++) {
+      for (int i = 0; plan.kind().keepsRight() && i < count; i++) {
         matchedRight.set(rights[i]);
       }
       return pairs && count > 0

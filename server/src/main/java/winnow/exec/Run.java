@@ -45,7 +45,10 @@ final class Run {
             switch (plan) {
               case Plan.Leaf leaf -> Streams.map(leaves.apply(leaf), UnaryOperator.identity());
               case Plan.Values values -> values(values);
-              case Plan.Series series -> new Series(series, compiler);
+              case Plan.Expand expand ->
+                  Streams.flatMap(open(expand.input()), Expansion.of(expand, compiler));
+              case Plan.Recursion _ ->
+                  throw new IllegalArgumentException("a recursion's steps are run one by one");
               case Plan.Filter filter ->
                   Streams.map(
                       open(filter.input()), new Conjunction(filter.condition(), compiler)::filter);
@@ -86,7 +89,7 @@ final class Run {
   }
 
   private Batches window(Plan.Window window) {
-    Batches sorted = sort(window.input(), Windows.sortKeys(window), Long.MAX_VALUE);
+    Batches sorted = open(window.input());
     return Ranks.suffices(window)
         ? Streams.map(sorted, new Ranks(window, compiler))
         : Streams.flatMap(new Windows(window, sorted, compiler, scratch), Streams::of);

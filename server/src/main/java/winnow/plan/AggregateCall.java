@@ -29,4 +29,15 @@ public record AggregateCall(
         type,
         state);
   }
+
+  /**
+   * One of its expressions as NULL in the rows that its FILTER rejects, where it must raise no
+   * error.
+   */
+  public Expr guarded(Expr expr) {
+    return filter.equals(Expr.Literal.TRUE) || expr.equals(filter)
+        ? expr
+        : new Expr.Case(
+            List.of(filter), List.of(expr), Expr.Literal.ofNull(expr.type()), expr.type());
+  }
 }

@@ -1,6 +1,8 @@
 package winnow.plan;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -61,11 +63,31 @@ public sealed interface Plan {
   /** Rows of expressions that read no column. SELECT without FROM has one empty row. */
   record Values(List<List<Expr>> rows, List<Type> types) implements Plan {}
 
-  /** {@code generate_series}. The expressions read no column. */
-  record Series(Expr start, Expr stop, Expr step) implements Plan {
+  /**
+   * Each row beside each value that a function such as {@code generate_series} makes of it: the
+   * input's columns, then the value, then its number from 1.
+   */
+  record Expand(Plan input, String function, List<Expr> arguments) implements Plan {
+    /** The values have the type of the first argument. */
     @Override
     public List<Type> types() {
-      return List.of(start.type());
+      return Stream.concat(
+              input.types().stream(), Stream.of(arguments.getFirst().type(), Type.INT8))
+          .toList();
+    }
+  }
+
+  /**
+   * WITH RECURSIVE: the seed's rows, and what the step makes of the rows made last, until that is
+   * nothing. The coordinator runs it.
+   *
+   * @param id of the {@link Input} through which the step reads the rows made last; negative
+   * @param distinct whether rows that were made before are dropped
+   */
+  record Recursion(int id, Plan seed, Plan step, boolean distinct) implements Plan {
+    @Override
+    public List<Type> types() {
+      return seed.types();
     }
   }
 
@@ -147,6 +169,11 @@ public sealed interface Plan {
     SEMI,
     ANTI;
 
+    /** Whether right rows that match nothing are yielded. */
+    public boolean keepsRight() {
+      return this == RIGHT || this == FULL;
+    }
+
     public boolean yieldsRight() {
       return this != SEMI && this != ANTI;
     }
@@ -183,9 +210,19 @@ public sealed interface Plan {
     }
   }
 
-  /** The input's columns, then one for each call. It sorts its input itself. */
+  /**
+   * The input's columns, then one for each call. Its input is sorted by partition and then order.
+   */
   record Window(Plan input, List<Expr> partition, List<SortKey> order, List<WindowCall> calls)
       implements Plan {
+    /** The window over rows in any order. */
+    public static Window sorting(
+        Plan rows, List<Expr> partition, List<SortKey> order, List<WindowCall> calls) {
+      List<SortKey> keys =
+          Stream.concat(partition.stream().map(SortKey::ascending), order.stream()).toList();
+      return new Window(keys.isEmpty() ? rows : new Sort(rows, keys), partition, order, calls);
+    }
+
     @Override
     public List<Type> types() {
       return Stream.concat(input.types().stream(), calls.stream().map(WindowCall::type)).toList();
@@ -221,6 +258,18 @@ public sealed interface Plan {
     return children;
   }
 
+  /** This operator's own expressions. */
+  default List<Expr> exprs() {
+    List<Expr> own = new ArrayList<>();
+    map(
+        child -> child,
+        expr -> {
+          own.add(expr);
+          return expr;
+        });
+    return own;
+  }
+
   /** A copy with each direct input replaced. */
   default Plan mapChildren(UnaryOperator<Plan> change) {
     return map(change, UnaryOperator.identity());
@@ -233,7 +282,8 @@ public sealed interface Plan {
       case SystemScan _, Input _ -> this;
       case Values p ->
           new Values(p.rows.stream().map(row -> Expr.map(row, expr)).toList(), p.types);
-      case Series p -> new Series(expr.apply(p.start), expr.apply(p.stop), expr.apply(p.step));
+      case Expand p -> new Expand(child.apply(p.input), p.function, Expr.map(p.arguments, expr));
+      case Recursion p -> new Recursion(p.id, child.apply(p.seed), child.apply(p.step), p.distinct);
       case Filter p -> new Filter(child.apply(p.input), expr.apply(p.condition));
       case Project p -> new Project(child.apply(p.input), Expr.map(p.outputs, expr));
       case Aggregate p ->
@@ -269,5 +319,27 @@ public sealed interface Plan {
               SortKey.map(p.order, expr),
               p.calls.stream().map(call -> call.mapExprs(expr)).toList());
     };
+  }
+
+  /**
+   * For a plan that may run separately on parts of its rows: plans that make its rows together, one
+   * for each branch of its unions. What lies below a shuffle is left as it is.
+   */
+  default List<Plan> branches() {
+    if (this instanceof Union union) {
+      return union.inputs.stream().flatMap(input -> input.branches().stream()).toList();
+    }
+    if (this instanceof Shuffle || children().isEmpty()) {
+      return List.of(this);
+    }
+    List<Plan> below = children().getFirst().branches();
+    return below.size() == 1 ? List.of(this) : below.stream().map(this::withFirstChild).toList();
+  }
+
+  private Plan withFirstChild(Plan first) {
+    Deque<Plan> inputs = new ArrayDeque<>(children());
+    inputs.pop();
+    inputs.push(first);
+    return mapChildren(_ -> inputs.pop());
   }
 }

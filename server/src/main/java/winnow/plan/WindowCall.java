@@ -33,12 +33,21 @@ public record WindowCall(
     }
   }
 
-  public record Frame(Unit unit, Bound start, Bound end) {
+  /** Which rows around the current one a frame leaves out. */
+  public enum Exclusion {
+    NO_OTHERS,
+    CURRENT_ROW,
+    GROUP,
+    TIES
+  }
+
+  public record Frame(Unit unit, Bound start, Bound end, Exclusion exclusion) {
     public static final Frame DEFAULT =
         new Frame(
             Unit.RANGE,
             new Bound(Edge.UNBOUNDED_PRECEDING, null),
-            new Bound(Edge.CURRENT_ROW, null));
+            new Bound(Edge.CURRENT_ROW, null),
+            Exclusion.NO_OTHERS);
   }
 
   public WindowCall mapExprs(UnaryOperator<Expr> change) {
@@ -46,7 +55,8 @@ public record WindowCall(
         function,
         Expr.map(arguments, change),
         change.apply(filter),
-        new Frame(frame.unit, frame.start.mapExprs(change), frame.end.mapExprs(change)),
+        new Frame(
+            frame.unit, frame.start.mapExprs(change), frame.end.mapExprs(change), frame.exclusion),
         type);
   }
 }

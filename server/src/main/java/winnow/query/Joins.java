@@ -2,7 +2,9 @@ package winnow.query;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import winnow.exec.Execution;
 import winnow.exec.Typing;
 import winnow.plan.AggregateCall;
 import winnow.plan.Expr;
@@ -11,6 +13,7 @@ import winnow.plan.Plan.JoinKind;
 import winnow.read.Pushdown;
 import winnow.row.Batch;
 import winnow.row.LongColumn;
+import winnow.row.Type;
 
 /** Rewrites of a join, one of whose sides is smaller. */
 final class Joins {
@@ -47,6 +50,43 @@ final class Joins {
         original);
   }
 
+  /** An inner join whose right side is this one row, as a filter that a scan can prune by. */
+  static Plan withOneRow(Plan.Join join, List<Batch> rows, Execution execution) {
+    Batch row = rows.stream().filter(batch -> batch.rows() > 0).findAny().orElseThrow();
+    List<Type> types = join.right().types();
+    List<Expr> values =
+        IntStream.range(0, types.size())
+            .<Expr>mapToObj(i -> Expr.Literal.of(row.column(i), 0, types.get(i)))
+            .toList();
+    List<Expr> columns =
+        Stream.concat(Expr.refs(join.left().types()).stream(), values.stream()).toList();
+    List<Expr> terms = new ArrayList<>();
+    for (Plan.JoinKey key : join.keys()) {
+      terms.add(
+          Typing.call(
+              key.nullsMatch() ? "is not distinct from" : "=",
+              List.of(key.left(), key.right().substitute(values::get))));
+    }
+    terms.add(join.residual().substitute(columns::get));
+    return new Plan.Project(filter(join.left(), Expr.and(terms), execution), columns);
+  }
+
+  private static Plan filter(Plan plan, Expr condition, Execution execution) {
+    return switch (plan) {
+      case Plan.Project project
+          when project.outputs().stream().allMatch(Expr.Ref.class::isInstance) ->
+          project.mapChildren(
+              input -> filter(input, condition.substitute(project.outputs()::get), execution));
+      case Plan.Scan scan ->
+          new Plan.Scan(
+              scan.table(),
+              scan.mode(),
+              scan.columns(),
+              Expr.and(List.of(scan.filter(), execution.foldIfSafe(condition))));
+      default -> new Plan.Filter(plan, condition);
+    };
+  }
+
   /** Each distinct key of one side, and then how many rows have it. */
   static Plan.Aggregate countKeys(Plan.Join join, boolean ofLeft, Plan side) {
     List<Expr> keys = join.keys().stream().map(key -> ofLeft ? key.left() : key.right()).toList();
@@ -56,12 +96,13 @@ final class Joins {
 
   /** Whether parts of the left side can be joined to a right side with these keys one by one. */
   static boolean mayBroadcast(Plan.Join join, List<Batch> countedKeys) {
-    if (join.kind() == JoinKind.RIGHT || join.kind() == JoinKind.FULL) {
+    if (join.kind().keepsRight()) {
       return false;
     }
     for (Batch batch : countedKeys) {
       LongColumn counts = (LongColumn) batch.columns().getLast();
-      for (int row = 0; row < batch.rows() && join.kind().yieldsRight(); row++) {
+      boolean triesAll = join.kind().yieldsRight() || !join.residual().equals(Expr.Literal.TRUE);
+      for (int row = 0; row < batch.rows() && triesAll; row++) {
         if (counts.values()[row] > MAX_BROADCAST_MATCHES) {
           return false;
         }
@@ -106,6 +147,7 @@ final class Joins {
   /** Adds the test to the scan below, but only where it needs no executor. */
   private static Plan push(Plan plan, Expr.In test, boolean broadcast) {
     return switch (plan) {
+      case Plan.Union union -> union.mapChildren(branch -> push(branch, test, broadcast));
       case Plan.Filter filter ->
           new Plan.Filter(push(filter.input(), test, broadcast), filter.condition());
       case Plan.Project project -> {

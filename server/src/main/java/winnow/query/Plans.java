@@ -1,8 +1,6 @@
 package winnow.query;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -42,18 +40,7 @@ final class Plans {
 
   /** Tests the whole expressions of all operators. */
   static boolean anyExpr(Plan plan, Predicate<Expr> test) {
-    return has(plan, operator -> ownExprs(operator).stream().anyMatch(test));
-  }
-
-  static List<Expr> ownExprs(Plan plan) {
-    List<Expr> own = new ArrayList<>();
-    plan.map(
-        child -> child,
-        expr -> {
-          own.add(expr);
-          return expr;
-        });
-    return own;
+    return has(plan, operator -> operator.exprs().stream().anyMatch(test));
   }
 
   /** A guess, good enough to tell a large side of a join from a small one. */

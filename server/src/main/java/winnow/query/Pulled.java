@@ -53,6 +53,7 @@ final class Pulled implements Batches {
 
   @Override
   public void close() {
+    start.clear();
     rest.close();
   }
 }

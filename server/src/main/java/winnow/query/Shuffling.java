@@ -77,12 +77,56 @@ final class Shuffling {
     if (keys.isEmpty() || !mayShuffle(shuffle)) {
       return seal.apply(open);
     }
+    if (isSpreadBy(open, keys)) {
+      return open;
+    }
     Plan few = hasShuffle(open) ? null : ifFew(query, open, seal);
     return few == null ? shuffle : few;
   }
 
+  /**
+   * As {@link #byKey}, for an operator that works row by row, and is too costly for a holder's
+   * turn.
+   */
+  Plan inParts(Query query, Plan open, UnaryOperator<Plan> seal) {
+    return hasShuffle(open) && mayShuffle(open)
+        ? open
+        : byKey(query, open, Expr.refs(open.types()), seal);
+  }
+
+  /** Whether rows with equal keys already share a bucket. */
+  private static boolean isSpreadBy(Plan open, List<Expr> keys) {
+    return switch (open) {
+      case Plan.Shuffle(_, Spread.ByHash(List<Expr> hashed)) -> keys.containsAll(hashed);
+      case Plan.Join join when join.kind().keepsRight() -> false;
+      case Plan.Filter _, Plan.Sort _, Plan.Window _, Plan.Join _ -> {
+        Plan first = open.children().getFirst();
+        int width = first.types().size();
+        yield isSpreadBy(
+            first, keys.stream().filter(key -> key.columns().length() <= width).toList());
+      }
+      case Plan.Project project ->
+          isSpreadBy(
+              project.input(), Expr.map(keys, key -> key.substitute(project.outputs()::get)));
+      case Plan.Aggregate aggregate -> {
+        List<Expr> columns = Expr.refs(Expr.types(aggregate.keys()));
+        List<Expr> sources = aggregate.phase().takesStates() ? columns : aggregate.keys();
+        yield isSpreadBy(
+            aggregate.input(),
+            keys.stream()
+                .filter(columns::contains)
+                .map(key -> key.substitute(sources::get))
+                .toList());
+      }
+      default -> false;
+    };
+  }
+
   /** The last phase of an aggregate of an open plan. */
   Plan aggregate(Query query, Plan.Aggregate partial, UnaryOperator<Plan> seal) {
+    if (isSpreadBy(partial.input(), partial.keys()) && mayShuffle(partial)) {
+      return partial.as(Plan.Phase.COMPLETE, partial.input());
+    }
     Plan states = byKey(query, partial, Expr.refs(Expr.types(partial.keys())), seal);
     if (states instanceof Plan.Shuffle
         && !hasShuffle(partial)

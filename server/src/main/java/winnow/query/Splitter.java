@@ -31,10 +31,15 @@ final class Splitter {
   private final Query query;
   private final boolean mayRun;
   private final Map<Integer, List<Batch>> smallSides = new HashMap<>();
-  private final Map<Integer, Plan> sharedPlans = new HashMap<>();
+  private final SharedRows sharedRows;
 
   /** If it may run parts of the plan, it runs the smaller side of each join to learn its size. */
   Splitter(Query query, boolean mayRun) {
+    this(query, mayRun, new SharedRows(query));
+  }
+
+  Splitter(Query query, boolean mayRun, SharedRows sharedRows) {
+    this.sharedRows = sharedRows;
     this.query = query;
     this.mayRun = mayRun;
   }
@@ -44,7 +49,7 @@ final class Splitter {
   }
 
   private Plan place(Plan plan) {
-    if (Plans.ownExprs(plan).stream().anyMatch(Typing::isVolatile)) {
+    if (plan.exprs().stream().anyMatch(Typing::isVolatile)) {
       return placeVolatile(plan);
     }
     return switch (plan) {
@@ -54,17 +59,20 @@ final class Splitter {
       case Plan.Aggregate aggregate -> placeAggregate(aggregate);
       case Plan.Limit limit -> placeLimit(limit);
       case Plan.Join join when mayRun && Plans.hasScan(join) -> placeJoin(join);
-      case Plan.Window window when mayRun ->
+      case Plan.Window window when mayRun && !window.partition().isEmpty() ->
           window.mapChildren(
-              input -> shuffling().byKey(query, place(input), window.partition(), this::seal));
+              sort ->
+                  sort.mapChildren(
+                      rows ->
+                          shuffling().byKey(query, place(rows), window.partition(), this::seal)));
+      case Plan.Union union -> placeUnion(union);
       case Plan.Sort sort when mayRun ->
           shuffling().sort(query, new Plan.Sort(place(sort.input()), sort.keys()), this::seal);
-      case Plan.Shared shared -> {
-        if (!sharedPlans.containsKey(shared.id())) {
-          sharedPlans.put(shared.id(), shared.mapChildren(this::split));
-        }
-        yield Objects.requireNonNull(sharedPlans.get(shared.id()));
-      }
+      case Plan.Shared shared when mayRun ->
+          sharedRows.read(shared, rows -> query.run(split(rows)));
+      case Plan.Recursion recursion when mayRun ->
+          query.input(recursion.types(), new Recursion(query, recursion, sharedRows));
+      case Plan.Input input when mayRun && input.id() < 0 -> sharedRows.lastStep(input);
       default -> plan.mapChildren(this::split);
     };
   }
@@ -83,6 +91,17 @@ final class Splitter {
       return new Plan.Filter(split(rest), Expr.and(terms.getOrDefault(true, List.of())));
     }
     return plan.mapChildren(this::split);
+  }
+
+  /**
+   * A union of open plans is open: the operators above it are copied onto each branch when it is
+   * sealed.
+   */
+  private Plan placeUnion(Plan.Union union) {
+    Plan placed = union.mapChildren(this::place);
+    return placed.children().stream().allMatch(Plans::hasScan)
+        ? placed
+        : placed.mapChildren(this::seal);
   }
 
   private Plan placeAggregate(Plan.Aggregate aggregate) {
@@ -155,17 +174,20 @@ final class Splitter {
   private Plan placeJoin(Plan.Join join, boolean leftIsSmaller) {
     Plan smaller = leftIsSmaller ? join.left() : join.right();
     Plan larger = leftIsSmaller ? join.right() : join.left();
-    if (Plans.has(smaller, Plan.Shared.class::isInstance)) {
-      // Its rows are replayed only within one run of the executor.
-      return join.mapChildren(this::split);
-    }
+
     Plan open = place(smaller);
     long most = Math.min(MAX_SMALL_ROWS, shuffling().minRows());
     Pulled rows = new Pulled(query.run(seal(open)), most, MAX_SMALL_BYTES);
     List<Batch> batches = rows.batches();
     Plan.Input small = query.input(smaller.types(), rows);
+    if (rows.isWhole()
+        && rows.rows() == 1
+        && !leftIsSmaller
+        && join.kind() == Plan.JoinKind.INNER) {
+      return place(Joins.withOneRow(join, batches, query.execution()));
+    }
     boolean broadcast = false;
-    if (rows.isWhole() && !join.keys().isEmpty()) {
+    if (rows.isWhole()) {
       smallSides.put(small.id(), batches);
       Plan.Aggregate counted = Joins.countKeys(join, leftIsSmaller, small);
       List<Batch> keys = Pulled.all(query.execution().run(counted, _ -> Batches.of(batches)));
@@ -181,7 +203,10 @@ final class Splitter {
       rows.close();
       return shuffled;
     }
-    large = broadcast ? large : seal(large);
+    if (!broadcast) {
+      boolean splits = rows.isWhole() && !leftIsSmaller && !join.kind().keepsRight();
+      large = splits ? shuffling().inParts(query, large, this::seal) : seal(large);
+    }
     return new Plan.Join(
         join.kind(),
         leftIsSmaller ? small : large,
@@ -193,6 +218,10 @@ final class Splitter {
   private Plan seal(Plan plan) {
     if (!Plans.hasScan(plan)) {
       return plan;
+    }
+    List<Plan> branches = plan.branches();
+    if (branches.size() > 1) {
+      return new Plan.Union(branches.stream().map(this::seal).toList());
     }
     List<List<Batch>> broadcast = new ArrayList<>();
     Fragment remote = query.fragment(renumber(plan, broadcast), broadcast);

@@ -71,11 +71,25 @@ record CallBinder(TermBinder terms) {
       Expr value = arguments.getFirst();
       return Expr.Literal.of(Bound.isUntyped(value) ? "unknown" : value.type().kind().sqlName());
     }
+    if (name.equals("overlaps") && arguments.size() == 4) {
+      return apply(
+          "_overlaps",
+          List.of(
+              arguments.get(0),
+              end(arguments.get(0), arguments.get(1)),
+              arguments.get(2),
+              end(arguments.get(2), arguments.get(3))));
+    }
     Term body = BuiltIns.function(name, arguments.size());
     return body == null
         ? Typing.call(name, arguments)
         : Bound.typed(
             new TermBinder(terms.block(), Scope.builtIn(arguments), terms.clause()).bind(body));
+  }
+
+  /** The end of a period, which may be given as its length. */
+  private static Expr end(Expr start, Expr end) {
+    return end.type().equals(Type.INTERVAL) ? Exprs.call("+", start, end) : end;
   }
 
   private TermBinder within(String clause) {
@@ -192,7 +206,10 @@ record CallBinder(TermBinder terms) {
       throw Errors.windowing("GROUPS mode requires an ORDER BY clause");
     }
     return new WindowCall.Frame(
-        unit, edge(frame.start(), unit, order), edge(frame.end(), unit, order));
+        unit,
+        edge(frame.start(), unit, order),
+        edge(frame.end(), unit, order),
+        WindowCall.Exclusion.valueOf(frame.exclusion().toUpperCase(Locale.ROOT)));
   }
 
   private WindowCall.Bound edge(Term.Edge edge, WindowCall.Unit unit, List<SortKey> order) {

@@ -29,6 +29,11 @@ record Comparisons(TermBinder terms) {
         return Typing.call(opposite, terms.bindAll(inner.operands()));
       }
     }
+    if (operands.size() == 2
+        && operands.getFirst() instanceof Term.Row
+        && operands.getLast() instanceof Term.Subquery) {
+      throw Tokens.unsupported("comparing a row with a subquery, other than by IN, ANY or ALL,");
+    }
     if (operands.size() == 2 && operands.getFirst() instanceof Term.Row) {
       return compare(name, fields(operands.getFirst()), fields(operands.getLast()));
     }

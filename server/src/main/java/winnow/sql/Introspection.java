@@ -6,7 +6,6 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import winnow.exec.Typing;
 import winnow.plan.Expr;
-import winnow.plan.Plan;
 import winnow.row.Type;
 import winnow.sql.rel.Exprs;
 import winnow.sql.rel.Rel;
@@ -41,6 +40,13 @@ record Introspection(TermBinder terms) {
       Expr value = terms.bind(operand);
       return apply(isName(value) ? "to_" + target : "_" + target + "_name", Bound.typed(value));
     }
+    List<Integer> digits = cast.type().modifiers();
+    if (target.startsWith("timestamp") && digits.size() == 1 && !cast.type().array()) {
+      return apply(
+          "round time",
+          Typing.cast(terms.bind(operand), type(TypeName.of(target))),
+          Expr.Literal.of(digits.getFirst(), Type.INT4));
+    }
     Type type = type(cast.type());
     if (operand instanceof Term.Cast(Term inner, TypeName via) && NAMED_OIDS.contains(via.name())) {
       Expr value = Bound.typed(terms.bind(inner));
@@ -56,6 +62,10 @@ record Introspection(TermBinder terms) {
 
   /** An expression that makes or reads an array. */
   Expr array(Term term) {
+    Term plain = ArrayTerms.withoutArray(term);
+    if (plain != null && !terms.block().statement().readsCatalog()) {
+      return terms.bind(plain);
+    }
     requireCatalog();
     return switch (term) {
       case Term.Subscript(Term array, Term index) -> {
@@ -95,7 +105,7 @@ record Introspection(TermBinder terms) {
         yield apply("_joined", terms.bind(first), terms.bind(call.arguments().getLast()));
       }
       case "unnest", "_pg_expandarray" -> {
-        if (ArrayTerms.elements(first) != null) {
+        if (ArrayTerms.elements(first) != null || ArrayTerms.asRows(first) != null) {
           yield null;
         }
         Expr array = terms.bind(first);
@@ -136,8 +146,12 @@ record Introspection(TermBinder terms) {
     Expr one = Expr.Literal.of(1, Type.INT4);
     Expr.Ref place = terms.block().statement().variables().fresh(Type.INT4);
     Rel places =
-        new Rel.Source(
-            new Plan.Series(one, Expr.Literal.of(MAX_ELEMENTS, Type.INT4), one), List.of(place));
+        new Rel.Expand(
+            Rel.unit(),
+            "generate_series",
+            List.of(one, Expr.Literal.of(MAX_ELEMENTS, Type.INT4), one),
+            place,
+            terms.block().statement().variables().fresh(Type.INT8));
     Expr within = Exprs.call("<=", place, apply("_count", array));
     return terms.block().want(new Block.Each(new Rel.Filter(places, within), place), Type.INT4);
   }

@@ -69,8 +69,10 @@ public final class PlanText {
       case Plan.Scan scan -> scan(scan);
       case Plan.SystemScan scan -> new Step("Scan " + scan.schema() + "." + scan.name(), in);
       case Plan.Values values -> new Step("Values (" + values.rows().size() + " rows)", in);
-      case Plan.Series s ->
-          new Step("Series " + list(texts(List.of(s.start(), s.stop(), s.step()), in)), in);
+      case Plan.Expand expand ->
+          new Step(
+              "Expand " + call(expand.function(), texts(expand.arguments(), in)),
+              Rel.concat(in, List.of(expand.function(), "ordinality")));
       case Plan.Filter filter -> new Step("Filter " + text(filter.condition(), in), in);
       case Plan.Project project -> {
         List<String> outputs = texts(project.outputs(), in);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.exec.Typing;
 import winnow.plan.Expr;
@@ -16,6 +17,7 @@ import winnow.plan.SortKey;
 import winnow.plan.WindowCall;
 import winnow.row.Type;
 import winnow.sql.rel.Exprs;
+import winnow.sql.rel.Facts;
 import winnow.sql.rel.Rel;
 import winnow.sql.rel.Rel.Def;
 import winnow.sql.rel.Variables;
@@ -43,15 +45,10 @@ final class QueryBinder {
           case Query.SetOperation operation -> sorted(combine(operation, scope), query, scope);
           case Query.Nested nested -> sorted(bind(nested.query(), scope), query, scope);
         };
-    if (query.limit() == null && query.offset() == null) {
-      return body;
-    }
-    Expr count = count(query.limit(), "LIMIT", scope);
-    Expr offset = count(query.offset(), "OFFSET", scope);
-    return new Bound(new Rel.Limit(body.rel(), count, offset), body.outputs(), body.names());
+    return query.limit() == null && query.offset() == null ? body : limited(body, query, scope);
   }
 
-  private Scope with(List<Query.With> entries, Scope outer) {
+  Scope with(List<Query.With> entries, Scope outer) {
     Scope scope = outer;
     Set<String> names = new HashSet<>();
     for (Query.With written : entries) {
@@ -60,22 +57,48 @@ final class QueryBinder {
       }
       WithEntry entry = new WithEntry(written.name());
       Scope after = scope.inner(entry);
-      entry.define(written, bind(written.query(), written.recursive() ? after : scope));
+      entry.define(
+          written,
+          written.recursive()
+              ? new RecursionBinder(statement, entry, after).bind(written)
+              : bind(written.query(), scope));
       scope = after;
     }
     return scope;
   }
 
-  private @Nullable Expr count(@Nullable Term term, String clause, Scope scope) {
-    if (term == null) {
-      return null;
+  /** Ties, and bounds that are not constant, make a limit a filter on the rows' ranks. */
+  private Bound limited(Bound body, Query query, Scope scope) {
+    Block block = new Block(statement);
+    Expr count = count(query.limit(), new TermBinder(block, scope, "LIMIT"));
+    Expr offset = count(query.offset(), new TermBinder(block, scope, "OFFSET"));
+    if (!query.ties()
+        && Stream.of(count, offset).allMatch(each -> each == null || Exprs.reads(each).isEmpty())) {
+      return new Bound(new Rel.Limit(body.rel(), count, offset), body.outputs(), body.names());
     }
-    Expr count = new TermBinder(new Block(statement), scope, clause).bind(term);
-    if (!Exprs.reads(count).isEmpty()) {
-      throw Tokens.unsupported("a column or a subquery in " + clause);
-    }
+    List<SortKey> order = Facts.order(body.rel());
+    Def<WindowCall> number = new Def<>(variables.fresh(Type.INT8), Exprs.rowNumber());
+    Def<WindowCall> rank =
+        query.ties()
+            ? new Def<>(
+                variables.fresh(Type.INT8),
+                Typing.window("rank", List.of(), Expr.Literal.TRUE, WindowCall.Frame.DEFAULT))
+            : number;
+    Rel unsorted = body.rel() instanceof Rel.Sort sort ? sort.input() : body.rel();
+    Stage stage =
+        new Stage(
+            block,
+            new Rel.Window(
+                unsorted, List.of(), order, Stream.of(number, rank).distinct().toList()));
+    stage.filter(Exprs.withinLimit(number.variable(), rank.variable(), count, offset));
+    return new Bound(
+        order.isEmpty() ? stage.rel() : new Rel.Sort(stage.rel(), order),
+        body.outputs(),
+        body.names());
+  }
 
-    return statement.parameters().learnFrom(Typing.coerce(count, Type.INT8));
+  private @Nullable Expr count(@Nullable Term term, TermBinder terms) {
+    return term == null ? null : terms.learn(Typing.coerce(terms.bind(term), Type.INT8));
   }
 
   private Bound sorted(Bound unsorted, Query query, Scope outer) {
@@ -126,7 +149,7 @@ final class QueryBinder {
         .toList();
   }
 
-  private List<Expr> coerce(List<Expr> row, List<Type> types) {
+  List<Expr> coerce(List<Expr> row, List<Type> types) {
     return IntStream.range(0, row.size())
         .mapToObj(i -> statement.parameters().learnFrom(Typing.coerce(row.get(i), types.get(i))))
         .toList();

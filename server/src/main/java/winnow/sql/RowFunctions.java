@@ -5,7 +5,6 @@ import java.util.Set;
 import winnow.exec.Typing;
 import winnow.plan.Expr;
 import winnow.plan.Expr.Ref;
-import winnow.plan.Plan;
 import winnow.plan.WindowCall;
 import winnow.row.Kind;
 import winnow.row.SqlState;
@@ -19,7 +18,8 @@ import winnow.sql.syntax.Tokens;
 
 /** Binds the functions that return rows. */
 final class RowFunctions {
-  static final Set<String> NAMES = Set.of("generate_series", "unnest");
+  static final Set<String> NAMES =
+      Set.of("generate_series", "unnest", "string_to_table", "regexp_split_to_table");
 
   private final Statement statement;
   private final Scope scope;
@@ -39,6 +39,10 @@ final class RowFunctions {
     if (!function.ordinality()) {
       return new Bound(rows.rel(), rows.outputs(), List.of(name));
     }
+    if (rows.rel() instanceof Rel.Expand expand) {
+      return new Bound(
+          expand, List.of(expand.value(), expand.number()), List.of(name, "ordinality"));
+    }
     Rel.Def<WindowCall> number =
         new Rel.Def<>(statement.variables().fresh(Type.INT8), Exprs.rowNumber());
     return new Bound(
@@ -48,8 +52,15 @@ final class RowFunctions {
   }
 
   Bound rows(Term.Call call) {
-    if (call.name().equals("generate_series")) {
-      return series(call);
+    if (NAMES.contains(call.name()) && !call.name().equals("unnest")) {
+      return expand(call);
+    }
+    Term.Call pieces =
+        call.name().equals("unnest") && call.arguments().size() == 1
+            ? ArrayTerms.asRows(call.arguments().getFirst())
+            : null;
+    if (pieces != null) {
+      return expand(pieces);
     }
 
     List<Term> values = List.of(call);
@@ -68,14 +79,32 @@ final class RowFunctions {
     return new QueryBinder(statement).values(values.stream().map(List::of).toList(), scope);
   }
 
-  private Bound series(Term.Call call) {
+  private Bound expand(Term.Call call) {
+    Block block = new Block(statement);
+    Stage stage = new Stage(block, Rel.unit());
+    List<Expr> written =
+        Expr.map(
+            new TermBinder(block, scope, "functions in FROM").bindAll(call.arguments()),
+            stage::take);
     List<Expr> arguments =
-        new TermBinder(new Block(statement), scope, "functions in FROM").bindAll(call.arguments());
+        call.name().equals("generate_series") ? series(written) : split(call.name(), written);
+    Ref value = statement.variables().fresh(arguments.getFirst().type());
+    Rel rows =
+        new Rel.Expand(
+            stage.rel(), call.name(), arguments, value, statement.variables().fresh(Type.INT8));
+    return new Bound(rows, List.of(value), List.of(call.name()));
+  }
+
+  private List<Expr> split(String function, List<Expr> arguments) {
+    if (arguments.size() != 2 || arguments.getLast().equals(new Expr.Untyped(null))) {
+      throw Tokens.unsupported(function + " of anything but a text and a separator");
+    }
+    return Expr.map(arguments, text -> coerce(text, Type.TEXT));
+  }
+
+  private List<Expr> series(List<Expr> arguments) {
     if (arguments.size() < 2 || arguments.size() > 3) {
       throw noSuchSeries(arguments);
-    }
-    if (!Exprs.reads(arguments).isEmpty()) {
-      throw Tokens.unsupported("generate_series over columns or subqueries");
     }
     List<Expr> ends = arguments.subList(0, 2);
     Kind kind = Typing.commonType(ends).kind();
@@ -90,13 +119,10 @@ final class RowFunctions {
       throw noSuchSeries(arguments);
     }
     Expr step = arguments.size() == 3 ? arguments.getLast() : Expr.Literal.of(1, Type.INT4);
-    Plan series =
-        new Plan.Series(
-            coerce(ends.getFirst(), type),
-            coerce(ends.getLast(), type),
-            coerce(step, times ? Type.INTERVAL : type));
-    Ref value = statement.variables().fresh(series.types().getFirst());
-    return new Bound(new Rel.Source(series, List.of(value)), List.of(value), List.of(call.name()));
+    return List.of(
+        coerce(ends.getFirst(), type),
+        coerce(ends.getLast(), type),
+        coerce(step, times ? Type.INTERVAL : type));
   }
 
   private Expr coerce(Expr value, Type type) {

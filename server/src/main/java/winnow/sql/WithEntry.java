@@ -4,16 +4,18 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.plan.Expr;
 import winnow.plan.Expr.Ref;
+import winnow.row.SqlState;
+import winnow.row.WinnowException;
 import winnow.sql.rel.Rel;
 import winnow.sql.rel.Variables;
 import winnow.sql.syntax.Query;
-import winnow.sql.syntax.Tokens;
 
 /** A query named by WITH. Each use is planned for its own needs, yet all see the same rows. */
 final class WithEntry {
   private final String name;
   private @Nullable Bound query;
   private boolean used;
+  private boolean recursing;
 
   WithEntry(String name) {
     this.name = name;
@@ -29,12 +31,28 @@ final class WithEntry {
             .map(Names.Column::name)
             .toList();
     query = new Bound(bound.rel(), Expr.map(bound.outputs(), Bound::typed), names);
+    used = false;
+    recursing = false;
+  }
+
+  /** Makes the name stand for the rows that the last step of its own recursion made. */
+  void defineForOneUse(Query.With written, Bound last) {
+    define(written, last);
+    recursing = true;
+  }
+
+  boolean wasUsed() {
+    return used;
   }
 
   /** The rows, under variables that no other use has. */
   Bound use(Variables variables) {
-    if (query == null) {
-      throw Tokens.unsupported("a recursive WITH query");
+    if (query == null || (recursing && used)) {
+      throw new WinnowException(
+          new SqlState("42P19"),
+          "recursive reference to query \""
+              + name
+              + "\" must appear once, in the last part of a UNION");
     }
     Rel rows;
     List<Expr> values = query.outputs();

@@ -64,7 +64,8 @@ final class Intervals {
     return true;
   }
 
-  private boolean addParts(String text) {
+  private boolean addParts(String spaced) {
+    String text = spaced.replaceAll("([+-]) +(?=[\\d.])", "$1");
     Matcher part = PART.matcher(text);
     int end = 0;
     while (part.find()) {

@@ -94,10 +94,10 @@ public final class Times {
   }
 
   /** Only abbreviations with one common meaning: CST, IST and BST have several. */
-  static @Nullable ZoneOffset abbreviation(String lowerCase) {
+  public static @Nullable ZoneOffset abbreviation(String lowerCase) {
     return switch (lowerCase) {
       case "z", "utc", "gmt", "zulu", "wet" -> ZoneOffset.UTC;
-      case "cet", "west" -> ZoneOffset.ofHours(1);
+      case "cet", "met", "west" -> ZoneOffset.ofHours(1);
       case "cest", "eet" -> ZoneOffset.ofHours(2);
       case "eest" -> ZoneOffset.ofHours(3);
       case "hkt", "sgt" -> ZoneOffset.ofHours(8);

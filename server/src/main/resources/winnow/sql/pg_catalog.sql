@@ -210,6 +210,13 @@ FROM sys.columns WHERE key_position > 0;
 
 -- Functions. $1, $2 and so on are their arguments.
 
+CREATE FUNCTION quote_nullable(value) RETURN coalesce(quote_literal($1::text), 'NULL');
+CREATE FUNCTION _overlaps(start, finish, other_start, other_finish) RETURN CASE
+  WHEN least($1, $2) > least($3, $4) THEN CASE WHEN num_nulls($3, $4) > 0 THEN NULL
+    WHEN least($1, $2) < greatest($3, $4) THEN true WHEN num_nulls($1, $2) = 0 THEN false END
+  WHEN least($1, $2) < least($3, $4) THEN CASE WHEN num_nulls($1, $2) > 0 THEN NULL
+    WHEN least($3, $4) < greatest($1, $2) THEN true WHEN num_nulls($3, $4) = 0 THEN false END
+  WHEN num_nulls($1, $2, $3, $4) = 0 THEN true END;
 CREATE FUNCTION version() RETURN 'PostgreSQL ' || current_setting('server_version') || ' (Winnow)';
 CREATE FUNCTION current_database() RETURN 'winnow';
 CREATE FUNCTION current_catalog() RETURN 'winnow';

@@ -137,13 +137,13 @@ class PlannerTest {
       delimiter = '|',
       textBlock =
           """
-          with recursive r as (select 1 union all select 1 from r) table r | recursive
+          with recursive r as (select 1 union all select 1 from r limit 1) table r | recursive
           select array_agg(id) from trades | array
           select id::jsonb from trades | jsonb
           select * from trades for update | locking
           select id collate "en_US" from trades | en_US
           select (select sum(t.amount)) from trades t | outer query
-          select * from trades order by 1 fetch first row with ties | WITH TIES
+          select * from trades tablesample system (1) | TABLESAMPLE
           """)
   void whatIsNotSupportedIsNamed(String sql, String name) {
     assertRefused(sql, "0A000");

@@ -2,6 +2,7 @@ package winnow.lab.oracle;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Iterables;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -22,8 +23,11 @@ final class Dataset {
   /** {@code sort} is null for columns that only the written queries use. */
   record Column(String name, String type, @Nullable Sort sort, Function<Dice, Object> value) {}
 
-  /** The key is the first {@code keyColumns} columns. */
-  record Table(String name, int rows, int keyColumns, List<Column> columns) {}
+  /**
+   * The key is the first columns. The last {@code addedColumns} are added when half the rows are
+   * in.
+   */
+  record Table(String name, int rows, int keyColumns, int addedColumns, List<Column> columns) {}
 
   static final List<String> WORDS =
       List.of(
@@ -57,6 +61,7 @@ final class Dataset {
           "t",
           700,
           1,
+          0,
           List.of(
               new Column("id", "integer", Sort.INTEGER, d -> d.between(1, 2000)),
               integer("k", "integer", 0, 30),
@@ -91,6 +96,7 @@ final class Dataset {
           "u",
           120,
           2,
+          0,
           List.of(
               new Column("venue", "text", Sort.TEXT, d -> d.pick("a", "ab", "é", "sell")),
               new Column("id", "bigint", Sort.INTEGER, d -> d.between(1, 80)),
@@ -104,6 +110,7 @@ final class Dataset {
           "w",
           9,
           1,
+          0,
           List.of(
               new Column("id", "smallint", Sort.INTEGER, d -> d.between(0, 20)),
               integer("k", "integer", 0, 6),
@@ -111,15 +118,19 @@ final class Dataset {
               text("s", "varchar(20)"),
               new Column("date", "date", Sort.DATE, Dataset::day)));
 
-  static final Table NOTHING = new Table("nothing", 0, 1, W.columns());
+  static final Table NOTHING = new Table("nothing", 0, 1, 0, W.columns());
 
   private Dataset() {}
 
   static void load(Connection winnow, Connection postgres, long seed) throws SQLException {
     Dice dice = new Dice(seed);
-    for (Table table : List.of(T, U, W, NOTHING)) {
+    for (Table table : Iterables.concat(List.of(T, U, W, NOTHING), Books.TABLES)) {
+      int width = table.columns().size() - table.addedColumns();
       String columns =
-          table.columns().stream().map(c -> c.name() + " " + c.type()).collect(joining(", "));
+          table.columns().stream()
+              .limit(width)
+              .map(c -> c.name() + " " + c.type())
+              .collect(joining(", "));
       String key =
           table.columns().stream()
               .limit(table.keyColumns())
@@ -138,11 +149,21 @@ final class Dataset {
   private static void fill(Table table, Connection winnow, Connection postgres, Dice dice)
       throws SQLException {
     Set<List<String>> keys = new HashSet<>();
+    int width = table.columns().size() - table.addedColumns();
     for (int sent = 0; sent < table.rows(); sent += ROWS_PER_COPY) {
+      for (; sent >= table.rows() / 2 && width < table.columns().size(); width++) {
+        Column added = table.columns().get(width);
+        for (Connection server : List.of(winnow, postgres)) {
+          Sql.execute(
+              server,
+              "ALTER TABLE %s ADD COLUMN %s %s"
+                  .formatted(table.name(), added.name(), added.type()));
+        }
+      }
       StringBuilder all = new StringBuilder();
       StringBuilder winners = new StringBuilder();
       for (int i = sent; i < Math.min(table.rows(), sent + ROWS_PER_COPY); i++) {
-        List<String> row = row(table, dice);
+        List<String> row = row(table, dice).subList(0, width);
         String line = String.join(",", row) + "\n";
         all.append(line);
         winners.append(keys.add(row.subList(0, table.keyColumns())) ? line : "");

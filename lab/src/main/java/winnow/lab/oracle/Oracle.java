@@ -46,13 +46,14 @@ final class Oracle {
   /** The lines of a resource, without blank ones and comments. */
   static List<String> lines(String resource) {
     try (InputStream in = Objects.requireNonNull(Oracle.class.getResourceAsStream(resource))) {
-      return new String(in.readAllBytes(), UTF_8)
-          .lines()
-          .filter(line -> !line.isBlank() && !line.startsWith("--"))
-          .toList();
+      return linesOf(new String(in.readAllBytes(), UTF_8));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+  }
+
+  static List<String> linesOf(String text) {
+    return text.lines().filter(line -> !line.isBlank() && !line.startsWith("--")).toList();
   }
 
   /** Replaces the tables in both servers. The seed also chooses the time zone. */
@@ -65,9 +66,15 @@ final class Oracle {
     Dataset.load(winnow, postgres, seed);
   }
 
-  /** Compares the queries of {@code queries.sql}, none of which may be refused. */
+  /** Compares the queries of {@code queries.sql} and {@code books.sql}. */
   void compareWritten() throws SQLException {
-    for (String sql : lines("queries.sql")) {
+    compareWritten(lines("queries.sql"));
+    compareWritten(lines("books.sql"));
+  }
+
+  /** None of these may be refused. One that ends with a semicolon has its order compared too. */
+  void compareWritten(List<String> queries) throws SQLException {
+    for (String sql : queries) {
       String difference =
           Answer.of(winnow, sql).differenceFrom(Answer.of(postgres, sql), sql.endsWith(";"));
       note(difference.isEmpty() ? Verdict.SAME_ROWS : Verdict.DIFFERENT, sql, difference);

@@ -1,9 +1,12 @@
 package winnow.lab.oracle;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import winnow.lab.cluster.Endpoints;
@@ -13,7 +16,7 @@ import winnow.lab.cluster.Endpoints;
     name = "oracle",
     description = {
       "Compares the answers of a running cluster with those of a temporary PostgreSQL.",
-      "It drops and makes the tables t, u, w and nothing, so give it a cluster of its own."
+      "It drops and makes tables such as t, ledger and accounts, so give it a cluster of its own."
     })
 public final class OracleCommand implements Callable<Integer> {
   @Option(names = "--url", required = true, description = "The cluster.")
@@ -28,6 +31,11 @@ public final class OracleCommand implements Callable<Integer> {
   @Option(names = "--queries", description = "Generated queries for each seed.")
   private int queries = 1000;
 
+  @Option(
+      names = "--file",
+      description = "Your own queries, one a line, in place of the written ones.")
+  private @Nullable Path file;
+
   @Override
   public Integer call() throws IOException, SQLException {
     try (Postgres reference = Postgres.start("fsync=off");
@@ -36,7 +44,11 @@ public final class OracleCommand implements Callable<Integer> {
       Oracle oracle = new Oracle(winnow, postgres, System.out::println);
       for (long each = seed; each < seed + seeds; each++) {
         oracle.load(each);
-        oracle.compareWritten();
+        if (file == null) {
+          oracle.compareWritten();
+        } else {
+          oracle.compareWritten(Oracle.linesOf(Files.readString(file)));
+        }
         oracle.compareGenerated(each, queries);
         System.out.println("after seed " + each + ": " + oracle.counts());
       }

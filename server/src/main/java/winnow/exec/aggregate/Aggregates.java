@@ -27,8 +27,6 @@ public final class Aggregates {
    */
   static final String MIXED_SUM = "sum of mixed scales";
 
-  private static final Set<String> ORDERED_SETS =
-      Set.of("percentile_cont", "percentile_disc", "mode");
   private static final Set<String> OF_ANY_TYPE = Set.of("count", "any_value");
   private static final Map<String, List<Signature>> SIGNATURES = signatures();
 
@@ -60,6 +58,7 @@ public final class Aggregates {
               "(float8) float8")
           .forEach(rest -> all.add(name + rest));
     }
+    all.add("regr_count(float8,float8) int8");
     Recipe.REGRESSIONS.forEach(name -> all.add(name + "(float8,float8) float8"));
     for (Kind kind : Kind.values()) {
       // PostgreSQL 15 has no min or max of these types.
@@ -67,7 +66,8 @@ public final class Aggregates {
         Stream.of("min", "max").forEach(name -> all.add("%s(%s) %<s".formatted(name, kind)));
       }
       if (kind.isInteger()) {
-        Stream.of("bit_and", "bit_or").forEach(name -> all.add("%s(%s) %<s".formatted(name, kind)));
+        Stream.of("bit_and", "bit_or", "bit_xor")
+            .forEach(name -> all.add("%s(%s) %<s".formatted(name, kind)));
       }
     }
     return all.stream().map(Signature::parse).collect(Collectors.groupingBy(Signature::name));
@@ -76,13 +76,13 @@ public final class Aggregates {
   public static boolean exists(String name) {
     return SIGNATURES.containsKey(name)
         || OF_ANY_TYPE.contains(name)
-        || ORDERED_SETS.contains(name);
+        || OrderedSets.NAMES.contains(name);
   }
 
   public static AggregateCall resolve(
       String name, List<Expr> arguments, boolean distinct, Expr filter, List<SortKey> order) {
     Expr condition = Calls.truth(filter, "FILTER");
-    if (ORDERED_SETS.contains(name)) {
+    if (OrderedSets.NAMES.contains(name)) {
       return orderedSet(name, arguments, condition, order);
     }
     if (OF_ANY_TYPE.contains(name)
@@ -129,27 +129,27 @@ public final class Aggregates {
           "42809", "WITHIN GROUP with one sort key is required for ordered-set aggregate " + name);
     }
     Kind kind = order.getFirst().value().type().kind();
+    boolean interpolates = name.equals("percentile_cont") && kind != Kind.INTERVAL;
     if (arguments.size() != (name.equals("mode") ? 0 : 1)
         || arguments.stream()
             .anyMatch(
                 value ->
                     !Coercions.isUntyped(value)
                         && !Coercions.isImplicit(value.type().kind(), Kind.FLOAT8))
-        || (name.equals("percentile_cont") && !Coercions.isImplicit(kind, Kind.FLOAT8))) {
+        || (interpolates && !Coercions.isImplicit(kind, Kind.FLOAT8))) {
       throw Errors.noSuchFunction(
           name, Stream.concat(arguments.stream(), SortKey.values(order).stream()).toList());
     }
     List<SortKey> keys =
-        SortKey.map(
-            order,
-            value -> Coercions.toKind(value, name.equals("percentile_cont") ? Kind.FLOAT8 : kind));
-    return call(
+        SortKey.map(order, value -> Coercions.toKind(value, interpolates ? Kind.FLOAT8 : kind));
+    return new AggregateCall(
         name,
         Expr.map(arguments, value -> Coercions.toKind(value, Kind.FLOAT8)),
         false,
         filter,
         keys,
-        keys.getFirst().value().type());
+        keys.getFirst().value().type(),
+        List.of());
   }
 
   private static AggregateCall call(

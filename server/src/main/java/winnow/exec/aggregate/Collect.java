@@ -3,7 +3,6 @@ package winnow.exec.aggregate;
 import java.util.Arrays;
 import java.util.List;
 import winnow.exec.vector.Appender;
-import winnow.exec.vector.Order;
 import winnow.exec.vector.Sorter;
 import winnow.exec.vector.Vectors;
 import winnow.plan.SortKey;
@@ -13,20 +12,16 @@ import winnow.row.BytesColumn;
 import winnow.row.Column;
 import winnow.row.ColumnBuilder;
 import winnow.row.DictColumn;
-import winnow.row.LongColumn;
-import winnow.row.SqlState;
 import winnow.row.Type;
-import winnow.row.WinnowException;
 import winnow.value.ByteSink;
 
 /**
- * Keeps every input row, for the aggregates that need them all, in order. The inputs are the value,
- * one more argument, and the sort keys. A state is a group's rows in {@link BatchCodec}'s layout.
+ * Keeps every input row of string_agg, to join them in order. The inputs are the value, the
+ * separator, and the sort keys. A state is a group's rows in {@link BatchCodec}'s layout.
  */
 final class Collect implements Accumulator {
   private static final int KEYS_FROM = 2;
 
-  private final String function;
   private final List<Type> types;
   private final List<SortKey> order;
   private final List<Appender> kept;
@@ -34,8 +29,7 @@ final class Collect implements Accumulator {
   private int[] earlier = new int[16];
   private int size;
 
-  Collect(String function, List<Type> types, List<SortKey> order) {
-    this.function = function;
+  Collect(List<Type> types, List<SortKey> order) {
     this.types = types;
     this.order = order;
     this.kept = types.stream().map(type -> new Appender(type, 16)).toList();
@@ -107,18 +101,10 @@ final class Collect implements Accumulator {
       int[] sorted = Sorter.sort(order, Vectors.columns(rows, KEYS_FROM, types.size()));
       Column values = rows.column(0).gather(sorted, sorted.length);
       Column arguments = rows.column(1).gather(sorted, sorted.length);
-      if (sorted.length == 0 || (function.startsWith("percentile") && arguments.isNull(0))) {
+      if (sorted.length == 0) {
         out.addNull();
       } else {
-        switch (function) {
-          case "string_agg" ->
-              out.add(join(DictColumn.plain(values), DictColumn.plain(arguments)), 0);
-          case "mode" -> out.add(values, mode(values));
-          case "percentile_disc" ->
-              out.add(
-                  values, Math.max(0, (int) Math.ceil(fraction(arguments) * values.size()) - 1));
-          default -> out.add(interpolate(values, fraction(arguments) * (values.size() - 1)), 0);
-        }
+        out.add(join(DictColumn.plain(values), DictColumn.plain(arguments)), 0);
       }
     }
     return out.build();
@@ -133,35 +119,6 @@ final class Collect implements Accumulator {
       text.put(values.data(), values.offsets()[row], values.length(row));
     }
     return new BytesColumn(text.array(), new int[] {0, text.size()}, null, 1);
-  }
-
-  private int mode(Column values) {
-    int best = 0;
-    int longest = 0;
-    for (int start = 0, row = 0; row < values.size(); row++) {
-      start = Order.compare(types.getFirst(), values, start, values, row) == 0 ? start : row;
-      if (row - start + 1 > longest) {
-        longest = row - start + 1;
-        best = start;
-      }
-    }
-    return best;
-  }
-
-  private static double fraction(Column arguments) {
-    double fraction = Double.longBitsToDouble(Vectors.longs(arguments)[0]);
-    if (!(fraction >= 0 && fraction <= 1)) {
-      throw new WinnowException(
-          SqlState.OUT_OF_RANGE, "percentile value " + fraction + " is not between 0 and 1");
-    }
-    return fraction;
-  }
-
-  private static Column interpolate(Column values, double place) {
-    double low = Double.longBitsToDouble(Vectors.longs(values)[(int) place]);
-    double high = Double.longBitsToDouble(Vectors.longs(values)[(int) Math.ceil(place)]);
-    return LongColumn.of(
-        Double.doubleToRawLongBits(place % 1 == 0 ? low : low + place % 1 * (high - low)));
   }
 
   /** Counts the rows three times over, for the arrays' slack and the copy that is sorted. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import winnow.plan.AggregateCall;
@@ -11,7 +12,8 @@ import winnow.plan.Expr;
 import winnow.plan.Plan;
 
 /**
- * Rewrites DISTINCT calls as plain aggregates, which can be spilled and spread over nodes.
+ * Rewrites DISTINCT calls and {@link OrderedSets} as plain aggregates, which can be spilled and
+ * spread over nodes.
  *
  * <p>Calls on the same distinct values become an aggregate over a GROUP BY of those values. If
  * there are other calls too, each kind gets its own branch, and a last aggregate puts each group's
@@ -20,21 +22,22 @@ import winnow.plan.Plan;
 public final class Distincts {
   private Distincts() {}
 
-  public static Plan rewrite(Plan.Aggregate aggregate) {
-    if (aggregate.calls().stream().noneMatch(AggregateCall::distinct)) {
+  /** {@code rereadable} gives the input in a form in which several readings get the same rows. */
+  public static Plan rewrite(Plan.Aggregate aggregate, UnaryOperator<Plan> rereadable) {
+    if (aggregate.calls().stream().allMatch(call -> kindOf(call).isEmpty())) {
       return aggregate;
     }
-    Map<List<Expr>, List<AggregateCall>> kinds =
+    Map<List<?>, List<AggregateCall>> kinds =
         aggregate.calls().stream()
             .distinct()
             .collect(
-                Collectors.groupingBy(
-                    Distincts::distinctValues, LinkedHashMap::new, Collectors.toList()));
+                Collectors.groupingBy(Distincts::kindOf, LinkedHashMap::new, Collectors.toList()));
+    Plan input = kinds.size() == 1 ? aggregate.input() : rereadable.apply(aggregate.input());
     int keys = aggregate.keys().size();
     List<Plan> branches = new ArrayList<>();
     kinds.forEach(
-        (values, calls) -> {
-          Plan branch = branch(aggregate, values, calls);
+        (_, calls) -> {
+          Plan branch = branch(aggregate.as(Plan.Phase.COMPLETE, input), calls);
           List<Expr> columns = Expr.refs(branch.types());
           List<Expr> outputs = new ArrayList<>(columns.subList(0, keys));
           aggregate
@@ -66,6 +69,13 @@ public final class Distincts {
         Plan.Phase.COMPLETE);
   }
 
+  /** Equal for calls that one branch can compute, and empty for plain ones. */
+  private static List<?> kindOf(AggregateCall call) {
+    return OrderedSets.NAMES.contains(call.function())
+        ? OrderedSets.kindOf(call)
+        : distinctValues(call);
+  }
+
   /** What a call takes each combination of once; nothing for a plain call. */
   private static List<Expr> distinctValues(AggregateCall call) {
     if (!call.distinct()) {
@@ -75,23 +85,18 @@ public final class Distincts {
     call.mapExprs(
         expr -> {
           if (!expr.equals(Expr.Literal.TRUE) || call.arguments().contains(expr)) {
-            values.add(guarded(call, expr));
+            values.add(call.guarded(expr));
           }
           return expr;
         });
     return values.stream().distinct().toList();
   }
 
-  /** An argument must raise no error for the rows that its FILTER rejects. */
-  private static Expr guarded(AggregateCall call, Expr expr) {
-    return call.filter().equals(Expr.Literal.TRUE) || expr.equals(call.filter())
-        ? expr
-        : new Expr.Case(
-            List.of(call.filter()), List.of(expr), Expr.Literal.ofNull(expr.type()), expr.type());
-  }
-
-  private static Plan branch(
-      Plan.Aggregate aggregate, List<Expr> values, List<AggregateCall> calls) {
+  private static Plan branch(Plan.Aggregate aggregate, List<AggregateCall> calls) {
+    if (OrderedSets.NAMES.contains(calls.getFirst().function())) {
+      return OrderedSets.plan(aggregate.input(), aggregate.keys(), calls);
+    }
+    List<Expr> values = distinctValues(calls.getFirst());
     if (values.isEmpty()) {
       return new Plan.Aggregate(aggregate.input(), aggregate.keys(), calls, Plan.Phase.COMPLETE);
     }
@@ -104,7 +109,7 @@ public final class Distincts {
               expr ->
                   expr.equals(Expr.Literal.TRUE)
                       ? expr
-                      : columns.get(inner.indexOf(guarded(call, expr))));
+                      : columns.get(inner.indexOf(call.guarded(expr))));
       plain.add(
           new AggregateCall(
               call.function(),

@@ -19,7 +19,8 @@ final class LongFold implements Accumulator {
     FLOAT_MAX,
     FLOAT_SUM,
     AND,
-    OR
+    OR,
+    XOR
   }
 
   private final Step step;
@@ -79,6 +80,7 @@ final class LongFold implements Accumulator {
                   '+', Double.longBitsToDouble(a), Double.longBitsToDouble(b), type.kind()));
       case AND -> a & b;
       case OR -> a | b;
+      case XOR -> a ^ b;
     };
   }
 

@@ -1,7 +1,6 @@
 package winnow.exec.aggregate;
 
 import java.util.List;
-import java.util.Set;
 import winnow.exec.vector.Decimals;
 import winnow.plan.Expr;
 import winnow.plan.SortKey;
@@ -15,11 +14,9 @@ import winnow.row.Type;
  * @param kind an aggregate's name, or "moments"
  */
 record Part(String kind, List<Expr> inputs, Expr filter, List<SortKey> order) {
-  private static final Set<String> COLLECTING =
-      Set.of("string_agg", "percentile_cont", "percentile_disc", "mode");
 
   boolean collects() {
-    return COLLECTING.contains(kind);
+    return kind.equals("string_agg");
   }
 
   Type state() {
@@ -41,12 +38,13 @@ record Part(String kind, List<Expr> inputs, Expr filter, List<SortKey> order) {
 
   Accumulator start() {
     if (collects()) {
-      return new Collect(kind, Expr.types(inputs), order);
+      return new Collect(Expr.types(inputs), order);
     }
     return switch (kind) {
       case "count" -> new Count();
       case "moments" -> new Moments();
       case "bit_and" -> new LongFold(LongFold.Step.AND, input());
+      case "bit_xor" -> new LongFold(LongFold.Step.XOR, input());
       case "bit_or" -> new LongFold(LongFold.Step.OR, input());
       case "sum" ->
           switch (input().kind()) {

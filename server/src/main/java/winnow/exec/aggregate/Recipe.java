@@ -28,7 +28,18 @@ record Recipe(List<Part> parts, Function<Compiler, Evaluator> finish) {
   static final Set<String> SPREADS =
       Set.of("stddev", "stddev_samp", "stddev_pop", "variance", "var_samp", "var_pop");
   static final Set<String> REGRESSIONS =
-      Set.of("corr", "covar_pop", "covar_samp", "regr_slope", "regr_intercept");
+      Set.of(
+          "corr",
+          "covar_pop",
+          "covar_samp",
+          "regr_slope",
+          "regr_intercept",
+          "regr_r2",
+          "regr_avgx",
+          "regr_avgy",
+          "regr_sxx",
+          "regr_sxy",
+          "regr_syy");
 
   static Recipe of(
       String function, List<Expr> arguments, Expr filter, List<SortKey> order, Type type) {
@@ -60,16 +71,16 @@ record Recipe(List<Part> parts, Function<Compiler, Evaluator> finish) {
                   part.apply("max", arguments.subList(1, 2))),
               results -> Calls.of("round", results));
       case "bool_and", "every" -> only(part.apply("min", arguments));
+      case "regr_count" ->
+          only(
+              new Part(
+                  "count",
+                  arguments.subList(0, 1),
+                  Expr.and(List.of(filter, Calls.of("is not null", arguments.get(1)))),
+                  List.of()));
       case "bool_or" -> only(part.apply("max", arguments));
       case "string_agg" -> collect(function, arguments, filter, order);
-      case "percentile_cont", "percentile_disc", "mode" ->
-          collect(
-              function,
-              List.of(
-                  order.getFirst().value(),
-                  arguments.isEmpty() ? Expr.Literal.TRUE : arguments.getFirst()),
-              filter,
-              order);
+
       default -> only(part.apply(function, arguments));
     };
   }
@@ -169,6 +180,17 @@ record Recipe(List<Part> parts, Function<Compiler, Evaluator> finish) {
           sxx == 0 || moments[Moments.SYY] == 0
               ? null
               : sxy / Math.sqrt(sxx * moments[Moments.SYY]);
+      case "regr_r2" ->
+          sxx == 0
+              ? null
+              : moments[Moments.SYY] == 0
+                  ? (Double) 1.0
+                  : (Double) (sxy * sxy / (sxx * moments[Moments.SYY]));
+      case "regr_avgx" -> n < 1 ? null : moments[Moments.SX] / n;
+      case "regr_avgy" -> n < 1 ? null : moments[Moments.SY] / n;
+      case "regr_sxx" -> n < 1 ? null : sxx;
+      case "regr_sxy" -> n < 1 ? null : sxy;
+      case "regr_syy" -> n < 1 ? null : moments[Moments.SYY];
       case "regr_slope" -> sxx == 0 ? null : sxy / sxx;
       default -> sxx == 0 ? null : (moments[Moments.SY] - moments[Moments.SX] * sxy / sxx) / n;
     };

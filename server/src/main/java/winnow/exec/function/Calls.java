@@ -43,7 +43,11 @@ public final class Calls {
               Coercions.isUntyped(arguments.getFirst())
                   ? "unknown"
                   : arguments.getFirst().type().kind().sqlName());
-      case "date/1" -> Casts.explicit(arguments.getFirst(), Type.DATE);
+      case "date/1", "int2/1", "int4/1", "int8/1", "float4/1", "float8/1", "text/1" ->
+          Casts.explicit(
+              arguments.getFirst(), Type.of(Kind.valueOf(name.toUpperCase(Locale.ROOT))));
+      case "quote_literal/1" ->
+          Library.resolve(name, List.of(Casts.explicit(arguments.getFirst(), Type.TEXT)));
       case "= any/2" ->
           bool(
               name,

@@ -31,7 +31,7 @@ public final class Constants {
   }
 
   /** A guarded operand may never be reached, so an error in it is left for a row to raise. */
-  private Expr fold(Expr expr, boolean guarded) {
+  public Expr fold(Expr expr, boolean guarded) {
     if (expr instanceof Expr.Ref || expr instanceof Expr.Literal) {
       return expr;
     }

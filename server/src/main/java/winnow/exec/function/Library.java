@@ -29,6 +29,7 @@ public final class Library {
     DecimalMath.define(this);
     TextFunctions.define(this);
     Substrings.define(this);
+    Splits.define(this);
     Like.define(this);
     Regexes.define(this);
     TimeArithmetic.define(this);

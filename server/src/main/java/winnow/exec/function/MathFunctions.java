@@ -25,6 +25,7 @@ final class MathFunctions {
     unary.accept("ceil / ceiling", Math::ceil);
     unary.accept("floor", Math::floor);
     unary.accept("sign", MathFunctions::sign);
+    unary.accept("percentile fraction", MathFunctions::fraction);
     unary.accept(
         "sqrt / |/",
         x -> {
@@ -62,6 +63,14 @@ final class MathFunctions {
   private static double within(double x, double limit) {
     if (Math.abs(x) > limit) {
       throw new WinnowException(SqlState.OUT_OF_RANGE, "input is out of range");
+    }
+    return x;
+  }
+
+  private static double fraction(double x) {
+    if (!(x >= 0 && x <= 1)) {
+      throw new WinnowException(
+          SqlState.OUT_OF_RANGE, "percentile value " + x + " is not between 0 and 1");
     }
     return x;
   }

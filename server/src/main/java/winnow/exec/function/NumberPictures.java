@@ -8,11 +8,11 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import winnow.row.Kind;
 
-/** to_char of numbers, for pictures of 9, 0, separators, a point, FM, and a sign by S or MI. */
+/** to_char of numbers, for pictures of 9, 0, separators, a point, FM, and a sign by S, MI or PR. */
 final class NumberPictures {
   private static final Pattern PICTURE =
       Pattern.compile(
-          "(FM)?(\\$?)(S?)([90][90,G]*|)([.D][90]*|)(S|MI|)([%\\s]*)", Pattern.CASE_INSENSITIVE);
+          "(FM)?(\\$?)(S?)([90][90,G]*|)([.D][90]*|)(S|MI|PR|)([%\\s]*)", Pattern.CASE_INSENSITIVE);
 
   private NumberPictures() {}
 
@@ -56,13 +56,18 @@ final class NumberPictures {
     String explicit = negative ? "-" : "+";
     String implicit = negative ? "-" : fill ? " " : "";
     String after = parts.group(6).toUpperCase(Locale.ROOT);
-    String sign = !parts.group(3).isEmpty() ? explicit : after.isEmpty() ? implicit : "";
+    String sign =
+        !parts.group(3).isEmpty()
+            ? explicit
+            : after.isEmpty() ? implicit : after.equals("PR") ? implicit.replace('-', '<') : "";
     String blanks = fill ? " ".repeat(whole.length() - whole.stripLeading().length()) : "";
     return parts.group(2)
         + blanks
         + sign
         + number
-        + (after.equals("S") ? explicit : after.equals("MI") ? implicit : "")
+        + (after.equals("S")
+            ? explicit
+            : after.equals("MI") ? implicit : after.equals("PR") ? implicit.replace('-', '>') : "")
         + parts.group(7);
   }
 

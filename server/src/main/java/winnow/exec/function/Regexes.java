@@ -1,8 +1,10 @@
 package winnow.exec.function;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
@@ -23,8 +25,6 @@ final class Regexes {
   private String source = "";
   private String flags = "";
   private Pattern pattern = Pattern.compile("");
-
-  private Regexes() {}
 
   static void define(Library library) {
     for (String kind : List.of("text", "char")) {
@@ -54,6 +54,26 @@ final class Regexes {
                   .matcher(row.text(0), fromSimilar(row.text(1), row.text(2, "\\")), "")
                   .matches());
     }
+    define(
+        library,
+        "regexp_count(text,text) int4",
+        (cache, row) -> cache.matches(row.text(0), row.text(1), "g").size());
+    define(
+        library,
+        "regexp_instr(text,text) int4",
+        (cache, row) -> {
+          Matcher matcher = cache.matcher(row.text(0), row.text(1), "");
+          return matcher.find() ? row.text(0).codePointCount(0, matcher.start()) + 1 : 0;
+        });
+    define(
+        library,
+        "piece of regexp_match(text,text,int4) text",
+        (cache, row) -> {
+          int groups = Math.max(1, cache.matcher("", row.text(1), "").groupCount());
+          return row.integer(2) < 1 || row.integer(2) > groups
+              ? null
+              : cache.part(row.text(0), row.text(1), row.integer(2));
+        });
     define(
         library,
         "substring(text,text) text",
@@ -132,26 +152,49 @@ final class Regexes {
         : null;
   }
 
-  private String replace(String text, String regex, String with, String options) {
+  /** The matches that do not overlap: only the first, without the option g. */
+  private List<MatchResult> matches(String text, String regex, String options) {
     Matcher matcher = matcher(text, regex, options);
+    List<MatchResult> found = new ArrayList<>();
+    for (int from = 0; from <= text.length() && findLongest(matcher, from, text.length()); ) {
+      found.add(matcher.toMatchResult());
+      int end = matcher.end();
+      from =
+          !options.contains("g")
+              ? Integer.MAX_VALUE
+              : end > matcher.start()
+                  ? end
+                  : end + (end < text.length() ? Character.charCount(text.codePointAt(end)) : 1);
+    }
+    return found;
+  }
+
+  private String replace(String text, String regex, String with, String options) {
     StringBuilder out = new StringBuilder();
     int done = 0;
-    for (int from = 0; from <= text.length() && findLongest(matcher, from, text.length()); ) {
-      expand(with, matcher, out.append(text, done, matcher.start()));
+    for (MatchResult match : matches(text, regex, options)) {
+      expand(with, match, out.append(text, done, match.start()));
       Row.checkTextLength(out.length());
-      done = matcher.end();
-      if (!options.contains("g")) {
-        break;
-      }
-      from =
-          done > matcher.start()
-              ? done
-              : done + (done < text.length() ? Character.charCount(text.codePointAt(done)) : 1);
+      done = match.end();
     }
     return out.append(text, done, text.length()).toString();
   }
 
-  private static void expand(String with, Matcher matcher, StringBuilder out) {
+  /** An empty match at either end, or right after another, cuts nothing. */
+  List<String> split(String text, String regex) {
+    List<String> pieces = new ArrayList<>();
+    int done = 0;
+    for (MatchResult match : matches(text, regex, "g")) {
+      if (match.start() < text.length() && match.end() > done) {
+        pieces.add(text.substring(done, match.start()));
+        done = match.end();
+      }
+    }
+    pieces.add(text.substring(done));
+    return pieces;
+  }
+
+  private static void expand(String with, MatchResult matcher, StringBuilder out) {
     for (int at = 0; at < with.length(); at++) {
       char next = at + 1 < with.length() && with.charAt(at) == '\\' ? with.charAt(at + 1) : ' ';
       if (next == '&' || (next >= '1' && next <= '9')) {

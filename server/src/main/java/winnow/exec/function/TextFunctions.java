@@ -1,8 +1,9 @@
 package winnow.exec.function;
 
+import com.google.common.base.Utf8;
+import com.google.common.primitives.Bytes;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
@@ -59,7 +60,11 @@ final class TextFunctions {
       library.strict(
           "md5(" + kind + ") text", row -> HexFormat.of().formatHex(digest("MD5", row.bytes(0))));
     }
-    library.strict("sha256(bytea) bytea", row -> digest("SHA-256", row.bytes(0)));
+    for (int bits : List.of(224, 256, 384, 512)) {
+      library.strict("sha" + bits + "(bytea) bytea", row -> digest("SHA-" + bits, row.bytes(0)));
+    }
+    library.strict("convert_to(text,text) bytea", row -> inUtf8(row.bytes(0), row.text(1)));
+    library.strict("convert_from(bytea,text) text", row -> inUtf8(row.bytes(0), row.text(1)));
     library.strict("encode(bytea,text) text", row -> encode(row.bytes(0), row.text(1)));
     library.strict("decode(text,text) bytea", row -> decode(row.text(0), row.text(1)));
   }
@@ -185,14 +190,7 @@ final class TextFunctions {
     if (field == 0) {
       throw Errors.invalid("field position must not be zero");
     }
-    List<String> parts = new ArrayList<>();
-    int done = 0;
-    for (int at;
-        !separator.isEmpty() && (at = text.indexOf(separator, done)) >= 0;
-        done = at + separator.length()) {
-      parts.add(text.substring(done, at));
-    }
-    parts.add(text.substring(done));
+    List<String> parts = Splits.at(text, separator);
     int place = field > 0 ? field - 1 : parts.size() + field;
     return place >= 0 && place < parts.size() ? parts.get(place) : "";
   }
@@ -228,6 +226,16 @@ final class TextFunctions {
           "requested character not valid for encoding: " + code);
     }
     return Character.toString(code);
+  }
+
+  private static byte[] inUtf8(byte[] text, String encoding) {
+    if (!encoding.matches("(?i)utf-?8")) {
+      throw Errors.unsupported("the encoding \"" + encoding + "\"");
+    }
+    if (!Utf8.isWellFormed(text) || Bytes.contains(text, (byte) 0)) {
+      throw Errors.coded("22021", "invalid byte sequence for encoding \"UTF8\"");
+    }
+    return text;
   }
 
   private static byte[] digest(String algorithm, byte[] bytes) {

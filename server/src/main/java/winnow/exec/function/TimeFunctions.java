@@ -3,16 +3,21 @@ package winnow.exec.function;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.IntStream;
 import winnow.row.Interval;
 import winnow.row.Kind;
+import winnow.value.Numerics;
 import winnow.value.Times;
 
 /** Functions that make, truncate and move dates and timestamps. */
 final class TimeFunctions {
   private static final long SECOND = Times.MICROS_PER_SECOND;
   private static final long DAY = Times.MICROS_PER_DAY;
+
+  private static final long POSTGRES_EPOCH = 946_684_800;
 
   private TimeFunctions() {}
 
@@ -38,7 +43,15 @@ final class TimeFunctions {
     library.strict(
         "timezone(text,timestamp) timestamptz",
         row -> Context.toUtc(row.word(1), zone(row.text(0))));
+    library.strict(
+        "timezone(interval,timestamptz) timestamp",
+        row -> Context.toLocal(row.word(1), zone(row.interval(0))));
+    library.strict(
+        "timezone(interval,timestamp) timestamptz",
+        row -> Context.toUtc(row.word(1), zone(row.interval(0))));
     for (Kind kind : List.of(Kind.TIMESTAMP, Kind.TIMESTAMPTZ)) {
+      library.kernel(
+          "round time(%s,int4) %<s".formatted(kind), Kernel.binary(TimeFunctions::round));
       library.strict(
           "date_bin(interval,%s,%<s) %<s".formatted(kind),
           row -> bin(row.interval(0), row.word(1), row.word(2)));
@@ -77,12 +90,34 @@ final class TimeFunctions {
         : row.word(position);
   }
 
+  /** Unlike the session's zone, CET here is the abbreviation, which has no summer time. */
   private static ZoneId zone(String name) {
-    ZoneId zone = Times.zone(name);
+    ZoneId fixed = Times.abbreviation(name.toLowerCase(Locale.ROOT));
+    ZoneId zone = fixed != null ? fixed : Times.zone(name);
     if (zone == null) {
       throw Errors.invalid("time zone \"" + name + "\" not recognized");
     }
     return zone;
+  }
+
+  private static ZoneId zone(Interval offset) {
+    if (offset.months() != 0
+        || offset.days() != 0
+        || Math.abs(offset.micros() / SECOND) > ZoneOffset.MAX.getTotalSeconds()) {
+      throw Errors.invalid(
+          "an interval time zone must be at most 18 hours, with no months or days");
+    }
+    return ZoneOffset.ofTotalSeconds((int) (offset.micros() / SECOND));
+  }
+
+  /** A half is rounded away from PostgreSQL's epoch. */
+  private static long round(long time, long digits) {
+    if (digits < 0) {
+      throw Errors.invalid("a timestamp's precision must not be negative");
+    }
+    long unit = Numerics.powerOfTen((int) Math.max(0, 6 - digits));
+    long half = time >= POSTGRES_EPOCH * SECOND ? unit / 2 : (unit - 1) / 2;
+    return Times.isInfinite(time) ? time : Math.floorDiv(time + half, unit) * unit;
   }
 
   /** A unit below a day keeps the instant's offset, and a larger one finds its own. */
@@ -173,12 +208,12 @@ final class TimeFunctions {
       return (long) seconds;
     }
     // PostgreSQL counts from 2000, and so rounds after subtracting.
-    long epoch = 946_684_800;
+
     if (!(Math.abs(seconds) < (double) Times.MAX_MICROS / SECOND)) {
       throw Errors.timeRange("timestamp");
     }
     return TimeArithmetic.checkTimestamp(
-        (long) Math.rint((seconds - epoch) * SECOND) + epoch * SECOND);
+        (long) Math.rint((seconds - POSTGRES_EPOCH) * SECOND) + POSTGRES_EPOCH * SECOND);
   }
 
   /** The day of a date whose year is negative for BC. */

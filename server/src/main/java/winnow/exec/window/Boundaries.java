@@ -8,15 +8,20 @@ import winnow.exec.vector.Order;
 import winnow.plan.Expr;
 import winnow.plan.SortKey;
 import winnow.row.Batch;
+import winnow.row.Column;
+import winnow.row.LongColumn;
+import winnow.row.Type;
 
 /** Finds where some keys change in a stream of batches, none of which is empty. */
 final class Boundaries {
+  private final List<Type> types;
   private final Order order;
   private final UnaryOperator<Batch> keysOf;
   private @Nullable Batch last;
 
   Boundaries(List<Expr> keys, Compiler compiler) {
     this.order = new Order(keys.stream().map(SortKey::ascending).toList());
+    this.types = Expr.types(keys);
     this.keysOf = compiler.projection(keys);
   }
 
@@ -25,10 +30,26 @@ final class Boundaries {
     Batch keys = keysOf.apply(batch);
     boolean[] opens = new boolean[batch.rows()];
     opens[0] = last == null || order.compare(last, last.rows() - 1, keys, 0) != 0;
-    for (int row = 1; row < opens.length; row++) {
-      opens[row] = order.compare(keys, row - 1, keys, row) != 0;
+    for (int key = 0; key < types.size(); key++) {
+      mark(types.get(key), keys.column(key), opens);
     }
     last = keys;
     return opens;
+  }
+
+  private static void mark(Type type, Column column, boolean[] opens) {
+    if (column instanceof LongColumn longs && longs.nulls() == null && !type.kind().isFloat()) {
+      long[] values = longs.values();
+      for (int row = 1; row < opens.length; row++) {
+        opens[row] |= values[row] != values[row - 1];
+      }
+      return;
+    }
+    for (int row = 1; row < opens.length; row++) {
+      opens[row] =
+          opens[row]
+              || column.isNull(row) != column.isNull(row - 1)
+              || (!column.isNull(row) && Order.compare(type, column, row - 1, column, row) != 0);
+    }
   }
 }

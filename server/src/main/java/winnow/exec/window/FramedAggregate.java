@@ -1,119 +1,175 @@
 package winnow.exec.window;
 
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntUnaryOperator;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import winnow.exec.aggregate.Calculator;
 import winnow.exec.function.Compiler;
 import winnow.exec.memory.Reservation;
+import winnow.exec.memory.Scratch;
+import winnow.exec.vector.Held;
 import winnow.exec.vector.Vectors;
 import winnow.plan.AggregateCall;
+import winnow.plan.Expr;
+import winnow.plan.WindowCall;
+import winnow.row.Batch;
 import winnow.row.Column;
+import winnow.row.LongColumn;
+import winnow.row.Type;
 
 /**
- * An aggregate over each row's frame. Equal frames are computed once. Small ones are added up row
- * by row, growing ones from the one before, and any others from a tree of partial states.
+ * An aggregate over each row's frame. Equal frames are computed once. Of a frame that spans pages,
+ * only the pages at its two ends are read: those between come from a tree of each page's state.
  */
-final class FramedAggregate {
-  private static final int DIRECT_ROWS_PER_ROW = 16;
-
-  private final Layout layout;
-  private final Calculator calculator;
-  private final Reservation memory;
-  private final int[] from;
-  private final int[] to;
-  private final int[] frameOf;
-  private int frames;
+final class FramedAggregate implements Function<Layout, Column> {
+  private final Frames frames;
+  private final Compiler compiler;
+  private final Scratch scratch;
+  private final int[] read;
+  private final List<Type> types;
+  private final List<AggregateCall> call;
+  private @Nullable Pages summed;
+  private @Nullable StateTree tree;
+  private int nextGroup;
 
   FramedAggregate(
-      AggregateCall call, Frames all, Layout layout, Compiler compiler, Reservation memory) {
-    this.layout = layout;
-    this.calculator = new Calculator(List.of(call), compiler);
-    this.memory = memory;
-    this.from = new int[layout.size()];
-    this.to = new int[layout.size()];
-    this.frameOf = new int[layout.size()];
-    for (int row = 0; row < frameOf.length; row++) {
-      if (row == 0 || all.from()[row] != from[frames - 1] || all.to()[row] != to[frames - 1]) {
-        from[frames] = all.from()[row];
-        to[frames++] = all.to()[row];
-      }
-      frameOf[row] = frames - 1;
-    }
+      WindowCall window, List<Type> input, Frames frames, Compiler compiler, Scratch scratch) {
+    this.frames = frames;
+    this.compiler = compiler;
+    this.scratch = scratch;
+    BitSet columns = window.filter().columns();
+    window.arguments().forEach(argument -> columns.or(argument.columns()));
+    this.read = columns.stream().toArray();
+    this.types = columns.stream().mapToObj(input::get).toList();
+    List<Expr> refs = Expr.refs(types);
+    this.call =
+        List.of(
+            new AggregateCall(
+                    window.function(),
+                    window.arguments(),
+                    false,
+                    window.filter(),
+                    List.of(),
+                    window.type(),
+                    List.of())
+                .mapExprs(
+                    expr ->
+                        expr.substitute(column -> refs.get(Arrays.binarySearch(read, column)))));
   }
 
-  Column compute() {
-    calculator.ensure(frames);
-    long direct = IntStream.range(0, frames).mapToLong(frame -> to[frame] - from[frame]).sum();
-    long growing =
-        IntStream.range(0, frames)
-            .mapToLong(frame -> to[frame] - (extendsLast(frame) ? to[frame - 1] : from[frame]))
-            .sum();
-    if (!calculator.hasBoundedState()
-        || direct <= layout.size()
-        || (growing > layout.size() && direct <= (long) DIRECT_ROWS_PER_ROW * layout.size())) {
-      addRows(frame -> from[frame]);
-    } else if (growing <= layout.size()) {
-      addRows(frame -> extendsLast(frame) ? to[frame - 1] : from[frame]);
-      IntStream.range(0, frames)
-          .filter(this::extendsLast)
-          .forEach(frame -> calculator.combine(frame, frame - 1));
-    } else {
-      fromTree();
-    }
-    return Vectors.view(calculator.results(0, frames).getFirst(), frameOf, frameOf.length);
-  }
-
-  private boolean extendsLast(int frame) {
-    return frame > 0 && from[frame] == from[frame - 1] && to[frame] >= to[frame - 1];
-  }
-
-  private void addRows(IntUnaryOperator firstRow) {
-    int[] rows = new int[Vectors.rowsPerBatch(Vectors.widestRow(layout.rows))];
-    int[] groups = new int[rows.length];
-    int count = 0;
-    for (int frame = 0; frame < frames; frame++) {
-      for (int row = firstRow.applyAsInt(frame); row < to[frame]; row++) {
-        rows[count] = row;
-        groups[count++] = frame;
-        if (count == rows.length) {
-          add(rows, groups, count);
-          count = 0;
-        }
+  @Override
+  public Column apply(Layout layout) {
+    List<Frames.Spans> pieces = frames.of(layout);
+    int[] frameOf = new int[layout.size()];
+    for (Frames.Spans spans : pieces) {
+      for (int row = 1; row < frameOf.length; row++) {
+        frameOf[row] |=
+            spans.from()[row] != spans.from()[row - 1] || spans.to()[row] != spans.to()[row - 1]
+                ? 1
+                : 0;
       }
     }
-    add(rows, groups, count);
-  }
-
-  private void add(int[] rows, int[] groups, int count) {
-    Vectors.checkCanceled();
-    calculator.add(layout.rows.gather(rows, count), Vectors.ascending(count), groups, count);
-    memory.require(calculator.sizeBytes(), "a window's aggregate");
-  }
-
-  /** Node {@code i} of the tree is group {@code frames + i}, and row r is node {@code size + r}. */
-  private void fromTree() {
-    int size = layout.size();
-    calculator.ensure(frames + 2 * size);
-    memory.require(calculator.sizeBytes(), "a window's aggregate");
-    calculator.add(
-        layout.rows,
-        Vectors.ascending(size),
-        IntStream.range(frames + size, frames + 2 * size).toArray(),
-        size);
-    for (int node = 2 * size - 1; node > 1; node--) {
-      calculator.combine(frames + node / 2, frames + node);
+    int[] firstRows = new int[frameOf.length];
+    int count = 1;
+    for (int row = 1; row < frameOf.length; row++) {
+      firstRows[count] = row;
+      count += frameOf[row];
+      frameOf[row] = count - 1;
     }
-    for (int frame = 0; frame < frames; frame++) {
-      Vectors.checkCanceled();
-      for (int low = from[frame] + size, high = to[frame] + size; low < high; low /= 2, high /= 2) {
-        if (low % 2 == 1) {
-          calculator.combine(frame, frames + low++);
-        }
-        if (high % 2 == 1) {
-          calculator.combine(frame, frames + --high);
-        }
+    Calculator totals = new Calculator(call, compiler);
+    totals.ensure(count);
+    try (Reservation memory = scratch.reserve()) {
+      for (Frames.Spans spans : pieces) {
+        long[] from = LongColumn.of(spans.from()).gather(firstRows, count).values();
+        long[] to = LongColumn.of(spans.to()).gather(firstRows, count).values();
+        add(layout.pages, from, to, totals, memory);
       }
+      return Vectors.view(totals.results(0, count).getFirst(), frameOf, frameOf.length);
     }
+  }
+
+  /** Takes the frames in runs that start in one page and end in one page. */
+  private void add(Pages pages, long[] from, long[] to, Calculator totals, Reservation memory) {
+    for (int first = 0, end; first < from.length; first = end) {
+      int low = pages.pageOf(from[first]);
+      int high = Math.max(low, pages.pageOf(to[first] - 1));
+      long lowStart = pages.firstOf(low);
+      long lowEnd = pages.firstOf(low + 1);
+      long highStart = pages.firstOf(high);
+      long highEnd = pages.firstOf(high + 1);
+      boolean sameStart = from[first] == lowStart;
+      for (end = first + 1;
+          end < from.length
+              && from[end] >= lowStart
+              && from[end] <= lowEnd
+              && to[end] >= highStart
+              && to[end] <= highEnd;
+          end++) {
+        sameStart &= from[end] == lowStart;
+      }
+      // The pages [skipped, high) lie wholly in every frame of the run.
+      int skipped = !totals.hasBoundedState() ? high : sameStart ? low : Math.min(high, low + 1);
+      long gap = highStart - pages.firstOf(skipped);
+      int[] localFrom = new int[end - first];
+      int[] localTo = new int[end - first];
+      for (int i = 0; i < localFrom.length; i++) {
+        localFrom[i] = Math.toIntExact(from[first + i] - lowStart);
+        localTo[i] = Math.toIntExact(to[first + i] - lowStart - gap);
+      }
+      Calculator ends = new Calculator(call, compiler);
+      ends.ensure(localFrom.length);
+      new BatchFrames(rowsOf(pages, low, skipped, high, memory), localFrom, localTo, ends, memory)
+          .addUp();
+      int[] groups = IntStream.range(first, end).toArray();
+      if (skipped < high) {
+        totals.merge(
+            stateOf(pages, skipped, high), Vectors.zeros(groups.length), groups, groups.length);
+      }
+      totals.merge(
+          new Batch(groups.length, ends.states(0, groups.length)),
+          Vectors.ascending(groups.length),
+          groups,
+          groups.length);
+      memory.require(totals.sizeBytes(), "a window's aggregate");
+    }
+  }
+
+  /** Pages {@code [low, skipped)}, and then page {@code high}. */
+  private Batch rowsOf(Pages pages, int low, int skipped, int high, Reservation memory) {
+    Held rows = new Held(types);
+    for (int number = low; number <= skipped; number++) {
+      rows.add(pages.page(number < skipped ? number : high).rows().project(read));
+      memory.require(2 * rows.sizeBytes(), "a window's frame");
+    }
+    return rows.take();
+  }
+
+  /** The state of pages {@code [from, to)}, as one row. */
+  private Batch stateOf(Pages pages, int from, int to) {
+    if (tree == null || summed != pages) {
+      summed = pages;
+      tree = sum(pages);
+      nextGroup = tree.leaf(pages.count());
+    }
+    int group = nextGroup++;
+    tree.calculator().ensure(nextGroup);
+    tree.addTo(group, from, to);
+    return new Batch(1, tree.calculator().states(group, nextGroup));
+  }
+
+  private StateTree sum(Pages pages) {
+    StateTree states = new StateTree(new Calculator(call, compiler), 0, pages.count());
+    states.calculator().ensure(states.leaf(pages.count()));
+    for (int number = 0; number < pages.count(); number++) {
+      Batch rows = pages.page(number).rows().project(read);
+      int[] groups = new int[rows.rows()];
+      Arrays.fill(groups, states.leaf(number));
+      states.calculator().add(rows, Vectors.ascending(groups.length), groups, groups.length);
+    }
+    states.build();
+    return states;
   }
 }

@@ -2,6 +2,8 @@ package winnow.exec.window;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import winnow.exec.function.Calls;
 import winnow.exec.function.Coercions;
 import winnow.exec.function.Compiler;
@@ -16,51 +18,74 @@ import winnow.row.Column;
 import winnow.row.Kind;
 import winnow.row.Type;
 
-/** Each row's frame: rows {@code [from[row], to[row])}. */
-record Frames(int[] from, int[] to) {
-  static Frames of(WindowCall.Frame frame, Layout layout, List<SortKey> order, Compiler compiler) {
-    int[] from = edge(frame.unit(), frame.start(), 0, layout, order, compiler);
-    int[] to = edge(frame.unit(), frame.end(), 1, layout, order, compiler);
-    Arrays.setAll(to, row -> Math.max(from[row], to[row]));
-    return new Frames(from, to);
+/** Finds one call's frames, for each page in turn. */
+final class Frames {
+  /** Farther than any row, and yet no overflow. */
+  private static final long FAR = Long.MAX_VALUE / 4;
+
+  /** Rows {@code [from[i], to[i])} for each row of a page. Neither end ever moves back. */
+  record Spans(long[] from, long[] to) {}
+
+  private final WindowCall.Frame frame;
+  private final Function<Layout, long[]> start;
+  private final Function<Layout, long[]> end;
+
+  Frames(WindowCall.Frame frame, List<SortKey> order, Compiler compiler) {
+    this.frame = frame;
+    this.start = edge(frame.start(), 0, order, compiler);
+    this.end = edge(frame.end(), 1, order, compiler);
+  }
+
+  /** The pieces of each row's frame, in order. There are several if it excludes rows. */
+  List<Spans> of(Layout layout) {
+    long[] from = start.apply(layout);
+    long[] ends = end.apply(layout);
+    long[] to = new long[from.length];
+    for (int row = 0; row < to.length; row++) {
+      to[row] = Math.max(from[row], ends[row]);
+    }
+    Spans whole = new Spans(from, to);
+    return switch (frame.exclusion()) {
+      case NO_OTHERS -> List.of(whole);
+      case CURRENT_ROW ->
+          List.of(within(whole, from, layout.rowsAhead(0)), within(whole, layout.rowsAhead(1), to));
+      case GROUP ->
+          List.of(
+              within(whole, from, layout.peersAhead(0)), within(whole, layout.peersAhead(1), to));
+      case TIES ->
+          List.of(
+              within(whole, from, layout.peersAhead(0)),
+              within(whole, layout.rowsAhead(0), layout.rowsAhead(1)),
+              within(whole, layout.peersAhead(1), to));
+    };
+  }
+
+  private static Spans within(Spans whole, long[] from, long[] to) {
+    Spans part = new Spans(new long[from.length], new long[from.length]);
+    Arrays.setAll(part.from, row -> Math.clamp(from[row], whole.from[row], whole.to[row]));
+    Arrays.setAll(part.to, row -> Math.clamp(to[row], part.from[row], whole.to[row]));
+    return part;
   }
 
   /** A start is the first row at the bound, and an end ({@code past} is 1) the first beyond it. */
-  private static int[] edge(
-      WindowCall.Unit unit,
-      WindowCall.Bound bound,
-      int past,
-      Layout layout,
-      List<SortKey> order,
-      Compiler compiler) {
-    if (bound.edge() == WindowCall.Edge.UNBOUNDED_PRECEDING
-        || bound.edge() == WindowCall.Edge.UNBOUNDED_FOLLOWING) {
-      return (bound.edge() == WindowCall.Edge.UNBOUNDED_PRECEDING ? layout.start : layout.end)
-          .clone();
+  private Function<Layout, long[]> edge(
+      WindowCall.Bound bound, int past, List<SortKey> order, Compiler compiler) {
+    if (bound.edge() == WindowCall.Edge.UNBOUNDED_PRECEDING) {
+      return layout -> layout.start;
+    } else if (bound.edge() == WindowCall.Edge.UNBOUNDED_FOLLOWING) {
+      return layout -> layout.end;
     }
     Expr offset = bound.offset();
     boolean preceding = bound.edge() == WindowCall.Edge.PRECEDING;
-    if (offset != null && unit == WindowCall.Unit.RANGE) {
-      return byValue(offset, preceding, past, layout, order, compiler);
+    if (offset != null && frame.unit() == WindowCall.Unit.RANGE) {
+      return byValue(offset, preceding, past, order.getFirst(), compiler);
     }
     long distance =
-        offset == null
-            ? 0
-            : Math.min(Integer.MAX_VALUE, Vectors.longs(checked(offset, Type.INT8, compiler))[0]);
+        offset == null ? 0 : Math.min(FAR, Vectors.longs(checked(offset, Type.INT8, compiler))[0]);
     long step = (preceding ? -distance : distance) + past;
-    int[] edges = new int[layout.size()];
-    Arrays.setAll(
-        edges,
-        row ->
-            unit == WindowCall.Unit.ROWS
-                ? Math.clamp(row + step, layout.start[row], layout.end[row])
-                : layout
-                    .peerStart[
-                    Math.clamp(
-                        layout.peer[row] + step,
-                        layout.peer[layout.start[row]],
-                        layout.peer[layout.end[row] - 1] + 1)]);
-    return edges;
+    return frame.unit() == WindowCall.Unit.ROWS
+        ? layout -> layout.rowsAhead(step)
+        : layout -> layout.peersAhead(step);
   }
 
   private static Column checked(Expr offset, Type type, Compiler compiler) {
@@ -74,18 +99,8 @@ record Frames(int[] from, int[] to) {
     return Vectors.constant(value.value(), type, 1);
   }
 
-  private static int[] byValue(
-      Expr offset,
-      boolean preceding,
-      int past,
-      Layout layout,
-      List<SortKey> order,
-      Compiler compiler) {
-    if (order.size() != 1) {
-      throw Errors.coded(
-          "42P20", "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column");
-    }
-    SortKey key = order.getFirst();
+  private static ByValue byValue(
+      Expr offset, boolean preceding, int past, SortKey key, Compiler compiler) {
     Kind kind = key.value().type().kind();
     Expr value =
         Coercions.toKind(
@@ -93,24 +108,50 @@ record Frames(int[] from, int[] to) {
             kind.isInteger()
                 ? Kind.NUMERIC
                 : kind.isFloat() ? Kind.FLOAT8 : kind == Kind.DATE ? Kind.TIMESTAMP : kind);
-    Expr distance =
-        Coercions.isUntyped(offset) && !Coercions.isImplicit(kind, Kind.FLOAT8)
-            ? Coercions.toKind(offset, Kind.INTERVAL)
-            : offset;
-    Expr moved = Calls.of(preceding == key.descending() ? "+" : "-", value, distance);
+    Expr moved = Calls.of(preceding == key.descending() ? "+" : "-", value, offset);
     checked(moved.operands().get(1), moved.operands().get(1).type(), compiler);
-    Batch values =
-        compiler.projection(List.of(Coercions.toType(value, moved.type()))).apply(layout.rows);
-    Batch bounds = compiler.projection(List.of(moved)).apply(layout.rows);
-    Order ranks = new Order(List.of(new SortKey(moved, key.descending(), key.nullsFirst())));
-    int[] edges = new int[layout.size()];
-    for (int row = 0, at = 0; row < edges.length; row++) {
-      at = Math.max(at, layout.start[row]);
-      while (at < layout.end[row] && ranks.compare(values, at, bounds, row) < past) {
-        at++;
-      }
-      edges[row] = at;
+    return new ByValue(
+        compiler.projection(List.of(Coercions.toType(value, moved.type()))),
+        compiler.projection(List.of(moved)),
+        new Order(List.of(new SortKey(moved, key.descending(), key.nullsFirst()))),
+        past);
+  }
+
+  /** An edge of RANGE with an offset: a cursor that moves on until it reaches each row's bound. */
+  private static final class ByValue implements Function<Layout, long[]> {
+    private final UnaryOperator<Batch> valuesOf;
+    private final UnaryOperator<Batch> boundsOf;
+    private final Order order;
+    private final int past;
+    private long at;
+
+    ByValue(UnaryOperator<Batch> valuesOf, UnaryOperator<Batch> boundsOf, Order order, int past) {
+      this.valuesOf = valuesOf;
+      this.boundsOf = boundsOf;
+      this.order = order;
+      this.past = past;
     }
-    return edges;
+
+    @Override
+    public long[] apply(Layout layout) {
+      Batch bounds = boundsOf.apply(layout.page.rows());
+      Page page = layout.page;
+      Batch values = valuesOf.apply(page.rows());
+      long[] edges = new long[layout.size()];
+      for (int row = 0; row < edges.length; row++) {
+        at = layout.position(row) == layout.start[row] ? layout.start[row] : at;
+        for (; at < layout.end[row]; at++) {
+          if (!page.holds(at)) {
+            page = layout.pages.page(layout.pages.pageOf(at));
+            values = valuesOf.apply(page.rows());
+          }
+          if (order.compare(values, (int) (at - page.first()), bounds, row) >= past) {
+            break;
+          }
+        }
+        edges[row] = at;
+      }
+      return edges;
+    }
   }
 }

@@ -1,47 +1,69 @@
 package winnow.exec.window;
 
-import winnow.exec.vector.Order;
-import winnow.row.Batch;
-
-/** Sorted rows that make up whole partitions, and where their partitions and peer groups lie. */
+/** Where the partition and the peer group of each row of one page lie. */
 final class Layout {
-  final Batch rows;
+  final Pages pages;
+  final Page page;
 
   /** For each row, the first row of its partition, and the row after its last. */
-  final int[] start;
+  final long[] start;
 
-  final int[] end;
+  final long[] end;
 
-  /** For each row, the number of its peer group, counted over all partitions. */
-  final int[] peer;
+  /** For each row, the number of its peer group, and of the first in its partition. */
+  final long[] peer;
 
-  /** The first row of each peer group, and then the number of rows. */
-  final int[] peerStart;
+  final long[] firstPeer;
 
-  Layout(Batch rows, Batch partitionKeys, Order partitions, Batch orderKeys, Order order) {
-    int count = rows.rows();
-    this.rows = rows;
-    this.start = new int[count];
-    this.end = new int[count];
-    this.peer = new int[count];
-    this.peerStart = new int[count + 1];
-    int peers = 0;
-    for (int row = 0; row < count; row++) {
-      boolean opens =
-          row == 0 || partitions.compare(partitionKeys, row - 1, partitionKeys, row) != 0;
-      start[row] = opens ? row : start[row - 1];
-      if (opens || order.compare(orderKeys, row - 1, orderKeys, row) != 0) {
-        peerStart[peers++] = row;
+  Layout(Pages pages, Page page) {
+    this.pages = pages;
+    this.page = page;
+    this.start = new long[page.size()];
+    this.end = new long[page.size()];
+    this.peer = new long[page.size()];
+    this.firstPeer = new long[page.size()];
+    for (int row = 0, number = pages.partitionOf(page.first()); row < size(); number++) {
+      Pages.Partition partition = pages.partition(number);
+      long next = pages.partition(number + 1).row();
+      for (; row < size() && position(row) < next; row++) {
+        start[row] = partition.row();
+        end[row] = next;
+        firstPeer[row] = partition.peer();
       }
-      peer[row] = peers - 1;
     }
-    peerStart[peers] = count;
-    for (int row = count - 1; row >= 0; row--) {
-      end[row] = row + 1 < count && start[row + 1] == start[row] ? end[row + 1] : row + 1;
+    for (int row : page.peerStarts()) {
+      peer[row] = 1;
+    }
+    peer[0] += page.firstPeer() - 1;
+    for (int row = 1; row < peer.length; row++) {
+      peer[row] += peer[row - 1];
     }
   }
 
   int size() {
-    return rows.rows();
+    return page.size();
+  }
+
+  /** A row's number among those of all pages. */
+  long position(int row) {
+    return page.first() + row;
+  }
+
+  /** For each row, the row this far after it, within or just after its partition. */
+  long[] rowsAhead(long step) {
+    long[] rows = new long[size()];
+    for (int row = 0; row < rows.length; row++) {
+      rows[row] = Math.min(Math.max(position(row) + step, start[row]), end[row]);
+    }
+    return rows;
+  }
+
+  /** As {@link #rowsAhead}, for the start of the peer group this far after the row's own. */
+  long[] peersAhead(long step) {
+    long[] rows = pages.startsOfPeers(peer, step);
+    for (int row = 0; row < rows.length; row++) {
+      rows[row] = Math.min(Math.max(rows[row], start[row]), end[row]);
+    }
+    return rows;
   }
 }

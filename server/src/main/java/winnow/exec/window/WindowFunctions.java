@@ -3,19 +3,21 @@ package winnow.exec.window;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
-import java.util.function.IntUnaryOperator;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import winnow.exec.aggregate.Aggregates;
 import winnow.exec.function.Coercions;
 import winnow.exec.function.Compiler;
 import winnow.exec.function.Errors;
-import winnow.exec.memory.Reservation;
 import winnow.exec.memory.Scratch;
 import winnow.exec.vector.Appender;
 import winnow.exec.vector.Vectors;
 import winnow.plan.AggregateCall;
 import winnow.plan.Expr;
-import winnow.plan.SortKey;
+import winnow.plan.Plan;
 import winnow.plan.WindowCall;
 import winnow.row.Batch;
 import winnow.row.Column;
@@ -73,107 +75,120 @@ public final class WindowFunctions {
     return Coercions.toKind(value, Kind.INT4);
   }
 
-  static Column compute(
-      WindowCall call, Layout layout, List<SortKey> order, Compiler compiler, Scratch scratch) {
-    Supplier<Frames> frames = () -> Frames.of(call.frame(), layout, order, compiler);
-    Supplier<Batch> arguments = () -> compiler.projection(call.arguments()).apply(layout.rows);
-    IntUnaryOperator before = row -> layout.peerStart[layout.peer[row]] - layout.start[row];
-    IntUnaryOperator size = row -> layout.end[row] - layout.start[row];
+  /** The call's values for each page in turn. */
+  static Function<Layout, Column> compile(
+      WindowCall call, Plan.Window window, Compiler compiler, Scratch scratch) {
+    Supplier<Frames> frames = () -> new Frames(call.frame(), window.order(), compiler);
+    IntFunction<UnaryOperator<Batch>> argument =
+        i -> compiler.projection(call.arguments().subList(i, i + 1));
     return switch (call.function()) {
-      case "row_number" -> integers(layout, row -> row - layout.start[row] + 1);
-      case "rank" -> integers(layout, row -> before.applyAsInt(row) + 1);
+      case "row_number" ->
+          layout -> integers(layout, row -> layout.position(row) - layout.start[row] + 1);
       case "dense_rank" ->
-          integers(layout, row -> layout.peer[row] - layout.peer[layout.start[row]] + 1);
-      case "percent_rank" -> ratios(layout, before, row -> Math.max(1, size.applyAsInt(row) - 1));
-      case "cume_dist" ->
-          ratios(layout, row -> layout.peerStart[layout.peer[row] + 1] - layout.start[row], size);
-      case "ntile" -> tiles(layout, arguments.get().column(0));
-      case "lag", "lead" -> shifted(call, layout, arguments.get());
-      case "first_value", "last_value", "nth_value" -> nth(call, frames.get(), arguments.get());
-      default -> {
-        try (Reservation memory = scratch.reserve()) {
-          AggregateCall aggregate =
-              new AggregateCall(
-                  call.function(),
-                  call.arguments(),
-                  false,
-                  call.filter(),
-                  List.of(),
-                  call.type(),
-                  List.of());
-          yield new FramedAggregate(aggregate, frames.get(), layout, compiler, memory).compute();
-        }
+          layout -> integers(layout, row -> layout.peer[row] - layout.firstPeer[row] + 1);
+      case "rank" ->
+          layout -> {
+            long[] first = layout.peersAhead(0);
+            return integers(layout, row -> first[row] - layout.start[row] + 1);
+          };
+      case "percent_rank" -> layout -> shares(layout, layout.peersAhead(0), 1);
+      case "cume_dist" -> layout -> shares(layout, layout.peersAhead(1), 0);
+      case "ntile" -> {
+        UnaryOperator<Batch> count = argument.apply(0);
+        yield layout -> tiles(layout, layout.pages.valuesAt(layout.start, count, Type.INT4));
       }
+      case "lag", "lead" ->
+          shifted(call, argument.apply(0), compiler.projection(call.arguments().subList(1, 3)));
+      case "first_value", "last_value", "nth_value" ->
+          nth(call, frames.get(), argument.apply(0), argument.apply(1));
+      default -> new FramedAggregate(call, window.input().types(), frames.get(), compiler, scratch);
     };
   }
 
-  private static Column integers(Layout layout, IntUnaryOperator value) {
+  private static Column integers(Layout layout, IntToLongFunction value) {
     long[] values = new long[layout.size()];
-    Arrays.setAll(values, value::applyAsInt);
+    Arrays.setAll(values, value);
     return LongColumn.of(values);
   }
 
-  private static Column ratios(Layout layout, IntUnaryOperator part, IntUnaryOperator whole) {
-    long[] values = new long[layout.size()];
-    Arrays.setAll(
-        values,
-        row -> Double.doubleToRawLongBits((double) part.applyAsInt(row) / whole.applyAsInt(row)));
-    return LongColumn.of(values);
+  /** The share of each row's partition, less some rows, that lies before a row. */
+  private static Column shares(Layout layout, long[] before, int less) {
+    return integers(
+        layout,
+        row ->
+            Double.doubleToRawLongBits(
+                (double) (before[row] - layout.start[row])
+                    / (double) Math.max(1, layout.end[row] - layout.start[row] - less)));
   }
 
   /** The first tiles take one row more than the rest. */
   private static Column tiles(Layout layout, Column counts) {
-    Column first = counts.gather(layout.start, layout.size());
     return Vectors.withNulls(
         integers(
             layout,
             row -> {
-              int tiles = first.isNull(row) ? 1 : (int) Vectors.longs(first)[row];
+              long tiles = counts.isNull(row) ? 1 : Vectors.longs(counts)[row];
               if (tiles <= 0) {
                 throw Errors.coded("22014", "argument of ntile must be greater than zero");
               }
-              int place = row - layout.start[row];
-              int small = (layout.end[row] - layout.start[row]) / tiles;
-              int large = (layout.end[row] - layout.start[row]) % tiles;
+              long place = layout.position(row) - layout.start[row];
+              long small = (layout.end[row] - layout.start[row]) / tiles;
+              long large = (layout.end[row] - layout.start[row]) % tiles;
               return 1
                   + (place < large * (small + 1) ? place / (small + 1) : (place - large) / small);
             }),
-        Vectors.nulls(first));
+        Vectors.nulls(counts));
   }
 
-  private static Column shifted(WindowCall call, Layout layout, Batch arguments) {
-    Appender out = new Appender(call.type(), layout.size());
-    long[] offsets = Vectors.longs(arguments.column(1));
+  private static Function<Layout, Column> shifted(
+      WindowCall call, UnaryOperator<Batch> value, UnaryOperator<Batch> offsetAndDefault) {
     int direction = call.function().equals("lag") ? -1 : 1;
-    for (int row = 0; row < layout.size(); row++) {
-      long other = row + direction * offsets[row];
-      if (arguments.column(1).isNull(row)) {
-        out.addNull();
-      } else if (other >= layout.start[row] && other < layout.end[row]) {
-        out.add(arguments.column(0), (int) other);
-      } else {
-        out.add(arguments.column(2), row);
+    boolean hasDefault =
+        !(call.arguments().get(2) instanceof Expr.Literal literal && literal.isNull());
+    return layout -> {
+      Batch arguments = offsetAndDefault.apply(layout.page.rows());
+      LongColumn offsets = (LongColumn) arguments.column(0);
+      long[] others = new long[layout.size()];
+      for (int row = 0; row < others.length; row++) {
+        long other = layout.position(row) + direction * offsets.values()[row];
+        others[row] =
+            !offsets.isNull(row) && other >= layout.start[row] && other < layout.end[row]
+                ? other
+                : -1;
       }
-    }
-    return out.build();
+      Column found = layout.pages.valuesAt(others, value, call.type());
+      if (!hasDefault) {
+        return found;
+      }
+      Appender out = new Appender(call.type(), others.length);
+      for (int row = 0; row < others.length; row++) {
+        out.add(others[row] >= 0 || offsets.isNull(row) ? found : arguments.column(1), row);
+      }
+      return out.build();
+    };
   }
 
-  private static Column nth(WindowCall call, Frames frames, Batch arguments) {
-    int[] rows = new int[arguments.rows()];
+  private static Function<Layout, Column> nth(
+      WindowCall call, Frames frames, UnaryOperator<Batch> value, UnaryOperator<Batch> number) {
     boolean fromEnd = call.function().equals("last_value");
-    for (int row = 0; row < rows.length; row++) {
-      long place =
-          arguments.column(1).isNull(row)
-              ? Long.MAX_VALUE
-              : Vectors.longs(arguments.column(1))[row];
-      if (place <= 0) {
-        throw Errors.coded("22016", "argument of nth_value must be greater than zero");
+    return layout -> {
+      List<Frames.Spans> pieces = fromEnd ? frames.of(layout).reversed() : frames.of(layout);
+      LongColumn places = (LongColumn) number.apply(layout.page.rows()).column(0);
+      long[] rows = new long[layout.size()];
+      for (int row = 0; row < rows.length; row++) {
+        long place = places.isNull(row) ? Long.MAX_VALUE : places.values()[row];
+        if (place <= 0) {
+          throw Errors.coded("22016", "argument of nth_value must be greater than zero");
+        }
+        rows[row] = -1;
+        for (int i = 0; i < pieces.size() && place > 0; i++) {
+          long from = pieces.get(i).from()[row];
+          long to = pieces.get(i).to()[row];
+          rows[row] = place > to - from ? -1 : fromEnd ? to - place : from + place - 1;
+          place -= to - from;
+        }
       }
-      rows[row] =
-          place > frames.to()[row] - frames.from()[row]
-              ? -1
-              : fromEnd ? frames.to()[row] - 1 : frames.from()[row] + (int) place - 1;
-    }
-    return Vectors.viewOrNull(arguments.column(0), call.type(), rows, rows.length);
+      return layout.pages.valuesAt(rows, value, call.type());
+    };
   }
 }

@@ -1,14 +1,11 @@
 package winnow.exec.window;
 
 import java.util.List;
-import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import winnow.exec.Streams;
 import winnow.exec.function.Compiler;
-import winnow.exec.memory.Reservation;
 import winnow.exec.memory.Scratch;
-import winnow.exec.vector.Held;
-import winnow.exec.vector.Order;
 import winnow.exec.vector.Vectors;
 import winnow.plan.Plan;
 import winnow.plan.SortKey;
@@ -16,91 +13,87 @@ import winnow.row.Batch;
 import winnow.row.Batches;
 import winnow.row.Column;
 
-/** Adds window functions to sorted rows, a few whole partitions at a time. */
+/** Adds window functions to sorted rows: a few whole partitions at a time, or one of any size. */
 public final class Windows implements Batches {
-  private static final int WORKING_BYTES_PER_ROW = 40;
-
   private final Plan.Window plan;
   private final Batches input;
-  private final Compiler compiler;
   private final Scratch scratch;
-  private final Reservation memory;
-  private final Order partitions;
-  private final UnaryOperator<Batch> partitionKeys;
-  private final Held held;
-  private @Nullable Batch lastKeys;
+  private final Boundaries partitions;
+  private final Boundaries peers;
+  private final List<Function<Layout, Column>> calls;
+  private Pages filling;
+  private Batches ready = Batches.of(List.of());
 
-  /** The input is sorted by {@link #sortKeys}. A batch that it yields may be of any size. */
+  /** A batch that it yields may be of any size. */
   public Windows(Plan.Window plan, Batches input, Compiler compiler, Scratch scratch) {
     this.plan = plan;
     this.input = input;
-    this.compiler = compiler;
     this.scratch = scratch;
-    this.memory = scratch.reserve();
-    this.partitions = new Order(plan.partition().stream().map(SortKey::ascending).toList());
-    this.partitionKeys = compiler.projection(plan.partition());
-    this.held = new Held(plan.input().types());
-  }
-
-  public static List<SortKey> sortKeys(Plan.Window plan) {
-    return Stream.concat(plan.partition().stream().map(SortKey::ascending), plan.order().stream())
-        .toList();
+    this.partitions = new Boundaries(plan.partition(), compiler);
+    this.peers = new Boundaries(SortKey.values(plan.order()), compiler);
+    this.calls =
+        plan.calls().stream()
+            .map(call -> WindowFunctions.compile(call, plan, compiler, scratch))
+            .toList();
+    this.filling = new Pages(plan.input().types(), scratch);
   }
 
   @Override
   public @Nullable Batch next() {
-    for (Batch batch; (batch = input.next()) != null; ) {
-      int open = lastPartitionStart(batch);
-      if (open > 0) {
-        hold(batch.slice(0, open));
-      }
-      Batch done = open >= 0 && held.rows() > 0 ? compute() : null;
-      hold(batch.slice(Math.max(0, open), batch.rows()));
-      if (done != null) {
-        return done;
+    Batch done;
+    while ((done = ready.next()) == null) {
+      Batch batch = input.next();
+      if (batch != null) {
+        add(batch);
+      } else if (filling.rows() > 0) {
+        release();
+      } else {
+        break;
       }
     }
-    return held.rows() > 0 ? compute() : null;
+    return done;
   }
 
-  /** Where the batch's last partition starts, or -1 if it started in an earlier batch. */
-  private int lastPartitionStart(Batch batch) {
-    Batch keys = partitionKeys.apply(batch);
-    Batch earlier = lastKeys;
-    lastKeys = keys;
+  /** The batch's last partition may go on in the next, so only those before it are ready. */
+  private void add(Batch batch) {
+    boolean[] opensPartition = partitions.next(batch);
+    boolean[] opensPeers = peers.next(batch);
     int last = batch.rows() - 1;
-    if (earlier != null && partitions.compare(earlier, earlier.rows() - 1, keys, last) == 0) {
-      return -1;
+    while (last > 0 && !opensPartition[last]) {
+      last--;
     }
-    int start = last;
-    while (start > 0 && partitions.compare(keys, start - 1, keys, last) == 0) {
-      start--;
+    if (last > 0) {
+      filling.add(batch, 0, last, opensPartition, opensPeers);
     }
-    return start;
+    if (opensPartition[last] && filling.rows() > 0) {
+      release();
+    }
+    filling.add(batch, last, batch.rows(), opensPartition, opensPeers);
   }
 
-  private void hold(Batch batch) {
-    held.add(batch);
-    memory.require(
-        2 * held.sizeBytes() + (WORKING_BYTES_PER_ROW + 8L * plan.calls().size()) * held.rows(),
-        "a window's partition");
+  private void release() {
+    Pages whole = filling;
+    whole.seal();
+    filling = new Pages(plan.input().types(), scratch);
+    ready =
+        Streams.closing(
+            Streams.concat(
+                whole.count(),
+                page -> Batches.of(List.of(compute(new Layout(whole, whole.page(page)))))),
+            whole::close);
   }
 
-  private Batch compute() {
-    Batch rows = held.take();
-    Batch orderKeys = compiler.projection(SortKey.values(plan.order())).apply(rows);
-    Layout layout =
-        new Layout(rows, partitionKeys.apply(rows), partitions, orderKeys, new Order(plan.order()));
-    List<Column> values =
-        plan.calls().stream()
-            .map(call -> WindowFunctions.compute(call, layout, plan.order(), compiler, scratch))
-            .toList();
-    return Vectors.beside(rows, new Batch(rows.rows(), values));
+  private Batch compute(Layout layout) {
+    return Vectors.beside(
+        layout.page.rows(),
+        new Batch(layout.size(), calls.stream().map(call -> call.apply(layout)).toList()));
   }
 
   @Override
   public void close() {
-    memory.close();
-    input.close();
+    try (input) {
+      ready.close();
+      filling.close();
+    }
   }
 }

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import winnow.exec.Typing;
 import winnow.plan.AggregateCall;
 import winnow.plan.Expr;
@@ -42,6 +43,22 @@ public final class Exprs {
 
   public static WindowCall rowNumber() {
     return Typing.window("row_number", List.of(), Expr.Literal.TRUE, WindowCall.Frame.DEFAULT);
+  }
+
+  /**
+   * Whether LIMIT and OFFSET keep a row. Its rank is its number, unless ties with the last are
+   * kept.
+   */
+  public static Expr withinLimit(
+      Expr number, Expr rank, @Nullable Expr count, @Nullable Expr offset) {
+    Expr skipped = offset == null ? bigint(0) : call("coalesce", offset, bigint(0));
+    Expr most =
+        count == null ? bigint(Long.MAX_VALUE) : call("coalesce", count, bigint(Long.MAX_VALUE));
+    return Expr.and(
+        List.of(
+            call(">", number, skipped),
+            call(">", most, bigint(0)),
+            call("<=", call("-", rank, skipped), most)));
   }
 
   /** Whether the expression calls this function. */

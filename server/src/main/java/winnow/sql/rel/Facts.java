@@ -20,7 +20,7 @@ public final class Facts {
   public static boolean isRepeatable(Rel rel) {
     return switch (rel) {
       case Rel.Shared _ -> true;
-      case Rel.Limit _, Rel.Window _ -> false;
+      case Rel.Limit _, Rel.Window _, Rel.Recursion _ -> false;
       case Rel.Aggregate aggregate
           when !aggregate.calls().stream().allMatch(call -> isExact(call.value())) ->
           false;
@@ -66,7 +66,9 @@ public final class Facts {
               || (join.kind() == JoinKind.INNER && isNeverNull(variable, join.right()));
       case Rel.Filter _, Rel.Sort _, Rel.Limit _, Rel.Window _ ->
           isNeverNull(variable, rel.inputs().getFirst());
-      case Rel.Source _, Rel.Union _, Rel.Shared _ -> false;
+      case Rel.Expand expand ->
+          variable.equals(expand.value()) || isNeverNull(variable, expand.input());
+      case Rel.Source _, Rel.Union _, Rel.Shared _, Rel.Recursion _ -> false;
     };
   }
 
@@ -84,7 +86,7 @@ public final class Facts {
   }
 
   /** The order that its rows come in; empty if none. */
-  static List<SortKey> order(Rel rel) {
+  public static List<SortKey> order(Rel rel) {
     return switch (rel) {
       case Rel.Sort sort -> sort.keys();
       case Rel.Filter _, Rel.Extend _, Rel.Limit _ -> order(rel.inputs().getFirst());

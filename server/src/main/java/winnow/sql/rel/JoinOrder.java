@@ -62,6 +62,7 @@ final class JoinOrder {
       case Rel.Scan scan -> Math.max(1, (double) tableRows.applyAsLong(scan.table()));
       case Rel.Source source ->
           source.plan() instanceof Plan.Values values ? values.rows().size() : COMPUTED_ROWS;
+      case Rel.Expand expand -> Math.max(COMPUTED_ROWS, rows(expand.input()));
       case Rel.Filter filter -> filtered(filter);
       case Rel.Aggregate aggregate ->
           aggregate.keys().isEmpty() ? 1 : rows(aggregate.input()) / ROWS_PER_GROUP;

@@ -83,6 +83,27 @@ public final class Lowering {
             new Plan.Sort(input.plan(), SortKey.map(sort.keys(), input::read)), input.values());
       }
       case Rel.Extend extend -> extend(extend, needed);
+      case Rel.Expand expand -> {
+        BitSet below = within(with(needed, rel), expand.input());
+        Lowered input = computedInput(expand.input(), below);
+        yield Lowered.of(
+            new Plan.Expand(
+                input.plan(), expand.function(), Expr.map(expand.arguments(), input::read)),
+            Rel.concat(input.variables(below), List.of(expand.value(), expand.number())));
+      }
+      case Rel.Recursion(
+              int id,
+              Rel.Branch seed,
+              Rel.Branch step,
+              boolean distinct,
+              List<Ref> all) ->
+          Lowered.of(
+              new Plan.Recursion(
+                  id,
+                  plan(seed.input(), seed.values()),
+                  plan(step.input(), step.values()),
+                  distinct),
+              all);
       case Rel.Aggregate aggregate -> aggregate(aggregate, needed);
       case Rel.Window window -> window(window, needed);
       case Rel.Join join -> join(join, needed);
@@ -169,7 +190,7 @@ public final class Lowering {
     BitSet below = with(needed, window);
     Lowered input = computedInput(window.input(), below);
     Plan plan =
-        new Plan.Window(
+        Plan.Window.sorting(
             input.plan(),
             Expr.map(window.partition(), input::read),
             SortKey.map(window.order(), input::read),

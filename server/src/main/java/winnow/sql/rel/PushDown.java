@@ -36,6 +36,10 @@ public final class PushDown {
         || sharedUses.merge(shared.id(), 1, Integer::sum) == 1) {
       rel.inputs().forEach(this::countShared);
     }
+    if (rel instanceof Rel.Recursion recursion) {
+      // The step runs many times.
+      countShared(recursion.step().input());
+    }
   }
 
   /** The rows of {@code rel} that pass the conditions, none of which is volatile. */
@@ -62,6 +66,7 @@ public final class PushDown {
                     window.partition().stream().filter(Expr.Ref.class::isInstance).toList());
             yield into(window, remove(rest, term -> Exprs.readsOnly(term, keys)));
           }
+          case Rel.Expand expand -> into(expand, removeWithin(rest, expand.input()));
           case Rel.Union union -> union(union, remove(rest, _ -> true));
           case Rel.Shared shared when sharedUses.getOrDefault(shared.id(), 0) == 1 ->
               union(

@@ -51,6 +51,14 @@ public sealed interface Rel {
   /** The input's variables, and some more. */
   record Extend(Rel input, List<Def<Expr>> defs) implements Rel {}
 
+  /** Each row beside each value that a function makes of it, and that value's number. */
+  record Expand(Rel input, String function, List<Expr> arguments, Ref value, Ref number)
+      implements Rel {}
+
+  /** As {@link Plan.Recursion}. It reads no outer variable. */
+  record Recursion(int id, Branch seed, Branch step, boolean distinct, List<Ref> variables)
+      implements Rel {}
+
   /** A key may reuse the variable that it groups by. */
   record Aggregate(Rel input, List<Def<Expr>> keys, List<Def<AggregateCall>> calls)
       implements Rel {}
@@ -96,6 +104,8 @@ public sealed interface Rel {
       case Source r -> r.variables;
       case Union r -> r.variables;
       case Shared r -> r.variables;
+      case Recursion r -> r.variables;
+      case Expand r -> concat(r.input.outputs(), List.of(r.value, r.number));
       case Filter r -> r.input.outputs();
       case Sort r -> r.input.outputs();
       case Limit r -> r.input.outputs();
@@ -161,6 +171,11 @@ public sealed interface Rel {
       case Join r ->
           new Join(r.kind, rel.apply(r.left), rel.apply(r.right), expr.apply(r.condition));
       case Union r -> new Union(r.branches.stream().map(branch).toList(), r.variables);
+      case Expand r ->
+          new Expand(
+              rel.apply(r.input), r.function, Expr.map(r.arguments, expr), r.value, r.number);
+      case Recursion r ->
+          new Recursion(r.id, branch.apply(r.seed), branch.apply(r.step), r.distinct, r.variables);
       case Shared r -> new Shared(r.id, branch.apply(r.content), r.variables);
     };
   }

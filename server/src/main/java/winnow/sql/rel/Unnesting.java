@@ -57,6 +57,11 @@ public final class Unnesting {
     if (kind == JoinKind.FULL) {
       throw Tokens.unsupported("a lateral reference in a FULL JOIN");
     }
+    if (kind == JoinKind.INNER
+        && right instanceof Rel.Expand expand
+        && expand.input().equals(Rel.unit())) {
+      return Rel.filter(expand.map(_ -> left, expr -> expr), condition.conjuncts());
+    }
     Unnesting unnesting = new Unnesting(variables, left, outer);
     if (kind == JoinKind.INNER && right instanceof Rel.Aggregate total && total.keys().isEmpty()) {
       Lifted groups = unnesting.group(total);
@@ -78,9 +83,9 @@ public final class Unnesting {
         Lifted input = lift(extend.input());
         yield new Lifted(new Rel.Extend(input.rel(), extend.defs()), input.conditions());
       }
-      case Rel.Extend extend -> {
-        Keyed input = overDomain(lift(extend.input()));
-        yield new Lifted(extend.map(_ -> input.rel(), input::local), input.conditions());
+      case Rel.Extend _, Rel.Expand _ -> {
+        Keyed input = overDomain(lift(rel.inputs().getFirst()));
+        yield new Lifted(rel.map(_ -> input.rel(), input::local), input.conditions());
       }
       case Rel.Aggregate aggregate ->
           aggregate.keys().isEmpty() ? total(aggregate) : group(aggregate);
@@ -88,7 +93,7 @@ public final class Unnesting {
       case Rel.Limit limit -> lift(numbered(limit));
       case Rel.Join join -> liftJoin(join);
       case Rel.Union union -> union(union);
-      case Rel.Scan _, Rel.Source _, Rel.Shared _ -> new Lifted(rel, List.of());
+      case Rel.Scan _, Rel.Source _, Rel.Shared _, Rel.Recursion _ -> new Lifted(rel, List.of());
     };
   }
 
@@ -212,18 +217,10 @@ public final class Unnesting {
   /** A limit as a filter on row numbers, which can be taken for each outer row apart. */
   private Rel numbered(Rel.Limit limit) {
     Def<WindowCall> number = new Def<>(variables.fresh(Type.INT8), Exprs.rowNumber());
-    Expr place = number.variable();
-    List<Expr> conditions = new ArrayList<>();
-    if (limit.offset() != null) {
-      place = Exprs.call("-", place, Exprs.call("coalesce", limit.offset(), Exprs.bigint(0)));
-      conditions.add(Exprs.call(">", place, Exprs.bigint(0)));
-    }
-    if (limit.count() != null) {
-      Expr count = Exprs.call("coalesce", limit.count(), Exprs.bigint(Long.MAX_VALUE));
-      conditions.add(Exprs.call("<=", place, count));
-    }
+    Expr kept =
+        Exprs.withinLimit(number.variable(), number.variable(), limit.count(), limit.offset());
     List<SortKey> order = Facts.order(limit.input());
-    return Rel.filter(new Rel.Window(limit.input(), List.of(), order, List.of(number)), conditions);
+    return new Rel.Filter(new Rel.Window(limit.input(), List.of(), order, List.of(number)), kept);
   }
 
   private Lifted liftJoin(Rel.Join join) {

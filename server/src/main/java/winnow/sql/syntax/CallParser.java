@@ -1,6 +1,8 @@
 package winnow.sql.syntax;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,8 @@ final class CallParser {
       Identifiers.words("char character dec decimal float numeric timestamp varchar");
   private static final Set<String> INTERVAL_UNITS =
       Identifiers.words("year month day hour minute second");
+  private static final List<String> INTERVAL_PARTS =
+      List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
   private static final Set<String> FRAME_UNITS = Identifiers.words("rows range groups");
   private static final Set<String> FUNCTION_SCHEMAS =
       Identifiers.words("pg_catalog information_schema");
@@ -150,6 +154,8 @@ final class CallParser {
     List<Term> arguments;
     if (!distinct && in.accept("*")) {
       arguments = List.of(new Term.Star(List.of()));
+    } else if (name.getLast().equals("make_interval") && in.peek(1).is("=>")) {
+      arguments = intervalParts();
     } else {
       arguments = !distinct && in.sees(")") ? List.of() : terms.terms();
     }
@@ -169,6 +175,22 @@ final class CallParser {
       over = in.sees("(") ? window() : new Term.Window(in.name(), List.of(), List.of(), null);
     }
     return new Call(name.getLast(), arguments, distinct, order, withinGroup, filter, over);
+  }
+
+  /** The named arguments of make_interval, in their places. */
+  private List<Term> intervalParts() {
+    List<Term> parts =
+        new ArrayList<>(Collections.nCopies(INTERVAL_PARTS.size(), new Term.Numeral("0")));
+    Set<String> seen = new HashSet<>();
+    do {
+      if (!INTERVAL_PARTS.contains(in.peek().text()) || !seen.add(in.peek().text())) {
+        throw in.unexpected();
+      }
+      int place = INTERVAL_PARTS.indexOf(in.take().text());
+      in.expect("=>");
+      parts.set(place, terms.term());
+    } while (in.accept(","));
+    return parts;
   }
 
   Term.Window window() {
@@ -194,15 +216,23 @@ final class CallParser {
       in.expect("and");
       end = edge();
     }
-    if (!in.accept("exclude", "no", "others") && in.sees("exclude")) {
-      throw Tokens.unsupported("EXCLUDE in a window frame");
-    }
+
     if (start.direction() > end.direction()
         || start.equals(new Edge(1, null))
         || end.equals(new Edge(-1, null))) {
       throw new WinnowException(SqlState.BAD_WINDOW, "a window frame cannot end before it starts");
     }
-    return new Term.Frame(unit, start, end);
+    return new Term.Frame(unit, start, end, exclusion());
+  }
+
+  private String exclusion() {
+    if (!in.accept("exclude") || in.accept("no", "others")) {
+      return "no_others";
+    } else if (in.sees("group") || in.sees("ties")) {
+      return in.take().text();
+    }
+    in.expect("current", "row");
+    return "current_row";
   }
 
   private Edge edge() {

@@ -13,7 +13,8 @@ public record Query(
     Query.Body body,
     List<Ordering> order,
     @Nullable Term limit,
-    @Nullable Term offset) {
+    @Nullable Term offset,
+    boolean ties) {
 
   public static final int MAX_COLUMNS = 1664;
 
@@ -23,7 +24,7 @@ public record Query(
   }
 
   public static Query of(Body body) {
-    return new Query(List.of(), body, List.of(), null, null);
+    return new Query(List.of(), body, List.of(), null, null, false);
   }
 
   /** {@code SELECT item FROM from}, or without FROM. */

@@ -54,7 +54,8 @@ public final class QueryParser {
       return query;
     }
     Query inner = query.with().isEmpty() ? query : Query.of(new Query.Nested(query));
-    return new Query(with, inner.body(), inner.order(), inner.limit(), inner.offset());
+    return new Query(
+        with, inner.body(), inner.order(), inner.limit(), inner.offset(), inner.ties());
   }
 
   /** Reads the set operations and clauses that may follow a query's first part. */
@@ -98,6 +99,7 @@ public final class QueryParser {
     }
     Term limit = query.limit();
     Term offset = query.offset();
+    boolean ties = query.ties();
     while (in.sees("limit") || in.sees("fetch") || in.sees("offset")) {
       if (in.accept("offset")) {
         once(offset != null, "OFFSET");
@@ -105,13 +107,27 @@ public final class QueryParser {
         acceptRows();
       } else {
         once(limit != null, "LIMIT");
+        boolean fetch = in.sees("fetch");
         limit = limit();
+        ties = fetch && acceptTies(order);
       }
     }
     if (in.sees("for") && !in.accept("for", "read", "only")) {
       throw Tokens.unsupported("a locking clause (FOR UPDATE, FOR SHARE)");
     }
-    return new Query(query.with(), query.body(), order, limit, offset);
+    return new Query(query.with(), query.body(), order, limit, offset, ties);
+  }
+
+  private boolean acceptTies(List<Term.Ordering> order) {
+    if (!in.accept("with", "ties")) {
+      in.expect("only");
+      return false;
+    }
+    if (order.isEmpty()) {
+      throw new WinnowException(
+          SqlState.SYNTAX_ERROR, "WITH TIES cannot be specified without ORDER BY clause");
+    }
+    return true;
   }
 
   private static void once(boolean seen, String clause) {
@@ -136,10 +152,6 @@ public final class QueryParser {
     if (!acceptRows()) {
       throw in.unexpected();
     }
-    if (in.sees("with", "ties")) {
-      throw Tokens.unsupported("FETCH ... WITH TIES");
-    }
-    in.expect("only");
     return count;
   }
 

@@ -116,8 +116,8 @@ public sealed interface Term {
   record Window(
       @Nullable String base, List<Term> partition, List<Ordering> order, @Nullable Frame frame) {}
 
-  /** A window's frame; {@code unit} is rows, range or groups. */
-  record Frame(String unit, Edge start, Edge end) {}
+  /** A window's frame. Its unit and its exclusion are named as the plan's constants are. */
+  record Frame(String unit, Edge start, Edge end, String exclusion) {}
 
   /** One end of a frame: before (-1), at (0) or after (1) the row, unbounded without an offset. */
   record Edge(int direction, @Nullable Term offset) {}

@@ -130,7 +130,7 @@ final class TermParser {
       case "operator" -> in.peek(1).is("(") ? Level.OTHER : Level.NONE;
       case "at" -> in.sees("at", "time", "zone") ? Level.ZONE : Level.NONE;
       case "collate" -> Level.COLLATE;
-      case "overlaps" -> throw Tokens.unsupported("OVERLAPS");
+
       default -> isPredicate(token) ? Level.PREDICATE : Level.NONE;
     };
   }
@@ -282,6 +282,13 @@ final class TermParser {
 
   private Term parenthesized() {
     List<Term> terms = in.inParentheses(this::queryOrTerms);
+    if (terms.size() == 2 && in.accept("overlaps")) {
+      List<Term> other = in.inParentheses(this::terms);
+      if (other.size() != 2) {
+        throw in.unexpected();
+      }
+      return Call.of("overlaps", terms.get(0), terms.get(1), other.get(0), other.get(1));
+    }
     return terms.size() == 1 ? terms.getFirst() : new Term.Row(terms);
   }
 
