@@ -38,7 +38,7 @@ final class Comparison {
                 segment.rows().read(one, from, to).column(0));
       }
     }
-    return same;
+    return same && ((Segment) segment.rows()).totalsAddUp();
   }
 
   private static boolean agree(Column a, Column b) {

@@ -11,6 +11,8 @@ import winnow.host.Loop;
 import winnow.ledger.Extent;
 import winnow.ledger.LedgerState;
 import winnow.row.SqlState;
+import winnow.row.Table;
+import winnow.row.Type;
 import winnow.row.WinnowException;
 import winnow.segment.Segment;
 import winnow.segment.SegmentWriter;
@@ -48,9 +50,17 @@ final class Workshop {
           store.health().reserve(0);
           try (Copy log = store.open(state, extent.table(), extent.id());
               Draft draft = store.shelf().draft()) {
+            Table table = state.catalog().table(extent.table());
+            List<Type> types = table == null ? List.of() : table.types();
             long checksum =
                 SegmentWriter.write(
-                    log.rows(), extent.rows(), extent.key(), log.seqs(), log.losers(), draft);
+                    log.rows(),
+                    extent.rows(),
+                    types,
+                    extent.key(),
+                    log.seqs(),
+                    log.losers(),
+                    draft);
             FileId file = FileId.segment(extent.table(), extent.id(), checksum);
             store.shelf().install(draft, file);
             return file;
