@@ -53,7 +53,6 @@ public final class Repair {
   private final Throttle balanceRate;
   private final long balanceRows;
   private final long downMillis;
-  private final int openSegments;
   private final Map<Integer, Long> downSinceMillis = new HashMap<>();
   private final Map<Long, Setback> setbacks = new HashMap<>();
   private final Deque<Holding> queue = new ArrayDeque<>();
@@ -76,7 +75,6 @@ public final class Repair {
     this.balanceRate = new Throttle(host.settings().getLong("balance.bytesPerSecond", 32 << 20));
     this.balanceRows = host.settings().getLong("balance.leastRows", 8 << 20);
     this.downMillis = host.settings().getLong("repair.downMillis", 60_000);
-    this.openSegments = host.settings().getInt("store.openSegments", 2_048);
     this.planner = new Planner(ledger.state().cluster(), _ -> false, _ -> 0);
   }
 
@@ -87,6 +85,9 @@ public final class Repair {
     host.meters().gauge("winnow.repair.lacking", repair, Repair::lacking);
     repair.loop.execute(repair::catchUp);
     Scrubber.start(host, ledger, store.shelf());
+    // Unmapping is slow on a busy machine, and must not hold up repairs.
+    int openSegments = host.settings().getInt("store.openSegments", 2_048);
+    host.loop("unmap").every(SURVEY_MILLIS, () -> store.shelf().limitOpen(openSegments));
     return repair;
   }
 
@@ -112,7 +113,6 @@ public final class Repair {
   private void survey() {
     LedgerState state = ledger.state();
     janitor.sweep(state);
-    store.shelf().limitOpen(openSegments);
     Balance balance = new Balance(state, balanceRows);
     planner = plannerFor(state.cluster(), balance);
     List<Holding> lacked = new ArrayList<>();

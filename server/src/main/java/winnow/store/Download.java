@@ -9,7 +9,6 @@ import winnow.host.Host;
 import winnow.host.Loop;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
-import winnow.segment.Segment;
 
 /**
  * One file on its way to this node. A log goes on from the next source where the last one failed,
@@ -66,9 +65,7 @@ final class Download {
         return;
       }
       if (order.file.segment()) {
-        try (Segment segment = SharedFile.openSegment(target.reopen(), order.file)) {
-          segment.verify();
-        }
+        SharedFile.verifySegment(target.reopen(), order.file);
       }
       shelf.install(target, order.file);
       discard();

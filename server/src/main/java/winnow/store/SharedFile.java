@@ -82,7 +82,7 @@ final class SharedFile {
   }
 
   /** Opens the file that is on the disk now. */
-  static Rows open(Disk disk, FileId id) {
+  private static Rows open(Disk disk, FileId id) {
     try {
       DiskFile file = disk.open(id.path());
       try {
@@ -96,7 +96,15 @@ final class SharedFile {
     }
   }
 
-  static Segment openSegment(DiskFile file, FileId id) {
+  /** Checks every byte of a segment, and closes the file. */
+  static void verifySegment(DiskFile file, FileId id) {
+    try (file;
+        Segment segment = openSegment(LoadedFile.ifSmall(file), id)) {
+      segment.verify();
+    }
+  }
+
+  private static Segment openSegment(DiskFile file, FileId id) {
     Segment segment = Segment.open(file);
     if (segment.checksum() != id.checksum()) {
       segment.close();
@@ -105,7 +113,7 @@ final class SharedFile {
     return segment;
   }
 
-  static void close(Rows rows) {
+  private static void close(Rows rows) {
     if (rows instanceof Segment segment) {
       segment.close();
     } else {

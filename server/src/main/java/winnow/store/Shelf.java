@@ -15,8 +15,6 @@ import winnow.host.Disk;
 import winnow.host.DiskFile;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
-import winnow.segment.Rows;
-import winnow.segment.Segment;
 
 /**
  * The logs and segments on this node's disk, knowing nothing of the ledger. Safe from any thread;
@@ -157,18 +155,14 @@ public final class Shelf {
    * @return its size, or 0 if it is damaged
    */
   public long scrub(FileId id, int rows) {
-    try {
-      Rows fresh = SharedFile.open(disk, id);
-      try (DiskFile file = disk.open(id.path())) {
-        if (fresh instanceof ExtentLog log) {
-          log.verify(rows);
-        } else {
-          ((Segment) fresh).verify();
-        }
-        return file.size();
-      } finally {
-        SharedFile.close(fresh);
+    try (DiskFile file = disk.open(id.path())) {
+      long size = file.size();
+      if (id.segment()) {
+        SharedFile.verifySegment(file, id);
+      } else {
+        ExtentLog.recover(id.extent(), file).verify(rows);
       }
+      return size;
     } catch (WinnowException | UncheckedIOException damage) {
       markDamaged(id, WinnowException.of(damage).getMessage());
       return 0;

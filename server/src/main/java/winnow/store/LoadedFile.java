@@ -1,0 +1,72 @@
+package winnow.store;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import winnow.host.DiskFile;
+
+/**
+ * A small file that one thread goes through once, and that is read into memory in place of being
+ * mapped. Closing a shared mapping waits until every running thread of the process has had a turn
+ * on a core, which on a busy machine takes far longer than reading the file.
+ */
+final class LoadedFile implements DiskFile {
+  private static final long MAX_BYTES = 2 << 20;
+
+  private final DiskFile file;
+  private final Arena arena;
+  private boolean closed;
+
+  @SuppressWarnings("MustBeClosedChecker") // The arena is closed with the file.
+  private LoadedFile(DiskFile file) {
+    this.file = file;
+    this.arena = Arena.ofConfined();
+  }
+
+  /** Takes the file over. Only the calling thread may use the result. */
+  static DiskFile ifSmall(DiskFile file) {
+    return file.size() <= MAX_BYTES ? new LoadedFile(file) : file;
+  }
+
+  @Override
+  public MemorySegment map() {
+    MemorySegment bytes = arena.allocate(size(), Long.BYTES);
+    file.read(0, bytes.asByteBuffer());
+    return bytes.asReadOnly();
+  }
+
+  @Override
+  public long size() {
+    return file.size();
+  }
+
+  @Override
+  public void read(long position, ByteBuffer into) {
+    file.read(position, into);
+  }
+
+  @Override
+  public void write(long position, ByteBuffer from) {
+    file.write(position, from);
+  }
+
+  @Override
+  public void sync() {
+    file.sync();
+  }
+
+  @Override
+  public void truncate(long size) {
+    file.truncate(size);
+  }
+
+  @Override
+  public void close() {
+    if (!closed) {
+      closed = true;
+      try (file) {
+        arena.close();
+      }
+    }
+  }
+}
