@@ -5,20 +5,26 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import winnow.copy.Conversions.Bench;
 import winnow.row.Batch;
 import winnow.row.Batches;
 import winnow.row.SqlState;
 import winnow.row.Table;
 import winnow.row.WinnowException;
+import winnow.store.LogBlock;
 
 /** Reads COPY data into checked batches that have every column of the table. */
 public final class CopyReader implements Batches {
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
   private static final int FIRST_BUFFER_BYTES = 2 << 10;
-  private static final int UNCOUNTED_BYTES = 8 << 10;
-  private static final int USUAL_BUFFER_BYTES = 128 << 10;
-  private static final int CELLS_PER_BATCH = 8 << 10;
+  private static final int UNCOUNTED_BYTES = 16 << 10;
+  private static final int USUAL_BUFFER_BYTES = 256 << 10;
+  private static final int UNCOUNTED_ROW_BYTES = 128 << 10;
+  private static final int BUFFER_BYTES_PER_CELL = 8;
+  private static final int LEAST_CELLS = 8 << 10;
 
   /** A bytea's hex digits double it. */
   private static final int MAX_LINE_BYTES = 2 * Target.MAX_ROW_BYTES;
@@ -26,16 +32,19 @@ public final class CopyReader implements Batches {
   private final ByteSource source;
   private final CopyOptions options;
   private final ZoneId zone;
+  private final MemoryPool waiting;
   private final MemoryPool.Claim usualBuffer;
   private final MemoryPool.Claim longRow;
   private Target target;
-  private @Nullable Stages stages;
+  private @Nullable Splitter splitter;
+  private @Nullable Bench bench;
   private byte[] buffer = new byte[FIRST_BUFFER_BYTES + Splitter.SLACK_BYTES];
   private int start;
   private int end;
   private boolean last;
 
-  private record Stages(Splitter splitter, Cells cells, CellConverter converter) {}
+  /** Whether another thread may be reading the buffer. */
+  private boolean lent;
 
   public CopyReader(
       ByteSource source, Target target, CopyOptions options, ZoneId zone, ClientMemory memory) {
@@ -43,44 +52,88 @@ public final class CopyReader implements Batches {
     this.target = target;
     this.options = options;
     this.zone = zone;
-    usualBuffer = memory.waiting().claim(UNCOUNTED_BYTES);
-    longRow = memory.statements().claim(USUAL_BUFFER_BYTES);
+    waiting = memory.waiting();
+    usualBuffer = waiting.claim(UNCOUNTED_BYTES);
+    longRow = memory.statements().claim(UNCOUNTED_ROW_BYTES);
   }
 
   @Override
   public @Nullable Batch next() {
-    if (stages == null) {
-      stages = begin();
-    }
-    Splitter splitter = stages.splitter();
-    Cells cells = stages.cells();
-    cells.clear();
-    while (true) {
-      try {
-        start = splitter.split(buffer, start, end, last, cells);
-      } catch (WinnowException malformed) {
-        throw target.locate(malformed, splitter.line(), null);
+    Splitter lines = splitter();
+    bench = bench == null ? newBench() : bench;
+    return split(lines, bench.cells(), () -> {})
+        ? bench.converter().convert(buffer, bench.cells())
+        : null;
+  }
+
+  /**
+   * Reads all batches, those of a long statement on several threads.
+   *
+   * @param finish further work on a batch, for any thread
+   * @param receiver gets the results in order, on the caller's thread
+   */
+  public <T> void readAll(Function<Batch, T> finish, Consumer<T> receiver) {
+    Splitter lines = splitter();
+    try (Conversions<T> conversions =
+        new Conversions<>(this::newBench, finish, receiver, waiting)) {
+      for (Bench next = conversions.take();
+          split(lines, next.cells(), conversions::deliverAll);
+          next = conversions.take()) {
+        boolean more = !last || start < end;
+        lent |= conversions.convert(next, buffer, more && capacity() == USUAL_BUFFER_BYTES);
       }
-      if (cells.rows > 0) {
-        return stages.converter().convert(buffer, cells);
-      }
-      if (last) {
-        return null;
-      }
-      fill(splitter.line());
+      conversions.deliverAll();
     }
   }
 
-  private Stages begin() {
-    fill(1);
-    boolean binary = options.format() == CopyOptions.Format.BINARY;
-    Splitter splitter = binary ? new BinarySplitter() : beginLines();
+  /**
+   * Finds the next rows, if there are any.
+   *
+   * @param beforeFailing may throw the error of an earlier line
+   */
+  private boolean split(Splitter lines, Cells cells, Runnable beforeFailing) {
+    cells.clear();
+    if (!last && end - start < capacity() / 2) {
+      // Or the rest of this buffer would make a small batch.
+      fill(lines.line());
+    }
+    while (true) {
+      try {
+        start = lines.split(buffer, start, end, last, cells);
+      } catch (WinnowException malformed) {
+        beforeFailing.run();
+        throw target.locate(malformed, lines.line(), null);
+      }
+      if (cells.rows > 0 || last) {
+        return cells.rows > 0;
+      }
+      if (end - start == capacity()) {
+        beforeFailing.run();
+      }
+      fill(lines.line());
+    }
+  }
+
+  private Splitter splitter() {
+    if (splitter == null) {
+      fill(1);
+      splitter = isBinary() ? new BinarySplitter() : beginLines();
+    }
+    return splitter;
+  }
+
+  private Bench newBench() {
+    int bytes = Math.min(USUAL_BUFFER_BYTES, capacity());
+    long cells = Math.max(LEAST_CELLS, bytes / BUFFER_BYTES_PER_CELL);
     long rows =
-        Math.min(CELLS_PER_BATCH / target.width(), USUAL_BUFFER_BYTES / target.overheadBytes());
-    return new Stages(
-        splitter,
-        new Cells(target.width(), Math.clamp(rows, 1, CELLS_PER_BATCH)),
-        new CellConverter(target, binary, zone));
+        Math.min(cells / target.width(), cells * BUFFER_BYTES_PER_CELL / target.overheadBytes());
+    return new Bench(
+        new Cells(target.width(), Math.clamp(rows, 1, LogBlock.MAX_ROWS)),
+        new CellConverter(target, isBinary(), zone));
+  }
+
+  private boolean isBinary() {
+    return options.format() == CopyOptions.Format.BINARY;
   }
 
   private Splitter beginLines() {
@@ -88,26 +141,26 @@ public final class CopyReader implements Batches {
     if (end >= mark && Arrays.equals(buffer, 0, mark, BYTE_ORDER_MARK, 0, mark)) {
       start = mark;
     }
-    LineSplitter splitter = new LineSplitter(options, target.names(), 1);
+    LineSplitter lines = new LineSplitter(options, target.names(), 1);
     if (options.header() == CopyOptions.Header.NONE || start == end) {
-      return splitter;
+      return lines;
     }
     List<String> names = new ArrayList<>();
     int next;
-    while ((next = splitter.header(buffer, start, end, last, names)) < 0) {
+    while ((next = lines.header(buffer, start, end, last, names)) < 0) {
       fill(1);
     }
     start = next;
     if (options.header() == CopyOptions.Header.NAMES) {
       Table table = target.table();
       target = target.withColumns(names.stream().map(n -> columnFor(table, n)).toList());
-      return new LineSplitter(options, target.names(), splitter.line());
+      return new LineSplitter(options, target.names(), lines.line());
     }
     if (options.header() == CopyOptions.Header.MATCH && !names.equals(target.names())) {
       String message = "the header line names " + names + ", expected " + target.names();
       throw target.locate(new WinnowException(SqlState.BAD_FILE, message), 1, null);
     }
-    return splitter;
+    return lines;
   }
 
   /** The column that a name in a file means: itself, or as SQL would read it without quotes. */
@@ -127,7 +180,7 @@ public final class CopyReader implements Batches {
       longRow.resize(capacity() * 2L);
       moveInto(new byte[capacity() * 2 + Splitter.SLACK_BYTES]);
     } else {
-      moveInto(buffer);
+      moveInto(lent ? new byte[buffer.length] : buffer);
     }
     while (!last && (end < capacity() || grow())) {
       int count = source.read(buffer, end, capacity() - end);
@@ -137,9 +190,11 @@ public final class CopyReader implements Batches {
   }
 
   private boolean grow() {
-    boolean grows = capacity() < USUAL_BUFFER_BYTES && usualBuffer.tryResize(capacity() * 4L);
+    int wanted = (int) Math.min(USUAL_BUFFER_BYTES, capacity() * 4L);
+    // As much again is for its cells.
+    boolean grows = wanted > capacity() && usualBuffer.tryResize(wanted * 2L);
     if (grows) {
-      moveInto(new byte[capacity() * 4 + Splitter.SLACK_BYTES]);
+      moveInto(new byte[wanted + Splitter.SLACK_BYTES]);
     }
     return grows;
   }
@@ -147,6 +202,7 @@ public final class CopyReader implements Batches {
   private void moveInto(byte[] next) {
     System.arraycopy(buffer, start, next, 0, end - start);
     buffer = next;
+    lent = false;
     end -= start;
     start = 0;
   }

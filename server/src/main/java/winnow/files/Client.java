@@ -48,6 +48,11 @@ public final class Client implements AutoCloseable {
     connection();
   }
 
+  private Client(Client model) {
+    this.connector = model.connector;
+    this.zone = model.zone;
+  }
+
   private Connection connection() throws SQLException {
     if (connection == null) {
       connection = connector.connect();
@@ -56,11 +61,20 @@ public final class Client implements AutoCloseable {
     return connection;
   }
 
+  /** Another client like this one, which connects when it is first used. */
+  Client twin() {
+    return new Client(this);
+  }
+
+  <T> T once(Work<T> work) throws SQLException, IOException {
+    return work.on(connection());
+  }
+
   <T> T retrying(Work<T> work) throws SQLException, IOException {
     Long firstFailureNanos = null;
     while (true) {
       try {
-        return work.on(connection());
+        return once(work);
       } catch (SQLException failure) {
         String state = String.valueOf(failure.getSQLState());
         boolean lost = connection != null && connection.isClosed();

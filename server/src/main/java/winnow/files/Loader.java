@@ -137,7 +137,7 @@ public final class Loader {
       sender.flush();
     } finally {
       try {
-        sender.await();
+        sender.close();
       } finally {
         sent += sender.stored();
       }

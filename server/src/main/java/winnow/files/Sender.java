@@ -2,6 +2,7 @@ package winnow.files;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -17,26 +18,31 @@ import winnow.row.WinnowException;
 import winnow.value.ByteSink;
 
 /**
- * Sends a file's rows in statements of a few megabytes. One statement is under way while the next
- * is put together, and never two, so that the first row of a key in the file wins.
+ * Sends a file's rows in statements of a few megabytes, over two connections in turn. A statement
+ * is sent while the one before it is being stored, but ends only once that is acknowledged, so the
+ * first row of a key in the file wins.
  */
-final class Sender {
+final class Sender implements AutoCloseable {
   private static final int STATEMENT_BYTES = 8 << 20;
   private static final Duration STATEMENT_LIMIT = Duration.ofSeconds(30);
   private static final Pattern PLACE =
       Pattern.compile("(?s)(.*) \\(COPY .*, line (\\d+)(, column .*)?\\)");
 
   private final Client client;
+  private final Client twin;
   private final String target;
   private final RowEncoder encoder;
   private ByteSink rows = new ByteSink(1 << 16);
   private long[] lines = new long[1 << 10];
   private int count;
   private CompletableFuture<Long> acknowledged = CompletableFuture.completedFuture(0L);
+  private CompletableFuture<Long> earlier = acknowledged;
+  private int statements;
   private volatile long stored;
 
   Sender(Client client, String target, RowEncoder encoder) {
     this.client = client;
+    this.twin = client.twin();
     this.target = target;
     this.encoder = encoder;
   }
@@ -56,39 +62,65 @@ final class Sender {
   }
 
   void flush() {
-    await();
+    WinnowException.await(earlier);
+    if (count == 0) {
+      return;
+    }
     ByteSink full = rows;
     long[] numbers = Arrays.copyOf(lines, count);
     rows = new ByteSink(full.array().length);
     count = 0;
-    long before = stored;
+    Client free = statements++ % 2 == 0 ? client : twin;
+    CompletableFuture<Long> before = acknowledged;
+    earlier = before;
     acknowledged =
         CompletableFuture.supplyAsync(
-            () -> send(full, numbers, before), Thread::startVirtualThread);
+            () -> send(free, full, numbers, before), Thread::startVirtualThread);
   }
 
-  /** Waits for the statement that is under way. */
-  void await() {
-    WinnowException.await(acknowledged);
+  /** Waits for the statements that are under way. The client's next read then shows them all. */
+  @Override
+  public void close() throws SQLException, IOException {
+    try (twin) {
+      WinnowException.await(acknowledged);
+      if (statements > 0 && statements % 2 == 0) {
+        twin.query("SELECT watermark()", row -> row.getLong(1));
+      }
+    }
   }
 
-  private long send(ByteSink text, long[] numbers, long before) {
+  private long send(Client free, ByteSink text, long[] numbers, CompletableFuture<Long> before) {
     try {
-      stored =
-          before
-              + client.retrying(
-                  open ->
-                      Client.copyIn(
-                          open,
-                          target,
-                          new ByteArrayInputStream(text.array(), 0, text.size()),
-                          STATEMENT_LIMIT));
+      Client.Work<Long> copy =
+          open -> Client.copyIn(open, target, endingAfter(before, text), STATEMENT_LIMIT);
+      long sent;
+      try {
+        sent = free.once(copy);
+      } catch (SQLException perhapsFromWaiting) {
+        free.close();
+        WinnowException.await(before);
+        sent = free.retrying(copy);
+      }
+      stored = WinnowException.await(before) + sent;
       return stored;
     } catch (SQLException refused) {
       throw inFileTerms(refused, numbers);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+  }
+
+  /** The text, whose end comes only if and when the earlier statement succeeds. */
+  private static InputStream endingAfter(CompletableFuture<Long> before, ByteSink text) {
+    return new ByteArrayInputStream(text.array(), 0, text.size()) {
+      @Override
+      public synchronized int read(byte[] into, int from, int length) {
+        if (available() == 0) {
+          WinnowException.await(before);
+        }
+        return super.read(into, from, length);
+      }
+    };
   }
 
   /** The server counts the lines of the statement, and the user those of the file. */

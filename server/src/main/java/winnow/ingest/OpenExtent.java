@@ -24,7 +24,10 @@ import winnow.store.LogBlock;
 /** An extent that this node writes: its pieces from being sent until they are numbered. */
 final class OpenExtent implements Replication.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(OpenExtent.class);
-  private static final int APPEND_BYTES = 1 << 20;
+
+  /** With one more block, a message still fits the buffers that the network pools. */
+  private static final int APPEND_BYTES = 256 << 10;
+
   private static final long RETRY_MILLIS = 100;
 
   private record Placed(Piece piece, int endRow, long sentMillis) {}

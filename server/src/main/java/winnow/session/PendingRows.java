@@ -58,6 +58,16 @@ final class PendingRows implements AutoCloseable {
       long bytes,
       boolean continues) {}
 
+  /** A batch, and its log blocks if it is large enough to have its own. */
+  record Part(Batch rows, List<byte[]> blocks) {
+    /** Safe from any thread. */
+    static Part of(Table table, Batch rows) {
+      boolean large =
+          rows.rows() >= LogBlock.MAX_ROWS || rows.sizeBytes() >= LogBlock.TARGET_BYTES / 2;
+      return new Part(rows, large ? encode(table, rows) : List.of());
+    }
+  }
+
   PendingRows(Sessions node) {
     this.node = node;
     memory = node.memory().waiting().claim(UNCOUNTED_BYTES);
@@ -83,9 +93,15 @@ final class PendingRows implements AutoCloseable {
   }
 
   /** Adds rows of the current statement, which adds none one by one. */
-  void add(Table table, Batch rows) {
+  void add(Table table, Part part) {
     flush(table.id());
-    gather(table, rows);
+    if (part.blocks.isEmpty()) {
+      gather(table, part.rows);
+    } else {
+      storeGathered(table, true);
+      storeBlocks(table, part.blocks, part.rows.sizeBytes());
+      statementHasChunk = true;
+    }
   }
 
   void endStatement(Table table) {
@@ -183,18 +199,30 @@ final class PendingRows implements AutoCloseable {
   }
 
   private void store(Table table, Batch rows, boolean asBlocks) {
+    if (!asBlocks && hold(heapBytes(rows))) {
+      chunksOf(table)
+          .add(new Chunk(rows, List.of(), List.of(), rows.sizeBytes(), statementHasChunk));
+    } else {
+      storeBlocks(table, encode(table, rows), rows.sizeBytes());
+    }
+  }
+
+  static List<byte[]> encode(Table table, Batch rows) {
+    table.requireStored(rows);
+    return LogBlock.encode(rows);
+  }
+
+  private List<Chunk> chunksOf(Table table) {
     List<Chunk> list = chunks.computeIfAbsent(table.id(), id -> new ArrayList<>());
     if (list.size() == MAX_CHUNKS) {
       throw new WinnowException(
           SqlState.LIMIT_EXCEEDED, "the transaction has too many rows", "Commit more often.");
     }
-    long bytes = rows.sizeBytes();
-    if (!asBlocks && hold(heapBytes(rows))) {
-      list.add(new Chunk(rows, List.of(), List.of(), bytes, statementHasChunk));
-      return;
-    }
-    table.requireStored(rows);
-    List<byte[]> blocks = LogBlock.encode(rows);
+    return list;
+  }
+
+  private void storeBlocks(Table table, List<byte[]> blocks, long bytes) {
+    List<Chunk> list = chunksOf(table);
     if (hold(BYTES_PER_ARRAY + blocks.stream().mapToLong(block -> block.length).sum())) {
       list.add(new Chunk(null, blocks, List.of(), bytes, statementHasChunk));
       return;

@@ -147,9 +147,7 @@ final class RowCommit {
 
   private static void encode(Table table, List<Batch> loose, List<byte[]> blocks) {
     if (!loose.isEmpty()) {
-      Batch rows = Joining.join(table, loose);
-      table.requireStored(rows);
-      blocks.addAll(LogBlock.encode(rows));
+      blocks.addAll(PendingRows.encode(table, Joining.join(table, loose)));
       loose.clear();
     }
   }

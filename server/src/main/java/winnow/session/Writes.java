@@ -2,6 +2,7 @@ package winnow.session;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import winnow.copy.ByteSource;
@@ -93,19 +94,27 @@ final class Writes {
 
   /** Adds checked batches as one statement, and closes them. */
   long load(Table table, Batches batches) {
-    long count = 0;
+    long[] count = {0};
     try (batches) {
       PendingRows pending = session.transaction().rows();
-      for (Batch batch = batches.next(); batch != null; batch = batches.next()) {
-        pending.add(table, batch);
-        if (count > 0) {
-          Cancellation.checkAndYield();
+      Consumer<PendingRows.Part> receiver =
+          part -> {
+            pending.add(table, part);
+            if (count[0] > 0) {
+              Cancellation.checkAndYield();
+            }
+            count[0] += part.rows().rows();
+          };
+      if (batches instanceof CopyReader reader) {
+        reader.readAll(batch -> PendingRows.Part.of(table, batch), receiver);
+      } else {
+        for (Batch batch = batches.next(); batch != null; batch = batches.next()) {
+          receiver.accept(PendingRows.Part.of(table, batch));
         }
-        count += batch.rows();
       }
       pending.endStatement(table);
     }
-    return count;
+    return count[0];
   }
 
   private long insertSelected(Statement.Insert insert, Query query, List<Argument> arguments) {

@@ -146,6 +146,15 @@ class CopyTest {
   }
 
   @Test
+  void theFirstErrorOfALongStatementIsReportedWhicheverThreadFindsIt() {
+    for (String later : List.of("c,1\n", "c,bad,x\n", "c,1," + "x".repeat(20_000_000))) {
+      String csv = "a,1,x\n".repeat(100_000) + "b,oops,x\n" + "a,1,x\n".repeat(5000) + later;
+      assertThatThrownBy(() -> read(csv, CSV)).hasMessageContainingAll("oops", "line 100001");
+    }
+    assertThat(memory.usedBytes()).isZero();
+  }
+
+  @Test
   void neverDropsRowsAfterTheEndMarker() {
     assertThatThrownBy(() -> read("a,1,x\n\\.\nb,2,y\n", CSV))
         .hasMessageContainingAll("after the end-of-data marker", "line 3");
@@ -238,9 +247,7 @@ class CopyTest {
     List<List<String>> rows = new ArrayList<>();
     try (CopyReader reader =
         new CopyReader(source, new Target("COPY", TABLE, List.of()), options, UTC, memory)) {
-      for (Batch batch = reader.next(); batch != null; batch = reader.next()) {
-        rows.addAll(texts(batch));
-      }
+      reader.readAll(CopyTest::texts, rows::addAll);
     }
     return rows;
   }

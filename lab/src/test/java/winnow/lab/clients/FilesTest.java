@@ -175,6 +175,26 @@ class FilesTest {
   }
 
   @Test
+  void theStatementsOfALargeFileAreStoredInOrderAndNoneAfterABadOne() throws Exception {
+    StringBuilder csv = new StringBuilder(HEADER);
+    String note = "x".repeat(2000);
+    for (int line = 0; line < 21_000; line++) {
+      // Every key comes twice, less than a statement apart.
+      String key = line / 4000 + "-" + line % 2000;
+      csv.append(key + "," + (line == 14_000 ? "2026-02-30" : "") + "," + note + "," + line + "\n");
+    }
+    String outcome = run("load trades " + write(csv.toString().getBytes(UTF_8)));
+    assertThat(outcome).contains("line 14002");
+    long stored = Long.parseLong(outcome.replaceAll("(?s).*The first |,| rows were stored.*", ""));
+    assertThat(stored).isBetween(10_000L, 14_000L);
+    Sql.execute(winnow, "INSERT INTO trades VALUES ('last')");
+    assertThat(Sql.rows(winnow, "SELECT count(amount), max(amount) + 1 FROM raw.trades"))
+        .containsExactly(stored + "|" + stored + ".00");
+    assertThat(Sql.number(winnow, "SELECT count(*) FROM trades WHERE amount % 4000 >= 2000"))
+        .isZero();
+  }
+
+  @Test
   void aLoadGoesOnWhenItsNodeDies() throws Exception {
     int rows = 400_000;
     StringBuilder csv = new StringBuilder(HEADER);
