@@ -1,5 +1,6 @@
 package winnow.raft;
 
+import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -76,8 +77,16 @@ final class Roster implements Network.Directory {
         .forEach(member -> replaced.add(member.id()));
   }
 
+  /** The members whose address a node with an empty disk has taken, now or before a restart. */
   Set<Integer> replaced() {
-    return replaced;
+    Set<Integer> gone = new HashSet<>(replaced);
+    Set<Optional<String>> taken = new HashSet<>();
+    for (Member member : cluster.members().descendingMap().values()) {
+      if (!taken.add(addressOf(member.id())) && member.phase() == Member.Phase.RETIRED) {
+        gone.add(member.id());
+      }
+    }
+    return gone;
   }
 
   /** Every other member that might answer. */

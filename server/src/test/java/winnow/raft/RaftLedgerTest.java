@@ -229,6 +229,29 @@ class RaftLedgerTest {
   }
 
   @Test
+  void restartedVotersDoNotWaitForOneWhoseDiskWasEmptied() {
+    try (TestCluster cluster = new TestCluster(folder, 3, 1, Map.of("ledger.grace_ms", "600000"))) {
+      TestNode leader = cluster.leader();
+      TestNode emptied = cluster.others(leader).getFirst();
+      long version = write(leader, 1);
+      int old = emptied.id();
+      emptied.stop();
+      emptied.wipe();
+      // So that it cannot take over the vote.
+      emptied.stallDisk().completeExceptionally(new IOException("No space left on device"));
+      emptied.start(cluster.links(), null);
+      for (TestNode node : cluster.nodes) {
+        awaitState(node, state -> state.cluster().isRetired(old));
+      }
+
+      cluster.nodes.forEach(TestNode::stop);
+      cluster.nodes.forEach(TestNode::start);
+
+      assertThat(version(leader)).isEqualTo(version);
+    }
+  }
+
+  @Test
   void aLeaderWhoseDiskHangsHandsOver() {
     try (TestCluster cluster = new TestCluster(folder, 3)) {
       TestNode stuck = cluster.leader();
