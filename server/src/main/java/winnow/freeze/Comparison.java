@@ -1,5 +1,7 @@
 package winnow.freeze;
 
+import static winnow.row.LittleEndian.getLong;
+
 import java.util.Arrays;
 import winnow.row.BytesColumn;
 import winnow.row.Column;
@@ -13,6 +15,7 @@ import winnow.store.LogReader;
 /** Checks that a segment, read as queries will read it, says exactly what a log says. */
 final class Comparison {
   private static final long READ_BYTES = 4 << 20;
+  private static final int SHORT_BYTES = 2 * Long.BYTES;
 
   private Comparison() {}
 
@@ -41,7 +44,7 @@ final class Comparison {
     return same && ((Segment) segment.rows()).totalsAddUp();
   }
 
-  private static boolean agree(Column a, Column b) {
+  static boolean agree(Column a, Column b) {
     if (a.size() != b.size() || a instanceof LongColumn != b instanceof LongColumn) {
       return false;
     }
@@ -93,9 +96,23 @@ final class Comparison {
     return true;
   }
 
+  /** Short values are compared as two words, which is cheaper than the library's call. */
   private static boolean sameValue(BytesColumn a, int i, BytesColumn b, int j) {
-    int[] left = a.offsets();
-    int[] right = b.offsets();
-    return Arrays.equals(a.data(), left[i], left[i + 1], b.data(), right[j], right[j + 1]);
+    int left = a.offsets()[i];
+    int right = b.offsets()[j];
+    int length = a.length(i);
+    if (length != b.length(j)) {
+      return false;
+    }
+    if (length > SHORT_BYTES
+        || left + SHORT_BYTES > a.data().length
+        || right + SHORT_BYTES > b.data().length) {
+      return Arrays.equals(a.data(), left, left + length, b.data(), right, right + length);
+    }
+    long first = getLong(a.data(), left) ^ getLong(b.data(), right);
+    long second = getLong(a.data(), left + Long.BYTES) ^ getLong(b.data(), right + Long.BYTES);
+    int firstBits = Long.numberOfTrailingZeros(first);
+    int sameBits = firstBits + (firstBits >> 6) * Long.numberOfTrailingZeros(second);
+    return sameBits >= length * Byte.SIZE;
   }
 }

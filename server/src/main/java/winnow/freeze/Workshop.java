@@ -24,7 +24,7 @@ import winnow.store.LocalStore;
 /** The heavy work of freezing, on as many threads as its share of memory and cores allows. */
 final class Workshop {
   private static final long BYTES_PER_WORKER = 20 << 20;
-  private static final int MAX_WORKERS = 4;
+  private static final int MAX_WORKERS = 8;
 
   private record Worker(Loop loop, AtomicInteger tasks) {}
 

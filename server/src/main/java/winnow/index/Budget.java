@@ -9,9 +9,9 @@ record Budget(long bytes) {
   private static final long MIN_FILTER_BYTES = 64 << 10;
 
   /** A filter grows when it has fewer bytes a key than this, to {@link #FILTER_GROWTH} times it. */
-  private static final double FILTER_BYTES_PER_KEY = 1.5;
+  private static final double FILTER_BYTES_PER_KEY = 2;
 
-  private static final int FILTER_GROWTH = 4;
+  private static final int FILTER_GROWTH = 3;
 
   /** Below this, so many new keys pass the filter that fewer runs are worth more merging. */
   private static final double WEAK_FILTER_BYTES_PER_KEY = 0.4;
@@ -31,13 +31,15 @@ record Budget(long bytes) {
   }
 
   private long filterBytes(long presentBytes, long keys) {
-    long limit = Math.max(Long.BYTES, (bytes - memtableBytes()) * 7 / 8 & -Long.BYTES);
+    // One more part exists while a filter is built.
+    long room = (bytes - memtableBytes()) * Filter.PARTS / (Filter.PARTS + 1);
+    long limit = Math.max(Long.BYTES, room & -Long.BYTES);
     boolean crowded = presentBytes < keys * FILTER_BYTES_PER_KEY && presentBytes * 5 / 4 < limit;
     if (presentBytes > 0 && presentBytes <= limit && !crowded) {
       return presentBytes;
     }
     long roomy = Math.max(MIN_FILTER_BYTES, (long) (keys * FILTER_BYTES_PER_KEY * FILTER_GROWTH));
-    return roomy > limit / 3 ? limit : roomy & -Long.BYTES;
+    return roomy > limit / 2 ? limit : roomy & -Long.BYTES;
   }
 
   /**

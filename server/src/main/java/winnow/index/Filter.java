@@ -1,11 +1,10 @@
 package winnow.index;
 
 import java.util.Arrays;
-import java.util.SplittableRandom;
 
 /**
- * A Bloom filter over all of an index's fingerprints, each within one word, so that a test and the
- * insertion after it cost one cache miss between them.
+ * A Bloom filter over all of an index's fingerprints, each within a block of four words, so that a
+ * test and the insertion after it cost one cache miss between them.
  *
  * <p>It is never stored: words keep the order of fingerprints, so one sequential pass over the
  * checksummed runs builds it at any size. It is built a part at a time, so a new size never needs
@@ -16,40 +15,66 @@ final class Filter {
   static final int PARTS = 1 << PART_BITS;
 
   private static final int PART_SHIFT = Entry.FINGERPRINT_BITS - PART_BITS;
-  private static final int MAX_PROBES = 6;
-  private static final int PATTERNS = 1024;
+  private static final int BLOCK_WORDS = 4;
+  private static final int MAX_PROBES = 2 * BLOCK_WORDS;
 
-  /** For each number of probes, words with that many bits set. A key takes one, and rotates it. */
-  private static final long[][] PATTERNS_BY_PROBES = patterns();
+  /** With an array's header, these keep a large part's blocks from straddling cache lines. */
+  private static final int SKIPPED_WORDS = 2;
 
-  /** How large a filter is, and how many bits of a word each fingerprint sets. */
+  /** How large a filter is, and how many bits of a block each fingerprint sets. */
   record Size(long bytes, int probes) {
     static final Size NONE = new Size(0, 0);
 
     /** With the number of probes that lets the fewest new keys pass when it holds this many. */
     static Size tuned(long bytes, long keys) {
       double bitsPerKey = (double) bytes * Byte.SIZE / Math.max(1, keys);
-      return new Size(bytes, Math.clamp(Math.round(0.55 * bitsPerKey), 1, MAX_PROBES));
+      return new Size(bytes, Math.clamp(Math.round(0.62 * bitsPerKey), 1, MAX_PROBES));
     }
   }
 
   /** The filter of one slice of the fingerprints. */
   static final class Part {
     private final long[] words;
-    private final long[] patterns;
+    private final long blocks;
+
+    /** Bit i says whether probe i is made. */
+    private final long probes;
 
     Part(Size whole) {
-      words = new long[Math.clamp(whole.bytes / PARTS / Long.BYTES, 1, 1 << 30)];
-      patterns = PATTERNS_BY_PROBES[whole.probes];
+      long room = whole.bytes / PARTS / Long.BYTES - SKIPPED_WORDS;
+      blocks = Math.clamp(room / BLOCK_WORDS, 1, 1 << 28);
+      words = new long[SKIPPED_WORDS + (int) blocks * BLOCK_WORDS];
+      probes = (1L << whole.probes) - 1;
     }
 
     /** Adds the fingerprint, and tells whether it may have been there already. */
     boolean add(long fingerprint) {
-      int word = word(fingerprint);
-      long before = words[word];
-      long after = before | mask(fingerprint);
-      words[word] = after;
-      return after == before;
+      int block = block(fingerprint);
+      long bits = scatter(fingerprint);
+      long missing = 0;
+      for (int i = 0; i < BLOCK_WORDS; i++) {
+        int word = block + word(bits, i);
+        long mask = mask(bits, i);
+        missing |= mask & ~words[word];
+        words[word] |= mask;
+      }
+      return missing == 0;
+    }
+
+    boolean mayContain(long fingerprint) {
+      int block = block(fingerprint);
+      long bits = scatter(fingerprint);
+      long missing = 0;
+      for (int i = 0; i < BLOCK_WORDS; i++) {
+        missing |= mask(bits, i) & ~words[block + word(bits, i)];
+      }
+      return missing == 0;
+    }
+
+    /** Reads both ends of the fingerprint's block, so that many cache misses can overlap. */
+    long touch(long fingerprint) {
+      int block = block(fingerprint);
+      return words[block] ^ words[block + BLOCK_WORDS - 1];
     }
 
     void addAll(Entries entries) {
@@ -61,13 +86,25 @@ final class Filter {
       }
     }
 
-    private int word(long fingerprint) {
-      return (int) (((fingerprint & ((1L << PART_SHIFT) - 1)) * words.length) >>> PART_SHIFT);
+    private int block(long fingerprint) {
+      long block = ((fingerprint & ((1L << PART_SHIFT) - 1)) * blocks) >>> PART_SHIFT;
+      return SKIPPED_WORDS + (int) block * BLOCK_WORDS;
     }
 
-    private long mask(long fingerprint) {
+    private static long scatter(long fingerprint) {
       long bits = fingerprint * 0xD6E8FEB86659FD93L;
-      return Long.rotateLeft(patterns[(int) (bits >>> 48) & (PATTERNS - 1)], (int) (bits >>> 58));
+      return (bits ^ (bits >>> 32)) * 0xD6E8FEB86659FD93L;
+    }
+
+    /** Keys start at different words, so that any number of probes fills them evenly. */
+    private static int word(long bits, int i) {
+      return ((int) (bits >>> 62) + i) & (BLOCK_WORDS - 1);
+    }
+
+    /** Probes i and i + 4. A shift takes the low six bits of its distance. */
+    private long mask(long bits, int i) {
+      return (probes >>> i & 1) << (bits >>> (14 + 12 * i))
+          | (probes >>> (i + BLOCK_WORDS) & 1) << (bits >>> (20 + 12 * i));
     }
   }
 
@@ -97,7 +134,8 @@ final class Filter {
   void screen(long[] hashes, int from, int to, int fingerprintBits, boolean[] passed) {
     long read = 0;
     for (int i = from; i < to; i++) {
-      read += touch(Entry.fingerprintOfHash(hashes[i], fingerprintBits));
+      long fingerprint = Entry.fingerprintOfHash(hashes[i], fingerprintBits);
+      read += partOf(fingerprint).touch(fingerprint);
     }
     touched = read;
     for (int i = from; i < to; i++) {
@@ -106,27 +144,8 @@ final class Filter {
     }
   }
 
-  /** Reads the fingerprint's word, so that many cache misses can overlap. */
-  private long touch(long fingerprint) {
-    Part part = partOf(fingerprint);
-    return part.words[part.word(fingerprint)];
-  }
-
   boolean mayContain(long fingerprint) {
-    return (partOf(fingerprint).mask(fingerprint) & ~touch(fingerprint)) == 0;
-  }
-
-  private static long[][] patterns() {
-    long[][] patterns = new long[MAX_PROBES + 1][PATTERNS];
-    SplittableRandom fixed = new SplittableRandom(0);
-    for (int probes = 1; probes <= MAX_PROBES; probes++) {
-      for (int i = 0; i < PATTERNS; i++) {
-        while (Long.bitCount(patterns[probes][i]) < probes) {
-          patterns[probes][i] |= 1L << fixed.nextInt(Long.SIZE);
-        }
-      }
-    }
-    return patterns;
+    return partOf(fingerprint).mayContain(fingerprint);
   }
 
   private Part partOf(long fingerprint) {

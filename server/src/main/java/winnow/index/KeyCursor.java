@@ -7,6 +7,7 @@ import static winnow.index.KeyLog.PAGE_BYTES;
 import static winnow.index.KeyLog.pagesOf;
 
 import java.util.zip.CRC32C;
+import winnow.row.LittleEndian;
 
 /**
  * Reads a key log's records, a block at a time, for one thread that need not hold the index's lock.
@@ -15,7 +16,7 @@ import java.util.zip.CRC32C;
 final class KeyCursor {
   static final int WINDOW_PAGES = 32;
 
-  final byte[] key = new byte[PackedKeys.MAX_BYTES];
+  final byte[] key = new byte[PackedKeys.MAX_BYTES + Long.BYTES];
   int keyLength;
   long table;
   long extent;
@@ -26,7 +27,7 @@ final class KeyCursor {
   private final CRC32C crc = new CRC32C();
 
   /** The file's pages {@code [windowPage, windowEndPage)}, or a block that is not written yet. */
-  private final byte[] window = new byte[WINDOW_PAGES * PAGE_BYTES];
+  private final byte[] window = new byte[WINDOW_PAGES * PAGE_BYTES + Long.BYTES];
 
   private int windowPage;
   private int windowEndPage;
@@ -106,7 +107,11 @@ final class KeyCursor {
     readRow();
     int shared = (int) readNumber();
     int rest = (int) readNumber();
-    System.arraycopy(window, at, key, shared, rest);
+    if (rest <= Long.BYTES) {
+      LittleEndian.putLong(key, shared, LittleEndian.getLong(window, at));
+    } else {
+      System.arraycopy(window, at, key, shared, rest);
+    }
     keyLength = shared + rest;
     at += rest;
     return true;

@@ -1,5 +1,6 @@
 package winnow.index;
 
+import java.util.Arrays;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
@@ -22,8 +23,11 @@ final class Search {
   /** Blocks this near each other are read in one call. */
   private static final int NEAR_PAGES = 4;
 
-  /** One key in this many is looked for first, when keys may lie together in the log. */
-  private static final int SAMPLE_STEP = 16;
+  /** When keys may lie together in the log, one in so many is looked for first. */
+  private static final int[] SAMPLE_STEPS = {256, 32, 8};
+
+  /** Sampling goes on while each sample finds this many keys. */
+  private static final int WORTHWHILE_FINDS = 3;
 
   private final Guard guard;
   private final Runs runs;
@@ -58,18 +62,25 @@ final class Search {
    *     too, so most need no search of their own.
    */
   void find(Wanted wanted, boolean neighbours) {
-    if (neighbours) {
-      find(wanted, SAMPLE_STEP, true);
+    int[] missing = new int[wanted.count()];
+    Arrays.setAll(missing, key -> key);
+    int count = missing.length;
+    for (int level = 0; neighbours && level < SAMPLE_STEPS.length; level++) {
+      int step = SAMPLE_STEPS[level];
+      int[] sample = new int[Math.ceilDiv(count, step)];
+      Arrays.setAll(sample, i -> missing[i * step]);
+      find(wanted, sample, sample.length, true);
+      int before = count;
+      count = keepMissing(wanted, missing, count);
+      if (before - count < WORTHWHILE_FINDS * sample.length) {
+        break;
+      }
     }
-    find(wanted, 1, false);
+    find(wanted, missing, count, false);
   }
 
-  private void find(Wanted wanted, int step, boolean wholeBlocks) {
-    int[] keys = new int[Math.ceilDiv(wanted.count(), step)];
-    for (int i = 0; i < keys.length; i++) {
-      keys[i] = i * step;
-    }
-    int count = keepMissing(wanted, keys, keys.length);
+  private void find(Wanted wanted, int[] keys, int keyCount, boolean wholeBlocks) {
+    int count = keyCount;
     confirm(wanted, nominateRecent(wanted, keys, count), wholeBlocks);
     // Listed only now, so that entries which have left the memtable meanwhile are in one of them.
     for (Run run : guard.get(runs::list)) {
@@ -162,7 +173,11 @@ final class Search {
   }
 
   private void matchBlock(Wanted wanted) {
+    Endings endings = wanted.endings();
     while (at.nextInBlock()) {
+      if (!endings.mayHave(at.key, 0, at.keyLength)) {
+        continue;
+      }
       long keyHash = hash.of(at.table, at.key, 0, at.keyLength);
       int key = wanted.numberOf(keyHash, at.table, at.key, 0, at.keyLength);
       if (key != Wanted.NONE) {

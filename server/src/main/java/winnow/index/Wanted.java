@@ -27,6 +27,7 @@ final class Wanted {
   private final long[] extents;
   private final int[] offsets;
   private int count;
+  private @Nullable Endings endings;
 
   Wanted(int capacity, int fingerprintBits) {
     this.fingerprintBits = fingerprintBits;
@@ -62,6 +63,18 @@ final class Wanted {
   /** The number of the key with this table and these bytes, or {@link #NONE}. */
   int numberOf(long hash, long table, byte[] data, int from, int to) {
     return slots[slot(hash, table, data, from, to)] - 1;
+  }
+
+  /** No key may be added after this. */
+  Endings endings() {
+    if (endings == null) {
+      endings = new Endings(count);
+      for (int key = 0; key < count; key++) {
+        int[] starts = columns[key].offsets();
+        endings.add(columns[key].data(), starts[rows[key]], starts[rows[key] + 1]);
+      }
+    }
+    return endings;
   }
 
   long fingerprint(int key) {

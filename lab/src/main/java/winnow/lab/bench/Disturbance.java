@@ -2,6 +2,7 @@ package winnow.lab.bench;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.SplittableRandom;
 import java.util.function.IntToLongFunction;
 import org.postgresql.copy.CopyIn;
 import winnow.lab.cluster.Client;
@@ -22,6 +23,8 @@ enum Disturbance {
   BURST,
   /** A further feed resends the oldest keys as fast as it can. */
   REPLAY,
+  /** The same, but in no order, so that each key lies in another part of the key index. */
+  SCATTER,
   /** A further feed resends one key as fast as it can. */
   HOT_KEY,
   /** One COPY of new rows goes into another table. */
@@ -45,7 +48,7 @@ enum Disturbance {
           kill(target);
           return 0;
         }
-        case REPLAY, HOT_KEY -> resend(client, workload, rows, acknowledged, figures);
+        case REPLAY, SCATTER, HOT_KEY -> resend(client, workload, rows, acknowledged, figures);
         case GIANT_COPY -> {
           client.execute(workload.createTable(GIANT_TABLE));
           long stored = client.once(connection -> copy(connection, workload, rows));
@@ -75,12 +78,19 @@ enum Disturbance {
       throws SQLException {
     Trade trade = new Trade();
     Bytes encoded = new Bytes();
+    SplittableRandom random = new SplittableRandom(rows);
     int feed = 0;
     long ordinal = 0;
     for (long sent = 0; sent < rows; sent += STATEMENT_ROWS) {
       long count = Math.min(STATEMENT_ROWS, rows - sent);
       encoded.truncate(0);
       for (int i = 0; i < count; i++) {
+        // Trying again makes every row as likely, since the first feed is the largest.
+        for (boolean old = this != SCATTER; !old; ) {
+          feed = random.nextInt(workload.shape().feeds());
+          ordinal = random.nextLong(1 + acknowledged.applyAsLong(0) / 2);
+          old = workload.tableOf(feed) == 0 && ordinal <= acknowledged.applyAsLong(feed) / 2;
+        }
         // The older half of each feed in turn, and round again if that is too few.
         while (workload.tableOf(feed) != 0 || ordinal >= (acknowledged.applyAsLong(feed) + 1) / 2) {
           feed = (feed + 1) % workload.shape().feeds();
