@@ -28,16 +28,12 @@ public final class Advice {
     advise(mapping.address(), mapping.byteSize(), MADV_RANDOM);
   }
 
-  /** Starts reading the page that has this position. It does nothing for a simulated file. */
-  public static void prefetch(MemorySegment mapping, long position) {
-    prefetch(mapping, position, 1);
-  }
-
-  /** Starts reading about this many bytes, or up to the end. */
+  /** Starts reading this many bytes, or up to the end. It does nothing for a simulated file. */
   public static void prefetch(MemorySegment mapping, long position, long bytes) {
     if (mapping.isMapped()) {
       long wanted = Math.min(bytes, mapping.byteSize() - position);
-      advise((mapping.address() + position) & -PAGE_BYTES, wanted, MADV_WILLNEED);
+      long start = mapping.address() + position;
+      advise(start & -PAGE_BYTES, start % PAGE_BYTES + wanted, MADV_WILLNEED);
     }
   }
 

@@ -13,6 +13,14 @@ public interface DiskFile extends AutoCloseable {
   /** Writes all that remains in the buffer. */
   void write(long position, ByteBuffer from);
 
+  /**
+   * As {@link #write}, for a small file that is likely to be deleted before it is synced. Its bytes
+   * are not sent to the disk early.
+   */
+  default void writeLazily(long position, ByteBuffer from) {
+    write(position, from);
+  }
+
   /** Makes the content durable. After a failure, nothing written before it can be trusted. */
   void sync();
 

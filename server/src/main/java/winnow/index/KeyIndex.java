@@ -45,8 +45,6 @@ public final class KeyIndex implements AutoCloseable {
   private volatile long logBytes;
   private volatile boolean untidy = true;
 
-  private int indexedPage = KeyLog.FIRST_PAGE;
-
   private KeyIndex(
       IndexFiles files,
       KeyHash hash,
@@ -253,14 +251,15 @@ public final class KeyIndex implements AutoCloseable {
         guard.get(
             () -> {
               log.flush();
-              named.addAll(runs.list());
+              Runs.Prefix kept = runs.worthKeeping();
+              named.addAll(kept.runs());
               return new Manifest(
                   hash.seed(),
                   fingerprintBits,
                   salt,
                   judged,
                   log.openPage(),
-                  indexedPage,
+                  kept.indexedPage(),
                   named.stream().map(Run::shape).toList(),
                   new TreeMap<>(keysByTable));
             });
@@ -286,16 +285,15 @@ public final class KeyIndex implements AutoCloseable {
   }
 
   private void recover(Manifest manifest) {
-    runs.open(manifest.runs());
+    runs.open(manifest.runs(), manifest.indexedPage());
     List<String> kept = new ArrayList<>(List.of(files.manifest(), files.log()));
     runs.list().forEach(run -> kept.add(run.name()));
     files.deleteIf(file -> !kept.contains(file));
     judged = manifest.judged();
     checkpointed = manifest.judged();
-    indexedPage = manifest.indexedPage();
     keysByTable.putAll(manifest.keysByTable());
     KeyCursor at = new KeyCursor(log);
-    for (at.load(indexedPage, Entry.MAX_PAGE); at.next(); ) {
+    for (at.load(manifest.indexedPage(), Entry.MAX_PAGE); at.next(); ) {
       enter(fingerprint(hash.of(at.table, at.key, 0, at.keyLength)), at.page());
     }
   }
@@ -368,7 +366,6 @@ public final class KeyIndex implements AutoCloseable {
 
   private void enter(long fingerprint, int page) {
     if (runs.add(Entry.of(fingerprint, page), budget)) {
-      indexedPage = page;
       untidy = true;
     }
   }

@@ -42,7 +42,6 @@ final class KeyLog implements AutoCloseable {
       pagesOf(HEADER_BYTES + MAX_ROW_BYTES + 4 + PackedKeys.MAX_BYTES);
   private static final int MAX_BLOCK_BYTES = MAX_BLOCK_PAGES * PAGE_BYTES;
   private static final int BUFFER_BYTES = 64 * PAGE_BYTES;
-  private static final int DISK_PAGE_BYTES = 4096;
   private static final int MIN_MAPPED_BYTES = 1 << 20;
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -201,7 +200,7 @@ final class KeyLog implements AutoCloseable {
   void willRead(int firstPage, int lastPage) {
     MemorySegment written = mapped;
     if (position(firstPage) < written.byteSize()) {
-      long from = position(firstPage) & -DISK_PAGE_BYTES;
+      long from = position(firstPage);
       Advice.prefetch(written, from, position(lastPage + 1) - from);
     }
   }

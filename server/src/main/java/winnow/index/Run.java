@@ -4,6 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
@@ -32,6 +33,7 @@ final class Run implements AutoCloseable {
   private static final int BLOCK_BYTES = 128;
   private static final int SLOTS = BLOCK_BYTES / Long.BYTES - 1;
   private static final int SEAL_AT = SLOTS * Long.BYTES;
+  private static final int PROBED_BLOCKS = 2;
   private static final int BUFFER_BLOCKS = 1024;
   private static final double LOAD = 0.9;
   private static final VarHandle LONGS =
@@ -64,12 +66,19 @@ final class Run implements AutoCloseable {
     return new Run(name, shape, file, true);
   }
 
-  /** Writes {@code count} entries, and does not sync them. */
-  static Run write(Disk disk, String name, int id, long salt, Entries entries, long count) {
+  /**
+   * Writes {@code count} entries, and does not sync them.
+   *
+   * @param shortLived whether it is likely to be merged away before it is synced
+   */
+  static Run write(
+      Disk disk, String name, int id, long salt, Entries entries, long count, boolean shortLived) {
     DiskFile file = disk.create(name);
     try {
       long homes = (long) (count / LOAD) + 1;
-      long blocks = new Writer(file, salt, homes, count).write(entries);
+      long blocks =
+          new Writer(shortLived ? file::writeLazily : file::write, salt, homes, count)
+              .write(entries);
       return new Run(name, new Shape(id, salt, count, homes, blocks), file, false);
     } catch (RuntimeException failure) {
       file.close();
@@ -112,9 +121,10 @@ final class Run implements AutoCloseable {
     return warmth.isCold(mapped, homeBlock(fingerprint) * BLOCK_BYTES);
   }
 
-  /** Asks the disk for a fingerprint's home block, without waiting for it. */
+  /** Asks the disk for a fingerprint's home block and the next, without waiting for them. */
   void willRead(long fingerprint) {
-    Advice.prefetch(mapped, homeBlock(fingerprint) * BLOCK_BYTES);
+    long at = homeBlock(fingerprint) * BLOCK_BYTES;
+    Advice.prefetch(mapped, at, PROBED_BLOCKS * BLOCK_BYTES);
   }
 
   /** The entries of fingerprints {@code [from, to)}, checked as they are read, for any thread. */
@@ -143,21 +153,33 @@ final class Run implements AutoCloseable {
     return crc.getValue() ^ salt ^ (block << 32);
   }
 
-  /** One thread's means to search the run. */
+  /**
+   * One thread's means to search the run. A cold run is read by calls and not through its mapping:
+   * a thread that waits for a mapped page holds up the collector, and with it the whole node.
+   */
   final class Probe {
-    private final byte[] probed = new byte[BLOCK_BYTES];
+    private final boolean cold;
+    private final byte[] probed = new byte[PROBED_BLOCKS * BLOCK_BYTES];
     private final CRC32C crc = new CRC32C();
+
+    Probe(boolean cold) {
+      this.cold = cold;
+    }
 
     /** Adds the blocks that a key's fingerprint nominates. */
     void nominate(long fingerprint, int key, Nominations into) {
       long home = Entry.home(fingerprint, shape.homes);
       int slot = (int) (home % SLOTS);
-      for (long block = home / SLOTS; block < shape.blocks; block++, slot = 0) {
-        MemorySegment.copy(
-            mapped, ValueLayout.JAVA_BYTE, block * BLOCK_BYTES, probed, 0, BLOCK_BYTES);
-        check(crc, probed, 0, block);
+      int at = 0;
+      int loaded = 0;
+      for (long block = home / SLOTS; block < shape.blocks; block++, slot = 0, at += BLOCK_BYTES) {
+        if (at == loaded) {
+          at = 0;
+          loaded = load(block);
+        }
+        check(crc, probed, at, block);
         for (; slot < SLOTS; slot++) {
-          long entry = (long) LONGS.get(probed, slot * Long.BYTES);
+          long entry = (long) LONGS.get(probed, at + slot * Long.BYTES);
           if (entry == Entry.NONE || Entry.fingerprint(entry) > fingerprint) {
             return;
           }
@@ -166,6 +188,18 @@ final class Run implements AutoCloseable {
           }
         }
       }
+    }
+
+    /** Returns how many bytes it read. */
+    private int load(long block) {
+      if (!cold) {
+        MemorySegment.copy(
+            mapped, ValueLayout.JAVA_BYTE, block * BLOCK_BYTES, probed, 0, BLOCK_BYTES);
+        return BLOCK_BYTES;
+      }
+      int bytes = (int) Math.min(PROBED_BLOCKS, shape.blocks - block) * BLOCK_BYTES;
+      file.read(block * BLOCK_BYTES, probed, 0, bytes);
+      return bytes;
     }
   }
 
@@ -209,8 +243,12 @@ final class Run implements AutoCloseable {
     }
   }
 
+  private interface Output {
+    void write(long position, ByteBuffer from);
+  }
+
   private static final class Writer {
-    private final DiskFile file;
+    private final Output file;
     private final long salt;
     private final long homes;
     private final long[] slots;
@@ -218,7 +256,7 @@ final class Run implements AutoCloseable {
     private final CRC32C crc = new CRC32C();
     private long writtenBlocks;
 
-    Writer(DiskFile file, long salt, long homes, long count) {
+    Writer(Output file, long salt, long homes, long count) {
       this.file = file;
       this.salt = salt;
       this.homes = homes;
@@ -258,7 +296,7 @@ final class Run implements AutoCloseable {
         }
         LONGS.set(buffer, at + SEAL_AT, seal(crc, buffer, at, salt, writtenBlocks + block));
       }
-      file.write(writtenBlocks * BLOCK_BYTES, buffer, 0, blocks * BLOCK_BYTES);
+      file.write(writtenBlocks * BLOCK_BYTES, ByteBuffer.wrap(buffer, 0, blocks * BLOCK_BYTES));
       writtenBlocks += blocks;
       Arrays.fill(slots, Entry.NONE);
     }

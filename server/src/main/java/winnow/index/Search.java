@@ -123,9 +123,9 @@ final class Search {
 
   private Nominations nominate(Run run, Wanted wanted, int[] keys, int count) {
     Nominations nominated = new Nominations();
-    boolean cold = count > 1 && run.isCold(wanted.fingerprint(keys[0]));
+    boolean cold = run.isCold(wanted.fingerprint(keys[0]));
     int ahead = cold ? FETCHED_PAGES : TOUCHED_KEYS;
-    Run.Probe probe = run.new Probe();
+    Run.Probe probe = run.new Probe(cold);
     for (int i = 0, started = 0; i < count; i++) {
       if (i % ahead == 0) {
         for (int end = Math.min(count, i + 2 * ahead); started < end; started++) {

@@ -102,6 +102,22 @@ class KeyIndexTest {
   }
 
   @Test
+  void everyKeyIsFoundAfterRestartsWithAnyNumberOfUnmergedRuns() {
+    IndexFiles files = new IndexFiles(new LocalDisk(folder), "a");
+    for (int start = 0; start < 10; start++) {
+      try (KeyIndex index = KeyIndex.open(files, HASH, 64, 3 * MEMORY, 99)) {
+        assertFindsAll(index);
+        judgeAndCheck(index, nextKeys(700 * (1 + start % 8), false));
+        if (start % 3 == 2) {
+          index.tidy();
+          judgeAndCheck(index, nextKeys(1200, false));
+        }
+        index.checkpoint();
+      }
+    }
+  }
+
+  @Test
   void anotherIndexCatchesUpFromItsWinnersInSmallSteps() {
     try (KeyIndex donor = open("a", 64);
         KeyIndex pupil = open("b", 64)) {
