@@ -57,6 +57,24 @@ class WritingTest {
     rig.settleAndCheck();
   }
 
+  @Test
+  void aNodeThatCrashedAgainAndAgainGetsCopiesSoonAfterItIsBack() {
+    Rig rig = new Rig(3, 3, Map.of());
+    SimNode writer = rig.node(0);
+    SimNode flaky = rig.node(2);
+    for (int crash = 0; crash < 5; crash++) {
+      rig.world.await(rig.write(writer, 1));
+      flaky.kill();
+      rig.world.await(rig.write(writer, 1));
+      rig.world.runFor(2_000);
+      flaky.start();
+      rig.world.runFor(12_000);
+      rig.world.await(rig.write(writer, 1));
+      assertThat(rig.holdings()).allMatch(holding -> holding.holders().size() == 3);
+    }
+    rig.settleAndCheck();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aFullOrFailingDiskTakesItsNodeOutOfHoldingUntilItRecovers(boolean full) {

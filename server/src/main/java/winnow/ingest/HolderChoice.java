@@ -12,7 +12,7 @@ import winnow.store.Placement;
 /** Where this writer puts new extents, given the ledger and its own bad experiences. */
 final class HolderChoice {
   private static final long SHUN_MILLIS = 10_000;
-  private static final long MAX_SHUN_MILLIS = 160_000;
+  private static final long MAX_SHUN_MILLIS = 80_000;
   private static final int LAGS_REMEMBERED = 32;
   private static final int MAX_PATIENCE_FACTOR = 4;
   private static final long MAX_PATIENCE_MILLIS = 4_000;
@@ -116,6 +116,8 @@ final class HolderChoice {
 
   private Placement placement() {
     placement = placement.of(ledger.state().cluster());
+    // Shunning is for faults that the ledger misses. It says itself when the others are over.
+    shunned.keySet().removeIf(holder -> !placement.takesCopies(holder));
     return placement;
   }
 }
