@@ -10,12 +10,6 @@ import winnow.row.Type;
 public final class SegmentWriter {
   private SegmentWriter() {}
 
-  /** As below, for columns of unknown types, which get no sums. */
-  public static long write(
-      Rows source, int rows, List<Integer> key, SeqMap seqs, RoaringBitmap losers, DiskFile file) {
-    return write(source, rows, List.of(), key, seqs, losers, file);
-  }
-
   /**
    * Writes the source's first rows to an empty file, which the caller syncs and closes. Equal rows
    * give equal bytes, however the source holds them. It reads one column at a time, and needs about
