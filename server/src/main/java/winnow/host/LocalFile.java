@@ -76,6 +76,13 @@ final class LocalFile implements DiskFile {
   }
 
   @Override
+  public void writeLazily(long position, ByteBuffer from) {
+    for (long at = position; from.hasRemaining(); ) {
+      at += advance(from, channel.write(window(from), at));
+    }
+  }
+
+  @Override
   public void sync() {
     try {
       behind.sync();
