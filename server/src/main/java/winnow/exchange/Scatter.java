@@ -1,31 +1,45 @@
 package winnow.exchange;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import winnow.exec.Execution;
+import winnow.exec.vector.Appender;
 import winnow.exec.vector.Dictionaries;
 import winnow.exec.vector.Held;
 import winnow.exec.vector.Partitioner;
 import winnow.exec.vector.RangePartitioner;
+import winnow.exec.vector.Vectors;
 import winnow.plan.Expr;
 import winnow.plan.SortKey;
 import winnow.plan.Spread;
 import winnow.row.Batch;
+import winnow.row.Type;
 
-/** One thread's way into an output. It gathers enough rows to give each bucket a fair block. */
+/**
+ * One thread's way into an output. It splits as many rows at once as stay in the processor's cache,
+ * and gathers each bucket's pieces until they make a fair block.
+ */
 final class Scatter {
-  private static final int ROWS_PER_BLOCK = 16_384;
+  private static final int SPLIT_ROWS_PER_BUCKET = 256;
+  private static final int SPLIT_BYTES = 512 << 10;
 
   private final Output output;
-  private final int buckets;
-  private final long maxHeldBytes;
+  private final List<Type> types;
+  private final long blockBytes;
   private final Function<Batch, int[][]> splitter;
-  private final Held held;
+  private final Held unsplit;
+  private final List<List<Batch>> pieces;
+  private final int[] rows;
+  private final long[] bytes;
 
   Scatter(Step.Start stage, Spread spread, Execution execution, Output output, long maxHeldBytes) {
-    this.maxHeldBytes = maxHeldBytes;
+    int buckets = stage.bucketCount();
     this.output = output;
-    this.buckets = stage.bucketCount();
+    this.types = stage.fragment().plan().types();
+    this.blockBytes = maxHeldBytes / buckets;
     this.splitter =
         switch (spread) {
           // Operators split again with seeds from 0 up when they spill, so this one must differ.
@@ -38,26 +52,50 @@ final class Scatter {
                   .projection(SortKey.values(ranges.order()))
                   .andThen(new RangePartitioner(ranges)::split);
         };
-    this.held = new Held(stage.fragment().plan().types());
+    this.unsplit = new Held(types);
+    this.pieces = Stream.<List<Batch>>generate(ArrayList::new).limit(buckets).toList();
+    this.rows = new int[buckets];
+    this.bytes = new long[buckets];
   }
 
   void add(Batch batch) {
-    held.add(batch);
-    if (held.rows() >= buckets * ROWS_PER_BLOCK || held.sizeBytes() >= maxHeldBytes) {
-      flush();
+    unsplit.add(batch);
+    if (unsplit.rows() >= rows.length * SPLIT_ROWS_PER_BUCKET
+        || unsplit.sizeBytes() >= SPLIT_BYTES) {
+      split();
+    }
+  }
+
+  private void split() {
+    Batch all = unsplit.take();
+    long rowBytes = Vectors.rowBytes(all);
+    int[][] chosen = splitter.apply(all);
+    for (int bucket = 0; bucket < rows.length; bucket++) {
+      int count = chosen[bucket].length;
+      if (count > 0) {
+        pieces.get(bucket).add(Dictionaries.gather(all, chosen[bucket]));
+        rows[bucket] += count;
+        bytes[bucket] += count * rowBytes;
+      }
+      if (rows[bucket] >= Vectors.BATCH_ROWS || bytes[bucket] > blockBytes) {
+        emit(bucket);
+      }
+    }
+  }
+
+  private void emit(int bucket) {
+    if (rows[bucket] > 0) {
+      output.add(bucket, Dictionaries.compact(Appender.concat(pieces.get(bucket), types)));
+      pieces.get(bucket).clear();
+      rows[bucket] = 0;
+      bytes[bucket] = 0;
     }
   }
 
   void flush() {
-    if (held.rows() == 0) {
-      return;
+    if (unsplit.rows() > 0) {
+      split();
     }
-    Batch all = held.take();
-    int[][] rows = splitter.apply(all);
-    for (int bucket = 0; bucket < buckets; bucket++) {
-      if (rows[bucket].length > 0) {
-        output.add(bucket, Dictionaries.compact(all.gather(rows[bucket], rows[bucket].length)));
-      }
-    }
+    IntStream.range(0, rows.length).forEach(this::emit);
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import winnow.exec.function.Compiler;
 import winnow.exec.memory.Reservation;
 import winnow.exec.memory.Scratch;
@@ -61,9 +62,12 @@ final class HashJoin {
     Batches joined =
         Streams.lazy(
             () -> {
-              JoinTable built = tables.borrow(plan);
-              if (built != null || fill(held, right, memory)) {
-                JoinTable table = built != null ? built : new JoinTable(held.take(), plan.keys());
+              boolean kept = depth == 0 && JoinTables.keeps(plan);
+              JoinTable table =
+                  kept
+                      ? tables.borrow(plan, () -> buildForGood(held, right))
+                      : build(held, right, memory);
+              if (table != null) {
                 boolean nothing =
                     table.rows().rows() == 0
                         && EnumSet.of(Plan.JoinKind.INNER, Plan.JoinKind.RIGHT, Plan.JoinKind.SEMI)
@@ -73,7 +77,7 @@ final class HashJoin {
                     : Streams.closing(
                         new JoinPass(plan, table, compiler, null, true).run(left),
                         () -> {
-                          if (depth == 0) {
+                          if (kept) {
                             tables.giveBack(plan, table);
                           }
                         });
@@ -92,6 +96,21 @@ final class HashJoin {
             memory.close();
           }
         });
+  }
+
+  /** Null if memory ends first. */
+  private @Nullable JoinTable build(Held held, Batches right, Reservation memory) {
+    return fill(held, right, memory) ? new JoinTable(held.take(), plan.keys()) : null;
+  }
+
+  /** As {@link #build}, with memory that stays reserved until the execution ends. */
+  private @Nullable JoinTable buildForGood(Held held, Batches right) {
+    Reservation lasting = scratch.reserve();
+    JoinTable table = build(held, right, lasting);
+    if (table == null) {
+      lasting.close();
+    }
+    return table;
   }
 
   /** Reads right rows until they end, which gives true, or memory does. */

@@ -101,19 +101,10 @@ final class JoinPass {
 
     private @Nullable Batch nextPairs() {
       boolean pairs = plan.kind().yieldsRight();
-      int[] lefts = new int[pairsAtOnce];
+      int[] lefts =
+          new int[table.isUnique() ? Math.min(pairsAtOnce, cursors.length - row) : pairsAtOnce];
       int[] rights = new int[lefts.length];
-      int count = 0;
-      while (row < cursors.length && count < lefts.length) {
-        int right = cursors[row];
-        if (right == JoinTable.NONE || (!pairs && matched[row])) {
-          row++;
-        } else {
-          lefts[count] = row;
-          rights[count++] = right;
-          cursors[row] = pairs || residual != null ? table.next(right) : JoinTable.NONE;
-        }
-      }
+      int count = table.isUnique() ? onlyMatches(lefts, rights) : chainedMatches(lefts, rights);
       if (residual != null && count > 0) {
         count = test(residual, lefts, rights, count);
       }
@@ -128,6 +119,34 @@ final class JoinPass {
       return pairs && count > 0
           ? Vectors.beside(inPlace ? left : left.gather(lefts, count), rightRows(rights, count))
           : null;
+    }
+
+    private int onlyMatches(int[] lefts, int[] rights) {
+      int count = 0;
+      int end = row + lefts.length;
+      for (int at = row; at < end; at++) {
+        lefts[count] = at;
+        rights[count] = cursors[at];
+        count += ~cursors[at] >>> 31;
+      }
+      row = end;
+      return count;
+    }
+
+    private int chainedMatches(int[] lefts, int[] rights) {
+      boolean pairs = plan.kind().yieldsRight();
+      int count = 0;
+      while (row < cursors.length && count < lefts.length) {
+        int right = cursors[row];
+        if (right == JoinTable.NONE || (!pairs && matched[row])) {
+          row++;
+        } else {
+          lefts[count] = row;
+          rights[count++] = right;
+          cursors[row] = pairs || residual != null ? table.next(right) : JoinTable.NONE;
+        }
+      }
+      return count;
     }
 
     /** A small table's text goes on as codes, so that later operators work once for each value. */

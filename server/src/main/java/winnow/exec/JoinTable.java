@@ -19,6 +19,7 @@ final class JoinTable {
   private final long widestRow;
   private final int[] first;
   private final int[] next;
+  private final boolean unique;
 
   /** The batch starts with the keys. */
   JoinTable(Batch batch, List<Plan.JoinKey> joinKeys) {
@@ -35,7 +36,8 @@ final class JoinTable {
             .mapToObj(batch::column)
             .toArray(Column[]::new);
     boolean[] unmatchable = Vectors.anyNull(batch.rows(), strict);
-    Batch values = keys.prepare(batch);
+    Batch prepared = keys.prepare(batch);
+    boolean chained = false;
     int[] chunk = new int[Math.min(batch.rows(), Vectors.BATCH_ROWS)];
     int[] ids = new int[chunk.length];
     for (int row = batch.rows() - 1; row >= 0; ) {
@@ -47,13 +49,31 @@ final class JoinTable {
         }
       }
       if (keyCount > 0) {
-        keys.addPrepared(values, chunk, count, ids);
+        keys.addPrepared(prepared, chunk, count, ids);
       }
       for (int i = 0; i < count; i++) {
         next[chunk[i]] = first[ids[i]];
         first[ids[i]] = chunk[i];
+        chained |= next[chunk[i]] != NONE;
       }
     }
+    this.unique = !chained;
+  }
+
+  /** The same table, for another thread. */
+  JoinTable(JoinTable built) {
+    this.rows = built.rows;
+    this.keys = new KeyTable(built.keys);
+    this.keyCount = built.keyCount;
+    this.widestRow = built.widestRow;
+    this.first = built.first;
+    this.next = built.next;
+    this.unique = built.unique;
+  }
+
+  /** Whether no key has more than one row. */
+  boolean isUnique() {
+    return unique;
   }
 
   /** The right rows, without their keys. */
@@ -72,7 +92,7 @@ final class JoinTable {
       keys.find(batch, Vectors.ascending(found.length), found.length, found);
     }
     for (int row = 0; row < found.length; row++) {
-      found[row] = found[row] == KeyTable.ABSENT ? NONE : first[found[row]];
+      found[row] = first[Math.max(0, found[row])] | (found[row] >> 31);
     }
     return found;
   }

@@ -1,32 +1,62 @@
 package winnow.exec;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.IdentityHashMap;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.plan.Plan;
 
 /**
- * The tables of joins with broadcast rows, kept between runs of one plan. A run borrows one, since
- * a table is for one thread at a time.
+ * The tables of joins with broadcast rows. Each is built once for all runs of its plan, on however
+ * many threads. A run borrows a view of it, which keeps what that thread has learnt of
+ * dictionaries.
  */
 final class JoinTables {
-  private static final int MAX_ROWS = 1 << 17;
-  private static final long MAX_BYTES = 4 << 20;
+  private record Built(JoinTable table, Deque<JoinTable> idle) {}
 
-  private final IdentityHashMap<Plan.Join, Deque<JoinTable>> idle = new IdentityHashMap<>();
+  private final ReentrantLock building = new ReentrantLock();
+  private final IdentityHashMap<Plan.Join, Built> tables = new IdentityHashMap<>();
 
-  synchronized @Nullable JoinTable borrow(Plan.Join join) {
-    Deque<JoinTable> tables = idle.get(join);
-    return tables == null ? null : tables.poll();
+  /** A part of a table or a bucket has a negative id, so this is a join that will run again. */
+  static boolean keeps(Plan.Join join) {
+    return join.right() instanceof Plan.Input input && input.id() >= 0 && readsPart(join.left());
   }
 
-  synchronized void giveBack(Plan.Join join, JoinTable table) {
-    if (join.right() instanceof Plan.Input input
-        && input.id() >= 0
-        && table.rows().rows() <= MAX_ROWS
-        && table.rows().sizeBytes() <= MAX_BYTES) {
-      idle.computeIfAbsent(join, _ -> new ArrayDeque<>()).push(table);
+  private static boolean readsPart(Plan plan) {
+    return plan instanceof Plan.Input input
+        ? input.id() < 0
+        : plan.children().stream().anyMatch(JoinTables::readsPart);
+  }
+
+  /** Null if the table has to be built, and {@code build} gives null. */
+  @Nullable JoinTable borrow(Plan.Join join, Supplier<@Nullable JoinTable> build) {
+    building.lock();
+    try {
+      Built built = tables.get(join);
+      if (built == null) {
+        JoinTable table = build.get();
+        if (table == null) {
+          return null;
+        }
+        built = new Built(table, new ArrayDeque<>());
+        tables.put(join, built);
+      }
+      return built.idle.isEmpty() ? new JoinTable(built.table) : built.idle.pop();
+    } finally {
+      building.unlock();
+    }
+  }
+
+  void giveBack(Plan.Join join, JoinTable view) {
+    building.lock();
+    try {
+      requireNonNull(tables.get(join)).idle.push(view);
+    } finally {
+      building.unlock();
     }
   }
 }

@@ -1,6 +1,7 @@
 package winnow.query;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -43,6 +44,25 @@ final class Plans {
     return has(plan, operator -> operator.exprs().stream().anyMatch(test));
   }
 
+  /** Whether it is sure that no two rows have the same values of these expressions. */
+  static boolean isUnique(Plan plan, List<Expr> values) {
+    List<Expr> columns = Expr.refs(plan.types());
+    return switch (plan) {
+      case Plan.Scan scan ->
+          scan.mode() == Plan.Mode.WINNERS
+              && scan.table().key().stream()
+                  .map(scan.columns()::indexOf)
+                  .allMatch(at -> at >= 0 && values.contains(columns.get(at)));
+      case Plan.Aggregate aggregate ->
+          values.containsAll(columns.subList(0, aggregate.keys().size()));
+      case Plan.Project project ->
+          isUnique(
+              project.input(), Expr.map(values, value -> value.substitute(project.outputs()::get)));
+      case Plan.Filter filter -> isUnique(filter.input(), values);
+      default -> false;
+    };
+  }
+
   /** A guess, good enough to tell a large side of a join from a small one. */
   static double estimateRows(Plan plan, LedgerState state) {
     double[] inputs =
@@ -68,7 +88,7 @@ final class Plans {
     return Math.pow(SELECTIVITY, condition.columns().cardinality());
   }
 
-  private static double tableRows(long table, LedgerState state) {
+  static double tableRows(long table, LedgerState state) {
     return state.extents().frozenOf(table).values().stream().mapToDouble(Frozen::rows).sum()
         + state.extents().unfrozen().values().stream()
             .filter(extent -> extent.table() == table)

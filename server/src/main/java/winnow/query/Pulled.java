@@ -12,12 +12,18 @@ final class Pulled implements Batches {
   private final Batches rest;
   private boolean whole;
   private long rows;
+  private long bytes;
 
   /** Pulls until the stream ends or either limit is passed. */
   Pulled(Batches stream, long maxRows, long maxBytes) {
     rest = stream;
-    for (long bytes = 0; !whole && rows <= maxRows && bytes <= maxBytes; ) {
-      Batch batch = stream.next();
+    pull(maxRows, maxBytes);
+  }
+
+  /** Pulls on, up to higher limits. Nothing must have been read yet. */
+  void pull(long maxRows, long maxBytes) {
+    while (!whole && rows <= maxRows && bytes <= maxBytes) {
+      Batch batch = rest.next();
       whole = batch == null;
       if (batch != null) {
         start.add(batch);

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.exchange.Exchanges;
 import winnow.exec.Typing;
+import winnow.exec.memory.Reservation;
 import winnow.exec.vector.Appender;
 import winnow.exec.vector.Vectors;
 import winnow.host.Host;
@@ -33,6 +34,13 @@ final class Shuffling {
   private static final Duration REMEMBERED_FOR = Duration.ofMinutes(5);
   private static final int BYTES_PER_ROW = 64;
   private static final int SAMPLE_ROWS = 2048;
+  private static final int SMALL_SIDE_ROWS = 1 << 16;
+  private static final long SMALL_SIDE_BYTES = 4 << 20;
+  private static final int BROADCAST_ROWS = 1 << 20;
+  private static final long BROADCAST_BYTES = 32 << 20;
+
+  /** What a row costs each node that it is broadcast to, in rows that are shuffled. */
+  private static final int BROADCAST_COST = 3;
 
   /** With fewer rows than this to a partial group, making the group costs more than it saves. */
   private static final double ROWS_PER_GROUP = 2;
@@ -230,6 +238,38 @@ final class Shuffling {
 
   private Pulled pull(Query query, Plan sealed) {
     return new Pulled(query.run(sealed), minRows, minRows * BYTES_PER_ROW);
+  }
+
+  /**
+   * The start of a join's smaller side: all of it if it is small, or if sending it to every node
+   * costs less than shuffling the other side.
+   *
+   * @param larger null if this side cannot be broadcast
+   */
+  Pulled pullSide(Query query, Plan sealed, Plan smaller, @Nullable Plan larger) {
+    long worthwhile =
+        larger == null
+            ? 0
+            : (long)
+                Math.min(
+                    BROADCAST_ROWS,
+                    Plans.estimateRows(larger, query.state())
+                        / BROADCAST_COST
+                        / query.state().cluster().active().size());
+    Pulled rows =
+        new Pulled(query.run(sealed), Math.min(SMALL_SIDE_ROWS, minRows), SMALL_SIDE_BYTES);
+    if (rows.isWhole()
+        || minRows < SMALL_SIDE_ROWS
+        || Plans.estimateRows(smaller, query.state()) > 2.0 * (double) worthwhile) {
+      return rows;
+    }
+    // It stays reserved while the query runs, so that few such tables are on the nodes at once.
+    Reservation memory = query.execution().scratch().reserve();
+    if (memory.tryResizeIfPlenty(worthwhile * BYTES_PER_ROW)) {
+      rows.pull(worthwhile, Math.min(BROADCAST_BYTES, worthwhile * BYTES_PER_ROW / 2));
+      memory.tryResize(rows.isWhole() ? rows.rows() * BYTES_PER_ROW : 0);
+    }
+    return rows;
   }
 
   /** The join of two open plans, with both shuffled by its keys; null if that cannot be done. */

@@ -25,8 +25,6 @@ import winnow.row.Type;
  */
 final class Splitter {
   private static final int MAX_PUSHED_LIMIT = 1 << 16;
-  private static final int MAX_SMALL_ROWS = 1 << 16;
-  private static final long MAX_SMALL_BYTES = 4 << 20;
 
   private final Query query;
   private final boolean mayRun;
@@ -176,8 +174,8 @@ final class Splitter {
     Plan larger = leftIsSmaller ? join.right() : join.left();
 
     Plan open = place(smaller);
-    long most = Math.min(MAX_SMALL_ROWS, shuffling().minRows());
-    Pulled rows = new Pulled(query.run(seal(open)), most, MAX_SMALL_BYTES);
+    boolean mayBroadcast = !leftIsSmaller && !join.kind().keepsRight();
+    Pulled rows = shuffling().pullSide(query, seal(open), smaller, mayBroadcast ? larger : null);
     List<Batch> batches = rows.batches();
     Plan.Input small = query.input(smaller.types(), rows);
     if (rows.isWhole()
@@ -189,10 +187,9 @@ final class Splitter {
     boolean broadcast = false;
     if (rows.isWhole()) {
       smallSides.put(small.id(), batches);
-      Plan.Aggregate counted = Joins.countKeys(join, leftIsSmaller, small);
-      List<Batch> keys = Pulled.all(query.execution().run(counted, _ -> Batches.of(batches)));
-      broadcast = !leftIsSmaller && Joins.mayBroadcast(join, keys);
-      larger = Joins.narrow(join, leftIsSmaller, larger, keys, broadcast);
+      SmallSide side = new SmallSide(query, join, leftIsSmaller, batches);
+      broadcast = mayBroadcast && side.hasFewMatches();
+      larger = side.narrow(larger, broadcast);
     }
     Plan large = place(larger);
     Plan shuffled =
@@ -204,8 +201,10 @@ final class Splitter {
       return shuffled;
     }
     if (!broadcast) {
-      boolean splits = rows.isWhole() && !leftIsSmaller && !join.kind().keepsRight();
-      large = splits ? shuffling().inParts(query, large, this::seal) : seal(large);
+      large =
+          rows.isWhole() && mayBroadcast
+              ? shuffling().inParts(query, large, this::seal)
+              : seal(large);
     }
     return new Plan.Join(
         join.kind(),

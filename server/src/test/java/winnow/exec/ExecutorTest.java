@@ -102,6 +102,36 @@ class ExecutorTest {
   }
 
   @Test
+  void aWindowOverAPartitionManyTimesTheSizeOfMemoryFinishes() {
+    Sandbox sandbox = new Sandbox(folder, Map.of("exec.memoryBytes", "4000000"));
+    assertThat(
+            sandbox.answer(
+                "SELECT max(s), min(n), sum(d) FROM (SELECT sum(i) OVER w AS s, count(*) OVER () AS n, i - lag(i, 9000) OVER w AS d FROM generate_series(1, 1000000) i WINDOW w AS (ORDER BY i)) x",
+                "UTC"))
+        .isEqualTo("int8,int8,int8 (500000500000|1000000|8919000000)");
+  }
+
+  @Test
+  void percentilesOfAGroupManyTimesTheSizeOfMemoryFinish() {
+    Sandbox sandbox = new Sandbox(folder, Map.of("exec.memoryBytes", "4000000"));
+    assertThat(
+            sandbox.answer(
+                "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY i), mode() WITHIN GROUP (ORDER BY i % 499999) FROM generate_series(1, 500000) i",
+                "UTC"))
+        .isEqualTo("float8,int4 (250000.5|1)");
+  }
+
+  @Test
+  void allCallsOfAnAggregateSeeTheSameRandomRows() {
+    assertThat(
+            new Sandbox(folder, Map.of())
+                .answer(
+                    "SELECT count(DISTINCT i) - count(*), sum(DISTINCT -i) + sum(i) FROM generate_series(1, 9000) i WHERE random() < 0.5",
+                    "UTC"))
+        .isEqualTo("int8,int8 (0|0)");
+  }
+
+  @Test
   void anInterruptCancelsAnEndlessQuery() throws Exception {
     Sandbox sandbox = new Sandbox(folder, Map.of());
     CompletableFuture<String> answer = new CompletableFuture<>();

@@ -105,3 +105,14 @@ SELECT i, j FROM t JOIN u ON i-4500=j%100-50 AND t.c::text='c'||j%9 ORDER BY 1, 
   --> int4,int4 557 rows d622d01ce84a8762
 SELECT i, row_number() OVER (PARTITION BY c ORDER BY m, i), rank() OVER w, dense_rank() OVER w FROM t WINDOW w AS (PARTITION BY g ORDER BY f DESC) ORDER BY i
   --> int4,int8,int8,int8 9000 rows 73126e847e49ab21
+WITH t AS (SELECT i, i/21000 AS p, i/9000 AS wide, i/7 AS narrow, nullif(i*7919%1009,3) AS v, 'k'||i*31%997 AS s FROM generate_series(1,30000) i)
+SELECT i, sum(v) OVER w, max(s) OVER (w ROWS BETWEEN 9000 PRECEDING AND 5000 PRECEDING), avg(v) OVER (w ROWS BETWEEN 3 FOLLOWING AND UNBOUNDED FOLLOWING), count(v) OVER (w ROWS BETWEEN 13000 PRECEDING AND 10 FOLLOWING) FROM t WINDOW w AS (PARTITION BY p ORDER BY i) ORDER BY i
+  --> int4,int8,text,numeric,int8 30000 rows 41f416c40a61c505
+SELECT i, lag(s,5000,'none') OVER w, lead(v,v*9) OVER w, nth_value(s,8200) OVER w, last_value(i) OVER (w ROWS BETWEEN 1 FOLLOWING AND 9000 FOLLOWING), ntile(11) OVER w, string_agg(s,'') OVER (w ROWS 2 PRECEDING) FROM t WINDOW w AS (PARTITION BY p ORDER BY i) ORDER BY i
+  --> int4,text,int4,text,int4,int4,text 30000 rows 1bf0b1f0beedf9b1
+SELECT i, rank() OVER w, dense_rank() OVER w, cume_dist() OVER w, percent_rank() OVER w, sum(v) OVER w, sum(v) OVER (w GROUPS BETWEEN 1 FOLLOWING AND 2 FOLLOWING), sum(v) OVER (w RANGE BETWEEN 1 PRECEDING AND CURRENT ROW) FROM t WINDOW w AS (ORDER BY wide DESC) ORDER BY i
+  --> int4,int8,int8,float8,float8,int8,int8,int8 30000 rows 5497caeae8e005e2
+SELECT i, count(v) OVER (w RANGE BETWEEN 700 PRECEDING AND 650 PRECEDING), sum(v) OVER (w GROUPS BETWEEN 2 PRECEDING AND 1 FOLLOWING EXCLUDE TIES), min(s) OVER (w RANGE BETWEEN 1 PRECEDING AND 1 FOLLOWING EXCLUDE GROUP) FROM t WINDOW w AS (PARTITION BY p ORDER BY narrow) ORDER BY i
+  --> int4,int8,int8,text 30000 rows 9afc56269cb4644a
+SELECT p, max(CASE WHEN i>25000 THEN 1e20*i ELSE i END), min(v*1.5), percentile_cont(0.37) WITHIN GROUP (ORDER BY v), percentile_disc(0.5) WITHIN GROUP (ORDER BY s DESC), mode() WITHIN GROUP (ORDER BY v) FROM t GROUP BY p ORDER BY p
+  --> int4,numeric,numeric,float8,text,int4 (0|20999|0.0|374|k547|1)(1|3000000000000000000000000|0.0|373|k547|0)

@@ -40,6 +40,10 @@ final class Queries {
           "D {min|max}({D})",
           "S {min|max}({S})",
           "B bool_{and|or}({B})",
+          "N percentile_disc({0|0.3|1}) within group (order by round({N}, 2) {asc|desc})",
+          "F percentile_cont({0.5|0.75}) within group (order by {I})",
+          "T mode() within group (order by {T}::text {asc|desc}) filter (where {B})",
+          "I bit_xor({I})",
           "N sum({N}) filter (where {B})",
           "I count(*) filter (where {B})");
   private static final List<String> WINDOWS =
@@ -54,6 +58,8 @@ final class Queries {
           "ntile({1|3|50}) over (%1$s %2$s, %3$s)",
           "{lag|lead}({X}{|, 2|, 0}) over (%1$s %2$s, %3$s)",
           "{first|last}_value({X}) over (%1$s %2$s, %3$s)",
+          "{sum|count|max}({I}) over (%1$s %2$s {range|groups} between {unbounded preceding|current row} and {current row|unbounded following} exclude {current row|group|ties})",
+          "{first|last}_value({X}) over (%1$s %2$s, %3$s rows between {1|3} preceding and {0|2} following exclude current row)",
           "{sum|avg|min|max|count}({I}) over (%1$s %2$s, %3$s rows between {2 preceding|unbounded preceding|current row} and {current row|3 following|unbounded following})",
           "{sum|count}({N}) over (%1$s order by k {asc|desc} range between {0|2} preceding and {1|5} following)");
 
@@ -74,6 +80,8 @@ final class Queries {
           true);
     } else if (shape < 38) {
       return new Case(windowed(), false, false);
+    } else if (shape < 40) {
+      return new Case(recursive(), false, false);
     }
     Rows query = query(DEPTH, List.of());
     return dice.percent(25)
@@ -191,7 +199,21 @@ final class Queries {
             new Rows("(" + first.sql() + ") " + operator + " (" + second + ")", first.columns()),
             "");
     List<Value> spelled = both.columns().stream().map(Terms::asKey).toList();
-    return select(both, 0, List.of(), spelled, "");
+    return dice.percent(30) ? grouped(both, 0, List.of()) : select(both, 0, List.of(), spelled, "");
+  }
+
+  /** Follows a table's links from some of its rows, for a few steps. */
+  private String recursive() {
+    Rows seed = table(Dataset.U);
+    Rows step = table(dice.percent(50) ? Dataset.T : Dataset.W);
+    return "with recursive r (n, hops) as (select (%s)::bigint, 0 from %s where %s union select (%s)::bigint, hops + 1 from r join %s on %s = r.n where hops < 3) select * from r"
+        .formatted(
+            terms(seed).of(Sort.INTEGER, 0),
+            seed.sql(),
+            terms(seed).of(Sort.BOOLEAN, 1),
+            terms(step).of(Sort.INTEGER, 0),
+            step.sql(),
+            terms(step).of(Sort.INTEGER, 0));
   }
 
   private Rows sorted(Rows query, int limitPercent) {
@@ -201,7 +223,13 @@ final class Queries {
             .collect(joining(", "));
     String limit =
         dice.percent(limitPercent)
-            ? dice.pick(" limit 1", " limit 7", " limit 5 offset 2", " offset 3")
+            ? dice.pick(
+                " limit 1",
+                " limit 7",
+                " limit 5 offset 2",
+                " offset 3",
+                " fetch first 2 rows with ties",
+                " limit (select count(*) from w)")
             : "";
     return new Rows(query.sql() + " order by " + order + limit, query.columns());
   }
@@ -211,6 +239,16 @@ final class Queries {
     Rows first = source(depth, outer, outer.isEmpty() && depth == DEPTH);
     for (int joins = 0; joins < 2 && dice.percent(depth > 0 ? 35 : 10); joins++) {
       first = join(first, source(depth, List.of(), false), depth);
+    }
+    if (dice.percent(4)) {
+      String end = "(" + terms(first).of(Sort.INTEGER, 0) + " % 4)::int";
+      Rows series =
+          named(
+              "(select n from generate_series(1, " + end + ") n)",
+              List.of(new Value("n", Sort.INTEGER)));
+      return new Rows(
+          first.sql() + dice.pick(" join", " left join") + " lateral " + series.sql() + " on true",
+          concat(first.columns(), series.columns()));
     }
     if (depth > 0 && dice.percent(6)) {
       Rows lateral = derived(limited(query(depth - 1, first.columns())), "lateral ");

@@ -2,12 +2,12 @@ package winnow.lab.peers;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import winnow.lab.cluster.Count;
 import winnow.lab.cluster.Folders;
@@ -45,23 +45,11 @@ public final class Peers implements Callable<Integer> {
   @Option(names = "--repeats", description = "Timed runs of each report, after as many untimed.")
   int repeats = 7;
 
-  @Option(names = "--nodes", description = "Winnow's nodes. The peers have one.")
-  int nodes = 1;
-
-  @Option(names = "--memory", description = "Each Winnow node's memory.")
-  String memory = "4g";
-
-  @Option(names = "--set", description = "A setting for Winnow's nodes, as name=value.")
-  List<String> settings = new ArrayList<>();
-
-  @Option(names = "--dir", description = "Where to keep the files and the data meanwhile.")
-  Path parent = Path.of(System.getProperty("java.io.tmpdir"));
+  @Mixin Setup setup = new Setup(1, "4g");
 
   @Override
   public Integer call() throws Exception {
-    Path dir =
-        Files.createTempDirectory(Files.createDirectories(parent), "winnow-peers-")
-            .toAbsolutePath();
+    Path dir = setup.folder("winnow-peers-");
     Workload workload =
         new Workload(
             Shape.standard(ThreadLocalRandom.current().nextLong(1_000_000_000), rows, keys));
@@ -85,7 +73,7 @@ public final class Peers implements Callable<Integer> {
 
   private Contender start(Name system, Path dir, Workload workload) throws Exception {
     return switch (system) {
-      case WINNOW -> new Winnow(dir, workload, nodes, memory, settings);
+      case WINNOW -> new Winnow(dir, workload, setup);
       case CLICKHOUSE -> new ClickHouse(dir);
       case POSTGRESQL -> new PostgreSql(workload);
     };

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import winnow.lab.cluster.Count;
 import winnow.lab.cluster.Folders;
@@ -41,17 +42,7 @@ public final class Shapes implements Callable<Integer> {
   @Option(names = "--repeats", description = "Timed runs of each query, after two untimed.")
   int repeats = 3;
 
-  @Option(names = "--nodes", description = "Winnow's nodes. ClickHouse has one.")
-  int nodes = 5;
-
-  @Option(names = "--memory", description = "Each Winnow node's memory.")
-  String memory = "2g";
-
-  @Option(names = "--set", description = "A setting for Winnow's nodes, as name=value.")
-  List<String> settings = new ArrayList<>();
-
-  @Option(names = "--dir", description = "Where to keep the files and the data meanwhile.")
-  Path parent = Path.of(System.getProperty("java.io.tmpdir"));
+  @Mixin Setup setup = new Setup(5, "2g");
 
   private record Timing(double millis, List<String> answer) {}
 
@@ -61,9 +52,7 @@ public final class Shapes implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    Path dir =
-        Files.createTempDirectory(Files.createDirectories(parent), "winnow-shapes-")
-            .toAbsolutePath();
+    Path dir = setup.folder("winnow-shapes-");
     try {
       Shop shop = new Shop(ThreadLocalRandom.current().nextLong(1_000_000_000), rows);
       System.out.println("Writing " + shop);
@@ -97,10 +86,7 @@ public final class Shapes implements Callable<Integer> {
 
   private Map<String, Timing> runWinnow(Path dir, Map<Shop.Table, List<Path>> files)
       throws IOException, SQLException {
-    try (ProcessCluster cluster =
-            new ProcessCluster(
-                    dir.resolve("winnow"), nodes, ProcessCluster.freePort(nodes), Map.of())
-                .up(memory, settings);
+    try (ProcessCluster cluster = setup.start(dir.resolve("winnow"));
         Connection connection = cluster.connect(0)) {
       for (Map.Entry<Shop.Table, List<Path>> table : files.entrySet()) {
         Sql.execute(
@@ -116,7 +102,7 @@ public final class Shapes implements Callable<Integer> {
 
   /** The count waits until the connection's own rows are readable. */
   private void load(ProcessCluster cluster, Shop.Table table, Path file) {
-    try (Connection connection = cluster.connect(Math.floorMod(file.hashCode(), nodes))) {
+    try (Connection connection = cluster.connect(Math.floorMod(file.hashCode(), setup.nodes))) {
       Sql.copy(connection, table.name(), Files.readString(file));
       Sql.number(connection, "SELECT watermark()");
     } catch (IOException | SQLException failure) {

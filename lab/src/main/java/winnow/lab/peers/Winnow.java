@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import winnow.lab.cluster.Pause;
@@ -18,11 +17,8 @@ final class Winnow implements Contender {
   private final ProcessCluster cluster;
   private final Sessions sessions;
 
-  Winnow(Path dir, Workload workload, int nodes, String memory, List<String> settings)
-      throws IOException, SQLException {
-    cluster =
-        new ProcessCluster(dir, nodes, ProcessCluster.freePort(nodes), Map.of())
-            .up(memory, settings);
+  Winnow(Path dir, Workload workload, Setup setup) throws IOException, SQLException {
+    cluster = setup.start(dir);
     sessions = new Sessions(cluster.endpoints());
     query(workload.createTable("trades"));
     query("SET winnow.cache = off");

@@ -37,7 +37,7 @@ select a.entry, a.line, b.line from ledger a join ledger b on (a.book, a.entry) 
 select book, entry from ledger group by book, entry having sum(amount) <> 0 or count(*) filter (where reversed) > 1 or bool_or(amount is null)
 select * from ledger natural join accounts
 select account, ccy, l.amount, b.amount from ledger l join bank b using (account, ccy, entry)
-select account, ccy, entry, count(*) from ledger l full join bank b using (account, ccy, entry) group by 1, 2, 3
+select account, ccy::text, entry, count(*) from ledger l full join bank b using (account, ccy, entry) group by 1, 2, 3
 select count(*) from ledger l join bank b on l.account is not distinct from b.account and l.entry = b.entry
 select count(*) from ledger l join bank b on upper(trim(l.memo)) = upper(trim(b.narrative)) and l.entry = b.entry
 select count(*) from ledger l join bank b on b.narrative like '%' || l.memo || '%' and l.entry = b.entry

@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import winnow.exec.function.Arithmetic;
 import winnow.exec.vector.Decimals;
 import winnow.exec.vector.Vectors;
 import winnow.row.Column;
@@ -24,6 +25,9 @@ final class ExactSum implements Accumulator {
   private @Nullable BigDecimal[] excess = {};
   private int excessGroups;
 
+  /** No sum is farther from 0 than this. */
+  private double reach;
+
   ExactSum(int scale) {
     this.scale = scale;
   }
@@ -38,6 +42,14 @@ final class ExactSum implements Accumulator {
   public void add(Column[] inputs, int[] rows, int[] groups, int count) {
     if (Decimals.narrow(inputs[0], scale) instanceof LongColumn longs) {
       long[] values = longs.values();
+      reach =
+          Vectors.isAscending(rows)
+              ? reach + Math.scalb((double) count, Arithmetic.magnitudeBits(values, count))
+              : Double.POSITIVE_INFINITY;
+      if (reach < 0x1p62) {
+        addUnchecked(values, groups, count);
+        return;
+      }
       for (int i = 0; i < count; i++) {
         add(groups[i], values[rows[i]]);
       }
@@ -45,6 +57,15 @@ final class ExactSum implements Accumulator {
       for (int i = 0; i < count; i++) {
         addExcess(groups[i], Decimals.get(inputs[0], rows[i], scale));
       }
+    }
+  }
+
+  private void addUnchecked(long[] values, int[] groups, int count) {
+    long[] totals = sums;
+    boolean[] marks = seen;
+    for (int i = 0; i < count; i++) {
+      totals[groups[i]] += values[i];
+      marks[groups[i]] = true;
     }
   }
 
@@ -69,6 +90,7 @@ final class ExactSum implements Accumulator {
         low += values[rows[i]] & 0xffffffffL;
       }
     }
+    reach = Double.POSITIVE_INFINITY;
     add(0, low);
     if (high == (int) high) {
       add(0, high << 32);
@@ -104,6 +126,7 @@ final class ExactSum implements Accumulator {
 
   @Override
   public void combine(int into, int from) {
+    reach = Double.POSITIVE_INFINITY;
     if (seen[from]) {
       add(into, sums[from]);
     }

@@ -35,15 +35,27 @@ final class LongFold implements Accumulator {
 
   @Override
   public void grow(int capacity) {
+    int before = held.length;
     held = Arrays.copyOf(held, capacity);
+    Arrays.fill(held, before, capacity, step == Step.MIN ? Long.MAX_VALUE : Long.MIN_VALUE);
     seen = Arrays.copyOf(seen, capacity);
   }
 
   @Override
   public void add(Column[] inputs, int[] rows, int[] groups, int count) {
     long[] values = Vectors.longs(Decimals.narrow(inputs[0], type.scale()));
+    if (step != Step.MIN && step != Step.MAX) {
+      for (int i = 0; i < count; i++) {
+        add(groups[i], values[rows[i]]);
+      }
+      return;
+    }
+    // A group that has seen nothing holds the far end of the range.
+    long flip = step == Step.MIN ? 0 : -1;
     for (int i = 0; i < count; i++) {
-      add(groups[i], values[rows[i]]);
+      int group = groups[i];
+      held[group] = Math.min(held[group] ^ flip, values[rows[i]] ^ flip) ^ flip;
+      seen[group] = true;
     }
   }
 

@@ -65,8 +65,17 @@ record Part(String kind, List<Expr> inputs, Expr filter, List<SortKey> order) {
   }
 
   private Accumulator fold(ValueFold.Step ofValues, LongFold.Step ofLongs) {
-    return input().form() == Type.Form.LONG
-        ? new LongFold(ofLongs, input())
-        : new ValueFold(ofValues, input());
+    Type type = input();
+    if (type.form() == Type.Form.LONG) {
+      return new LongFold(ofLongs, type);
+    }
+    if (type.kind() == Kind.NUMERIC && type.scale() != Type.ANY) {
+      return new NumericFold(ofValues, ofLongs, type);
+    }
+    boolean plainBytes = type.form() == Type.Form.BYTES && type.kind() != Kind.CHAR;
+    return plainBytes
+        ? new BytesFold(
+            ofValues == ValueFold.Step.MAX ? 1 : ofValues == ValueFold.Step.MIN ? -1 : 0)
+        : new ValueFold(ofValues, type);
   }
 }

@@ -161,7 +161,7 @@ public final class Arithmetic {
   }
 
   /** How many bits the largest value takes, without its sign. */
-  static int magnitudeBits(long[] values, int rows) {
+  public static int magnitudeBits(long[] values, int rows) {
     long any = 0;
     for (int row = 0; row < rows; row++) {
       any |= values[row] ^ (values[row] >> 63);

@@ -3,6 +3,7 @@ package winnow.exec.function;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.exec.vector.Appender;
@@ -24,16 +25,48 @@ final class Branches {
   }
 
   static Evaluator choice(Expr.Case choice, Function<Expr, Evaluator> compile) {
+    List<Expr> outcomes =
+        Stream.concat(choice.results().stream(), Stream.of(choice.otherwise())).toList();
+    if (choice.type().kind().isText()
+        && outcomes.stream().allMatch(Expr.Literal.class::isInstance)) {
+      return labels(choice, outcomes, compile);
+    }
     List<Selective> conditions = selective(choice.conditions(), compile);
-    List<Selective> results =
-        selective(
-            Stream.concat(choice.results().stream(), Stream.of(choice.otherwise())).toList(),
-            compile);
+    List<Selective> results = selective(outcomes, compile);
     Evaluator careful = batch -> choose(batch, conditions, results, choice.type());
     return Selective.isCheap(choice)
             && (choice.type().form() == Type.Form.LONG || choice.type().kind() == Kind.NUMERIC)
         ? new Blend(conditions, results, careful)
         : careful;
+  }
+
+  /** A choice among constant texts is a choice among their codes. */
+  private static Evaluator labels(
+      Expr.Case choice, List<Expr> outcomes, Function<Expr, Evaluator> compile) {
+    Appender texts = new Appender(choice.type(), outcomes.size());
+    outcomes.forEach(
+        text -> texts.add(Vectors.constant(((Expr.Literal) text).value(), choice.type(), 1), 0));
+    Column dictionary = texts.build();
+    List<Expr> numbers =
+        IntStream.range(0, outcomes.size())
+            .<Expr>mapToObj(i -> Expr.Literal.of(i, Type.INT4))
+            .toList();
+    Evaluator number =
+        choice(
+            new Expr.Case(
+                choice.conditions(),
+                numbers.subList(0, numbers.size() - 1),
+                numbers.getLast(),
+                Type.INT4),
+            compile);
+    return batch -> {
+      long[] chosen = Vectors.longs(number.evaluate(batch));
+      int[] codes = new int[batch.rows()];
+      for (int row = 0; row < codes.length; row++) {
+        codes[row] = (int) chosen[row];
+      }
+      return Vectors.bounded(Vectors.view(dictionary, codes, codes.length));
+    };
   }
 
   private static Column choose(

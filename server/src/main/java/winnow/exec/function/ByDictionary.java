@@ -1,12 +1,14 @@
 package winnow.exec.function;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.exec.vector.Vectors;
 import winnow.row.Batch;
 import winnow.row.BytesColumn;
 import winnow.row.Column;
 import winnow.row.DictColumn;
+import winnow.row.LongColumn;
 import winnow.row.WinnowException;
 
 /**
@@ -19,6 +21,7 @@ final class ByDictionary implements Evaluator {
   private @Nullable BytesColumn dictionary;
   private long rowsSeen;
   private boolean failed;
+  private boolean someEntryIsNull;
 
   /** The result for each entry, and last for NULL. */
   private @Nullable Column results;
@@ -56,6 +59,7 @@ final class ByDictionary implements Evaluator {
         new BytesColumn(entries.data(), offsets, Vectors.mark(null, size - 1, size), size));
     try {
       Column values = direct.evaluate(new Batch(size, Arrays.asList(columns)));
+      someEntryIsNull = IntStream.range(0, entries.size()).anyMatch(values::isNull);
       return values instanceof DictColumn ? DictColumn.plain(Vectors.bounded(values)) : values;
     } catch (WinnowException perhapsOfAnUnusedEntry) {
       failed = true;
@@ -63,7 +67,7 @@ final class ByDictionary implements Evaluator {
     }
   }
 
-  private static Column lookUp(Column results, DictColumn coded) {
+  private Column lookUp(Column results, DictColumn coded) {
     int rows = coded.size();
     int[] codes = coded.codes();
     boolean[] nulls = coded.nulls();
@@ -72,6 +76,9 @@ final class ByDictionary implements Evaluator {
       for (int row = 0; row < rows; row++) {
         codes[row] = nulls[row] ? results.size() - 1 : codes[row];
       }
+    }
+    if (nulls == null && results instanceof LongColumn longs && !someEntryIsNull) {
+      return LongColumn.of(longs.values()).gather(codes, rows);
     }
     return Vectors.view(results, codes, rows);
   }

@@ -128,18 +128,20 @@ public final class Casts {
     if (from == to) {
       return SAME;
     }
+    if (from != Kind.DATE && to != Kind.TIMESTAMPTZ) {
+      return (arguments, rows) -> {
+        Column local =
+            from == Kind.TIMESTAMPTZ ? LocalTimes.of(arguments[0], context.zone()) : arguments[0];
+        return to == Kind.DATE ? LocalTimes.byDay(local, day -> day) : local;
+      };
+    }
     return Kernel.unary(
         value -> {
           if (Times.isInfinite(value)) {
             return value;
           }
-          long local =
-              from == Kind.DATE
-                  ? TimeArithmetic.midnight(value)
-                  : from == Kind.TIMESTAMPTZ ? context.toLocal(value) : value;
-          return to == Kind.DATE
-              ? Math.floorDiv(local, Times.MICROS_PER_DAY)
-              : to == Kind.TIMESTAMPTZ ? context.toUtc(local) : local;
+          long local = from == Kind.DATE ? TimeArithmetic.midnight(value) : value;
+          return to == Kind.TIMESTAMPTZ ? context.toUtc(local) : local;
         });
   }
 
@@ -226,14 +228,11 @@ public final class Casts {
           });
     }
     if (from.kind() == Kind.NUMERIC) {
-      return (arguments, rows) ->
-          Row.map(
-              new Column[] {DecimalArithmetic.atScale(arguments[0], from, 0)},
-              List.of(Decimals.type(0)),
+      Kernel wide =
+          byRow(
+              Decimals.type(0),
               Type.of(to),
-              rows,
               Context.NONE,
-              true,
               row -> {
                 try {
                   return Arithmetic.inRange(row.decimal(0).longValueExact(), to);
@@ -241,6 +240,11 @@ public final class Casts {
                   throw Errors.outOfRange(to);
                 }
               });
+      Kernel narrow = toInteger(Type.INT8, to);
+      return (arguments, rows) -> {
+        Column[] whole = {DecimalArithmetic.atScale(arguments[0], from, 0)};
+        return (whole[0] instanceof LongColumn ? narrow : wide).apply(whole, rows);
+      };
     }
     return Coercions.isImplicit(from.kind(), to)
         ? SAME

@@ -101,9 +101,16 @@ final class Like {
       boolean[] nulls = Vectors.anyNull(rows, arguments);
       long[] out = new long[rows];
       Like like = null;
+      int[] found = null;
       for (int row = 0; row < rows; row++) {
         if (nulls == null || !nulls[row]) {
-          like = like != null && constant ? like : compile(arguments, row, anyCase);
+          if (like == null || !constant) {
+            like = compile(arguments, row, anyCase);
+            found = constant && subject instanceof BytesColumn ? like.search(text) : null;
+          }
+          if (found != null && found[row] < 0) {
+            continue;
+          }
           out[row] =
               like.matches(
                       text.data(), text.offsets()[entries[row]], text.offsets()[entries[row] + 1])
@@ -113,6 +120,19 @@ final class Like {
       }
       return new LongColumn(out, nulls, rows);
     };
+  }
+
+  /** Where each value has the longest middle piece; null if its start is quicker to test. */
+  private int @Nullable [] search(BytesColumn text) {
+    byte[] longest = {};
+    for (Piece piece : pieces.subList(0, pieces.size() - 1)) {
+      if (piece.literal != null && piece.units.length > longest.length) {
+        longest = Arrays.copyOf(piece.literal, piece.units.length);
+      }
+    }
+    return longest.length == 0 || pieces.getFirst().units.length > 0
+        ? null
+        : Search.firstIn(text, longest);
   }
 
   /** Each middle piece may take its first occurrence, so nothing is ever tried twice. */

@@ -35,8 +35,7 @@ public final class Splits {
         : new Regexes()::split;
   }
 
-  /** At least one piece. */
-  static List<String> at(String text, String separator) {
+  private static List<String> at(String text, String separator) {
     List<String> parts = new ArrayList<>();
     int done = 0;
     for (int at;

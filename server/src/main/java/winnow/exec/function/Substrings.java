@@ -4,15 +4,19 @@ import java.util.Arrays;
 import java.util.List;
 import winnow.exec.vector.ByteRanges;
 import winnow.exec.vector.Vectors;
+import winnow.plan.Expr;
 import winnow.row.BytesColumn;
 import winnow.row.Column;
 import winnow.row.ColumnBuilder;
 import winnow.row.DictColumn;
+import winnow.row.LittleEndian;
 import winnow.row.LongColumn;
 import winnow.row.Type;
 
 /** Text functions that work on the UTF-8 bytes as they lie, with no object for each row. */
 final class Substrings {
+  private static final long ONES = 0x0101010101010101L;
+
   private Substrings() {}
 
   /** The part of a value that is kept; at first, all of it. */
@@ -62,6 +66,13 @@ final class Substrings {
                       cut.to,
                       count < 0 ? -count : characters(text.data(), cut.from, cut.to) - count);
             }));
+    library.factory(
+        "position / strpos(text,text) int4",
+        (call, context) -> position(call.arguments().getLast() instanceof Expr.Literal));
+    library.kernel("split_part(text,text,int4) text", kernel(Substrings::splitPart));
+    defineTrim(library, "btrim / trim", true, true);
+    defineTrim(library, "ltrim", true, false);
+    defineTrim(library, "rtrim", false, true);
     library.kernel("||(text,text) text", Substrings::join);
     library.kernel("||(bytea,bytea) bytea", Substrings::join);
     library.kernel(
@@ -75,7 +86,7 @@ final class Substrings {
     }
     library.kernel(
         "bit_length(text) int4", measure((text, entry) -> Byte.SIZE * text.length(entry)));
-    library.kernel("upper(text) text", (arguments, rows) -> shiftCase(arguments[0], 'a', 'A'));
+    library.kernel("upper(text) text", (arguments, rows) -> shiftCase(arguments[0], 'a'));
     library.kernel("lower(text) text", (arguments, rows) -> lower(arguments[0]));
   }
 
@@ -113,6 +124,80 @@ final class Substrings {
         text ? skip(data, cut.from, cut.to, start) : Math.clamp(cut.from + start, cut.from, cut.to);
     cut.to =
         text ? skip(data, cut.from, cut.to, count) : Math.clamp(cut.from + count, cut.from, cut.to);
+  }
+
+  private static void defineTrim(Library library, String name, boolean left, boolean right) {
+    library.kernel(
+        name + "(text) text",
+        kernel(
+            (cut, text, entry, arguments, row) -> {
+              while (left && cut.from < cut.to && text.data()[cut.from] == ' ') {
+                cut.from++;
+              }
+              cut.to = right ? Math.max(cut.from, Vectors.trimmedEnd(text, entry)) : cut.to;
+            }));
+    library.strict(
+        name + "(text,text) text",
+        row -> TextFunctions.trim(row.text(0), row.text(1), left, right));
+  }
+
+  private static Kernel position(boolean constant) {
+    return (arguments, rows) -> {
+      BytesColumn text = Vectors.bytes(arguments[0]);
+      int[] entries = Vectors.entries(arguments[0]);
+      byte[] part = rows == 0 ? new byte[0] : bytesAt(arguments[1], 0);
+      int[] found =
+          constant && part.length > 0 && arguments[0] instanceof BytesColumn
+              ? Search.firstIn(text, part)
+              : null;
+      long[] out = new long[rows];
+      for (int row = 0; row < rows; row++) {
+        int from = text.offsets()[entries[row]];
+        part = constant ? part : bytesAt(arguments[1], row);
+        int at =
+            found != null
+                ? found[row]
+                : ByteRanges.indexOf(
+                    part, part.length, text.data(), from, text.offsets()[entries[row] + 1]);
+        out[row] = at < 0 ? 0 : characters(text.data(), from, at) + 1;
+      }
+      return new LongColumn(out, Vectors.anyNull(rows, arguments), rows);
+    };
+  }
+
+  private static byte[] bytesAt(Column column, int row) {
+    return Vectors.bytes(column)
+        .copy(column instanceof DictColumn coded ? coded.codes()[row] : row);
+  }
+
+  private static void splitPart(Cut cut, BytesColumn text, int entry, Column[] arguments, int row) {
+    byte[] separator = bytesAt(arguments[1], row);
+    long field = Vectors.longs(arguments[2])[row];
+    if (field == 0) {
+      throw Errors.invalid("field position must not be zero");
+    }
+    if (field < 0) {
+      for (int at = cut.from; at >= 0; at = after(separator, text, at, cut.to)) {
+        field++;
+      }
+      field++;
+    }
+    int from = field < 1 ? -1 : cut.from;
+    for (; field > 1 && from >= 0; field--) {
+      from = after(separator, text, from, cut.to);
+    }
+    int next = from < 0 ? -1 : after(separator, text, from, cut.to);
+    cut.from = from < 0 ? cut.to : from;
+    cut.to = next < 0 ? cut.to : next - separator.length;
+  }
+
+  /** Where the next separator ends, or -1. */
+  private static int after(byte[] separator, BytesColumn text, int from, int to) {
+    int at =
+        separator.length == 0
+            ? -1
+            : ByteRanges.indexOf(separator, separator.length, text.data(), from, to);
+    return at < 0 ? -1 : at + separator.length;
   }
 
   /** The position after some characters, or the end. */
@@ -182,18 +267,21 @@ final class Substrings {
   }
 
   static Column lower(Column column) {
-    return shiftCase(column, 'A', 'a');
+    return shiftCase(column, 'A');
   }
 
   /** Under COLLATE "C" only the ASCII letters have a case. */
-  private static Column shiftCase(Column column, char from, char to) {
+  private static Column shiftCase(Column column, char from) {
     BytesColumn text = DictColumn.plain(Vectors.bounded(column));
     int start = text.offsets()[0];
-    byte[] data = Arrays.copyOfRange(text.data(), start, text.offsets()[text.size()]);
-    for (int at = 0; at < data.length; at++) {
-      if (data[at] >= from && data[at] < from + 26) {
-        data[at] = (byte) (data[at] - from + to);
-      }
+    int words = Math.ceilDiv(text.offsets()[text.size()] - start, Long.BYTES);
+    byte[] data = Arrays.copyOfRange(text.data(), start, start + words * Long.BYTES);
+    for (int at = 0; at < data.length; at += Long.BYTES) {
+      long word = LittleEndian.getLong(data, at);
+      long low = word & (0x7f * ONES);
+      long letters =
+          (low + (0x80 - from) * ONES) & ~(low + (0x80 - from - 26) * ONES) & ~word & (ONES << 7);
+      LittleEndian.putLong(data, at, word ^ (letters >>> 2));
     }
     int[] offsets = new int[text.size() + 1];
     Arrays.setAll(offsets, row -> text.offsets()[row] - start);

@@ -22,22 +22,18 @@ final class TextFunctions {
   private TextFunctions() {}
 
   static void define(Library library) {
-    defineTrim(library, "btrim / trim", true, true);
-    defineTrim(library, "ltrim", true, false);
-    defineTrim(library, "rtrim", false, true);
+
     for (String fill : List.of("", ",text")) {
       library.strict("lpad(text,int4" + fill + ") text", row -> pad(row, true));
       library.strict("rpad(text,int4" + fill + ") text", row -> pad(row, false));
     }
-    library.strict("position / strpos(text,text) int4", row -> position(row.text(0), row.text(1)));
+
     library.strict("starts_with / ^@(text,text) bool", row -> row.text(0).startsWith(row.text(1)));
     library.strict(
         "replace(text,text,text) text", row -> replace(row.text(0), row.text(1), row.text(2)));
     library.strict(
         "translate(text,text,text) text", row -> translate(row.text(0), row.text(1), row.text(2)));
-    library.strict(
-        "split_part(text,text,int4) text",
-        row -> splitPart(row.text(0), row.text(1), row.integer(2)));
+
     library.strict(
         "overlay(text,text,int4) text",
         row -> overlay(row.text(0), row.text(1), row.word(2), length(row.text(1))));
@@ -67,14 +63,6 @@ final class TextFunctions {
     library.strict("convert_from(bytea,text) text", row -> inUtf8(row.bytes(0), row.text(1)));
     library.strict("encode(bytea,text) text", row -> encode(row.bytes(0), row.text(1)));
     library.strict("decode(text,text) bytea", row -> decode(row.text(0), row.text(1)));
-  }
-
-  private static void defineTrim(Library library, String name, boolean left, boolean right) {
-    for (String characters : List.of("", ",text")) {
-      library.strict(
-          name + "(text" + characters + ") text",
-          row -> trim(row.text(0), row.text(1, " "), left, right));
-    }
   }
 
   private static String literal(String text) {
@@ -126,7 +114,7 @@ final class TextFunctions {
     return text.offsetByCodePoints(0, Math.clamp(characters, 0, length(text)));
   }
 
-  private static String trim(String text, String characters, boolean left, boolean right) {
+  static String trim(String text, String characters, boolean left, boolean right) {
     int from = 0;
     int to = text.length();
     while (left && from < to && characters.indexOf(text.codePointAt(from)) >= 0) {
@@ -184,15 +172,6 @@ final class TextFunctions {
               }
             });
     return out.toString();
-  }
-
-  private static String splitPart(String text, String separator, int field) {
-    if (field == 0) {
-      throw Errors.invalid("field position must not be zero");
-    }
-    List<String> parts = Splits.at(text, separator);
-    int place = field > 0 ? field - 1 : parts.size() + field;
-    return place >= 0 && place < parts.size() ? parts.get(place) : "";
   }
 
   private static String overlay(String text, String part, long start, long count) {

@@ -1,9 +1,12 @@
 package winnow.exec.function;
 
+import com.google.common.collect.Sets;
 import java.time.LocalDate;
 import java.time.temporal.IsoFields;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Function;
 import winnow.exec.vector.Appender;
 import winnow.exec.vector.Decimals;
@@ -23,6 +26,9 @@ final class TimeFields {
   static final long JULIAN_EPOCH = 2_440_588;
   private static final long DAY = Times.MICROS_PER_DAY;
   private static final long MINUTE = 60 * Times.MICROS_PER_SECOND;
+
+  private static final Set<Unit> OF_DAYS =
+      Sets.union(EnumSet.range(Unit.DAY, Unit.DOY), EnumSet.range(Unit.YEAR, Unit.MILLENNIUM));
 
   private TimeFields() {}
 
@@ -165,8 +171,15 @@ final class TimeFields {
         infinite = Vectors.mark(infinite, row, values.size());
       }
     }
+    Column finite = Vectors.withNulls(values, infinite);
+    if (kind != Kind.DATE && (unit == Unit.HOUR || OF_DAYS.contains(unit))) {
+      Column local = kind == Kind.TIMESTAMPTZ ? LocalTimes.of(finite, context.zone()) : finite;
+      return unit == Unit.HOUR
+          ? LocalTimes.hours(local)
+          : LocalTimes.byDay(local, day -> ofDay(unit, day));
+    }
     return Kernel.map(
-        Vectors.withNulls(values, infinite),
+        finite,
         value -> kind == Kind.DATE ? ofDay(unit, value) : ofTimestamp(unit, kind, value, context));
   }
 
@@ -176,8 +189,7 @@ final class TimeFields {
       case EPOCH -> time;
       case MICROSECONDS, MILLISECONDS, SECOND -> Math.floorMod(local, MINUTE);
       case MINUTE -> Math.floorMod(local, 60 * MINUTE) / MINUTE;
-      case HOUR -> Math.floorMod(local, DAY) / (60 * MINUTE);
-      case JULIAN -> throw unit.unsupported(kind);
+
       case TIMEZONE, TIMEZONE_HOUR, TIMEZONE_MINUTE -> {
         if (kind != Kind.TIMESTAMPTZ) {
           throw unit.unsupported(kind);
@@ -187,7 +199,7 @@ final class TimeFields {
             ? seconds
             : unit == Unit.TIMEZONE_HOUR ? seconds / 3600 : seconds / 60 % 60;
       }
-      default -> ofDay(unit, Math.floorDiv(local, DAY));
+      default -> throw unit.unsupported(kind);
     };
   }
 

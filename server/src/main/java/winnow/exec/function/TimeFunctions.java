@@ -7,8 +7,14 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
+import winnow.exec.vector.Vectors;
+import winnow.plan.Datum;
+import winnow.plan.Expr;
+import winnow.row.Column;
 import winnow.row.Interval;
 import winnow.row.Kind;
+import winnow.row.LongColumn;
+import winnow.row.Type;
 import winnow.value.Numerics;
 import winnow.value.Times;
 
@@ -24,22 +30,23 @@ final class TimeFunctions {
   static void define(Library library) {
     library.factory(
         "date_trunc(text,timestamp) timestamp",
-        (call, context) ->
-            TimeFields.byUnit(call, unit -> Kernel.unary(time -> truncate(unit, time))));
+        (call, context) -> TimeFields.byUnit(call, unit -> truncation(unit, ZoneOffset.UTC)));
     library.factory(
         "date_trunc(text,timestamptz) timestamptz",
-        (call, context) ->
-            TimeFields.byUnit(
-                call, unit -> Kernel.unary(time -> truncate(unit, time, context.zone()))));
+        (call, context) -> TimeFields.byUnit(call, unit -> truncation(unit, context.zone())));
     library.strict(
         "date_trunc(text,timestamptz,text) timestamptz",
         row -> truncate(TimeFields.Unit.parse(row.text(0)), row.word(1), zone(row.text(2))));
     library.strict(
         "date_trunc(text,interval) interval",
         row -> truncate(TimeFields.Unit.parse(row.text(0)), row.interval(1)));
-    library.strict(
+    library.factory(
         "timezone(text,timestamptz) timestamp",
-        row -> Context.toLocal(row.word(1), zone(row.text(0))));
+        (call, context) ->
+            call.arguments().getFirst() instanceof Expr.Literal(Datum.Bytes name, Type _)
+                ? (arguments, rows) -> LocalTimes.of(arguments[1], zone(name.toString()))
+                : Row.kernel(
+                    call, context, true, row -> Context.toLocal(row.word(1), zone(row.text(0)))));
     library.strict(
         "timezone(text,timestamp) timestamptz",
         row -> Context.toUtc(row.word(1), zone(row.text(0))));
@@ -118,6 +125,22 @@ final class TimeFunctions {
     long unit = Numerics.powerOfTen((int) Math.max(0, 6 - digits));
     long half = time >= POSTGRES_EPOCH * SECOND ? unit / 2 : (unit - 1) / 2;
     return Times.isInfinite(time) ? time : Math.floorDiv(time + half, unit) * unit;
+  }
+
+  private static Kernel truncation(TimeFields.Unit unit, ZoneId zone) {
+    return (arguments, rows) -> {
+      Column local = LocalTimes.of(arguments[0], zone);
+      if (unit.micros == 0 || unit.micros == DAY) {
+        return LocalTimes.byDay(local, day -> Context.toUtc(truncate(unit, day * DAY), zone));
+      }
+      long[] times = Vectors.longs(arguments[0]);
+      long[] locals = Vectors.longs(local);
+      long[] out = new long[rows];
+      for (int row = 0; row < rows; row++) {
+        out[row] = times[row] - (locals[row] - truncate(unit, locals[row]));
+      }
+      return new LongColumn(out, Vectors.nulls(local), rows);
+    };
   }
 
   /** A unit below a day keeps the instant's offset, and a larger one finds its own. */

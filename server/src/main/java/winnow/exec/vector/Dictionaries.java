@@ -14,7 +14,22 @@ public final class Dictionaries {
   /** A dictionary this many times larger than its rows is not worth a table of its codes. */
   static final int SPARSE = 64;
 
+  private static final int SMALL = 2048;
+
   private Dictionaries() {}
+
+  /** Some rows of a batch, which keep no large dictionary alive. */
+  public static Batch gather(Batch batch, int[] rows) {
+    List<Column> columns = new ArrayList<>(batch.columns().size());
+    for (Column column : batch.columns()) {
+      Column picked = column.gather(rows, rows.length);
+      columns.add(
+          picked instanceof DictColumn coded && coded.dictionary().size() > SMALL
+              ? DictColumn.plain(coded)
+              : picked);
+    }
+    return new Batch(rows.length, columns);
+  }
 
   /** The batch with small dictionaries, for sending. */
   public static Batch compact(Batch batch) {

@@ -13,7 +13,7 @@ final class Interner {
   private static final int UNSEEN = 0;
   private static final int SHIFT = 2;
 
-  private final Slots index = new Slots();
+  private final Slots index;
   private byte[] data = new byte[64];
   private int[] offsets = new int[16];
   private final long[] hashes = new long[Slots.CHUNK];
@@ -27,6 +27,22 @@ final class Interner {
   /** For each entry of the dictionary, UNSEEN or its id plus SHIFT. */
   private int[] known = {};
 
+  private int[] missed = {};
+  private int[] missedIds = {};
+
+  Interner() {
+    this.index = new Slots();
+  }
+
+  /** The same values, for another thread to find. */
+  Interner(Interner full) {
+    this.index = full.index.reader();
+    this.data = full.data;
+    this.offsets = full.offsets;
+    this.size = full.size;
+    this.nullId = full.nullId;
+  }
+
   int size() {
     return size;
   }
@@ -35,27 +51,76 @@ final class Interner {
   void number(Column column, int[] rows, int count, int[] ids, boolean add) {
     boolean[] nulls = Vectors.nulls(column);
     if (column instanceof DictColumn coded && remember(coded.dictionary(), count, add)) {
-      int[] codes = coded.codes();
-      int[] cache = known;
-      for (int i = 0; i < count; i++) {
-        int row = rows[i];
-        if (nulls != null && nulls[row]) {
-          ids[i] = ofNull(add);
-          continue;
-        }
-        int id = cache[codes[row]];
-        if (id == UNSEEN) {
-          id =
-              of(coded.dictionary(), codes[row], Hashes.of(coded.dictionary(), codes[row]), add)
-                  + SHIFT;
-          cache[codes[row]] = id;
-        }
-        ids[i] = id - SHIFT;
-      }
-      return;
+      numberCodes(coded, rows, count, ids, add);
+    } else {
+      numberValues(
+          Vectors.bytes(column),
+          column instanceof DictColumn coded ? coded.codes() : null,
+          nulls,
+          rows,
+          count,
+          ids,
+          add);
     }
-    BytesColumn bytes = Vectors.bytes(column);
-    int[] codes = column instanceof DictColumn coded ? coded.codes() : null;
+  }
+
+  private void numberCodes(DictColumn column, int[] rows, int count, int[] ids, boolean add) {
+    int[] codes = column.codes();
+    boolean[] nulls = column.nulls();
+    int[] cache = known;
+    int least = 0;
+    if (Vectors.isAscending(rows)) {
+      for (int i = 0; i < count; i++) {
+        ids[i] = cache[codes[i]] - SHIFT;
+        least = Math.min(least, ids[i]);
+      }
+    } else {
+      for (int i = 0; i < count; i++) {
+        ids[i] = cache[codes[rows[i]]] - SHIFT;
+        least = Math.min(least, ids[i]);
+      }
+    }
+    if (least == UNSEEN - SHIFT || nulls != null) {
+      numberMissed(column, rows, count, ids, add);
+    }
+  }
+
+  /** Looks up the rows with NULLs or new entries together, so that their cache misses overlap. */
+  private void numberMissed(DictColumn column, int[] rows, int count, int[] ids, boolean add) {
+    if (missed.length <= count) {
+      missed = new int[count + 1];
+      missedIds = new int[count];
+    }
+    boolean[] nulls = column.nulls();
+    for (int i = 0; nulls != null && i < count; i++) {
+      ids[i] = nulls[rows[i]] ? (nullId == KeyTable.ABSENT ? UNSEEN - SHIFT : nullId) : ids[i];
+    }
+    int misses = 0;
+    for (int i = 0; i < count; i++) {
+      missed[misses] = i;
+      misses += (ids[i] + SHIFT - 1) >>> 31;
+    }
+    int[] missedRows = new int[misses];
+    for (int m = 0; m < misses; m++) {
+      missedRows[m] = rows[missed[m]];
+    }
+    numberValues(column.dictionary(), column.codes(), nulls, missedRows, misses, missedIds, add);
+    for (int m = 0; m < misses; m++) {
+      ids[missed[m]] = missedIds[m];
+      if (nulls == null || !nulls[missedRows[m]]) {
+        known[column.codes()[missedRows[m]]] = missedIds[m] + SHIFT;
+      }
+    }
+  }
+
+  private void numberValues(
+      BytesColumn bytes,
+      int @Nullable [] codes,
+      boolean @Nullable [] nulls,
+      int[] rows,
+      int count,
+      int[] ids,
+      boolean add) {
     for (int from = 0; from < count; from += Slots.CHUNK) {
       int chunk = Math.min(Slots.CHUNK, count - from);
       for (int i = 0; i < chunk; i++) {

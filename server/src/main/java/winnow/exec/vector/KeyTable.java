@@ -61,6 +61,22 @@ public final class KeyTable {
         types.size() == 1 && !Canonical.isMostlyLong(types.getFirst()) ? interners[0] : null;
   }
 
+  /** The same keys, for another thread to find. Nothing may be added to either table any more. */
+  public KeyTable(KeyTable full) {
+    this.types = full.types;
+    this.interners = new Interner[types.size()];
+    for (int k = 0; k < interners.length; k++) {
+      Interner interner = full.interners[k];
+      interners[k] = interner == null ? null : new Interner(interner);
+    }
+    this.originals = full.originals;
+    this.wordOf = full.wordOf;
+    this.shiftOf = full.shiftOf;
+    this.valueWords = full.valueWords;
+    this.tuples = new Tuples(full.tuples);
+    this.only = full.only == null ? null : interners[0];
+  }
+
   public int size() {
     return only != null ? only.size() : tuples.size();
   }
@@ -117,8 +133,12 @@ public final class KeyTable {
       if (interner == null || column instanceof LongColumn) {
         long[] values = Vectors.longs(column);
         long[] part = parts[wordOf[k]];
-        for (int i = 0; i < count; i++) {
-          part[i] = values[rows[i]];
+        if (Vectors.isAscending(rows)) {
+          System.arraycopy(values, 0, part, 0, count);
+        } else {
+          for (int i = 0; i < count; i++) {
+            part[i] = values[rows[i]];
+          }
         }
         flagNulls(k, column, rows, count);
       } else if (Canonical.isMostlyLong(types.get(k))) {

@@ -21,6 +21,14 @@ final class Slots {
 
   private int[] likely = {};
 
+  /** The same slots, for another thread to read. */
+  Slots reader() {
+    Slots copy = new Slots();
+    copy.slots = slots;
+    copy.shift = shift;
+    return copy;
+  }
+
   static int entry(long slot) {
     return (int) slot - 1;
   }

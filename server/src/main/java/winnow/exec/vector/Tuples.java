@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Numbers distinct tuples of longs from 0: through a grid while they fit one, then by hashing. */
 final class Tuples {
-  private final Slots index = new Slots();
+  private final Slots index;
   private @Nullable Grid grid;
   private int width;
   private long[] words = {};
@@ -16,6 +16,16 @@ final class Tuples {
   Tuples(int width, List<Grid.Field> fields) {
     this.width = width;
     this.grid = new Grid(fields);
+    this.index = new Slots();
+  }
+
+  /** The same tuples, for another thread to find. */
+  Tuples(Tuples full) {
+    this.width = full.width;
+    this.grid = full.grid;
+    this.index = full.index.reader();
+    this.words = full.words;
+    this.size = full.size;
   }
 
   int size() {

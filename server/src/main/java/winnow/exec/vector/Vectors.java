@@ -42,6 +42,11 @@ public final class Vectors {
     return count <= SHARED_ROWS ? ASCENDING : IntStream.range(0, count).toArray();
   }
 
+  /** Whether these are surely the rows from 0 on. */
+  public static boolean isAscending(int[] rows) {
+    return rows == ASCENDING;
+  }
+
   /** At least {@code count} zeros. The array may be shared. */
   public static int[] zeros(int count) {
     return count <= SHARED_ROWS ? ZEROS : new int[count];
