@@ -97,6 +97,7 @@ public final class Node {
             .text("consumer_group", status -> status.subscription().group())
             .text("nodes", Subscribers.Status::nodes)
             .text("this_node", Subscribers.Status::here));
+    system.add(Meters.table(host));
     QueryEngine engine = Queries.start(host, ledger, data.store(), data.lookup(), system);
     Sessions sessions = Sessions.start(host, ledger, lag, data.ingest(), engine);
     subscribers.start(sessions);

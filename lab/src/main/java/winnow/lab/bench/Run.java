@@ -38,6 +38,7 @@ final class Run {
   private final AtomicLong furtherDuplicates = new AtomicLong();
   private final Questions questions;
   private final Monitor monitor;
+  private final NodeLoads loads;
   private final long rows;
   private final long measuredFrom;
   private final double rowsPerWinner;
@@ -60,6 +61,7 @@ final class Run {
     readable = new AtomicLongArray(workload.shape().feeds());
     questions = new Questions(workload, readable::get, figures);
     monitor = new Monitor(target.own(), this::readableRows, figures);
+    loads = new NodeLoads(target.endpoints());
     int[] local =
         IntStream.range(0, readable.length())
             .filter(f -> f % traffic.parts == traffic.part)
@@ -100,6 +102,9 @@ final class Run {
           new Readers(target.endpoints(), traffic.readers / traffic.parts, crew)) {
         crew.await(
             feeds.values().stream().map(feed -> crew.start("connect", feed::connect)).toList());
+        if (traffic.part == 0) {
+          loads.connect(crew);
+        }
         Tables.awaitParts(client, traffic.parts, traffic.part);
         sendAll(crew, readers);
       } finally {
@@ -118,6 +123,7 @@ final class Run {
     }
     CompletableFuture<?> watch = crew.start("monitor", () -> watch(tails));
     CompletableFuture<?> disturbance = crew.start("disturbance", this::disturb);
+    CompletableFuture<?> meters = crew.start("meters", () -> readMeters(crew));
     if (traffic.history > 0) {
       send(
           crew,
@@ -132,7 +138,7 @@ final class Run {
         questions,
         figures);
     send(crew, measuredPace(), rows);
-    crew.await(List.of(watch, disturbance));
+    crew.await(List.of(watch, disturbance, meters));
   }
 
   private CompletableFuture<?> follow(Crew crew, int table) {
@@ -162,10 +168,24 @@ final class Run {
     return measuredFrom + (rows - measuredFrom) / 8;
   }
 
-  private void disturb() throws SQLException {
-    while (readableRows() < peak()) {
+  private void awaitReadable(long count) {
+    while (readableRows() < count) {
       Pause.millis(SAMPLE_MILLIS);
     }
+  }
+
+  /** The second reading starts early, so that it is over before the nodes fall idle. */
+  private void readMeters(Crew crew) {
+    if (traffic.part == 0) {
+      awaitReadable(measuredFrom);
+      loads.begin(crew);
+      awaitReadable(rows - (rows - measuredFrom) / 8);
+      loads.end(crew);
+    }
+  }
+
+  private void disturb() throws SQLException {
+    awaitReadable(peak());
     if (traffic.part == 0) {
       furtherDuplicates.set(
           traffic.disturbance.apply(
@@ -238,6 +258,7 @@ final class Run {
         "%nRows %,d to %,d, %s keys, seed %d:%n",
         measuredFrom, rows, workload.shape().keys(), workload.shape().seed());
     monitor.print(measuredFrom, rows);
+    loads.print();
     for (Report report : Report.values()) {
       Figures.label(report.title())
           .printf("%s (%d)%n", figures.waits(report), figures.waits(report).count());

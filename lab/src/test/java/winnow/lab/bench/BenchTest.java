@@ -47,6 +47,16 @@ class BenchTest {
   }
 
   @Test
+  void aNodesMetersCountTheRowsWrittenThroughIt() throws SQLException {
+    String rows = "SELECT sum(value) FROM sys.meters WHERE name = 'winnow.ingest.rows'";
+    try (Connection connection = cluster.endpoints().connect(0)) {
+      long before = Sql.number(connection, rows);
+      assertThat(bench("--rows=2k --rate=0 --feeds=4 --readers=0")).isZero();
+      assertThat(Sql.number(connection, rows)).isEqualTo(before + 2000);
+    }
+  }
+
+  @Test
   void aRowThatTheGeneratorNeverMadeFailsTheCheck() throws SQLException {
     assertThat(bench("--rows=2k --rate=0 --feeds=4 --readers=0")).isZero();
     assertThat(bench("reports --repeats=1")).isZero();
