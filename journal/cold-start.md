@@ -1,0 +1,51 @@
+# A cold cluster under sudden load
+
+## The problem
+
+68 and 204 nodes on 68 cores stopped for 45 to 120 s when the feeds and readers arrived at once (`scale.md`). The same
+shows on one machine with 40 nodes of 300 MB on 8 cores, with TLS:
+
+```sh
+winnow bench --url U --rate 5k --rows 150k --feeds 40 --linger 200 --readers 100 --active 20 --poll 200
+```
+
+Counting each kind of message showed three loops, in each of which slowness made more work:
+
+- A slice was overdue after 160 ms, while a round took 300. Each node then asked holders for 509 slices in 30 s, and so
+  dialed every other node, instead of its 12 neighbours in the grid.
+- Those handshakes made holders lag, so writers closed extents and dialed new holders.
+- The leader went on making a round every 20 ms, each of which costs every node a dozen messages whatever its rows.
+
+## What was tried
+
+One run each, in this order, each keeping the changes above it. The 8 cores were saturated in all of them.
+
+| Change | Thousand rows/s in the first tenths (5 offered) | Extents closed for lag | Links a node | Due to readable, p50 and p99 ms |
+|---|---|---|---|---|
+| 0.1.0 | 1, 8, 403 | 304 | | 1,008, 1,467 |
+| TLS on BoringSSL | 2, 14, 11; and 2, 29, 35 | 96; 84 | 77 | 672, 965; 710, 1,107 |
+| Chase after 700 ms; two rounds open at most; a slow poll of the voters is not repeated at once | not kept | 5 | 47 | 595, 866 |
+| The same with one round open (dropped: it stops judging from overlapping the commit) | not kept | 8 | 49 | 493, 800 |
+| Rounds of up to 2N ms; writers more patient; each segment read at one home | 6, 5, 5 | 0 | 31 | 479, 975 |
+
+**BoringSSL** matters because the JDK's elliptic curves and AES-GCM are slow until the optimising compiler has reached them,
+and a small node never runs that compiler. The link thread fell from 3.8 to 2.6 CPU-seconds a node. The earlier guess, that
+handshakes needed a thread of their own, had the right cost and the wrong cure.
+
+What is left has a flat profile: the link thread is 35% of the CPU, with no frame over 2%. So only fewer messages help.
+
+## The ahead-of-time cache: measured, and not used
+
+JDK 25 can store loaded classes and method profiles from a training run. 8 nodes of 1 GB on 4 cores, CPU-seconds a node,
+one run each:
+
+| | To start | Through 15 s of load | Of which the optimising compiler |
+|---|---|---|---|
+| 0.1.0 | 5.5 | 13.7 | 5.1 |
+| With the cache | 4.2 | 12.1 | 4.5 |
+| BoringSSL, no cache | 4.0 | 11.6 | 4.1 |
+| BoringSSL, and a cache with linked classes | 3.1 | 10.5 | 4.5 |
+
+It saves about a second of class loading and none of the compiling, which is the larger cost. Linked classes also need the
+incubating Vector API to be left out, and the 75 MB cache fits only the JDK and jars that made it, so every installation would
+need a training run. That is too much machinery for a second.
