@@ -72,6 +72,8 @@ a second at the target rate.
 
 ## Cold reads
 
+[Searching in batches](batched-search.md) has since replaced this.
+
 A search faults in a page of each run, one after another, so one thread kept the disk at a queue depth of one.
 The index now samples whether its files are cached (`mincore`), and if not asks for the pages of 512 keys at once
 (`MADV_WILLNEED`). Keys that look like duplicates go to one run at a time, largest first, which saves most reads.
