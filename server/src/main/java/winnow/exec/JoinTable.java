@@ -13,6 +13,9 @@ import winnow.row.Column;
 final class JoinTable {
   static final int NONE = -1;
 
+  /** Keys that come all at once need no index to grow. */
+  private static final int BUILD_ROWS = 1 << 20;
+
   private final Batch rows;
   private final KeyTable keys;
   private final int keyCount;
@@ -26,7 +29,7 @@ final class JoinTable {
     this.keyCount = joinKeys.size();
     this.rows = Vectors.columns(batch, keyCount, batch.columns().size());
     this.widestRow = Vectors.widestRow(rows);
-    this.keys = new KeyTable(joinKeys.stream().map(key -> key.right().type()).toList());
+    KeyTable building = new KeyTable(joinKeys.stream().map(key -> key.right().type()).toList());
     this.first = new int[Math.max(1, batch.rows())];
     this.next = new int[batch.rows()];
     Arrays.fill(first, NONE);
@@ -36,9 +39,9 @@ final class JoinTable {
             .mapToObj(batch::column)
             .toArray(Column[]::new);
     boolean[] unmatchable = Vectors.anyNull(batch.rows(), strict);
-    Batch prepared = keys.prepare(batch);
+    Batch prepared = building.prepare(batch);
     boolean chained = false;
-    int[] chunk = new int[Math.min(batch.rows(), Vectors.BATCH_ROWS)];
+    int[] chunk = new int[Math.min(batch.rows(), BUILD_ROWS)];
     int[] ids = new int[chunk.length];
     for (int row = batch.rows() - 1; row >= 0; ) {
       Vectors.checkCanceled();
@@ -49,7 +52,7 @@ final class JoinTable {
         }
       }
       if (keyCount > 0) {
-        keys.addPrepared(prepared, chunk, count, ids);
+        building.addPrepared(prepared, chunk, count, ids);
       }
       for (int i = 0; i < count; i++) {
         next[chunk[i]] = first[ids[i]];
@@ -58,6 +61,8 @@ final class JoinTable {
       }
     }
     this.unique = !chained;
+    // A copy has none of the buffers that building needed.
+    this.keys = new KeyTable(building);
   }
 
   /** The same table, for another thread. */

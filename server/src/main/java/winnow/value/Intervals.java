@@ -65,7 +65,9 @@ final class Intervals {
   }
 
   private boolean addParts(String spaced) {
-    String text = spaced.replaceAll("([+-]) +(?=[\\d.])", "$1");
+    // Two fields with a fraction are minutes and seconds.
+    String text =
+        spaced.replaceAll("([+-]) +(?=[\\d.])", "$1").replaceAll("(?<![:\\d])\\d+:\\d+\\.", "0:$0");
     Matcher part = PART.matcher(text);
     int end = 0;
     while (part.find()) {

@@ -274,6 +274,14 @@ select memo from ledger order by lower(memo) desc, memo, entry limit 30;
 select count(*) from ledger where ref in ('00000000-0000-0001-0000-000000000002', '00000000-0000-0003-0000-000000000001') or memo between 'INV' and 'INV-3'
 select int4(line), int8(amount), float8(amount), text(entry), numeric '1.5' from ledger
 
+-- Pictures and patterns
+select to_timestamp('2024-03-10 03:00 PM', 'YYYY-MM-DD HH24:MI AM'), to_timestamp('20240310123000123456', 'YYYYMMDDHH24MISSMSUS'), to_timestamp('2024 1:2:3.004.000005', 'YYYY HH24:MI:SS.MS.US'), to_date('1st Mar 2024', 'DDth Mon YYYY')
+select to_timestamp('2024-03-10 13:00 PM', 'YYYY-MM-DD HH24:MI AM')
+select to_date('2024 1 2', 'YYYY MM MM')
+select to_char(posted, 'DDSP MSth US FF2'), to_char(amount, '999.'), to_char(amount, 'FM999.'), to_char(amount::float8 / 8, '990.99'), to_char(fx::real * 1000, '9990.9999'), to_char(fx::float8, 'FM0.99999999999999999999') from ledger
+select to_char(1e20::float8, '999999999999999999999.99'), to_char(2.5::float8, '9'), to_char(1.005::float8, '9.99'), to_char(0.1::float8, '0.99999999999999999999'), interval '1:2.5', interval '1 day -1:02:03.5'
+select (regexp_match(narrative, '(\d+?)(\d*)'))[2], substring(narrative from 'N*?([0-9]{1,3})'), regexp_replace(narrative, '\w+.*?\d', '#'), regexp_replace(narrative, '[A-Z?]+?-|\d+', '#', 'g'), substring(narrative from '-(.*?)/'), narrative ~ '\x49NV', 'Ab' ~ '\x41b' from bank
+
 -- Mistakes
 select account, amount from ledger group by account
 select entry from ledger, bank

@@ -156,7 +156,7 @@ public final class Casts {
         checkPrecision(DecimalArithmetic.atScale(arguments[0], source, to.scale()), to);
   }
 
-  static BigDecimal decimal(double value, Kind kind) {
+  private static BigDecimal decimal(double value, Kind kind) {
     if (!Double.isFinite(value)) {
       throw Errors.unsupported("a numeric that is NaN or infinite");
     }

@@ -6,13 +6,15 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import winnow.row.Kind;
 
 /** to_char of numbers, for pictures of 9, 0, separators, a point, FM, and a sign by S, MI or PR. */
 final class NumberPictures {
   private static final Pattern PICTURE =
       Pattern.compile(
           "(FM)?(\\$?)(S?)([90][90,G]*|)([.D][90]*|)(S|MI|PR|)([%\\s]*)", Pattern.CASE_INSENSITIVE);
+
+  private static final int DOUBLE_DIGITS = 15;
+  private static final int REAL_DIGITS = 6;
 
   private NumberPictures() {}
 
@@ -24,18 +26,40 @@ final class NumberPictures {
           row -> format(BigDecimal.valueOf(row.word(0)), row.text(1)));
     }
     library.strict(
-        "to_char(float8,text) text",
-        row -> format(Casts.decimal(row.real(0), Kind.FLOAT8), row.text(1)));
+        "to_char(float8,text) text", row -> ofFloat(row.real(0), row.text(1), DOUBLE_DIGITS));
+    library.strict(
+        "to_char(float4,text) text", row -> ofFloat(row.real(0), row.text(1), REAL_DIGITS));
   }
 
-  private static String format(BigDecimal value, String picture) {
+  /** A float is rounded from its exact value, and gets only the decimals that it is good for. */
+  private static String ofFloat(double value, String picture, int goodDigits) {
+    if (!Double.isFinite(value)) {
+      throw Errors.unsupported("to_char of a number that is NaN or infinite");
+    }
+    Matcher parts = parse(picture);
+    BigDecimal exact = new BigDecimal(value);
+    int whole = exact.setScale(0, RoundingMode.HALF_EVEN).precision();
+    int decimals = Math.clamp(goodDigits - whole, 0, Math.max(0, parts.group(5).length() - 1));
+    return format(exact.setScale(decimals, RoundingMode.HALF_EVEN), parts, decimals);
+  }
+
+  private static Matcher parse(String picture) {
     Matcher parts = PICTURE.matcher(picture);
     if (!parts.matches() || parts.group(4).isEmpty()) {
       throw Errors.unsupported("the number picture \"" + picture + "\"");
     }
+    return parts;
+  }
+
+  private static String format(BigDecimal value, String picture) {
+    Matcher parts = parse(picture);
+    return format(value, parts, Math.max(0, parts.group(5).length() - 1));
+  }
+
+  private static String format(BigDecimal value, Matcher parts, int decimals) {
     boolean fill = parts.group(1) == null;
-    String fraction = parts.group(5);
-    BigDecimal rounded = value.setScale(Math.max(0, fraction.length() - 1), RoundingMode.HALF_UP);
+    String fraction = decimals == 0 ? "" : parts.group(5).substring(0, decimals + 1);
+    BigDecimal rounded = value.setScale(decimals, RoundingMode.HALF_UP);
     String[] digits = rounded.abs().toPlainString().split("\\.");
     boolean overflows = digits[0].length() > parts.group(4).replaceAll("[^90]", "").length();
     String whole =

@@ -22,8 +22,11 @@ final class Regexes {
           "Alnum", "Alpha", "Blank", "Cntrl", "Digit", "Graph", "Lower", "Print", "Punct", "Space",
           "Upper", "XDigit");
 
+  private static final Pattern HEX_CODE = Pattern.compile("\\\\x(\\p{XDigit}+)");
+
   private String source = "";
   private String flags = "";
+  private int preference;
   private Pattern pattern = Pattern.compile("");
 
   static void define(Library library) {
@@ -121,6 +124,7 @@ final class Regexes {
         throw invalid(malformed.getDescription());
       }
       source = regex;
+      preference = preference(regex);
       flags = options;
     }
     return pattern
@@ -129,25 +133,44 @@ final class Regexes {
         .useAnchoringBounds(false);
   }
 
-  /** Finds the next match, preferring the longest of those that start first. */
-  private boolean findLongest(Matcher matcher, int from, int length) {
+  /**
+   * 1 if the whole match is the longest, -1 if it is the shortest, and 0 if Java's first will do.
+   * An alternative at the top decides, or else the first quantifier.
+   */
+  private static int preference(String regex) {
+    String bare =
+        regex
+            .replaceAll("(?s)\\\\.|\\[\\^?]?(\\[:\\w+:]|\\\\.|[^]])*]|\\{\\d+}\\??", "x")
+            .replace("(?", "(");
+    String top = bare;
+    for (String outer = ""; !outer.equals(top); top = top.replaceAll("\\([^()]*\\)", "x")) {
+      outer = top;
+    }
+    if (!top.contains("|") && bare.matches("(?s)[^*+?}|]*[*+?}]\\?.*")) {
+      return -1;
+    }
+    return bare.matches("(?s).*(\\||\\)[*+?{]|[*+?}]\\?).*") ? 1 : 0;
+  }
+
+  /** Finds the next match, with the preferred length among those that start first. */
+  private boolean findBest(Matcher matcher, int from, int length) {
     if (!matcher.find(from)) {
       return false;
     }
-    if (source.matches("(?s).*[*+?}]\\?.*") || !source.matches("(?s).*(\\||\\)[*+?{]).*")) {
+    if (preference == 0) {
       return true;
     }
     int start = matcher.start();
-    int end = length;
+    int end = preference > 0 ? length : start;
     while (!matcher.region(start, end).matches()) {
-      end--;
+      end -= preference;
     }
     return true;
   }
 
   private @Nullable String part(String text, String regex, int group) {
     Matcher matcher = matcher(text, regex, "");
-    return findLongest(matcher, 0, text.length())
+    return findBest(matcher, 0, text.length())
         ? matcher.group(Math.min(group, matcher.groupCount()))
         : null;
   }
@@ -156,7 +179,7 @@ final class Regexes {
   private List<MatchResult> matches(String text, String regex, String options) {
     Matcher matcher = matcher(text, regex, options);
     List<MatchResult> found = new ArrayList<>();
-    for (int from = 0; from <= text.length() && findLongest(matcher, from, text.length()); ) {
+    for (int from = 0; from <= text.length() && findBest(matcher, from, text.length()); ) {
       found.add(matcher.toMatchResult());
       int end = matcher.end();
       from =
@@ -212,7 +235,11 @@ final class Regexes {
     StringBuilder out = new StringBuilder();
     for (int at = 0; at < regex.length(); at++) {
       char unit = regex.charAt(at);
-      if (unit == '\\' && at + 1 < regex.length()) {
+      Matcher code = HEX_CODE.matcher(regex).region(at, regex.length());
+      if (code.lookingAt()) {
+        out.append("\\x{").append(code.group(1)).append('}');
+        at = code.end() - 1;
+      } else if (unit == '\\' && at + 1 < regex.length()) {
         out.append(escape(regex.charAt(++at)));
       } else if (unit == '[') {
         at = bracket(regex, at, out);

@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -34,9 +35,14 @@ final class TimePictures {
   /** A quoted text, or a keyword with its prefix and suffix, or any other character. */
   private static final Pattern ITEM =
       Pattern.compile(
-          "\"((?:\\\\.|[^\"])*)\"?|(FM|fm|TM|tm)?(Month|Mon|Day|Dy|%s|%s)(TH|th)?|\\\\?(\")|(.)"
+          "\"((?:\\\\.|[^\"])*)\"?|(FM|fm|TM|tm)?(Month|Mon|Day|Dy|%s|%s)(TH|th|SP)?|\\\\?(\")|(.)"
               .formatted(KEYWORDS, KEYWORDS.toLowerCase(Locale.ROOT)),
           Pattern.DOTALL);
+
+  private static final Pattern NUMBER = Pattern.compile(NUMBERS);
+
+  /** The few patterns that {@link #formOf} gives. */
+  private static final Map<String, Pattern> FORMS = new ConcurrentHashMap<>();
 
   private String picture = "";
   private List<Item> items = List.of();
@@ -130,7 +136,10 @@ final class TimePictures {
       case "SS" -> number(item, micros / SECOND % 60, 2);
       case "SSSS", "SSSSS" -> number(item, micros / SECOND, 1);
       case "MS", "US", "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" ->
-          padded(micros % SECOND, 6).substring(0, fractionDigits(key));
+          number(
+              new Item(key, item.text, true, item.suffix),
+              micros % SECOND / Numerics.powerOfTen(6 - fractionDigits(key)),
+              fractionDigits(key));
       case "YYYY" -> number(item, year, 4);
       case "YYY", "YY", "Y" -> number(item, year % Numerics.powerOfTen(key.length()), key.length());
       case "IYYY", "IYY", "IY", "I" ->
@@ -183,7 +192,7 @@ final class TimePictures {
 
   private static String number(Item item, long value, int digits) {
     String text = padded(value, item.fill ? digits : 1);
-    if (item.suffix.isEmpty()) {
+    if (!item.suffix.equalsIgnoreCase("th")) {
       return text;
     }
     String ending =
@@ -218,24 +227,29 @@ final class TimePictures {
         continue;
       }
       boolean packed =
-          item.fill && i + 1 < items.size() && items.get(i + 1).keyword.matches(NUMBERS);
-      String digits = packed ? "\\d{" + (item.keyword.equals("YYYY") ? 4 : 2) + "}" : "\\d{1,9}";
-      String form =
-          item.keyword.matches(NUMBERS)
-              ? digits
-              : item.keyword.matches("MON|DY") ? "[A-Za-z]{3}" : "[A-Za-z]+";
-      Matcher value = Pattern.compile("\\s*(" + form + ")").matcher(text).region(at, text.length());
+          item.fill
+              && i + 1 < items.size()
+              && item.suffix.isEmpty()
+              && NUMBER.matcher(items.get(i + 1).keyword).matches();
+      Matcher value =
+          FORMS
+              .computeIfAbsent(formOf(item, packed), Pattern::compile)
+              .matcher(text)
+              .region(at, text.length());
       if (!value.lookingAt()) {
         throw badValue(text.substring(at), item);
       }
       read(item, value.group(1).toUpperCase(Locale.ROOT), fields);
       at = value.end();
     }
-    long hour =
-        fields.getOrDefault("HH24", 0L)
-            + (fields.containsKey("HH")
-                ? fields.get("HH") % 12 + fields.getOrDefault("PM", 0L)
-                : 0);
+    long hour = fields.getOrDefault("HH24", fields.getOrDefault("HH", 0L));
+    if (fields.containsKey("HH") || fields.containsKey("PM")) {
+      if (hour < 1 || hour > 12) {
+        throw new WinnowException(
+            ValueErrors.BAD_DATETIME, "hour \"" + hour + "\" is invalid for the 12-hour clock");
+      }
+      hour = hour % 12 + fields.getOrDefault("PM", 0L);
+    }
     long minute = fields.getOrDefault("MI", 0L);
     long second = fields.getOrDefault("SS", 0L);
     if (hour > 23 || minute > 59 || second > 59) {
@@ -248,27 +262,44 @@ final class TimePictures {
             fields.getOrDefault("DD", 1L));
     return TimeArithmetic.midnight(day)
         + ((hour * 60 + minute) * 60 + second) * SECOND
+        + fields.getOrDefault("MS", 0L)
         + fields.getOrDefault("US", 0L);
+  }
+
+  /** A number that another follows at once has its full width. */
+  private static String formOf(Item item, boolean packed) {
+    if (!NUMBER.matcher(item.keyword).matches()) {
+      return item.keyword.equals("MON") ? "\\s*([A-Za-z]{3})" : "\\s*([A-Za-z]+)";
+    }
+    int width =
+        switch (item.keyword) {
+          case "YYYY" -> 4;
+          case "MS", "US" -> fractionDigits(item.keyword);
+          default -> 2;
+        };
+    return "\\s*(\\d{"
+        + (packed ? width : "1,9")
+        + "})"
+        + (item.suffix.equalsIgnoreCase("th") ? "[A-Za-z]{2}" : "");
   }
 
   private static void read(Item item, String value, Map<String, Long> fields) {
     switch (item.keyword) {
-      case "YYYY", "MM", "DD", "HH24", "MI", "SS" ->
-          fields.put(item.keyword, Long.parseLong(value));
+      case "YYYY", "MM", "DD", "HH24", "MI", "SS" -> {
+        if (fields.computeIfAbsent(item.keyword, _ -> Long.parseLong(value))
+            != Long.parseLong(value)) {
+          throw badValue(value, item);
+        }
+      }
       case "YY" ->
           fields.put(
               "YYYY",
               Long.parseLong(value)
                   + (value.length() > 2 ? 0 : Long.parseLong(value) < 70 ? 2000 : 1900));
-      case "HH", "HH12" ->
-          fields.put(
-              "HH",
-              Optional.of(Long.parseLong(value))
-                  .filter(hour -> hour >= 1 && hour <= 12)
-                  .orElseThrow(() -> badValue(value, item)));
+      case "HH", "HH12" -> fields.put("HH", Long.parseLong(value));
       case "MS", "US" ->
           fields.put(
-              "US",
+              item.keyword,
               Optional.of(value)
                   .filter(digits -> digits.length() <= fractionDigits(item.keyword))
                   .map(digits -> Long.parseLong((digits + "00000").substring(0, 6)))

@@ -52,7 +52,16 @@ public final class ByteRanges {
     }
     long first = (part[0] & 0xffL) * ONES;
     long last = (part[length - 1] & 0xffL) * ONES;
+    int safe = Math.min(to, text.length - Long.BYTES) - length;
     for (int at = from; at + length <= to; at += Long.BYTES) {
+      for (; at < safe; at += Long.BYTES) {
+        long unequal =
+            (LittleEndian.getLong(text, at) ^ first)
+                | (LittleEndian.getLong(text, at + length - 1) ^ last);
+        if (((unequal - ONES) & ~unequal & HIGH_BITS) != 0) {
+          break;
+        }
+      }
       int room = Math.min(Long.BYTES, text.length - (at + length - 1));
       long differences =
           (word(text, at, room) ^ first) | (word(text, at + length - 1, room) ^ last);

@@ -121,6 +121,9 @@ final class Interner {
       int count,
       int[] ids,
       boolean add) {
+    if (add && size == 0 && count > Vectors.BATCH_ROWS) {
+      index.reserve(codes == null ? count : Math.min(count, bytes.size()));
+    }
     for (int from = 0; from < count; from += Slots.CHUNK) {
       int chunk = Math.min(Slots.CHUNK, count - from);
       for (int i = 0; i < chunk; i++) {

@@ -12,6 +12,9 @@ final class Tuples {
   private long[] words = {};
   private int size;
   private final long[] hashes = new long[Slots.CHUNK];
+  private final long[] seen = new long[Slots.CHUNK];
+  private final int[] open = new int[Slots.CHUNK];
+  private final int[] places = new int[Slots.CHUNK];
 
   Tuples(int width, List<Grid.Field> fields) {
     this.width = width;
@@ -101,27 +104,32 @@ final class Tuples {
         hashes[i] += hash(part[from + i], position);
       }
     }
-    if (index.isLarge()) {
-      int[] likely = index.likelyEntries(hashes, count);
-      long sum = 0;
-      for (int i = 0; i < count; i++) {
-        sum += words[likely[i] * width];
-      }
-      index.touched = sum;
+    for (int i = 0; i < count; i++) {
+      open[i] = i;
+      places[i] = (int) (hashes[i] >>> index.shift);
+    }
+    int left = count;
+    if (size > 0) {
+      do {
+        left = step(parts, from, left, ids, add);
+      } while (!add && left > 0);
     }
     long[] slots = index.slots;
-    int shift = index.shift;
     int mask = slots.length - 1;
-    for (int i = 0; i < count; i++) {
+    for (int n = 0; n < left; n++) {
+      int i = open[n];
       long hash = hashes[i];
-      for (int at = (int) (hash >>> shift); ; at = (at + 1) & mask) {
+      for (int at = places[i]; ; at = (at + 1) & mask) {
         long slot = slots[at];
         if (slot == 0) {
           ids[from + i] = add ? append(parts, from + i) : KeyTable.ABSENT;
-          slots[at] = add ? (hash & Slots.TAG) | size : 0;
+          if (add) {
+            slots[at] = (hash & Slots.TAG) | size;
+          }
           break;
         }
-        if (((slot ^ hash) & Slots.TAG) == 0 && matches(Slots.entry(slot), parts, from + i)) {
+        if (((slot ^ hash) & Slots.TAG) == 0
+            && difference(Slots.entry(slot), parts, from + i) == 0) {
           ids[from + i] = Slots.entry(slot);
           break;
         }
@@ -129,15 +137,43 @@ final class Tuples {
     }
   }
 
-  private boolean matches(int id, long[][] parts, int i) {
+  /**
+   * Tries one slot for each open tuple, and counts those that stay open. With no branch, the loads
+   * overlap their cache misses. An empty slot settles a tuple only if it is not to be added.
+   */
+  private int step(long[][] parts, int from, int count, int[] ids, boolean add) {
+    long[] slots = index.slots;
+    int mask = slots.length - 1;
+    for (int n = 0; n < count; n++) {
+      seen[n] = slots[places[open[n]]];
+    }
+    int stays = add ? 1 : 0;
+    int left = 0;
+    for (int n = 0; n < count; n++) {
+      int i = open[n];
+      long slot = seen[n];
+      int full = (int) ((slot | -slot) >>> 63);
+      int tagged = (int) ((((slot ^ hashes[i]) >>> 32) - 1) >> 63) & -full;
+      int id = Slots.entry(slot) & tagged;
+      long difference = difference(id, parts, from + i);
+      int found = tagged & ~(int) ((difference | -difference) >> 63);
+      ids[from + i] = id | ~found;
+      places[i] = (places[i] + full) & mask;
+      open[left] = i;
+      left += (full | stays) & ~found;
+    }
+    return left;
+  }
+
+  private long difference(int id, long[][] parts, int i) {
     if (width == 1) {
-      return words[id] == parts[0][i];
+      return words[id] ^ parts[0][i];
     }
     long difference = 0;
     for (int position = 0; position < width; position++) {
       difference |= words[id * width + position] ^ parts[position][i];
     }
-    return difference == 0;
+    return difference;
   }
 
   /** Stores a new tuple, and gives its number. */
