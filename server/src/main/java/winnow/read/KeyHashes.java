@@ -4,10 +4,12 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import winnow.exec.vector.Vectors;
 import winnow.row.Batch;
 import winnow.row.BytesColumn;
 import winnow.row.Column;
 import winnow.row.DictColumn;
+import winnow.row.LittleEndian;
 import winnow.row.LongColumn;
 
 /**
@@ -22,57 +24,45 @@ final class KeyHashes {
   private final @Nullable BytesColumn[] dictionaries;
   private final int[][] entryHashes;
   private long[] hashes = {};
-  private long[] words = {};
 
   KeyHashes(int columns) {
     dictionaries = new BytesColumn[columns];
     entryHashes = new int[columns][];
   }
 
-  /** Valid until the next call. */
-  long[] of(Batch batch) {
-    int rows = batch.rows();
-    if (hashes.length < rows) {
-      hashes = new long[rows];
-      words = new long[rows];
-    }
+  /** The hashes of {@code rows[0..count)}, in that order. Valid until the next call. */
+  long[] of(Batch batch, int[] rows, int count) {
+    hashes = hashes.length < count ? new long[count] : hashes;
     long[] mixed = hashes;
-    Arrays.fill(mixed, 0, rows, 1);
+    Arrays.fill(mixed, 0, count, 1);
     for (int key = 0; key < dictionaries.length; key++) {
       Column column = batch.column(key);
-      boolean[] nulls = fillWords(key, column);
-      long[] values = words;
-      for (int row = 0; nulls != null && row < rows; row++) {
-        values[row] = nulls[row] ? 0 : values[row];
-      }
-      for (int row = 0; row < rows; row++) {
-        long product = (mixed[row] ^ values[row]) * MULTIPLIER;
-        mixed[row] = (product ^ (product >>> 32)) * MULTIPLIER;
+      boolean hasNulls = Vectors.nulls(column) != null;
+      if (column instanceof DictColumn coded && !hasNulls && remember(key, coded)) {
+        int[] known = entryHashes[key];
+        int[] codes = coded.codes();
+        for (int i = 0; i < count; i++) {
+          mixed[i] = fold(mixed[i], known[codes[rows[i]]]);
+        }
+      } else if (column instanceof LongColumn(long[] values, _, _)) {
+        for (int i = 0; i < count; i++) {
+          mixed[i] = fold(mixed[i], hasNulls && column.isNull(rows[i]) ? 0 : values[rows[i]]);
+        }
+      } else {
+        BytesColumn bytes = Vectors.bytes(column);
+        int[] entries = Vectors.entries(column);
+        for (int i = 0; i < count; i++) {
+          boolean isNull = hasNulls && column.isNull(rows[i]);
+          mixed[i] = fold(mixed[i], isNull ? 0 : hash(bytes, entries[rows[i]]));
+        }
       }
     }
     return mixed;
   }
 
-  /** Returns the column's NULLs. */
-  private boolean @Nullable [] fillWords(int key, Column column) {
-    long[] values = words;
-    if (column instanceof LongColumn longs) {
-      System.arraycopy(longs.values(), 0, values, 0, longs.size());
-      return longs.nulls();
-    }
-    if (column instanceof DictColumn coded && remember(key, coded)) {
-      int[] known = entryHashes[key];
-      int[] codes = coded.codes();
-      for (int row = 0; row < coded.size(); row++) {
-        values[row] = known[codes[row]];
-      }
-      return coded.nulls();
-    }
-    BytesColumn bytes = DictColumn.plain(column);
-    for (int row = 0; row < bytes.size(); row++) {
-      values[row] = hash(bytes, row);
-    }
-    return bytes.nulls();
+  private static long fold(long hash, long value) {
+    long product = (hash ^ value) * MULTIPLIER;
+    return (product ^ (product >>> 32)) * MULTIPLIER;
   }
 
   private boolean remember(int key, DictColumn column) {
@@ -86,6 +76,22 @@ final class KeyHashes {
   }
 
   private static int hash(BytesColumn values, int row) {
-    return (int) HASHER.hashBytesToLong(values.data(), values.offsets()[row], values.length(row));
+    byte[] data = values.data();
+    int from = values.offsets()[row];
+    int length = values.length(row);
+    if (length > 2 * Long.BYTES) {
+      return (int) HASHER.hashBytesToLong(data, from, length);
+    }
+    long head = 0;
+    if (from + Long.BYTES <= data.length) {
+      head =
+          LittleEndian.getLong(data, from) & (length < Long.BYTES ? (1L << (8 * length)) - 1 : -1);
+    } else {
+      for (int i = 0; i < length; i++) {
+        head |= (data[from + i] & 0xFFL) << (8 * i);
+      }
+    }
+    long tail = length > Long.BYTES ? LittleEndian.getLong(data, from + length - Long.BYTES) : 0;
+    return (int) (fold(fold(length, head), tail) >>> 32);
   }
 }

@@ -6,9 +6,9 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import winnow.exec.Aggregation;
 import winnow.exec.Execution;
+import winnow.exec.vector.Vectors;
 import winnow.plan.Plan;
 import winnow.row.Batch;
-import winnow.row.Column;
 import winnow.row.LongColumn;
 
 /** The kinds of {@link Sink}. */
@@ -79,7 +79,11 @@ final class Sinks {
       }
       keys = keys == null ? execution.projection(aggregate.keys()) : keys;
       selected = selected.length < batch.rows() ? new int[batch.rows()] : selected;
-      int count = sketch.select(hashes.of(keys.apply(batch)), batch.rows(), selected);
+      int count =
+          sketch.select(
+              hashes.of(keys.apply(batch), Vectors.ascending(batch.rows()), batch.rows()),
+              batch.rows(),
+              selected);
       if (count > 0) {
         groups.add(batch, selected, count);
       }
@@ -132,7 +136,7 @@ final class Sinks {
     private final Sketch sketch;
     private final KeyHashes hashes;
     private float[] counters = {};
-    private int[] positive = {};
+    private int[] picked = {};
 
     Counters(Sketch sketch, int keys) {
       this.sketch = sketch;
@@ -142,28 +146,31 @@ final class Sinks {
     @Override
     public void add(Batch batch) {
       counters = counters.length == 0 ? new float[sketch.size()] : counters;
-      long[] hashed = hashes.of(batch);
-      Column last = batch.columns().getLast();
-      if (!(last instanceof LongColumn(long[] values, boolean[] nulls, int rows))) {
-        for (int row = 0; row < batch.rows(); row++) {
-          sketch.add(counters, hashed[row], Float.POSITIVE_INFINITY);
-        }
+      int rows = batch.rows();
+      picked = picked.length <= rows ? new int[rows + 1] : picked;
+      if (!(batch.columns().getLast() instanceof LongColumn(long[] values, boolean[] nulls, _))) {
+        addUnbounded(batch, Vectors.ascending(rows), rows);
         return;
       }
-      positive = positive.length <= rows ? new int[rows + 1] : positive;
       int count = 0;
       for (int row = 0; row < rows; row++) {
-        positive[count] = row;
+        picked[count] = row;
         long value = values[row];
         count += (int) ((sketch.negated() ? value : -value & ~value) >>> 63);
       }
-      for (int i = 0; i < count; i++) {
-        sketch.add(counters, hashed[positive[i]], Math.abs((float) values[positive[i]]));
-      }
+      sketch.add(counters, hashes.of(batch, picked, count), values, picked, count);
+      count = 0;
       for (int row = 0; nulls != null && sketch.nullsFirst() && row < rows; row++) {
-        if (nulls[row]) {
-          sketch.add(counters, hashed[row], Float.POSITIVE_INFINITY);
-        }
+        picked[count] = row;
+        count += nulls[row] ? 1 : 0;
+      }
+      addUnbounded(batch, picked, count);
+    }
+
+    private void addUnbounded(Batch batch, int[] rows, int count) {
+      long[] hashed = count == 0 ? new long[0] : hashes.of(batch, rows, count);
+      for (int i = 0; i < count; i++) {
+        sketch.add(counters, hashed[i], Float.POSITIVE_INFINITY);
       }
     }
 

@@ -107,6 +107,15 @@ public record Sketch(int bits, boolean negated, boolean nullsFirst, long @Nullab
     counters[second] = roundUp(counters[second] + amount);
   }
 
+  /**
+   * Adds the magnitudes of the values at {@code rows[0..count)}, whose hashes are in that order.
+   */
+  void add(float[] counters, long[] hashes, long[] values, int[] rows, int count) {
+    for (int i = 0; i < count; i++) {
+      add(counters, hashes[i], Math.abs((float) values[rows[i]]));
+    }
+  }
+
   /** Lists the rows whose groups are wanted, and counts them. */
   int select(long[] hashes, int rows, int[] selected) {
     long[] marks = Objects.requireNonNull(wanted);

@@ -47,7 +47,7 @@ final class BytesBlock {
       copyRaw(
           block, header.end() + 1 + skipped * lengths[skipped], lengths, skipped, first, from, to);
     } else {
-      copyWords(block, header.end() + 1, first, blockRows, from, to);
+      copyWords(block, header.end() + 1, first, blockRows, header.isConstant(), from, to);
     }
   }
 
@@ -98,8 +98,11 @@ final class BytesBlock {
   }
 
   /** Last words first: what one spills into the next rows is then overwritten by their first. */
-  private void copyWords(byte[] block, int start, int first, int blockRows, int from, int to) {
+  private void copyWords(
+      byte[] block, int start, int first, int blockRows, boolean isConstant, int from, int to) {
     int[] offsets = rows.offsets();
+    boolean isEven = isConstant && offsets[to - 1] - offsets[from] == to - 1 - from;
+    int length = starts[from + 1] - starts[from];
     int[] places = starts;
     byte[] out = data;
     int[] words = locateWords(block, start, blockRows);
@@ -107,12 +110,47 @@ final class BytesBlock {
       WordPacking packing = WordPacking.get(block, words[word]);
       int packed = words[word] + WordPacking.BYTES;
       int width = packing.width();
+      int skipped = word * Long.BYTES;
+      if (isEven && skipped < length) {
+        int bit = (offsets[from] - first) * width;
+        copyEven(block, packed, bit, packing, places[from] + skipped, length, to - from);
+        continue;
+      }
+      boolean hex = packing.hex() != 0;
+      long varying = packing.varying();
+      long fixed = packing.template() & ~varying;
       for (int i = from; i < to; i++) {
-        int at = places[i] + word * Long.BYTES;
+        int at = places[i] + skipped;
         if (at < places[i + 1]) {
           long bits = BitPacking.bitsAt(block, packed, (offsets[i] - first) * width);
-          BitPacking.putWord(out, at, packing.unpack(bits));
+          BitPacking.putWord(
+              out, at, hex ? packing.unpack(bits) : fixed | Long.expand(bits, varying));
         }
+      }
+    }
+  }
+
+  /** One word of consecutive rows of one length. Shared and plain words skip most of the work. */
+  private void copyEven(
+      byte[] block, int packed, int bit, WordPacking packing, int at, int length, int count) {
+    byte[] out = data;
+    int width = packing.width();
+    long varying = packing.varying();
+    if (varying == 0) {
+      long shared = packing.unpack(0);
+      for (int i = 0; i < count; i++) {
+        BitPacking.putWord(out, at + i * length, shared);
+      }
+    } else if (packing.hex() == 0) {
+      long fixed = packing.template() & ~varying;
+      for (int i = 0; i < count; i++) {
+        long bits = BitPacking.bitsAt(block, packed, bit + i * width);
+        BitPacking.putWord(out, at + i * length, fixed | Long.expand(bits, varying));
+      }
+    } else {
+      for (int i = 0; i < count; i++) {
+        long bits = BitPacking.bitsAt(block, packed, bit + i * width);
+        BitPacking.putWord(out, at + i * length, packing.unpack(bits));
       }
     }
   }

@@ -28,7 +28,7 @@ public final class Segment implements Rows, AutoCloseable {
 
   private Segment(DiskFile file) {
     this.file = file;
-    in = new ChunkReader(file.mapForProbes());
+    in = new ChunkReader(file);
     footer = SegmentFormat.readFooter(in);
     seqs = SegmentFormat.readNumbers(in.borrowBuffer(footer.numbers()));
     losers = SegmentFormat.readFrozen(in.borrowBuffer(footer.frozen()));

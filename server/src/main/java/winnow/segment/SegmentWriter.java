@@ -38,7 +38,7 @@ public final class SegmentWriter {
         ColumnWriter.writeAll(
             source, rows, column -> key.contains(column) ? ofKey : ColumnWriter.Role.OTHER, out);
     out.flush();
-    Columns written = new Columns(new ChunkReader(file.map()), columns, rows);
+    Columns written = new Columns(new ChunkReader(file), columns, rows);
     Chunk totals = TotalsWriter.write(written, types, key, losers.toArray(), out);
     return SegmentFormat.finish(out, rows, columns, totals, seqs, losers);
   }
