@@ -2,7 +2,7 @@ package winnow.index;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import winnow.row.BytesColumn;
 
 /** Pieces that are judged together, and what is known of each of their rows, in order. */
@@ -51,11 +51,13 @@ final class Batch {
     return batches;
   }
 
-  void inChunks(int maxRows, Consumer<Chunk> work) {
+  /** Passes all rows in order. The work takes one or more of a chunk, and says where it stopped. */
+  void inChunks(int maxRows, ToIntFunction<Chunk> work) {
     int base = 0;
     for (Piece piece : pieces) {
-      for (int from = 0; from < piece.rows(); from += maxRows) {
-        work.accept(new Chunk(piece, base, from, Math.min(piece.rows(), from + maxRows)));
+      for (int from = 0; from < piece.rows(); ) {
+        from =
+            work.applyAsInt(new Chunk(piece, base, from, Math.min(piece.rows(), from + maxRows)));
       }
       base += piece.rows();
     }

@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import winnow.row.BytesColumn;
 import winnow.row.WinnowException;
@@ -165,7 +166,7 @@ public final class KeyIndex implements AutoCloseable {
       judging.inTurn(
           () -> {
             screen(batch);
-            batch.inChunks(CHUNK_ROWS, chunk -> guard.locked(() -> adopt(batch, chunk)));
+            enterAll(batch, chunk -> adopt(batch, chunk));
           });
     }
     advance(winners.endSeq());
@@ -294,7 +295,8 @@ public final class KeyIndex implements AutoCloseable {
     keysByTable.putAll(manifest.keysByTable());
     KeyCursor at = new KeyCursor(log);
     for (at.load(manifest.indexedPage(), Entry.MAX_PAGE); at.next(); ) {
-      enter(fingerprint(hash.of(at.table, at.key, 0, at.keyLength)), at.page());
+      enter(hash.of(at.table, at.key, 0, at.keyLength), at.page());
+      makeRoom();
     }
   }
 
@@ -302,13 +304,7 @@ public final class KeyIndex implements AutoCloseable {
     screen(batch);
     Wanted wanted = batch.passers(fingerprintBits);
     judging.find(wanted, batch.hasStreak());
-    batch.inChunks(
-        CHUNK_ROWS,
-        chunk -> {
-          if (!guard.get(() -> decide(batch, chunk, wanted, losers))) {
-            inconsistent.add(chunk.piece().table());
-          }
-        });
+    enterAll(batch, chunk -> decide(batch, chunk, wanted, losers, inconsistent));
   }
 
   private void screen(Batch batch) {
@@ -320,52 +316,71 @@ public final class KeyIndex implements AutoCloseable {
     }
   }
 
+  /** Runs work under the lock, a chunk at a time. It stops short when the memtable is full. */
+  private void enterAll(Batch batch, ToIntFunction<Batch.Chunk> work) {
+    batch.inChunks(
+        CHUNK_ROWS,
+        chunk -> {
+          int end = guard.get(() -> work.applyAsInt(chunk));
+          makeRoom();
+          return end;
+        });
+  }
+
   /** A row that did not pass the filter is new, but a later one of the batch may repeat it. */
-  private boolean decide(Batch batch, Batch.Chunk chunk, Wanted wanted, LongConsumer losers) {
+  private int decide(
+      Batch batch, Batch.Chunk chunk, Wanted wanted, LongConsumer losers, Set<Long> inconsistent) {
     Piece piece = chunk.piece();
     long judgedBefore = judged;
     long added = 0;
-    boolean consistent = true;
-    for (int row = chunk.from(); row < chunk.to(); row++) {
+    int row = chunk.from();
+    for (boolean room = true; room && row < chunk.to(); row++) {
       long seq = piece.seq(row);
       int key = batch.numberIn(wanted, piece, chunk.base(), row);
-      if (key != Wanted.NONE && wanted.isFound(key)) {
-        consistent &= wanted.winnerSeq(key) <= seq;
-        if (wanted.winnerSeq(key) < seq) {
-          losers.accept(seq);
-        }
-      } else if (seq >= judgedBefore) {
-        enter(fingerprint(batch.hashes[chunk.base() + row]), log.append(piece, row));
+      boolean found = key != Wanted.NONE && wanted.isFound(key);
+      if (!found && seq >= judgedBefore) {
+        room = enter(batch.hashes[chunk.base() + row], log.append(piece, row));
         added++;
         if (key != Wanted.NONE) {
           wanted.found(key, seq, piece.extent(), piece.offsets()[row]);
         }
-      } else {
-        consistent = false;
+      } else if (!found || wanted.winnerSeq(key) > seq) {
+        inconsistent.add(piece.table());
+      } else if (wanted.winnerSeq(key) < seq) {
+        losers.accept(seq);
       }
     }
-    finish(chunk, added);
-    return consistent;
+    return finish(piece, row, added);
   }
 
-  private void adopt(Batch batch, Batch.Chunk chunk) {
+  private int adopt(Batch batch, Batch.Chunk chunk) {
     if (chunk.piece().seq(chunk.from()) < judged) {
       throw new IllegalStateException("a key index was given winners that it has");
     }
-    for (int row = chunk.from(); row < chunk.to(); row++) {
-      enter(fingerprint(batch.hashes[chunk.base() + row]), log.append(chunk.piece(), row));
+    int row = chunk.from();
+    for (boolean room = true; room && row < chunk.to(); row++) {
+      room = enter(batch.hashes[chunk.base() + row], log.append(chunk.piece(), row));
     }
-    finish(chunk, chunk.to() - chunk.from());
+    return finish(chunk.piece(), row, row - chunk.from());
   }
 
-  private void finish(Batch.Chunk chunk, long added) {
-    keysByTable.merge(chunk.piece().table(), added, Long::sum);
+  private int finish(Piece piece, int endRow, long added) {
+    keysByTable.merge(piece.table(), added, Long::sum);
     logBytes = log.sizeBytes();
-    judged = Math.max(judged, chunk.piece().seq(chunk.to() - 1) + 1);
+    judged = Math.max(judged, piece.seq(endRow - 1) + 1);
+    return endRow;
   }
 
-  private void enter(long fingerprint, int page) {
-    if (runs.add(Entry.of(fingerprint, page), budget)) {
+  private boolean enter(long keyHash, int page) {
+    return runs.add(Entry.of(fingerprint(keyHash), page));
+  }
+
+  /** Turns a full memtable into a run, while look-ups go on reading it. */
+  private void makeRoom() {
+    if (runs.memtable().isFull()) {
+      int id = guard.get(runs::takeId);
+      Run run = guard.watch(() -> runs.writeMemtable(id));
+      guard.always(() -> runs.replaceMemtable(run, budget));
       untidy = true;
     }
   }

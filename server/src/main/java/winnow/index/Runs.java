@@ -27,6 +27,7 @@ final class Runs implements AutoCloseable {
   private List<Run> runs = List.of();
   private final Filter filter = new Filter();
   private int nextId;
+  private int lastPage;
   private int indexedPage = KeyLog.FIRST_PAGE;
 
   /** The newest runs, oldest first, while they are neither merged nor named by a checkpoint. */
@@ -75,16 +76,19 @@ final class Runs implements AutoCloseable {
     return memtable;
   }
 
-  /**
-   * Adds an entry, which the filter must have. Returns true if that wrote all entries so far to a
-   * run.
-   */
-  boolean add(long entry, Budget budget) {
+  /** Adds an entry, which the filter must have. Returns whether there is room for another. */
+  boolean add(long entry) {
     memtable.add(entry);
-    if (!memtable.isFull()) {
-      return false;
-    }
-    Run run = write(takeId(), memtable.sorted(), memtable.count(), true);
+    lastPage = Entry.page(entry);
+    return !memtable.isFull();
+  }
+
+  /** Writes the run that stands for the memtable. Needs no lock, so long as nothing is added. */
+  Run writeMemtable(int id) {
+    return write(id, memtable.sorted(), memtable.count(), true);
+  }
+
+  void replaceMemtable(Run run, Budget budget) {
     replace(runs.size(), 0, run);
     young.add(new Young(run, indexedPage));
     if (run.count() < MIN_YOUNG_ENTRIES) {
@@ -92,14 +96,13 @@ final class Runs implements AutoCloseable {
     } else if (young.size() > MAX_YOUNG_RUNS) {
       young.remove();
     }
-    indexedPage = Entry.page(entry);
+    indexedPage = lastPage;
     int bytes = Math.min(budget.memtableBytes(), memtable.bytes() * 4);
     if (bytes == memtable.bytes()) {
       memtable.clear();
     } else {
       memtable = new Memtable(bytes);
     }
-    return true;
   }
 
   int takeId() {

@@ -32,7 +32,7 @@ record Tuning(
   static Tuning of(Host host) {
     Settings settings = host.settings();
     return new Tuning(
-        settings.getLong("index.memoryBytes", host.memoryBytes() * 15 / 100),
+        settings.getLong("index.memoryBytes", host.memoryBytes() / 4),
         settings.getInt("index.fingerprintBits", Long.SIZE),
         settings.getLong("index.checkpointMillis", 5000),
         settings.getLong("index.scrubMillis", 10_000),
