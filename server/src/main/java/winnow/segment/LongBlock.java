@@ -57,7 +57,7 @@ final class LongBlock {
       Arrays.fill(out, at, end, base);
     } else {
       int done =
-          isWide(to - from, WideUnpacking.MAX_LONG_BITS)
+          isWide(to - from, WideUnpacking.MAX_LONG_BITS) && WideUnpacking.UNPACK_LONGS.isDone()
               ? WideUnpacking.unpack(bytes, bitOf(from), width, base, step, out, at, to - from)
               : 0;
       for (int i = at + done, row = from + done; i < end; i++, row++) {
@@ -72,7 +72,7 @@ final class LongBlock {
   /** The same for dictionary codes, which have no step and no outliers. */
   void unpack(int from, int to, int[] out, int at) {
     int done =
-        isWide(to - from, WideUnpacking.MAX_INT_BITS)
+        isWide(to - from, WideUnpacking.MAX_INT_BITS) && WideUnpacking.UNPACK_INTS.isDone()
             ? WideUnpacking.unpack(bytes, bitOf(from), width, (int) base, out, at, to - from)
             : 0;
     for (int i = at + done, row = from + done; row < to; i++, row++) {
@@ -133,9 +133,10 @@ final class LongBlock {
     most = Long.compareUnsigned(most, mask) > 0 ? mask : most;
     if (high >= base && Long.compareUnsigned(least, most) <= 0) {
       int done = 0;
-      if (isWide(to - from, WideUnpacking.MAX_INT_BITS)) {
+      if (isWide(to - from, WideUnpacking.MAX_INT_BITS) && WideUnpacking.MARK_INTS.isDone()) {
         done = WideUnpacking.markInts(bytes, bitOf(0), width, (int) least, (int) most, marks, to);
-      } else if (isWide(to - from, WideUnpacking.MAX_LONG_BITS)) {
+      } else if (isWide(to - from, WideUnpacking.MAX_LONG_BITS)
+          && WideUnpacking.MARK_LONGS.isDone()) {
         done = WideUnpacking.markLongs(bytes, bitOf(0), width, least, most, marks, to);
       }
       for (int row = Math.max(done, from - from % Long.SIZE); row < to; row += Long.SIZE) {

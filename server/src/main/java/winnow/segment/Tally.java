@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import winnow.row.Batch;
 import winnow.row.Column;
 import winnow.row.ColumnBuilder;
@@ -13,6 +14,10 @@ import winnow.row.Type;
 
 /** Adds up a segment's rows by the values of one column, winners and losers apart. */
 final class Tally {
+  static final int AT_ONCE = 5;
+  private static final long[] ONES =
+      LongStream.generate(() -> 1).limit(Segment.WINDOW_ROWS).toArray();
+
   private final Columns columns;
   private final int by;
   private final List<Integer> measures;
@@ -26,9 +31,11 @@ final class Tally {
   private final long[] longs;
   private int values;
 
+  /** How many cells a group has: its rows, each measure's sum, and some unused. */
+  private final int width;
+
   // By group, and then again for the losers.
-  private final long[] rows;
-  private final long[][] sums;
+  private final long[] cells;
   private final long[][] nulls;
 
   /** No sum of the measures may overflow. A column of bytes has to be wholly coded. */
@@ -40,8 +47,8 @@ final class Tally {
     boolean hashes = by != Totals.WHOLE && !columns.get(by).index().isBytes();
     slots = new int[hashes ? 4 * Integer.highestOneBit(maxValues) : 0];
     longs = new long[hashes ? maxValues + 1 : 0];
-    rows = new long[2 * (maxValues + 1)];
-    sums = new long[measures.size()][rows.length];
+    width = Math.ceilDiv(1 + measures.size(), AT_ONCE) * AT_ONCE;
+    cells = new long[2 * (maxValues + 1) * width];
     nulls = new long[measures.size()][0];
   }
 
@@ -61,12 +68,13 @@ final class Tally {
       for (; loser < losers.length && losers[loser] < window.end(); loser++) {
         groups[losers[loser] - start] += nullGroup + 1;
       }
-      for (int row = 0, count = window.count(); row < count; row++) {
-        rows[groups[row]]++;
-      }
-      for (int i = 0; i < measures.size(); i++) {
+      for (int first = 0; first < width; first += AT_ONCE) {
         supply.takeBack();
-        add(i, columns.get(measures.get(i)).readLongs(window, supply), groups);
+        long[][] numbers = new long[AT_ONCE][];
+        for (int i = 0; i < AT_ONCE; i++) {
+          numbers[i] = numbersOf(first + i, window, supply, groups);
+        }
+        add(numbers, first, groups, window.count());
       }
     }
     return true;
@@ -74,27 +82,25 @@ final class Tally {
 
   /** The first group's rows, and then each measure's sum and NULLs. */
   long[] first(boolean ofLosers) {
-    int group = ofLosers ? nullGroup + 1 : 0;
-    LongStream.Builder all = LongStream.builder().add(rows[group]);
-    for (int i = 0; i < measures.size(); i++) {
-      all.add(sums[i][group]).add(nulls[i].length == 0 ? 0 : nulls[i][group]);
-    }
-    return all.build().toArray();
+    long[][] numbers = new long[1 + 2 * measures.size()][1];
+    copyGroup(ofLosers ? nullGroup + 1 : 0, numbers, 0);
+    return Stream.of(numbers).mapToLong(column -> column[0]).toArray();
   }
 
   /** The columns of a table of {@link Totals}. */
   Batch table(boolean ofLosers) {
     int first = ofLosers ? nullGroup + 1 : 0;
-    int[] groups = IntStream.rangeClosed(0, nullGroup).filter(i -> rows[first + i] > 0).toArray();
+    int[] groups =
+        IntStream.rangeClosed(0, nullGroup).filter(i -> cells[(first + i) * width] > 0).toArray();
     Column keys = valuesOf(groups);
     long[] buckets = new long[groups.length];
     Arrays.setAll(buckets, i -> Totals.bucketOf(ValueFilter.hash(keys, i)));
     List<Column> table = new ArrayList<>(List.of(LongColumn.of(buckets), keys));
-    table.add(pick(rows, first, groups));
-    for (int i = 0; i < measures.size(); i++) {
-      table.add(pick(sums[i], first, groups));
-      table.add(pick(nulls[i], first, groups));
+    long[][] numbers = new long[1 + 2 * measures.size()][groups.length];
+    for (int row = 0; row < groups.length; row++) {
+      copyGroup(first + groups[row], numbers, row);
     }
+    Stream.of(numbers).map(LongColumn::of).forEach(table::add);
     return new Batch(groups.length, table).gather(inOrder(buckets), groups.length);
   }
 
@@ -135,19 +141,39 @@ final class Tally {
     return -1;
   }
 
-  private void add(int measure, LongColumn column, int[] groups) {
+  /** What each row adds to a cell of its group. NULLs are counted here. */
+  private long[] numbersOf(int cell, Selection window, Supply supply, int[] groups) {
+    int measure = cell - 1;
+    if (measure < 0 || measure >= measures.size()) {
+      return ONES;
+    }
+    LongColumn column = columns.get(measures.get(measure)).readLongs(window, supply);
     long[] numbers = column.values();
-    int count = column.size();
     if (column.nulls() != null) {
-      nulls[measure] = nulls[measure].length == 0 ? new long[rows.length] : nulls[measure];
-      for (int row = 0; row < count; row++) {
+      nulls[measure] = nulls[measure].length == 0 ? new long[cells.length / width] : nulls[measure];
+      for (int row = 0; row < column.size(); row++) {
         nulls[measure][groups[row]] += column.isNull(row) ? 1 : 0;
         numbers[row] = column.isNull(row) ? 0 : numbers[row];
       }
     }
-    long[] into = sums[measure];
+    return numbers;
+  }
+
+  /** Several cells at once share a cache miss, and their additions overlap in a crowded group. */
+  private void add(long[][] numbers, int first, int[] groups, int count) {
+    long[] into = cells;
+    long[] a = numbers[0];
+    long[] b = numbers[1];
+    long[] c = numbers[2];
+    long[] d = numbers[3];
+    long[] e = numbers[4];
     for (int row = 0; row < count; row++) {
-      into[groups[row]] += numbers[row];
+      int at = groups[row] * width + first;
+      into[at] += a[row];
+      into[at + 1] += b[row];
+      into[at + 2] += c[row];
+      into[at + 3] += d[row];
+      into[at + 4] += e[row];
     }
   }
 
@@ -169,12 +195,12 @@ final class Tally {
     return built.build();
   }
 
-  private static LongColumn pick(long[] byGroup, int first, int[] groups) {
-    long[] picked = new long[groups.length];
-    for (int i = 0; byGroup.length > 0 && i < picked.length; i++) {
-      picked[i] = byGroup[first + groups[i]];
+  private void copyGroup(int group, long[][] numbers, int row) {
+    numbers[0][row] = cells[group * width];
+    for (int i = 0; i < measures.size(); i++) {
+      numbers[1 + 2 * i][row] = cells[group * width + 1 + i];
+      numbers[2 + 2 * i][row] = nulls[i].length == 0 ? 0 : nulls[i][group];
     }
-    return LongColumn.of(picked);
   }
 
   /** A counting sort. */

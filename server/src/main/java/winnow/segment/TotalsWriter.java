@@ -45,7 +45,8 @@ final class TotalsWriter {
     int width = 1 + measures.size();
     int cells = columns.rows();
     for (int by : groupings) {
-      int room = Math.min(columns.rows() / MIN_ROWS_PER_VALUE, Math.min(cells, MAX_CELLS) / width);
+      int fitting = Math.min(cells / width, MAX_CELLS / Math.max(width, Tally.AT_ONCE));
+      int room = Math.min(columns.rows() / MIN_ROWS_PER_VALUE, fitting);
       int values = by == Totals.WHOLE ? 1 : isCoded(columns, by) ? entriesOf(columns, by) : room;
       if (by != Totals.WHOLE && (room == 0 || values > room)) {
         continue;

@@ -28,6 +28,20 @@ final class WideUnpacking {
   private static final long[] LONG_LANES = {0, 1, 2, 3, 4, 5, 6, 7};
   private static final int[] INT_LANES = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
 
+  private static final int TRIAL_BITS = 13;
+  private static final byte[] TRIAL = new byte[4 * WarmUp.ROWS];
+  private static final long[] TRIAL_LONGS = new long[WarmUp.ROWS];
+  private static final int[] TRIAL_INTS = new int[WarmUp.ROWS];
+
+  static final WarmUp UNPACK_LONGS =
+      new WarmUp(() -> unpack(TRIAL, 0, TRIAL_BITS, 1, 1, TRIAL_LONGS, 0, WarmUp.ROWS));
+  static final WarmUp UNPACK_INTS =
+      new WarmUp(() -> unpack(TRIAL, 0, TRIAL_BITS, 1, TRIAL_INTS, 0, WarmUp.ROWS));
+  static final WarmUp MARK_LONGS =
+      new WarmUp(() -> markLongs(TRIAL, 0, TRIAL_BITS, 1, 2, TRIAL_LONGS, WarmUp.ROWS));
+  static final WarmUp MARK_INTS =
+      new WarmUp(() -> markInts(TRIAL, 0, TRIAL_BITS, 1, 2, TRIAL_LONGS, WarmUp.ROWS));
+
   private WideUnpacking() {}
 
   /** False also without the optimising compiler, under which vectors are very slow. */

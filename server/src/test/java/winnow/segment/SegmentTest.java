@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +39,22 @@ class SegmentTest {
 
   private final SplittableRandom random = new SplittableRandom(7);
   private Disk disk;
+
+  /** So that these tests run the vector loops, where the processor has them. */
+  @BeforeAll
+  static void warmUp() {
+    long deadline = System.nanoTime() + 5_000_000_000L;
+    for (WarmUp loop :
+        List.of(
+            WideUnpacking.UNPACK_LONGS,
+            WideUnpacking.UNPACK_INTS,
+            WideUnpacking.MARK_LONGS,
+            WideUnpacking.MARK_INTS)) {
+      while (BitPacking.WIDE && !loop.isDone() && System.nanoTime() < deadline) {
+        Thread.onSpinWait();
+      }
+    }
+  }
 
   @BeforeEach
   void openDisk(@TempDir Path folder) {
