@@ -13,7 +13,7 @@ import winnow.ledger.Extent;
 import winnow.ledger.ExtentCommand;
 import winnow.ledger.Ledger;
 import winnow.ledger.LedgerState;
-import winnow.order.Backlog;
+import winnow.order.Replays;
 import winnow.order.Reports;
 import winnow.row.Batch;
 import winnow.row.SqlState;
@@ -29,7 +29,7 @@ public final class Writer implements Ingest {
   private final Context context;
   private final long maxWaitingCost;
   private final Counter rowsOffered;
-  private final Backlog backlog;
+  private final Replays replays;
   private final TreeMap<Long, TableWriter> tables = new TreeMap<>();
   private final Set<Long> sweeping = new HashSet<>();
   private boolean excusedLastCheck;
@@ -40,7 +40,7 @@ public final class Writer implements Ingest {
     this.context = context;
     // Callers bound what they have in flight well below this, which only guards the heap.
     this.maxWaitingCost = Math.max(2 * MAX_WRITE_BYTES, context.host().memoryBytes() / 2);
-    this.backlog = new Backlog(context.host().settings(), context.ledger());
+    this.replays = new Replays(context.host(), context.ledger(), context.loop());
     this.rowsOffered = context.host().meters().counter("winnow.ingest.rows");
   }
 
@@ -89,7 +89,9 @@ public final class Writer implements Ingest {
   private CompletableFuture<Long> submit(Statement statement) {
     rowsOffered.increment(statement.rows());
     context.loop().execute(() -> offer(statement));
-    return statement.acknowledgement().thenCompose(backlog::hold);
+    long feed = statement.feed();
+    int rows = statement.rows();
+    return statement.acknowledgement().thenCompose(endSeq -> replays.hold(feed, rows, endSeq));
   }
 
   private void offer(Statement statement) {
