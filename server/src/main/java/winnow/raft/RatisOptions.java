@@ -29,7 +29,7 @@ final class RatisOptions {
     RaftConfigKeys.Rpc.setType(options, new LinkRpcType());
     RaftServerConfigKeys.setStorageDir(options, List.of(folder.path(RaftFolder.ROOT).toFile()));
     elections(options, silenceMillis(settings) * 3 / 2, alone);
-    log(options, settings.getLong("ledger.snapshot_entries", 10_000));
+    log(options, settings.getLong("ledger.snapshot_entries", 2_000));
     RaftServerConfigKeys.setStagingCatchupGap(options, 100);
     RaftServerConfigKeys.setStagingTimeout(options, millis(6 * silenceMillis(settings)));
     LeaderElection.setMemberMajorityAdd(options, true);
