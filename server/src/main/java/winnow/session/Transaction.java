@@ -71,7 +71,8 @@ final class Transaction {
 
   void catchUpOnce() {
     if (!caughtUp) {
-      catchUp();
+      WinnowException.await(node.writersReads().read());
+      caughtUp = true;
     }
   }
 
@@ -236,6 +237,7 @@ final class Transaction {
       return;
     }
     boolean rowsStored = false;
+    node.writersReads().commitBegan();
     try {
       changes.commitBeforeRows(node.ledger());
       if (rows != null) {
@@ -258,6 +260,7 @@ final class Transaction {
     } catch (WinnowException failure) {
       throw rowsStored || changes.mayHaveTakenEffect() ? partlyDone(failure) : failure;
     } finally {
+      node.writersReads().commitEnded();
       discard();
     }
   }

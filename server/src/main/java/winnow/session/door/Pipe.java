@@ -34,6 +34,7 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
 
   private static final Logger LOG = LoggerFactory.getLogger(Pipe.class);
   private static final int READ_AHEAD_BYTES = 512 << 10;
+  private static final int WAKING_BYTES = 128 << 10;
   private static final int UNWEIGHED_BYTES = 16 << 10;
 
   /** Beside a write in flight, the buffer for the next one may be twice as large. */
@@ -203,6 +204,14 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
     } else if (queued > room()) {
       channel.config().setAutoRead(false);
     }
+    if (queued >= WAKING_BYTES) {
+      LockSupport.unpark(thread);
+    }
+  }
+
+  /** A short statement often takes several reads, and waking the thread costs more than one. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
     LockSupport.unpark(thread);
   }
 

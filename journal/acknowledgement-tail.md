@@ -1,0 +1,57 @@
+# The tail of acknowledgements
+
+The target is a p99 under 100 ms from a row being due to its acknowledgement, at 1.5 million rows a second on 5 nodes. The
+feeds' own linger takes 50 ms of that, and a feed has one statement in flight, so a slow statement also delays the next.
+
+All runs are single, on 12 cores of a machine whose disk other jobs were using, with
+`winnow bench --rows 60M --rate 1.5M --keys venue --readers 0 --active 0`. Figures are from the last quarter.
+
+| Build | p50 | p99 | Worst | CPU-s per M rows |
+|---|---|---|---|---|
+| 0.1.0 (54 M rows, under a profiler; the largest feed was still catching up from the cold start) | 95 | 703 | 784 | 6.1 |
+| Blocks made as rows arrive ([packing-logs.md](packing-logs.md)) | 59 | 181 | 245 | 4.5 |
+| The same, and files written behind | 55 | 92 | 136 | 5.3 |
+
+The CPU figures of such short runs on a shared machine vary by as much as they differ here.
+
+## Where a statement waits
+
+A temporary patch logged the clock at each stage, for about 450 statements of over 5,000 rows. Mean and p99, in ms:
+
+| Stage | Before writing behind | After |
+|---|---|---|
+| The linearizable read of the catalog | 1.4, 14 | 1.0, 6 |
+| Receiving and parsing | 4.9, 15 | 4.9, 14 |
+| Waiting to be sent | 1.8, 8 | 2.2, 8 |
+| Durable on all holders | 8.4, **141** | 4.4, 27 |
+| Numbered | 14.8, **58** | 13.7, 44 |
+| Held for the judges' backlog | 1.5, 31 | 0.4, 16 |
+| A log's fsync alone (p99 and worst) | 29, 148 | 12, 28 |
+
+Garbage collection, the first suspect, paused for 24 ms at most. Creating a log took 1.4 ms on average, so preallocating
+would gain nothing. The tail was in fsync, the logs' and the ledger's alike.
+
+## Large fsyncs block small ones
+
+A segment is 20 to 50 MB, and was written to the page cache and synced once. So were index runs and key logs. A small
+program showed the effect: one thread writes 40 kB and syncs every 5 ms, while three each write a 30 MB file every 0.4 s.
+
+| The large files are | The small fsync's p99 in ms, two runs |
+|---|---|
+| absent | 1.3, 3.5 |
+| synced once at the end | 31.6, 29.9 |
+| synced once, and deleted (the file system discards) | 29.5, 35.2 |
+| synced every 2 MB | 3.1, 7.7 |
+
+Growing the small file instead of overwriting it made almost no difference to the tail.
+
+| Option | Verdict |
+|---|---|
+| Each writer syncs as it goes | Needs a change in every writer, and stalls the judging thread on the disk. |
+| `sync_file_range` | Linux only, and the JDK does not give out a file's descriptor. |
+| **A background thread syncs any named file that has 1 MB unsynced; at 3 MB the writer does** | Chosen: `WriteBehind`. |
+
+An early fsync could swallow the one report of a lost write, so its failure is kept and fails every later `sync`.
+
+**A mistake.** It also caught the index's newest runs, which are merged away within seconds and had never reached the disk.
+The judging thread then synced each of them under the index's lock. They are now written with `writeLazily`.
