@@ -55,3 +55,25 @@ An early fsync could swallow the one report of a lost write, so its failure is k
 
 **A mistake.** It also caught the index's newest runs, which are merged away within seconds and had never reached the disk.
 The judging thread then synced each of them under the index's lock. They are now written with `writeLazily`.
+
+## Fewer reads of the catalog: built and removed
+
+Each statement begins with a linearizable read, of four messages. Commit 87c8bdb let writers on a busy node wait 3 ms and
+share one. In two runs back to back, with the tracing patch and a profiler:
+
+| | CPU-s per M rows | Links' share | Due to acknowledged, p50 and p99 |
+|---|---|---|---|
+| A read at once | 5.69 | 18.2% | 53, 88 |
+| Gathered for 3 ms | 5.56 | 15.7%, and 1% for the timer | 55, 98 |
+
+Two percent of the CPU was not worth most of the margin under 100 ms. Dropping the read altogether would let a revoked role
+write once more, and would fail a COPY that follows `ADD COLUMN` through another node.
+
+## What is left
+
+With the workload's readers, on 16 cores (72 M rows, under a profiler), p50 was 54 ms and p99 118 ms, at 6.6 CPU-s per million
+rows. Logs' fsyncs were quick (p99 3.8 ms) and the longest collection took 43 ms. The other stages of that run were not traced.
+
+At a paced rate, CPU goes to many small wake-ups rather than to rows. In the run without readers above, links took 18%, sessions
+15% (of which 6 points were the scheduler of virtual threads), judging and its index 19%, compilers still 14% after 30 s,
+clients' sockets 7%, freezing 7%, logs 4% and the writer 3%.

@@ -29,7 +29,6 @@ public final class Sessions {
   private final Lag lag;
   private final ClientMemory memory;
   private final ScheduledThreadPoolExecutor timers;
-  private final SharedReads<LedgerState> writersReads;
   private final Counter statements;
   private final AtomicLong ids = new AtomicLong();
 
@@ -43,8 +42,6 @@ public final class Sessions {
     timers =
         new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name("timeouts").daemon().factory());
     timers.setRemoveOnCancelPolicy(true);
-    writersReads =
-        new SharedReads<>(ledger::read, timers, host.settings().getLong("client.gather_millis", 3));
     statements = host.meters().counter("winnow.client.statements");
     Gauge.builder("winnow.client.memory.bytes", memory::usedBytes).register(host.meters());
   }
@@ -115,10 +112,6 @@ public final class Sessions {
 
   ScheduledExecutorService timers() {
     return timers;
-  }
-
-  SharedReads<LedgerState> writersReads() {
-    return writersReads;
   }
 
   void countStatement() {

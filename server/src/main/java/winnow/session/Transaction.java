@@ -71,8 +71,7 @@ final class Transaction {
 
   void catchUpOnce() {
     if (!caughtUp) {
-      WinnowException.await(node.writersReads().read());
-      caughtUp = true;
+      catchUp();
     }
   }
 
@@ -237,7 +236,6 @@ final class Transaction {
       return;
     }
     boolean rowsStored = false;
-    node.writersReads().commitBegan();
     try {
       changes.commitBeforeRows(node.ledger());
       if (rows != null) {
@@ -260,7 +258,6 @@ final class Transaction {
     } catch (WinnowException failure) {
       throw rowsStored || changes.mayHaveTakenEffect() ? partlyDone(failure) : failure;
     } finally {
-      node.writersReads().commitEnded();
       discard();
     }
   }
