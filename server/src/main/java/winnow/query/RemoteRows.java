@@ -9,6 +9,7 @@ import winnow.plan.Plan;
 import winnow.read.Fragment;
 import winnow.read.Read;
 import winnow.read.ReadPlan;
+import winnow.read.ScanStats;
 import winnow.row.Batch;
 import winnow.row.Batches;
 import winnow.row.BytesColumn;
@@ -54,6 +55,10 @@ final class RemoteRows implements Batches {
    */
   @Nullable ReadPlan fruitfulPlan() {
     return read == null ? null : read.fruitfulPlan();
+  }
+
+  ScanStats scanned() {
+    return read == null ? ScanStats.ZERO : read.progress().scanned();
   }
 
   Read.@Nullable Progress progress() {

@@ -14,6 +14,7 @@ import winnow.plan.Plan;
 import winnow.plan.SortKey;
 import winnow.read.Fragment;
 import winnow.read.ReadPlan;
+import winnow.read.ScanStats;
 import winnow.read.Sketch;
 import winnow.row.Batch;
 import winnow.row.Batches;
@@ -34,6 +35,9 @@ final class TopGroups {
   private static final int FIRST_SHARE = 16;
   private static final int LAST_SHARE = 4;
   private static final int SPARE_COUNTERS = 1024;
+
+  /** Making and merging a partial group costs about as much as scanning this many rows again. */
+  private static final int ROWS_WORTH_A_GROUP = 8;
 
   /** What earlier queries showed of each grouping: only how to search, never rows. */
   static final class Hints {
@@ -122,9 +126,18 @@ final class TopGroups {
     Cache<Grouping, Hint> hints = query.shared().hints().known;
     Hint hint = hints.getIfPresent(grouping);
     if (hint == null || hint.bits > MAX_BITS) {
-      try (Pulled states =
-          new Pulled(query.remote(whole), query.shared().hints().fewGroups, Long.MAX_VALUE)) {
-        if (states.isWhole()) {
+      long few = query.shared().hints().fewGroups;
+      RemoteRows made = query.remote(whole);
+      try (Pulled states = new Pulled(made, few, Long.MAX_VALUE)) {
+        ScanStats scanned = made.scanned();
+        if (scanned.extentsTotaled() > 0) {
+          // A sketch would have to read the rows.
+          return finish(states);
+        } else if (states.isWhole()) {
+          if (hint == null
+              && states.rows() > Math.max(few, scanned.rowsPassed()) / ROWS_WORTH_A_GROUP) {
+            hints.put(grouping, Hint.of(FIRST_BITS));
+          }
           return finish(states);
         } else if (hint != null) {
           return null;
