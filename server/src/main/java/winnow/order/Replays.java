@@ -32,13 +32,20 @@ public final class Replays {
   /** A statement's rows, as offsets {@code [from, to)} of an extent. */
   private record Rows(long extent, long from, long to) {}
 
+  /**
+   * When a feed's last costly statement had its verdicts, and until when the feed rests.
+   *
+   * @param winners how many rows had won by then, in all tables
+   */
+  private record Rest(long judgedMillis, long untilMillis, long winners) {}
+
   private final Host host;
   private final Ledger ledger;
   private final Loop loop;
   private final Backlog backlog;
 
-  /** For each feed whose last statement was costly, when that was seen. Used on the loop. */
-  private final Map<Long, Long> costlyMillis = new HashMap<>();
+  /** Of each feed whose last statement was costly. Used on the loop. */
+  private final Map<Long, Rest> rests = new HashMap<>();
 
   public Replays(Host host, Ledger ledger, Loop loop) {
     this.host = host;
@@ -54,13 +61,13 @@ public final class Replays {
     if (rows == null) {
       return held;
     }
-    long numberedMillis = host.nowMillis();
+    Rest none = new Rest(host.nowMillis(), host.nowMillis(), winners(ledger.state()));
     CompletableFuture<Long> rested = new CompletableFuture<>();
     ledger
         .await(state -> state.watermark() >= endSeq, PATIENCE_MILLIS)
         .whenCompleteAsync(
             (_, _) -> {
-              long restMillis = weigh(feed, rows, host.nowMillis() - numberedMillis);
+              long restMillis = weigh(feed, rows, none);
               if (restMillis == 0) {
                 rested.complete(endSeq);
               } else {
@@ -68,7 +75,7 @@ public final class Replays {
               }
             },
             loop);
-    return held.thenComposeAsync(_ -> costlyMillis.containsKey(feed) ? rested : held, loop);
+    return held.thenComposeAsync(_ -> rests.containsKey(feed) ? rested : held, loop);
   }
 
   /** Null if the rows have their verdicts already. */
@@ -87,23 +94,40 @@ public final class Replays {
     return null;
   }
 
-  /** Notes whether a statement was costly, and returns how long its feed should rest. */
-  private long weigh(long feed, Rows rows, long tookMillis) {
-    if (tookMillis < LATE_MILLIS || !manyLost(ledger.state(), rows)) {
-      costlyMillis.remove(feed);
+  /**
+   * Notes whether a statement was costly, and returns how long its feed should rest. The rests of
+   * statements that were under way together follow each other, as their judging did.
+   */
+  private long weigh(long feed, Rows rows, Rest whenNumbered) {
+    long now = host.nowMillis();
+    LedgerState state = ledger.state();
+    long count = rows.to - rows.from;
+    long lost = now - whenNumbered.judgedMillis < LATE_MILLIS ? 0 : lost(state, rows);
+    if (lost * ROWS_PER_LOSER < count) {
+      rests.remove(feed);
       return 0;
     }
-    long now = host.nowMillis();
-    costlyMillis.values().removeIf(seen -> now - seen > FORGET_MILLIS);
-    costlyMillis.put(feed, now);
-    host.meters().counter("winnow.order.replays.slowed").increment();
-    return Math.min(MAX_REST_MILLIS, REST_PER_WORK * tookMillis);
+    rests.values().removeIf(rest -> now - rest.untilMillis > FORGET_MILLIS);
+    Rest last = rests.getOrDefault(feed, whenNumbered);
+    long untilMillis = now;
+    boolean othersWrite = winners(state) - last.winners > count - lost;
+    if (othersWrite) {
+      long workMillis = now - Math.max(whenNumbered.judgedMillis, last.judgedMillis);
+      untilMillis =
+          Math.max(now, last.untilMillis + workMillis)
+              + Math.min(MAX_REST_MILLIS, REST_PER_WORK * workMillis);
+      host.meters().counter("winnow.order.replays.slowed").increment();
+    }
+    rests.put(feed, new Rest(now, untilMillis, winners(state)));
+    return untilMillis - now;
   }
 
-  private static boolean manyLost(LedgerState state, Rows rows) {
+  private static long lost(LedgerState state, Rows rows) {
     Extent extent = state.extents().unfrozen().get(rows.extent);
-    return extent != null
-        && extent.losers().rangeCardinality(rows.from, rows.to) * ROWS_PER_LOSER
-            >= rows.to - rows.from;
+    return extent == null ? 0 : extent.losers().rangeCardinality(rows.from, rows.to);
+  }
+
+  private static long winners(LedgerState state) {
+    return state.watermark() - state.order().excluded();
   }
 }
