@@ -51,18 +51,15 @@ public final class Backup {
       if (lock.tryLock() == null) {
         throw Problems.of("another backup is writing to " + folder);
       }
-      long[] now =
-          client
-              .query(
-                  "SELECT cluster_id, watermark() FROM sys.coverage",
-                  row -> new long[] {row.getLong(1), row.getLong(2)})
-              .getFirst();
+      long watermark = Watermarks.coveringAcknowledged(client);
+      long cluster =
+          client.query("SELECT cluster_id FROM sys.coverage", row -> row.getLong(1)).getFirst();
       Manifest earlier =
-          Manifest.existsIn(folder) ? Manifest.read(folder) : new Manifest(now[0], 0, List.of());
-      if (earlier.cluster() != now[0] || earlier.watermark() > now[1]) {
+          Manifest.existsIn(folder) ? Manifest.read(folder) : new Manifest(cluster, 0, List.of());
+      if (earlier.cluster() != cluster || earlier.watermark() > watermark) {
         throw Problems.of(folder + " holds a backup of another cluster", "Use a new folder.");
       }
-      return extend(earlier, now[1]);
+      return extend(earlier, watermark);
     } finally {
       progress.clear();
     }

@@ -30,7 +30,7 @@ public final class Export {
     String bare = source.strip().replaceFirst(";\\s*$", "");
     String query = (bare.matches("([\\w.]|\"[^\"]*\")+") ? "SELECT * FROM " + bare : bare) + "\n";
     long watermark =
-        asOf != null ? asOf : client.query("SELECT watermark()", row -> row.getLong(1)).getFirst();
+        asOf != null ? asOf : Watermarks.coveringAcknowledged(client);
     try (Draft draft = new Draft(file)) {
       long rows =
           client.retrying(
