@@ -39,9 +39,6 @@ public final class Sequencer {
   private static final long PROPOSAL_PATIENCE_MILLIS = 500;
   private static final long RECHECK_MILLIS = 20;
 
-  /** At a bit a row, the losers of a whole window fill half of the largest ledger entry. */
-  private static final long MAX_WINDOW_ROWS = 16 << 20;
-
   private static final class Entry {
     final Tally tally = new Tally();
     final long sinceMillis;
@@ -55,14 +52,13 @@ public final class Sequencer {
   private final Host host;
   private final Ledger ledger;
   private final Loop loop;
-  private final long windowRowsPerNode;
+  private final Window window;
   private final Intake intake = new Intake();
   private final CopyProgress progress = new CopyProgress();
   private final TreeMap<Long, Entry> rounds = new TreeMap<>();
   private LedgerState state;
   private @Nullable Cluster sized;
   private Pace pace;
-  private long windowRows;
   private long nextEntryMillis;
   private @Nullable CompletableFuture<Long> proposal;
   private long proposedMillis;
@@ -75,7 +71,7 @@ public final class Sequencer {
     this.loop = loop;
     this.state = ledger.state();
     this.pace = Pace.of(state.cluster(), host.settings());
-    this.windowRowsPerNode = host.settings().getLong("order.windowRows", 200_000);
+    this.window = new Window(host.settings().getLong("order.windowRows", 200_000));
   }
 
   /** Starts this node's sequencer, which acts while it leads, and returns the way to the leader. */
@@ -163,7 +159,7 @@ public final class Sequencer {
     if (sized != latest.cluster()) {
       sized = latest.cluster();
       pace = Pace.of(sized, host.settings());
-      windowRows = Math.min(MAX_WINDOW_ROWS, Backlog.rowsFor(sized, windowRowsPerNode));
+      window.resize(sized);
     } else if (latest.order() == state.order()) {
       state = latest;
       return;
@@ -255,6 +251,7 @@ public final class Sequencer {
       }
       watermark = oldest.firstSeq();
     }
+    long windowRows = window.rows(watermark, now);
     long second = progress.secondFastest(state, watermark - 4 * windowRows, now, pace.mostMillis());
     long base = second < watermark ? Math.min(watermark, second + windowRows) : watermark;
     return base + windowRows - order.numbered();

@@ -1,0 +1,39 @@
+package winnow.order;
+
+import java.util.ArrayDeque;
+import winnow.ledger.Cluster;
+
+/**
+ * How many rows may await their verdicts. A few large statements would fill a fixed window and leave
+ * fast shards idle, so it widens to what they have just shown that they judge in a fifth of a second.
+ */
+final class Window {
+  /** At a bit a row, the losers of a whole window fill half of the largest ledger entry. */
+  private static final long MAX_ROWS = 16 << 20;
+
+  private static final int MAX_WIDENING = 4;
+  private static final long RECENT_MILLIS = 200;
+
+  private record Mark(long watermark, long atMillis) {}
+
+  private final long keysPerNode;
+  private final ArrayDeque<Mark> recent = new ArrayDeque<>();
+  private long leastRows;
+
+  Window(long keysPerNode) {
+    this.keysPerNode = keysPerNode;
+  }
+
+  void resize(Cluster cluster) {
+    leastRows = Backlog.rowsFor(cluster, keysPerNode);
+  }
+
+  long rows(long watermark, long nowMillis) {
+    recent.add(new Mark(watermark, nowMillis));
+    while (nowMillis - recent.getFirst().atMillis > RECENT_MILLIS) {
+      recent.remove();
+    }
+    long judged = watermark - recent.getFirst().watermark;
+    return Math.min(MAX_ROWS, Math.clamp(judged, leastRows, MAX_WIDENING * leastRows));
+  }
+}
