@@ -24,6 +24,7 @@ public final class NodeJvm {
   private static final long FIXED_MEGABYTES = 110;
 
   private static final double HEAP_SHARE = 0.66;
+  private static final double YOUNG_SHARE = 0.2;
   private static final double DIRECT_SHARE = 0.17;
 
   private NodeJvm() {}
@@ -68,6 +69,8 @@ public final class NodeJvm {
               "-XX:MaxGCPauseMillis=50",
               // Memory that is given back has to be zeroed again in the next burst's pauses.
               "-XX:MaxHeapFreeRatio=100",
+              // Left alone, garbage would fill the heap, which the page cache has better uses for.
+              "-XX:MaxNewSize=" + (long) (shared * YOUNG_SHARE) + "m",
               "-XX:+UseTransparentHugePages",
               "-XX:ParallelGCThreads=" + Math.min(4, cores),
               "-XX:CICompilerCount=" + Math.clamp(cores / 2, 2, 4),
