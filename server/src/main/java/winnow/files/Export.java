@@ -29,8 +29,7 @@ public final class Export {
     }
     String bare = source.strip().replaceFirst(";\\s*$", "");
     String query = (bare.matches("([\\w.]|\"[^\"]*\")+") ? "SELECT * FROM " + bare : bare) + "\n";
-    long watermark =
-        asOf != null ? asOf : Watermarks.coveringAcknowledged(client);
+    long watermark = asOf != null ? asOf : Watermarks.coveringAcknowledged(client);
     try (Draft draft = new Draft(file)) {
       long rows =
           client.retrying(

@@ -5,7 +5,9 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 
-/** Chooses the watermark for a file, which should have every row that was acknowledged before it. */
+/**
+ * Chooses the watermark for a file, which should have every row that was acknowledged before it.
+ */
 final class Watermarks {
   private static final Duration PATIENCE = Duration.ofSeconds(5);
   private static final Duration POLL = Duration.ofMillis(10);

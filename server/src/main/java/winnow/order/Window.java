@@ -4,8 +4,9 @@ import java.util.ArrayDeque;
 import winnow.ledger.Cluster;
 
 /**
- * How many rows may await their verdicts. A few large statements would fill a fixed window and leave
- * fast shards idle, so it widens to what they have just shown that they judge in a fifth of a second.
+ * How many rows may await their verdicts. A few large statements would fill a fixed window and
+ * leave fast shards idle, so it widens to what they have just shown that they judge in a fifth of a
+ * second.
  */
 final class Window {
   /** At a bit a row, the losers of a whole window fill half of the largest ledger entry. */

@@ -93,6 +93,7 @@ final class Feed {
       sent.acknowledgedNanos = System.nanoTime();
       acknowledgedWinners.set(feed, sent.winnersAfter);
       sent.recordSinceDue(figures.dueToAcknowledged, sent.acknowledgedNanos);
+      figures.everDueToAcknowledged.record(sent.acknowledgedNanos - sent.firstDueNanos, sent.rows);
       figures.rowsSentAgain.add((client.failures() - failures) * sent.rows);
       figures.statements.increment();
       if (acknowledged != sent.rows) {
@@ -136,9 +137,10 @@ final class Feed {
       last = unseen.remove();
       seenWinners = last.winnersAfter;
       last.recordSinceDue(figures.dueToReadable, now);
+      long sinceAcknowledged = now - Math.min(now, last.acknowledgedNanos);
+      figures.everAcknowledgedToReadable.record(sinceAcknowledged, last.rows);
       if (last.measured) {
-        figures.acknowledgedToReadable.record(
-            now - Math.min(now, last.acknowledgedNanos), last.rows);
+        figures.acknowledgedToReadable.record(sinceAcknowledged, last.rows);
       }
     }
     Sent next = unseen.peek();

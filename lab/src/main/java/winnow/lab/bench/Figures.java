@@ -18,6 +18,11 @@ final class Figures {
   final Latency dueToAcknowledged = new Latency();
   final Latency acknowledgedToReadable = new Latency();
   final Latency dueToReadable = new Latency();
+
+  /** These two count from the first row on, so that a cold start cannot hide. */
+  final Latency everDueToAcknowledged = new Latency();
+
+  final Latency everAcknowledgedToReadable = new Latency();
   final LongAdder statements = new LongAdder();
   final LongAdder rowsSentAgain = new LongAdder();
   final LongAdder failedReads = new LongAdder();

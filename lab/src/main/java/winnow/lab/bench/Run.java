@@ -263,6 +263,8 @@ final class Run {
       Figures.label(report.title())
           .printf("%s (%d)%n", figures.waits(report), figures.waits(report).count());
     }
+    Figures.label("whole run, acknowledged").printf("%s%n", figures.everDueToAcknowledged);
+    Figures.label("whole run, then readable").printf("%s%n", figures.everAcknowledgedToReadable);
     Figures.label("failures")
         .printf(
             "%d reads failed, %d rows sent again%n",

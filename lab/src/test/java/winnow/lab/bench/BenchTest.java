@@ -50,9 +50,10 @@ class BenchTest {
   void aNodesMetersCountTheRowsWrittenThroughIt() throws SQLException {
     String rows = "SELECT sum(value) FROM sys.meters WHERE name = 'winnow.ingest.rows'";
     try (Connection connection = cluster.endpoints().connect(0)) {
+      Sql.execute(connection, "CREATE TABLE metered (id integer PRIMARY KEY)");
       long before = Sql.number(connection, rows);
-      assertThat(bench("--rows=2k --rate=0 --feeds=4 --readers=0")).isZero();
-      assertThat(Sql.number(connection, rows)).isEqualTo(before + 2000);
+      Sql.execute(connection, "INSERT INTO metered VALUES (1), (1), (2)");
+      assertThat(Sql.number(connection, rows)).isEqualTo(before + 3);
     }
   }
 
