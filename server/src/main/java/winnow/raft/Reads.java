@@ -61,6 +61,7 @@ final class Reads {
   private long retryMillis;
   private long lastPollMillis;
   private boolean ticking;
+  private boolean viaLeader;
 
   Reads(Host host, Loop timers, Roster roster, Supplier<Answer> ownAnswer) {
     this.host = host;
@@ -122,7 +123,9 @@ final class Reads {
       open = null;
     }
     attemptAtMillis = host.nowMillis();
-    List<Integer> polled = !polls() ? List.of() : quickest.isEmpty() ? everyVoter() : quickest;
+    // A node that reaches the leader but too few voters has the leader poll them, every other try.
+    viaLeader = !viaLeader && retryMillis == MAX_RETRY_MILLIS && route.leader() != roster.self();
+    List<Integer> polled = !polls() || viaLeader ? List.of() : quickest.isEmpty() ? everyVoter() : quickest;
     return new Attempt(asked.getLast().number(), polled, route.parent());
   }
 
