@@ -12,8 +12,11 @@ import winnow.ledger.Round;
  * throughput needs, and a statement may be of any size.
  */
 public final class Backlog {
-  /** Longer than cold shards need for all that is numbered. Past it, a fault holds them up. */
-  private static final long PATIENCE_MILLIS = 10_000;
+  /** Longer than cold shards need for the limit's rows. */
+  private static final long COLD_MILLIS = 5_000;
+
+  private static final long LEAST_PATIENCE_MILLIS = 10_000;
+  private static final long MOST_PATIENCE_MILLIS = 60_000;
 
   private record Limit(Cluster cluster, long rows) {}
 
@@ -36,8 +39,12 @@ public final class Backlog {
   /** Gives back the end of some numbered rows once they may be acknowledged. It never fails. */
   public CompletableFuture<Long> hold(long endSeq) {
     long needed = endOfRound(endSeq) - limitRows();
+    // If the rows ahead take longer than cold shards would need, a fault holds them up.
+    long coldMillis =
+        COLD_MILLIS * (needed - ledger.state().watermark()) / Math.max(1, limitRows());
+    long patienceMillis = Math.clamp(coldMillis, LEAST_PATIENCE_MILLIS, MOST_PATIENCE_MILLIS);
     return ledger
-        .await(state -> state.watermark() >= needed, PATIENCE_MILLIS)
+        .await(state -> state.watermark() >= needed, patienceMillis)
         .handle((_, _) -> endSeq);
   }
 

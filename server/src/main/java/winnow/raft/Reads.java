@@ -125,7 +125,8 @@ final class Reads {
     attemptAtMillis = host.nowMillis();
     // A node that reaches the leader but too few voters has the leader poll them, every other try.
     viaLeader = !viaLeader && retryMillis == MAX_RETRY_MILLIS && route.leader() != roster.self();
-    List<Integer> polled = !polls() || viaLeader ? List.of() : quickest.isEmpty() ? everyVoter() : quickest;
+    List<Integer> polled =
+        !polls() || viaLeader ? List.of() : quickest.isEmpty() ? everyVoter() : quickest;
     return new Attempt(asked.getLast().number(), polled, route.parent());
   }
 
