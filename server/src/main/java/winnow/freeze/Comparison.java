@@ -3,6 +3,8 @@ package winnow.freeze;
 import static winnow.row.LittleEndian.getLong;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import winnow.row.Batch;
 import winnow.row.BytesColumn;
 import winnow.row.Column;
 import winnow.row.DictColumn;
@@ -15,6 +17,10 @@ import winnow.store.LogReader;
 /** Checks that a segment, read as queries will read it, says exactly what a log says. */
 final class Comparison {
   private static final long READ_BYTES = 4 << 20;
+
+  /** Each pass reads all of a log's small blocks, and each column may bring a dictionary. */
+  private static final int COLUMNS_AT_ONCE = 5;
+
   private static final int SHORT_BYTES = 2 * Long.BYTES;
 
   private Comparison() {}
@@ -30,15 +36,17 @@ final class Comparison {
             && Arrays.equals(expected.ends(), found.ends())
             && Arrays.equals(expected.firstSeqs(), found.firstSeqs())
             && Arrays.equals(log.losers().toArray(), segment.losers().toArray());
-    for (int column = 0; same && column < log.rows().columnCount(); column++) {
-      int[] one = {column};
+    int count = log.rows().columnCount();
+    for (int first = 0; same && first < count; first += COLUMNS_AT_ONCE) {
+      int[] columns = IntStream.range(first, Math.min(count, first + COLUMNS_AT_ONCE)).toArray();
       for (int from = 0, to; same && from < rows; from = to) {
         int windowEnd = (from / Segment.WINDOW_ROWS + 1) * Segment.WINDOW_ROWS;
         to = Math.min(Math.min(rows, windowEnd), source.endWithin(from, READ_BYTES));
-        same =
-            agree(
-                log.rows().read(one, from, to).column(0),
-                segment.rows().read(one, from, to).column(0));
+        Batch logged = source.read(columns, from, to);
+        Batch frozen = segment.rows().read(columns, from, to);
+        for (int i = 0; same && i < columns.length; i++) {
+          same = agree(logged.column(i), frozen.column(i));
+        }
       }
     }
     return same && ((Segment) segment.rows()).totalsAddUp();

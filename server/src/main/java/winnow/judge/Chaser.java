@@ -12,18 +12,22 @@ import winnow.ledger.Extent;
 import winnow.ledger.LedgerState;
 import winnow.ledger.Round;
 
-/** Asks holders for the slices that are overdue at one shard, a different holder each time. */
+/**
+ * Asks holders for the slices that one shard lacks, a different holder each time. An answer costs
+ * as much as sending the slice to every shard, so asking holders that are merely busy would make
+ * them busier. It is slow to ask for a slice that may still be on its way.
+ */
 final class Chaser {
   private static final int MAX_IN_FLIGHT = 32;
   private static final long TIMEOUT_MILLIS = 5000;
   private static final long RETRY_MILLIS = 50;
-  private static final int MAX_PATIENCE = 8;
+  private static final int MAX_DOUBLINGS = 3;
 
-  /**
-   * Where keys take two hops, a second holder stands by to send them. Asking sooner would have a
-   * busy cluster's every node call every other.
-   */
-  private static final int TWO_HOP_PATIENCE = 5;
+  /** How many overdue times a slice may take while a holder seems to be sending it. */
+  private static final int PATIENCE = 5;
+
+  private static final int ROWS_PER_MILLI = 50;
+  private static final long MAX_ROWS_MILLIS = 2000;
 
   private static final class Chase {
     int attempts;
@@ -54,19 +58,10 @@ final class Chaser {
     return context.tuning().overdueMillis() + state.keyMap().ranges().size() / 3;
   }
 
-  /** How long a shard waits for a slice before it first asks for it. */
-  private long patienceMillis(LedgerState state) {
-    boolean direct = state.cluster().active().size() <= context.tuning().directNodes();
-    return overdueMillis(context, state) * (direct ? 1 : TWO_HOP_PATIENCE);
-  }
-
   /** Chases what is overdue of the rounds from {@code head} on that the shard has to judge. */
   void chase(LedgerState state, Arrivals head, Predicate<Round> judged) {
     chases.headMap(head.round.firstSeq()).clear();
-    if (head.seenMillis > context.now() - overdueMillis(context, state)) {
-      return;
-    }
-    long dueBefore = context.now() - patienceMillis(state);
+    long dueBefore = context.now() - overdueMillis(context, state);
     for (Arrivals arrivals : inbox.from(head)) {
       if (arrivals.seenMillis > dueBefore || (arrivals != head && !inbox.hasRoom())) {
         return;
@@ -77,12 +72,29 @@ final class Chaser {
           if (inFlight >= (arrivals == head ? 2 * MAX_IN_FLIGHT : MAX_IN_FLIGHT)) {
             return;
           }
-          if (!arrivals.has(range, slice)) {
+          if (!arrivals.has(range, slice) && !mayBeComing(state, arrivals, slice)) {
             ask(state, arrivals, slice);
           }
         }
       }
     }
+  }
+
+  private boolean mayBeComing(LedgerState state, Arrivals arrivals, int slice) {
+    long patienceMillis = PATIENCE * overdueMillis(context, state) + rowsMillis(arrivals.round);
+    if (context.now() - arrivals.seenMillis >= patienceMillis || !arrivals.expects(slice)) {
+      return false;
+    }
+    Extent log = state.extents().unfrozen().get(arrivals.round.slices().get(slice).extent());
+    return log != null
+        && Shuffle.inOrderOfDuty(log).stream()
+            .limit(2)
+            .anyMatch(node -> context.seemsUp(state, node));
+  }
+
+  /** What a busy holder may need on top for a round of this size. */
+  private static long rowsMillis(Round round) {
+    return Math.min(MAX_ROWS_MILLIS, round.rows() / ROWS_PER_MILLI);
   }
 
   private void ask(LedgerState state, Arrivals arrivals, int position) {
@@ -95,8 +107,10 @@ final class Chaser {
     List<Integer> holders = candidates(state, source);
     int holder = holders.get(chase.attempts++ % holders.size());
     int attempt = chase.attempts;
+    long waitMillis = overdueMillis(context, state) + rowsMillis(arrivals.round);
     chase.againMillis =
-        context.now() + overdueMillis(context, state) * Math.min(attempt, MAX_PATIENCE);
+        context.now()
+            + Math.min(TIMEOUT_MILLIS, waitMillis << Math.min(attempt - 1, MAX_DOUBLINGS));
     inFlight++;
     chased.increment();
     ReadKeys request = new ReadKeys(state.index(), source.span(), range, ReadKeys.WHOLE);

@@ -56,6 +56,11 @@ final class Inbox {
       return !own.isEmpty() && !delivered.get(slice);
     }
 
+    /** Whether it {@link #awaits} a slice, and cannot have refused it for lack of room. */
+    boolean expects(int slice) {
+      return awaits(slice) && round.number() > lastRefusedRound;
+    }
+
     /** Adds all of a slice's keys in a range, unless they are here already. */
     void put(HashRange range, int slice, List<Piece> pieces) {
       Slots slots = of(range.from());
@@ -133,6 +138,7 @@ final class Inbox {
   private final TreeMap<Long, List<Delivery>> early = new TreeMap<>();
 
   private long nextRound;
+  private long lastRefusedRound = -1;
   private long watermark;
   private long bytes;
   private long ownRangesVersion = -1;
@@ -165,6 +171,7 @@ final class Inbox {
       forgetOldest();
     }
     if (!hasRoom()) {
+      lastRefusedRound = Math.max(lastRefusedRound, delivery.round());
       return;
     }
     if (delivery.round() < nextRound) {

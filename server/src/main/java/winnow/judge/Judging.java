@@ -23,7 +23,7 @@ public final class Judging {
     router.start();
     lookups.start();
     new Shuffle(context, reader, router, shards, sending).start();
-    new Supply(context, reader, shards, sending).start();
+    new Supply(context, reader, shards).start();
     new Placer(context, host.loop("judge-placer")).start();
     Gauge.builder("winnow.judge.keys", shards::keys).register(host.meters());
     return lookups;

@@ -20,7 +20,7 @@ import winnow.ledger.Round;
  * Sends the keys of each new round's slices to the shards, from one holder of each. It promises
  * nothing: a shard asks for whatever does not arrive.
  *
- * <p>In a large cluster that would be every node calling a few holders. So there a second holder
+ * <p>If a sender is paused, that would be every shard calling a few holders. So a second holder
  * stands by, and sends a slice to all if it has not had its own share of it in time.
  */
 final class Shuffle {
@@ -50,8 +50,7 @@ final class Shuffle {
    * An extent's holders in their order of duty: the writer first, and those that seem down last.
    */
   static List<Integer> senders(Context context, LedgerState state, Extent extent) {
-    List<Integer> holders = new ArrayList<>(extent.holders());
-    holders.sort(Comparator.comparing(node -> node != extent.writer()));
+    List<Integer> holders = inOrderOfDuty(extent);
     List<Integer> senders = new ArrayList<>(holders.size());
     for (Integer holder : holders) {
       if (context.seemsUp(state, holder)) {
@@ -63,6 +62,13 @@ final class Shuffle {
     return senders;
   }
 
+  /** An extent's holders, the writer first. */
+  static List<Integer> inOrderOfDuty(Extent extent) {
+    List<Integer> holders = new ArrayList<>(extent.holders());
+    holders.sort(Comparator.comparing(node -> node != extent.writer()));
+    return holders;
+  }
+
   /** Looks at the newest state only, since a round that is covered needs no sending. */
   private void sendNewRounds() {
     LedgerState state = context.ledger().state();
@@ -72,9 +78,7 @@ final class Shuffle {
     for (Round round : state.order().uncovered()) {
       if (round.number() >= nextRound) {
         send(state, round, slicesOnDuty(state, round, 0));
-        if (!router.isDirect(state)) {
-          standBy(state, round, slicesOnDuty(state, round, 1));
-        }
+        standBy(state, round, slicesOnDuty(state, round, 1));
       }
     }
     nextRound = state.order().nextRound();

@@ -21,12 +21,12 @@ final class Supply {
   private final Loop urgent;
   private final Loop bulk;
 
-  /** Overdue slices are read on {@code urgent}, so that they never wait behind a rebuild. */
-  Supply(Context context, KeyReader reader, Shards shards, Loop urgent) {
+  /** Overdue slices have a thread of their own, apart from rebuilds and from new rounds. */
+  Supply(Context context, KeyReader reader, Shards shards) {
     this.context = context;
     this.reader = reader;
     this.shards = shards;
-    this.urgent = urgent;
+    this.urgent = context.host().loop("judge-overdue");
     this.bulk = context.host().loop("judge-supply");
   }
 
