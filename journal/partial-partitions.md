@@ -50,10 +50,34 @@ On 9 cores of a virtual machine, shared with other runs and tests. A seed repeat
 | First change | 387267217 | 12 | 2.79 s | 0, 0 |
 | Both | 484940835 | 12 | 2.48 s; 2.46 s for the cut that took 8.54 | 0, 0 |
 
+## A majority waited for voters that still had a leader
+
+The rest of the stall was two timeouts in a row: 1 s until the leader stepped down, and 0.5 s until its last followers missed it.
+
+| Option | Verdict |
+|---|---|
+| Step down sooner | An overloaded leader would resign more often. Not built. |
+| Pass over every voter that still hears the leader | When the leader has died, voters miss it up to a heartbeat apart, and two would stand. Not built. |
+| Pass them over after 650 ms of silence | Chosen. By then a dead leader is missed by all. |
+| The leader says that it has stepped down | Chosen too, for when only one of its followers can win. |
+
+A voter also kept answers for only 40 ms, and then asked afresh, so on busy cores it could fail to see a majority again and again. It now
+waits for one for up to 500 ms.
+
+Seed 484940835 again, on 4 cores: of 12 cuts, nine stalled the watermark for 0.9 s or less, two for 1.4 s, and
+the first for 2.28 s. In that one two voters stood 40 ms apart, in JVMs that were 10 s old. No call failed on a spared node.
+
+## Nodes with few peers
+
+Every victim that still reached a majority could write, with or without the leader: its reports take a detour. The others are refused, as they should
+be. One kind was refused needlessly: a node that reaches the leader polled the voters itself for each read, and failed if it
+reached too few. A slow poll now takes turns with asking the leader.
+
 ## What is left
 
-A leader that keeps a minority costs up to 2.8 s, of which 1 s passes before it steps down and 0.5 s before its last
-followers miss it. It could tell them at once. The slowest single call took 4.4 s, and was not looked into.
+A leader that is cut off while the voters who lost it are no majority still costs 1.4 s.
 
-After both changes, one victim that was five hops from the new leader still counted as down for 8 s. No call on a spared node
+A shuffled query on a spared node takes up to 9 s while two other nodes cannot reach each other. It seems to wait out two dead links of 4 s before it runs on the coordinator alone.
+
+One victim that was five hops from the new leader once counted as down for 8 s. No call on a spared node
 failed, and the cause is not known.

@@ -174,6 +174,19 @@ class RaftLedgerTest {
   }
 
   @Test
+  void aNodeThatReachesOnlyTheLeaderReadsThroughIt() {
+    try (TestCluster cluster = new TestCluster(folder, 5)) {
+      TestNode leader = cluster.leader();
+      TestNode far = cluster.others(leader).getFirst();
+      int lead = leader.id();
+      int lone = far.id();
+      cluster.cut((from, to) -> (from == lone && to != lead) || (to == lone && from != lead));
+
+      assertThat(write(leader, 1)).isEqualTo(version(far));
+    }
+  }
+
+  @Test
   void aNodeThreeHopsFromTheLeaderIsUpUntilItFallsSilent() {
     try (TestCluster cluster = new TestCluster(folder, 4, 0, Map.of())) {
       TestNode leader = cluster.leader();
