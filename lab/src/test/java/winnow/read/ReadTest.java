@@ -21,6 +21,7 @@ import winnow.row.Batch;
 import winnow.row.SqlState;
 import winnow.row.Type;
 import winnow.row.WinnowException;
+import winnow.sim.SimHost;
 import winnow.sim.SimNode;
 
 class ReadTest {
@@ -230,6 +231,23 @@ class ReadTest {
     stage.world.runFor(1000);
     assertThat(page).isCompletedExceptionally();
     assertThat(stage.rowsRead.get()).isLessThan(500_000);
+  }
+
+  @Test
+  void readsThatWaitForOneNodeShareItsProbe() {
+    Stage stage = new Stage(9, 3);
+    stage.world.runFor(100);
+    SimHost host = stage.nodes.getFirst().host();
+    Probes probes = new Probes(host, host.loop("test"));
+    stage.nodes.get(1).pause(300);
+    CompletableFuture<Boolean> first = probes.answers(2, 0);
+    stage.world.runFor(200);
+    assertThat(probes.answers(2, 0)).isSameAs(first);
+    assertThat(stage.world.await(first)).isTrue();
+    stage.nodes.get(1).pause(900);
+    assertThat(stage.world.await(probes.answers(2, 0))).as("patient after a slow answer").isTrue();
+    stage.nodes.get(1).pause(100_000);
+    assertThat(stage.world.await(probes.answers(2, 0))).isFalse();
   }
 
   private static Read open(Stage stage) {

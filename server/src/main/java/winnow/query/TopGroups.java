@@ -35,6 +35,7 @@ final class TopGroups {
   private static final int FIRST_SHARE = 16;
   private static final int LAST_SHARE = 4;
   private static final int SPARE_COUNTERS = 1024;
+  private static final int MANY_NODES = 24;
 
   /** Making and merging a partial group costs about as much as scanning this many rows again. */
   private static final int ROWS_WORTH_A_GROUP = 8;
@@ -56,6 +57,8 @@ final class TopGroups {
 
   /** The size of the sketch, and how many of its counters to want at first. */
   private record Hint(int bits, int counters) {
+    static final Hint FEW = new Hint(0, 0);
+
     static Hint of(int bits) {
       return new Hint(bits, (1 << bits) / FIRST_SHARE);
     }
@@ -125,6 +128,14 @@ final class TopGroups {
         new Grouping(whole.scan().table().id(), whole.scan().columns(), aggregate.keys(), call);
     Cache<Grouping, Hint> hints = query.shared().hints().known;
     Hint hint = hints.getIfPresent(grouping);
+    if (hint == null
+        && aggregate.keys().size() > 1
+        && query.state().cluster().members().size() > MANY_NODES) {
+      // Each of many coordinators meets a query rarely, and all holders would send their groups.
+      hint = Hint.of(FIRST_BITS);
+    } else if (Hint.FEW.equals(hint)) {
+      hint = null;
+    }
     if (hint == null || hint.bits > MAX_BITS) {
       long few = query.shared().hints().fewGroups;
       RemoteRows made = query.remote(whole);
@@ -167,7 +178,7 @@ final class TopGroups {
     int needed = levels.countAbove(last);
     boolean prunes = last > bound || (last > 0 && needed <= sketch.size() / LAST_SHARE);
     if (used <= sketch.size() / FIRST_SHARE) {
-      hints.invalidate(grouping);
+      hints.put(grouping, Hint.FEW);
     } else if (prunes) {
       hints.put(grouping, new Hint(tried.bits, needed + needed / 3 + SPARE_COUNTERS));
     } else {

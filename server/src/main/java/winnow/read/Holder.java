@@ -46,7 +46,7 @@ final class Holder {
             loop,
             (_, ask) -> new Relay(holder.shared, holder.scans, ask).start(loop));
     host.network()
-        .serve(Probe.class, Runnable::run, (_, _) -> CompletableFuture.completedFuture(true));
+        .serve(Probes.Ask.class, Runnable::run, (_, _) -> CompletableFuture.completedFuture(true));
     host.network()
         .listen(
             Cancel.class,

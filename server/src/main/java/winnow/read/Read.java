@@ -29,8 +29,8 @@ public final class Read implements AutoCloseable {
   static final long CALL_TIMEOUT_MILLIS = 20_000;
 
   private static final int MAX_ATTEMPTS_AT_ONCE = 64;
-  private static final long PROBE_AFTER_MILLIS = 100;
-  private static final long PROBE_TIMEOUT_MILLIS = 400;
+  private static final long MAX_PROBE_PAUSE_MILLIS = 1000;
+  private static final int LAG = 3;
   private static final long HEDGE_LOOKUP_MILLIS = 100;
   private static final long HEDGE_SCAN_MILLIS = 3000;
 
@@ -87,6 +87,8 @@ public final class Read implements AutoCloseable {
   private long stuckSinceMillis = Long.MAX_VALUE;
   private boolean metSilence;
   private int pulls;
+  private int answers;
+  private long slowestMillis;
   private volatile Progress progress = new Progress(ScanStats.ZERO, 0, 0);
 
   Read(Reads.Shared shared, long id, ReadPlan plan, Fragment fragment) {
@@ -263,7 +265,7 @@ public final class Read implements AutoCloseable {
     }
     attempt.sentMillis = shared.host().nowMillis();
     attempt.hedgeMillis = request.isLookup() ? HEDGE_LOOKUP_MILLIS : HEDGE_SCAN_MILLIS;
-    attempt.timer = loop.after(PROBE_AFTER_MILLIS, () -> watch(attempt));
+    attempt.timer = loop.after(Probes.PAUSE_MILLIS, () -> watch(attempt));
 
     List<Relay.Share> shares =
         attempt.relayed.stream().map(each -> new Relay.Share(each.node, missingOf(each))).toList();
@@ -286,7 +288,8 @@ public final class Read implements AutoCloseable {
     if (!awaited.contains(attempt)) {
       return;
     }
-    if (shared.host().nowMillis() - attempt.sentMillis >= attempt.hedgeMillis) {
+    long waited = shared.host().nowMillis() - attempt.sentMillis;
+    if (lagsBehind(attempt, waited)) {
       List<Need> kept = new ArrayList<>();
       List<Need> moved = new ArrayList<>();
       attempt.needs.forEach(need -> (need.hasHolderBesides(attempt.node) ? moved : kept).add(need));
@@ -298,18 +301,29 @@ public final class Read implements AutoCloseable {
       retry(moved, attempt.node);
       advance();
     }
-    shared
-        .network()
-        .call(attempt.node, new Probe(), PROBE_TIMEOUT_MILLIS)
-        .whenCompleteAsync((_, error) -> probed(attempt, error), loop);
+    if (awaited.contains(attempt)) {
+      shared
+          .probes()
+          .answers(attempt.node, waited)
+          .thenAcceptAsync(alive -> probed(attempt, alive), loop);
+    }
   }
 
-  private void probed(Attempt attempt, @Nullable Throwable error) {
+  /** When the read's other holders are about as slow, asking again would only add to their load. */
+  private boolean lagsBehind(Attempt attempt, long waitedMillis) {
+    boolean mostAnswered = awaited.size() - 1 <= answers;
+    return waitedMillis >= LAG * attempt.hedgeMillis
+        || (mostAnswered && waitedMillis >= Math.max(attempt.hedgeMillis, LAG * slowestMillis));
+  }
+
+  private void probed(Attempt attempt, boolean alive) {
     if (!awaited.contains(attempt)) {
       return;
     }
-    if (error == null) {
-      attempt.timer = loop.after(PROBE_AFTER_MILLIS, () -> watch(attempt));
+    if (alive) {
+      long waited = shared.host().nowMillis() - attempt.sentMillis;
+      long pause = Math.clamp(waited / 2, Probes.PAUSE_MILLIS, MAX_PROBE_PAUSE_MILLIS);
+      attempt.timer = loop.after(pause, () -> watch(attempt));
     } else {
       lastReason = "node " + attempt.node + " does not answer";
       metSilence = true;
@@ -325,6 +339,8 @@ public final class Read implements AutoCloseable {
       return;
     }
     if (page != null) {
+      answers++;
+      slowestMillis = Math.max(slowestMillis, shared.host().nowMillis() - attempt.sentMillis);
       accept(page);
       boolean idle = page.covered().isEmpty() && page.lacking().isEmpty();
       List<Need> rest = new ArrayList<>();

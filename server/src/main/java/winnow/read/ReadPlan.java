@@ -1,10 +1,7 @@
 package winnow.read;
 
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import winnow.judge.KeyLookup;
@@ -34,15 +31,12 @@ public record ReadPlan(
     long firstSeq = Math.max(fromSeq, pushdown.firstSeq());
     long endSeq = Math.min(watermark, pushdown.endSeq());
     List<Part> parts = new ArrayList<>();
-    Map<Integer, long[]> homed = new HashMap<>();
-    for (Frozen segment : state.extents().frozenOf(table).values()) {
-      int home = chooseHome(segment, homed);
+    for (Homes.Homed homed : Homes.of(state.extents().frozenOf(table))) {
+      Frozen segment = homed.segment();
       // The ledger has dropped a segment's numbers, so its holder finds where the read ends.
       boolean needed = scan.mode() != Plan.Mode.EXCLUDED || segment.losers() > 0;
       if (needed && Math.max(firstSeq, segment.firstSeq()) < Math.min(endSeq, segment.endSeq())) {
-        parts.add(
-            new Part(
-                Piece.of(segment.id(), 0, segment.rows()), startingAt(home, segment.holders())));
+        parts.add(homed.part());
       }
     }
     for (Extent log : state.extents().unfrozen().values()) {
@@ -51,39 +45,12 @@ public record ReadPlan(
             Piece.of(log.id(), log.seqs().rowsBelow(firstSeq), log.seqs().rowsBelow(endSeq));
         if (!piece.isEmpty()) {
           parts.add(
-              new Part(piece, startingAt(log.holders().indexOf(log.writer()), log.holders())));
+              new Part(
+                  piece, Homes.startingAt(log.holders().indexOf(log.writer()), log.holders())));
         }
       }
     }
     return new ReadPlan(state.index(), firstSeq, watermark, table, parts);
-  }
-
-  /**
-   * Each segment in turn gets the holder that is home to the fewest rows so far, so neighbours in
-   * time have different homes. Every segment counts, read or not. All reads then choose alike, and
-   * a segment fills one node's page cache only.
-   */
-  private static int chooseHome(Frozen segment, Map<Integer, long[]> homed) {
-    int home = 0;
-    long[] least = {Long.MAX_VALUE};
-    for (int i = 0; i < segment.holders().size(); i++) {
-      long[] rows = homed.computeIfAbsent(segment.holders().get(i), _ -> new long[1]);
-      if (rows[0] < least[0]) {
-        home = i;
-        least = rows;
-      }
-    }
-    least[0] += segment.rows();
-    return home;
-  }
-
-  private static List<Integer> startingAt(int first, List<Integer> holders) {
-    if (first <= 0) {
-      return holders;
-    }
-    List<Integer> rotated = new ArrayList<>(holders);
-    Collections.rotate(rotated, -first);
-    return rotated;
   }
 
   /** The part of this plan in some extents. */
@@ -115,7 +82,7 @@ public record ReadPlan(
           }
           int[] sorted = listed.stream().mapToInt(Integer::intValue).sorted().toArray();
           int home = (int) (extent % holders.size());
-          parts.add(new Part(Piece.at(extent, sorted), startingAt(home, holders)));
+          parts.add(new Part(Piece.at(extent, sorted), Homes.startingAt(home, holders)));
         });
     return new ReadPlan(state.index(), 0, watermark, table, parts);
   }

@@ -28,6 +28,7 @@ public final class Reads {
       Ledger ledger,
       Loop loop,
       Buffers buffers,
+      Probes probes,
       Counter retries,
       int directNodes,
       int smallRows) {
@@ -53,7 +54,9 @@ public final class Reads {
     int smallRows = host.settings().getInt("read.smallRows", SMALL_ROWS);
     Counter retries = host.meters().counter("winnow.read.retries");
     return new Reads(
-        new Shared(host, ledger, loop, buffers, retries, directNodes, smallRows), rowFetch);
+        new Shared(
+            host, ledger, loop, buffers, new Probes(host, loop), retries, directNodes, smallRows),
+        rowFetch);
   }
 
   public RowFetch rowFetch() {

@@ -24,6 +24,8 @@ public record Sketch(int bits, boolean negated, boolean nullsFirst, long @Nullab
   /** A counter travels as the top half of its float. */
   private static final int LEVELS = 1 << 15;
 
+  private static final int MAX_GAP = 0xFFFF;
+
   /** Both of a group's counters lie in one run of this many, so they cost one cache miss. */
   private static final int LINE = 16;
 
@@ -79,24 +81,50 @@ public record Sketch(int bits, boolean negated, boolean nullsFirst, long @Nullab
     for (Batch batch : made) {
       BytesColumn levels = (BytesColumn) batch.column(0);
       byte[] data = levels.data();
-      int half = counters.length / 2;
       int at = levels.offsets()[0];
-      for (int i = 0; i < half; i++) {
-        int two = LittleEndian.getInt(data, at + Integer.BYTES * i);
-        counters[i] = roundUp(counters[i] + valueOf(two & 0xFFFF));
-        counters[half + i] = roundUp(counters[half + i] + valueOf(two >>> Short.SIZE));
+      int ints = levels.length(0) / Integer.BYTES;
+      if (ints == counters.length / 2) {
+        for (int i = 0; i < ints; i++) {
+          int two = LittleEndian.getInt(data, at + Integer.BYTES * i);
+          counters[i] = roundUp(counters[i] + valueOf(two & 0xFFFF));
+          counters[ints + i] = roundUp(counters[ints + i] + valueOf(two >>> Short.SIZE));
+        }
+      } else {
+        for (int i = 0, counter = 0; i < ints; i++) {
+          int two = LittleEndian.getInt(data, at + Integer.BYTES * i);
+          counter += two >>> Short.SIZE;
+          counters[counter] = roundUp(counters[counter] + valueOf(two & 0xFFFF));
+        }
       }
     }
     return counters;
   }
 
+  /**
+   * All the levels or, if that is much shorter, those in use, each with its distance from the one
+   * before. A holder of few rows so sends little.
+   */
   static Batch toBatch(float[] counters) {
-    byte[] data = new byte[Short.BYTES * counters.length];
-    for (int i = 0, half = counters.length / 2; i < half; i++) {
+    int used = 0;
+    for (float counter : counters) {
+      used += -Float.floatToRawIntBits(counter) >>> 31;
+    }
+    int half = counters.length / 2;
+    boolean sparse = used < half / 2;
+    byte[] data = new byte[Integer.BYTES * (sparse ? used + counters.length / MAX_GAP : half)];
+    int size = sparse ? 0 : data.length;
+    for (int i = 0, last = 0; sparse && i < counters.length; i++) {
+      if (counters[i] != 0 || i - last == MAX_GAP) {
+        LittleEndian.putInt(data, size, levelOf(counters[i]) | ((i - last) << Short.SIZE));
+        size += Integer.BYTES;
+        last = i;
+      }
+    }
+    for (int i = 0; !sparse && i < half; i++) {
       int two = levelOf(counters[i]) | (levelOf(counters[half + i]) << Short.SIZE);
       LittleEndian.putInt(data, Integer.BYTES * i, two);
     }
-    return Batch.of(new BytesColumn(data, new int[] {0, data.length}, null, 1));
+    return Batch.of(new BytesColumn(data, new int[] {0, size}, null, 1));
   }
 
   /** Adds an amount that is not negative to a group's counters. */

@@ -121,7 +121,7 @@ public final class LogSummaries {
       Rows log, Condition condition, int namedValues, Selection rows, int summarisedRows) {
     boolean filters = namedValues > 0 && namedValues <= MAX_PROBES;
     int window = rows.first() - rows.first() % Segment.WINDOW_ROWS;
-    Key key = new Key(condition.column(), filters, window);
+    Key key = new Key(condition.column(), filters, window / Segment.WINDOW_ROWS);
     Summary summary = summaries.get(key);
     int end = window + Segment.WINDOW_ROWS;
     if (!filters && !(condition instanceof Condition.OnLongs)) {

@@ -1,0 +1,54 @@
+# Totals by value
+
+## The problem
+
+The workload's readers cost more CPU than its ingest, and more with every row: 13.7 CPU-seconds per million rows at
+400 million, against about 7 without them. R5 asks for one account over all history, nine times a second. For each
+segment it decoded a dictionary of about 45,000 accounts, tested a million codes, and for a busy account read every block of
+two more columns. The coordinator's cache helps little, since the accounts differ. With 12 GB in all, those columns
+did not fit the page cache.
+
+## Options
+
+- **Postings**, the rows or blocks of each value. Not built. They spare the codes, but the 350 busiest accounts have a
+  row in nearly every block, and by the Zipf weights are 28% of the queries. Those would still read both summed columns whole.
+- **Partial aggregates built lazily on the holder.** Not built. They would serve any aggregate, and old segments too. But
+  they are a cache: the first run is slow, a restart loses them, and they compete for the heap.
+- **Counts and sums for each value, stored in the segment.** Chosen.
+
+A table of totals is made of ordinary columns, ordered by 12 bits of the value's hash, so block ranges find a value and
+the codecs and checksums are those of the rows. Winners and losers have a table each. Nothing is subtracted or masked at
+query time, and `raw.*` reads both. The totals become partial states for the executor's own merge, and keys and filters are
+evaluated on the values by the executor, so no SQL rule is written twice.
+
+The writer cannot know which columns will be asked for. It totals every repeating column until a budget is spent, which
+for Larchmere includes `quantity`, to no purpose. A sum that could overflow a long is left out, and that segment is scanned.
+The holder that checks a new segment adds up its rows again and compares every table's grand totals. That finds a wrong
+number, but not a row credited to the wrong value.
+
+## The cost
+
+For 1,048,576 rows shaped like Larchmere's, on one thread of a shared machine: 1.48 MB of a 19.0 MB segment, 43 to 83 ms to
+build and 5 to 10 ms to check. The first version added one column at a time, and was 7% of an unpaced node's CPU;
+it now adds five at once. The same profile showed the Vector API running uncompiled for a node's first seconds, at 10%
+of its CPU, which is why `WarmUp` exists.
+
+## The tail
+
+With history out of the way the unfrozen rows were the largest part: about 30% of the scan threads' samples even before.
+Encoding the tail as small segments was not built, since at full rate a log lives a few seconds and encoding costs more
+than the scans it would save. Each window gets a fenced range or a Bloom filter instead, from the first query that tests it.
+A busy account, or today's report, still decodes the tail's plain text.
+
+## Figures
+
+Five nodes on 12 cores of a shared machine, 400,000 rows a second with the workload's readers, rows 36 to 48 million,
+one run each:
+
+| | Samples of scan threads | R2 p50 | R3 p50 | R5 p50, p99 ms |
+|---|---|---|---|---|
+| 0.1.0 | 1,919 | 16.6 | 28.8 | 29.2, 136 |
+| totals, tail summaries, fewer workers (54b0ef1) | 1,004 | 11.3 | 10.7 | 13.1, 79 |
+
+The nodes' whole CPU hardly moved in that pair (19.7 and 19.3 s per million rows): at that size, and with five JVMs still
+compiling, scans were the smaller part. What totals remove is the part that grew with the table.
