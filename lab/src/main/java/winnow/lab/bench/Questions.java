@@ -11,11 +11,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.SortedMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import winnow.lab.cluster.Client;
+import winnow.lab.cluster.Crew;
 import winnow.lab.cluster.Sql;
 import winnow.lab.larchmere.Digest;
 import winnow.lab.larchmere.Oracle;
@@ -29,6 +33,8 @@ import winnow.lab.larchmere.Workload;
  * and checked after the run, when that takes no processor time from the cluster.
  */
 final class Questions {
+  private static final int CHECKING_THREADS = 8;
+
   private record Answer(Report report, int argument, long watermark, Digest digest) {}
 
   private final Workload workload;
@@ -134,19 +140,17 @@ final class Questions {
   }
 
   /** Checks every kept answer. The cluster is asked only where each watermark cuts each feed. */
-  void checkAnswers(Client client) throws SQLException {
+  void checkAnswers(Client client) {
+    long[] watermarks = answers.stream().mapToLong(Answer::watermark).distinct().sorted().toArray();
     Map<Long, long[]> cuts = new HashMap<>();
     long[] cut = new long[workload.shape().feeds()];
-    long from = 0;
-    for (long to : answers.stream().mapToLong(Answer::watermark).distinct().sorted().toArray()) {
-      long start = from;
+    for (var step : growthUpTo(client, watermarks).entrySet()) {
       cut = cut.clone();
-      for (String row : client.retrying(connection -> winnersBetween(connection, start, to))) {
+      for (String row : step.getValue()) {
         String[] feedAndCount = row.split("\\|");
         cut[Integer.parseInt(feedAndCount[0])] += Long.parseLong(feedAndCount[1]);
       }
-      cuts.put(to, cut);
-      from = to;
+      cuts.put(step.getKey(), cut);
     }
     List<Answer> kept = List.copyOf(answers);
     List<Oracle.Question> questions = new ArrayList<>();
@@ -161,6 +165,29 @@ final class Questions {
           answer.report().title() + " for " + answer.argument() + " at " + answer.watermark();
       figures.check(what, answer.digest(), Objects.requireNonNull(expected.get(questions.get(i))));
     }
+  }
+
+  /** For each watermark, how many winners each feed gained since the one before. */
+  private static SortedMap<Long, List<String>> growthUpTo(Client model, long[] watermarks) {
+    SortedMap<Long, List<String>> growth = new ConcurrentSkipListMap<>();
+    IntFunction<Crew.Job> share =
+        first ->
+            () -> {
+              try (Client client = model.beside(first)) {
+                for (int i = first; i < watermarks.length; i += CHECKING_THREADS) {
+                  long from = i == 0 ? 0 : watermarks[i - 1];
+                  long to = watermarks[i];
+                  growth.put(to, client.retrying(open -> winnersBetween(open, from, to)));
+                }
+              }
+            };
+    try (Crew crew = new Crew()) {
+      crew.await(
+          IntStream.range(0, CHECKING_THREADS)
+              .mapToObj(first -> crew.start("check", share.apply(first)))
+              .toList());
+    }
+    return growth;
   }
 
   private static List<String> winnersBetween(Connection connection, long from, long to)

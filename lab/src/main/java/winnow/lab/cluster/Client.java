@@ -38,6 +38,11 @@ public final class Client implements AutoCloseable {
     return !state.equals("08P01") && state.matches("(08|40|53|57P|58).*");
   }
 
+  /** A client for another thread, which starts this many nodes further on. */
+  public Client beside(int nodes) {
+    return new Client(endpoints, node + nodes, answerTimeoutSeconds);
+  }
+
   /** The node that the next call goes to. */
   public int node() {
     return node;
