@@ -44,3 +44,6 @@ and matches all records of the blocks it finds. It stops sampling when that find
 On real processes, `winnow promises --rate 200000 --seconds 200 --faults wipe,kill,delete_files` with 18 bits and a
 1 MB index budget, on 8 cores, stored 11.8 million rows and broke no promise. Its 13 faults healed in 9.9 s at most,
 and five wipes in 1.9 s at most. Some reads passed the clients' 20 s.
+
+At the size of the failed run, 36 million rows with 18 bits, `winnow bench` on 5 nodes and 8 cores still took 240,000
+rows/s unpaced. It held 40,000 with every row readable within 1.3 s of due, but used all 8 cores for that.

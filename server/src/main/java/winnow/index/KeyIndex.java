@@ -24,6 +24,9 @@ import winnow.row.WinnowException;
  * opened again.
  */
 public final class KeyIndex implements AutoCloseable {
+  /** Look-ups of more keys than this wait for each other, but hold up no smaller one. */
+  public static final int FEW_KEYS = 64;
+
   private static final int CHUNK_ROWS = 512;
   private static final int BATCH_ROWS = 1 << 16;
   private static final int MAX_STRETCH_RECORDS = 1 << 20;
@@ -37,7 +40,8 @@ public final class KeyIndex implements AutoCloseable {
   private final Guard guard;
   private final Upkeep upkeep;
   private final Search judging;
-  private final Search lookingUp;
+  private final Search fewKeys;
+  private final Search manyKeys;
   private final Map<Long, Long> keysByTable = new ConcurrentSkipListMap<>();
 
   private volatile Budget budget;
@@ -63,8 +67,9 @@ public final class KeyIndex implements AutoCloseable {
     this.budget = new Budget(memoryBytes);
     this.runs = new Runs(files, salt, budget);
     this.judging = new Search(guard, runs, log, hash);
-    this.lookingUp = new Search(guard, runs, log, hash);
-    this.upkeep = new Upkeep(guard, runs, log, judging, lookingUp);
+    this.fewKeys = new Search(guard, runs, log, hash);
+    this.manyKeys = new Search(guard, runs, log, hash);
+    this.upkeep = new Upkeep(guard, runs, log, judging, List.of(fewKeys, manyKeys));
   }
 
   /**
@@ -194,7 +199,8 @@ public final class KeyIndex implements AutoCloseable {
             numbers[row - from] = passes ? wanted.add(keyHash, table, keys, row) : Wanted.NONE;
           }
         });
-    lookingUp.inTurn(() -> guard.unlocked(() -> lookingUp.find(wanted, false)));
+    Search search = to - from <= FEW_KEYS ? fewKeys : manyKeys;
+    search.inTurn(() -> guard.unlocked(() -> search.find(wanted, false)));
     List<@Nullable Winner> winners = new ArrayList<>(numbers.length);
     for (int number : numbers) {
       winners.add(number == Wanted.NONE ? null : wanted.winner(number));

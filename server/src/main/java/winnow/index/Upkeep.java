@@ -11,17 +11,17 @@ final class Upkeep {
   private final Runs runs;
   private final KeyLog log;
   private final Search judging;
-  private final Search lookingUp;
+  private final List<Search> lookups;
   private Filter.Size filterSize = Filter.Size.NONE;
   private long scrubFingerprint;
   private int scrubPage = KeyLog.FIRST_PAGE;
 
-  Upkeep(Guard guard, Runs runs, KeyLog log, Search judging, Search lookingUp) {
+  Upkeep(Guard guard, Runs runs, KeyLog log, Search judging, List<Search> lookups) {
     this.guard = guard;
     this.runs = runs;
     this.log = log;
     this.judging = judging;
-    this.lookingUp = lookingUp;
+    this.lookups = lookups;
   }
 
   void resizeFilter(Budget budget, long keys) {
@@ -44,7 +44,7 @@ final class Upkeep {
     guard.always(() -> runs.replace(first, inputs.size(), merged));
     // A search that began before this may still be reading them.
     judging.inTurn(() -> {});
-    lookingUp.inTurn(() -> {});
+    lookups.forEach(search -> search.inTurn(() -> {}));
     inputs.forEach(Run::close);
     return inputs;
   }

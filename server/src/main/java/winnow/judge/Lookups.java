@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.host.Callbacks;
@@ -26,6 +27,7 @@ import winnow.row.WinnowException;
 final class Lookups implements KeyLookup {
   private static final int MAX_REQUEST_KEYS = 4096;
   private static final long HEDGE_MILLIS = 50;
+  private static final int HEDGE_KEYS_PER_MILLI = 8;
   private static final long CALL_TIMEOUT_MILLIS = 2000;
   private static final long GIVE_UP_MILLIS = 4000;
   private static final int MAX_PAUSE_MILLIS = 100;
@@ -33,20 +35,17 @@ final class Lookups implements KeyLookup {
   private final Context context;
   private final Shards shards;
   private final Loop loop;
+  private final Loop bulk;
 
   Lookups(Context context, Shards shards) {
     this.context = context;
     this.shards = shards;
     this.loop = context.host().loop("judge-lookup");
+    this.bulk = context.host().loop("judge-lookup-bulk");
   }
 
   void start() {
-    context
-        .network()
-        .serve(
-            FindWinners.class,
-            loop,
-            (_, request) -> CompletableFuture.completedFuture(answer(request)));
+    context.network().serve(FindWinners.class, loop, (_, request) -> answerSoon(request));
   }
 
   @Override
@@ -83,6 +82,12 @@ final class Lookups implements KeyLookup {
           ranges.add(done);
         });
     return CompletableFuture.allOf(ranges.toArray(CompletableFuture[]::new)).thenApply(_ -> all);
+  }
+
+  /** A join's keys may take seconds to read from a cold disk, so they have their own thread. */
+  private CompletableFuture<Winners> answerSoon(FindWinners request) {
+    return CompletableFuture.supplyAsync(
+        () -> answer(request), request.keys().size() <= KeyIndex.FEW_KEYS ? Runnable::run : bulk);
   }
 
   /**
@@ -172,19 +177,20 @@ final class Lookups implements KeyLookup {
         return;
       }
       Integer node = untried.removeFirst();
-      if (node == context.self()) {
-        try {
-          result.complete(answer(request));
-        } catch (WinnowException failure) {
-          failed(failure);
-        }
+      asked.add(node);
+      CompletableFuture<Winners> answer =
+          node == context.self()
+              ? answerSoon(request)
+              : context.network().call(node, request, CALL_TIMEOUT_MILLIS);
+      if (answer.state() == Future.State.SUCCESS) {
+        result.complete(answer.resultNow());
         return;
       }
-      asked.add(node);
-      timer = loop.after(HEDGE_MILLIS + request.keys().size() / 16, this::askNext);
+      timer =
+          loop.after(HEDGE_MILLIS + request.keys().size() / HEDGE_KEYS_PER_MILLI, this::askNext);
       Callbacks.on(
           loop,
-          context.network().call(node, request, CALL_TIMEOUT_MILLIS),
+          answer,
           found -> {
             cancelTimer();
             result.complete(found);
