@@ -68,6 +68,10 @@ final class Clients implements AutoCloseable {
       start(station, random.split(), this::read);
       start(station, random.split(), this::watch);
     }
+    // Started last, so that a seed gives the other clients the same draws with or without them.
+    for (int station = 0; station < stations; station++) {
+      start(station, random.split(), this::sum);
+    }
   }
 
   static String error(SQLException failure) {
@@ -90,7 +94,7 @@ final class Clients implements AutoCloseable {
     boolean readable = !write.form().isHttp() || System.nanoTime() - sent < HTTP_WAIT_NANOS;
     if (write.form().stores() && readable && random.nextInt(4) == 0) {
       int key = write.keys()[random.nextInt(write.keys().length)];
-      reader.ask(new Query.LookUp(key), Reader.Way.SELECT, 0, -1, write.id());
+      reader.ask(new Query.LookUp(history.ids, key), Reader.Way.SELECT, 0, -1, write.id());
       lastServed.accumulateAndGet(sent, Math::max);
     }
     return Math.max(0, random.nextInt(2 * restMillis) - (System.nanoTime() - sent) / 1_000_000);
@@ -99,6 +103,12 @@ final class Clients implements AutoCloseable {
   private long read(Reader reader, SplittableRandom random) throws SQLException {
     reader.askAny(random, writer.keys(), plainHttp);
     return random.nextInt(2 * restMillis);
+  }
+
+  private long sum(Reader reader, SplittableRandom random) throws SQLException {
+    long began = System.nanoTime();
+    reader.askSums(random, plainHttp);
+    return random.nextInt(8 * restMillis) + (System.nanoTime() - began) / 1_000_000;
   }
 
   private long watch(Reader reader, SplittableRandom random) throws SQLException {

@@ -30,9 +30,11 @@ final class Formats {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (OutputStream out = new GZIPOutputStream(bytes)) {
       for (int line = 0; line < write.keys().length; line++) {
+        String[] values = write.values(line);
+        values[1] = write.ids() == Ids.NUMBER ? values[1] : '"' + values[1] + '"';
         String object =
             "{\"venue\":\"%s\",\"id\":%s,\"write_id\":%s,\"line\":%s,\"day\":\"%s\",\"amount\":%s}\n"
-                .formatted((Object[]) write.values(line));
+                .formatted((Object[]) values);
         out.write(object.replace("\"day\":\"\",", "").getBytes(StandardCharsets.UTF_8));
       }
     } catch (IOException impossible) {
@@ -52,8 +54,12 @@ final class Formats {
       String[] values = write.values(line);
       out.writeShort(values.length);
       field(out, values[0].getBytes(StandardCharsets.UTF_8));
-      out.writeInt(Long.BYTES);
-      out.writeLong(Long.parseLong(values[1]));
+      if (write.ids() == Ids.NUMBER) {
+        out.writeInt(Long.BYTES);
+        out.writeLong(Long.parseLong(values[1]));
+      } else {
+        field(out, values[1].getBytes(StandardCharsets.UTF_8));
+      }
       field(out, write.id());
       field(out, line);
       if (values[4].isEmpty()) {

@@ -57,15 +57,20 @@ final class History {
     }
   }
 
+  final Ids ids;
   final long start = System.nanoTime();
   final List<Write> writes = Collections.synchronizedList(new ArrayList<>());
   final List<Attempt> attempts = Collections.synchronizedList(new ArrayList<>());
   final List<Read> reads = Collections.synchronizedList(new ArrayList<>());
   final List<Episode> episodes = new CopyOnWriteArrayList<>();
 
+  History(Ids ids) {
+    this.ids = ids;
+  }
+
   Write newWrite(Write.Form form, int[] keys) {
     synchronized (writes) {
-      writes.add(new Write(writes.size(), form, keys));
+      writes.add(new Write(writes.size(), form, ids, keys));
       return writes.getLast();
     }
   }

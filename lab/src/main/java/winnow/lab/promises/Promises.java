@@ -83,6 +83,9 @@ public final class Promises implements Callable<Integer> {
   @Option(names = "--rate", description = "Rows a second, roughly.")
   long rate = 20_000;
 
+  @Option(names = "--ids", description = "The key's second column: ${COMPLETION-CANDIDATES}.")
+  Ids ids = Ids.NUMBER;
+
   @Option(names = "--seed", description = "Decides the faults and the rows, but not the timing.")
   long seed = ThreadLocalRandom.current().nextLong(1_000_000_000);
 
@@ -103,12 +106,13 @@ public final class Promises implements Callable<Integer> {
   @Option(names = "--keep", description = "Keeps the folder, with the history, after a pass too.")
   boolean keep;
 
-  private final History history = new History();
+  private History history = new History(ids);
   private final Findings findings = new Findings();
   private final String table = "promises_" + ThreadLocalRandom.current().nextInt(1_000_000_000);
 
   @Override
   public Integer call() throws IOException, SQLException {
+    history = new History(ids);
     Path dir = Files.createTempDirectory(Files.createDirectories(parent), "winnow-promises-");
     log("Seed " + seed + ", in " + dir);
     SplittableRandom random = new SplittableRandom(seed);
@@ -139,7 +143,7 @@ public final class Promises implements Callable<Integer> {
   private Clients startClients(Endpoints endpoints, int liveNodes, SplittableRandom random)
       throws SQLException {
     try (Client client = new Client(endpoints, 0, FINAL_TIMEOUT_SECONDS)) {
-      client.execute(Write.createTable(table));
+      client.execute(Write.createTable(table, ids));
     }
     return new Clients(history, endpoints, liveNodes, table, rate, random.split());
   }

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
  * A read path, as SQL and as the answer that it must give. The SQL adds {@code watermark()} as a
  * last column, which the expected rows leave out.
  */
-sealed interface Query {
+interface Query {
   String sql(String table);
 
   List<String> expected(Truth truth, long watermark);
@@ -35,6 +35,10 @@ sealed interface Query {
     View(String schema, String columns) {
       this.schema = schema;
       this.columns = columns;
+    }
+
+    String of(String table) {
+      return schema + table;
     }
 
     boolean shows(boolean excluded) {
@@ -89,16 +93,16 @@ sealed interface Query {
 
     @Override
     public List<String> expected(Truth truth, long watermark) {
-      long[] totals = truth.totalsBelow(watermark);
+      long[] totals = truth.totals(-1, 0, watermark);
       long[] counts = new long[Write.VENUES];
       long[] cents = new long[Write.VENUES];
       for (int venue = 0; venue < Write.VENUES; venue++) {
-        for (int kind = 0; kind < 4; kind++) {
-          boolean old = kind >= 2;
+        for (int kind = 0; kind < 2 * Write.Day.values().length; kind++) {
+          Write.Day day = Write.Day.values()[kind / 2];
           boolean excluded = kind % 2 == 1;
-          if (view.shows(excluded) && (old || !oldOnly)) {
-            counts[byVenue ? venue : 0] += totals[2 * Truth.group(venue, old, excluded)];
-            cents[byVenue ? venue : 0] += totals[2 * Truth.group(venue, old, excluded) + 1];
+          if (view.shows(excluded) && (day == Write.Day.OLD || !oldOnly)) {
+            counts[byVenue ? venue : 0] += totals[Truth.place(venue, day, excluded)];
+            cents[byVenue ? venue : 0] += totals[Truth.place(venue, day, excluded) + 1];
           }
         }
       }
@@ -171,7 +175,7 @@ sealed interface Query {
   }
 
   /** The keys that occur twice or more in a range of sequence numbers, found among many groups. */
-  record RepeatedKeys(View view, long from, long to) implements Query {
+  record RepeatedKeys(Ids ids, View view, long from, long to) implements Query {
     @Override
     public String sql(String table) {
       return "SELECT venue, id, count(*), watermark() FROM %s WHERE _seq >= %d AND _seq < %d GROUP BY venue, id HAVING count(*) > 1"
@@ -188,7 +192,7 @@ sealed interface Query {
       counts.forEach(
           (key, count) -> {
             if (count > 1) {
-              rows.add(Write.venue(key) + "|" + key / Write.VENUES + "|" + count);
+              rows.add(Write.venue(key) + "|" + ids.value(key / Write.VENUES) + "|" + count);
             }
           });
       return rows;
@@ -196,14 +200,14 @@ sealed interface Query {
   }
 
   /** One row by its whole key, which goes through the key index. */
-  record LookUp(int key) implements Query {
+  record LookUp(Ids ids, int key) implements Query {
     @Override
     public String sql(String table) {
       return View.WINNERS.select(table)
           + " WHERE venue = '"
           + Write.venue(key)
           + "' AND id = "
-          + key / Write.VENUES;
+          + ids.literal(key / Write.VENUES);
     }
 
     @Override
@@ -215,10 +219,14 @@ sealed interface Query {
   }
 
   /** The winners of some neighbouring keys, found by scanning all history. */
-  record KeyRange(int firstId, int endId) implements Query {
+  record KeyRange(Ids ids, int firstId, int endId) implements Query {
     @Override
     public String sql(String table) {
-      return View.WINNERS.select(table) + " WHERE id >= " + firstId + " AND id < " + endId;
+      return View.WINNERS.select(table)
+          + " WHERE id >= "
+          + ids.literal(firstId)
+          + " AND id < "
+          + ids.literal(endId);
     }
 
     @Override

@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import org.postgresql.PGConnection;
 import winnow.lab.cluster.Sql;
@@ -24,6 +25,7 @@ record Reader(History history, String table, Connection connection, int node) {
   private static final int RECENT_KEYS = 3000;
   private static final int JOIN_ROWS = 200;
   private static final int GROUPED_ROWS = 10_000;
+  private static final int TOP_ONE_IN = 12;
   private static final int FETCH_ROWS = 400;
 
   /** Recorded as the watermark of an answer whose rows disagree about it. */
@@ -43,8 +45,25 @@ record Reader(History history, String table, Connection connection, int node) {
     return ask(new Query.Watermark(), Way.SELECT, 0, -1, -1);
   }
 
-  /** Reads by any path: live, within a transaction, or as of an earlier watermark. */
   void askAny(RandomGenerator random, int keys, boolean plainHttp) throws SQLException {
+    askSomehow(random, watermark -> anyQuery(random, watermark, keys), plainHttp);
+  }
+
+  /** Half are asked without the cache, which would hide how the holders work out an answer. */
+  void askSums(RandomGenerator random, boolean plainHttp) throws SQLException {
+    Sql.execute(connection, "SET winnow.cache = " + (random.nextBoolean() ? "on" : "off"));
+    askSomehow(
+        random,
+        watermark ->
+            random.nextInt(TOP_ONE_IN) == 0
+                ? new TopWrites(anyView(random), random.nextBoolean())
+                : Sums.draw(random, anyView(random), watermark, history.writes.size()),
+        plainHttp);
+  }
+
+  /** Reads by any path: live, within a transaction, or as of an earlier watermark. */
+  private void askSomehow(RandomGenerator random, LongFunction<Query> queryAt, boolean plainHttp)
+      throws SQLException {
     int mode = random.nextInt(5);
     Way way =
         switch (random.nextInt(8)) {
@@ -57,32 +76,37 @@ record Reader(History history, String table, Connection connection, int node) {
     }
     long now = watermark();
     if (mode == 0) {
-      Query query = anyQuery(random, now, keys);
+      Query query = queryAt.apply(now);
       ask(query, way, now, now, -1);
       Sql.execute(connection, "COMMIT");
     } else if (mode == 1) {
       long then = Math.max(0, now - random.nextLong(1 + (random.nextBoolean() ? now : 5000)));
       Sql.execute(connection, "SET winnow.as_of = " + then);
-      ask(anyQuery(random, then, keys), way, then, then, -1);
+      ask(queryAt.apply(then), way, then, then, -1);
       Sql.execute(connection, "RESET winnow.as_of");
     } else {
-      ask(anyQuery(random, now, keys), way, now, -1, -1);
+      ask(queryAt.apply(now), way, now, -1, -1);
     }
   }
 
-  private static Query anyQuery(RandomGenerator random, long watermark, int keys) {
-    View view = View.values()[random.nextInt(5) % 3];
+  private static View anyView(RandomGenerator random) {
+    return View.values()[random.nextInt(5) % 3];
+  }
+
+  private Query anyQuery(RandomGenerator random, long watermark, int keys) {
+    View view = anyView(random);
     boolean recent = random.nextBoolean();
     int key = recent ? Math.max(0, keys - random.nextInt(RECENT_KEYS)) : random.nextInt(keys + 1);
     long from = recent ? Math.max(0, watermark - SCAN_ROWS / 2) : random.nextLong(watermark + 1);
     return switch (random.nextInt(9)) {
       case 0, 1 -> new Query.Totals(view, random.nextBoolean(), random.nextInt(3) == 0);
       case 2 -> new Query.Scan(view, from, from + SCAN_ROWS);
-      case 3 -> new Query.KeyRange(key / Write.VENUES, key / Write.VENUES + KEY_RANGE_IDS);
+      case 3 ->
+          new Query.KeyRange(history.ids, key / Write.VENUES, key / Write.VENUES + KEY_RANGE_IDS);
       case 4 -> new Query.Newest(view);
       case 5 -> new Query.WinnersOf(from, from + JOIN_ROWS);
-      case 6 -> new Query.RepeatedKeys(view, from, from + GROUPED_ROWS);
-      default -> new Query.LookUp(key);
+      case 6 -> new Query.RepeatedKeys(history.ids, view, from, from + GROUPED_ROWS);
+      default -> new Query.LookUp(history.ids, key);
     };
   }
 
@@ -140,13 +164,17 @@ record Reader(History history, String table, Connection connection, int node) {
 
   /** Half of all look-ups have their key as parameters, which the server plans in another way. */
   private List<String> select(Query query) throws SQLException {
-    if (!(query instanceof Query.LookUp(int key)) || key % 2 == 0) {
+    if (!(query instanceof Query.LookUp(Ids ids, int key)) || key % 2 == 0) {
       return Sql.rows(connection, query.sql(table));
     }
     try (PreparedStatement lookUp =
         connection.prepareStatement(View.WINNERS.select(table) + " WHERE venue = ? AND id = ?")) {
       lookUp.setString(1, Write.venue(key));
-      lookUp.setLong(2, key / Write.VENUES);
+      if (ids == Ids.NUMBER) {
+        lookUp.setLong(2, key / Write.VENUES);
+      } else {
+        lookUp.setString(2, ids.value(key / Write.VENUES));
+      }
       try (ResultSet result = lookUp.executeQuery()) {
         return Sql.rows(result);
       }

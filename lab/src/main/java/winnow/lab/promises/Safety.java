@@ -59,6 +59,7 @@ final class Safety {
     checkCopies();
     checkAtomicity();
     checkWriteOrder();
+    checkLineOrder();
     checkWatermarks();
     history.reads.stream().filter(Call::succeeded).forEach(this::checkRead);
   }
@@ -133,6 +134,34 @@ final class Safety {
                 history.describe(later) + " is numbered before " + history.describe(earlier));
           }
         });
+  }
+
+  /** Within a statement too, the earlier line of a key is the one that wins. */
+  private void checkLineOrder() {
+    int[] lastLine = new int[copies.length];
+    Arrays.fill(lastLine, -1);
+    for (int row = 0; row < truth.size(); row++) {
+      Write write = truth.write(row);
+      int line = truth.line(row);
+      int last = lastLine[write.id()];
+      lastLine[write.id()] = line;
+      // The pieces of a bulk write may stop short, and those of its copies may interleave.
+      boolean inOrder =
+          write.form() == Write.Form.BULK
+              ? line > last || copies[write.id()][0] > 1
+              : line == (last + 1) % write.keys().length;
+      if (!inOrder && isWhole(write)) {
+        findings.broke(
+            Promise.EARLIER_WRITES_COME_FIRST,
+            "line " + line + " of write " + write.id() + " is numbered next after line " + last);
+      }
+    }
+  }
+
+  /** Lines that are missing or too many break other promises. */
+  private boolean isWhole(Write write) {
+    return write.form() == Write.Form.BULK
+        || Arrays.stream(copies[write.id()]).distinct().count() == 1;
   }
 
   private void checkWatermarks() {

@@ -9,17 +9,29 @@ import java.util.function.IntConsumer;
  * from it. Values come from the history, and verdicts are worked out here: a key's first row wins.
  */
 final class Truth {
-  /** Rows fall into groups by venue, by old or not, and by excluded or not. */
-  static final int GROUPS = Write.VENUES * 4;
+  /** A group has its count, its cents and the sum of its line numbers. */
+  static final int SUMS = 3;
+
+  private static final int DAYS = Write.Day.values().length;
+
+  /** Rows fall into groups by venue, by kind of day, and by excluded or not. */
+  private static final int GROUPS = Write.VENUES * DAYS * 2;
 
   private static final int ROWS_PER_SUBTOTAL = 1024;
 
   private final List<Write> writes;
   private final int[] winnerOfKey;
+  private final int[] lastOfWrite;
+  private final int[] firstOfWrite;
+
+  /** By view, each write's count and cents over all its rows. */
+  private final long[][] wholeWrites = new long[Query.View.values().length][];
+
+  private int[] previousOfWrite = new int[1024];
   private long[] seqs = new long[1024];
   private long[] origins = new long[1024];
   private long[][] subtotals = new long[1][];
-  private final long[] totals = new long[2 * GROUPS];
+  private final long[] totals = new long[SUMS * GROUPS];
   private int size;
 
   /** {@code writes} must be complete. */
@@ -28,6 +40,10 @@ final class Truth {
     int keys = writes.stream().flatMapToInt(write -> Arrays.stream(write.keys())).max().orElse(0);
     winnerOfKey = new int[keys + 1];
     Arrays.fill(winnerOfKey, -1);
+    lastOfWrite = new int[writes.size()];
+    Arrays.fill(lastOfWrite, -1);
+    firstOfWrite = new int[writes.size()];
+    Arrays.setAll(wholeWrites, _ -> new long[2 * writes.size()]);
     subtotals[0] = totals.clone();
   }
 
@@ -36,11 +52,20 @@ final class Truth {
     if (size == seqs.length) {
       seqs = Arrays.copyOf(seqs, 2 * size);
       origins = Arrays.copyOf(origins, 2 * size);
+      previousOfWrite = Arrays.copyOf(previousOfWrite, 2 * size);
     }
+    if (lastOfWrite[write] < 0) {
+      firstOfWrite[write] = size;
+    }
+    previousOfWrite[size] = lastOfWrite[write];
+    lastOfWrite[write] = size;
     seqs[size] = seq;
     origins[size] = (long) write << 32 | line;
     if (winnerOfKey[key(size)] < 0) {
       winnerOfKey[key(size)] = size;
+    }
+    for (Query.View view : Query.View.values()) {
+      countIfShown(size, view, wholeWrites[view.ordinal()], 2 * write);
     }
     count(size++, totals);
     if (size % ROWS_PER_SUBTOTAL == 0) {
@@ -50,21 +75,67 @@ final class Truth {
     }
   }
 
-  static int group(int venue, boolean old, boolean excluded) {
-    return venue * 4 + (old ? 2 : 0) + (excluded ? 1 : 0);
+  /** Where a group's sums begin in an array of totals. */
+  static int place(int venue, Write.Day day, boolean excluded) {
+    return SUMS * ((venue * DAYS + day.ordinal()) * 2 + (excluded ? 1 : 0));
   }
 
   private void count(int row, long[] sums) {
-    int group = group(key(row) % Write.VENUES, write(row).isOld(line(row)), isExcluded(row));
-    sums[2 * group]++;
-    sums[2 * group + 1] += write(row).cents(line(row));
+    int at = place(key(row) % Write.VENUES, write(row).day(line(row)), isExcluded(row));
+    sums[at]++;
+    sums[at + 1] += write(row).cents(line(row));
+    sums[at + 2] += line(row);
   }
 
-  /** Each group's count and cents below a watermark. */
-  long[] totalsBelow(long watermark) {
-    int end = rowsBelow(watermark);
-    long[] sums = subtotals[end / ROWS_PER_SUBTOTAL].clone();
-    for (int row = end - end % ROWS_PER_SUBTOTAL; row < end; row++) {
+  /** Each group's sums over a range of sequence numbers, for one write or, given -1, for all. */
+  long[] totals(int write, long from, long to) {
+    int first = rowsBelow(from);
+    int end = Math.max(first, rowsBelow(to));
+    if (write < 0) {
+      long[] before = totalsOfFirst(first);
+      long[] sums = totalsOfFirst(end);
+      Arrays.setAll(sums, at -> sums[at] - before[at]);
+      return sums;
+    }
+    long[] sums = new long[totals.length];
+    int last = write < lastOfWrite.length ? lastOfWrite[write] : -1;
+    for (int row = last; row >= first; row = previousOfWrite[row]) {
+      if (row < end) {
+        count(row, sums);
+      }
+    }
+    return sums;
+  }
+
+  /** The count and cents of a write's rows that a view shows among the first {@code end} rows. */
+  long[] sumsOfWrite(int write, Query.View view, int end) {
+    if (lastOfWrite[write] < end) {
+      return Arrays.copyOfRange(wholeWrites[view.ordinal()], 2 * write, 2 * write + 2);
+    }
+    long[] sums = new long[2];
+    int last = firstOfWrite[write] < end ? lastOfWrite[write] : -1;
+    for (int row = last; row >= 0; row = previousOfWrite[row]) {
+      if (row < end) {
+        countIfShown(row, view, sums, 0);
+      }
+    }
+    return sums;
+  }
+
+  private void countIfShown(int row, Query.View view, long[] sums, int at) {
+    if (view.shows(isExcluded(row))) {
+      sums[at]++;
+      sums[at + 1] += write(row).cents(line(row));
+    }
+  }
+
+  int writes() {
+    return writes.size();
+  }
+
+  private long[] totalsOfFirst(int rows) {
+    long[] sums = subtotals[rows / ROWS_PER_SUBTOTAL].clone();
+    for (int row = rows - rows % ROWS_PER_SUBTOTAL; row < rows; row++) {
       count(row, sums);
     }
     return sums;

@@ -23,6 +23,10 @@ final class Tuning {
           "scrub.pauseMillis=1000",
           "store.openSegments=16");
 
+  /** The same, but drawn last, so that adding one leaves a seed's other settings as they are. */
+  private static final List<String> LATER =
+      List.of("balance.leastRows=1000", "query.fewGroups=100", "read.smallRows=500");
+
   private Tuning() {}
 
   /** The user's own settings come last, and replace any of the same name. */
@@ -30,6 +34,7 @@ final class Tuning {
     List<String> all = new ArrayList<>(UNUSUAL);
     all.removeIf(_ -> random.nextBoolean());
     all.add("extent.rows=" + Math.max(1000, random.nextInt(4) == 0 ? 2 * rate : rate / 4));
+    LATER.stream().filter(_ -> random.nextBoolean()).forEach(all::add);
     all.removeIf(drawn -> own.stream().anyMatch(given -> name(given).equals(name(drawn))));
     all.addAll(own);
     return all;

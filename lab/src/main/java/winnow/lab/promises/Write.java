@@ -11,7 +11,7 @@ import java.util.SplittableRandom;
  * @param id its place in the history's list
  * @param keys each line's key, as a number
  */
-record Write(int id, Form form, int[] keys) {
+record Write(int id, Form form, Ids ids, int[] keys) {
   static final int VENUES = 7;
   static final String COLUMNS = "venue, id, write_id, line, day, amount";
   static final LocalDate OLD_BEFORE = LocalDate.of(2020, 1, 1);
@@ -48,10 +48,19 @@ record Write(int id, Form form, int[] keys) {
     }
   }
 
-  static String createTable(String table) {
+  /** What a row has for its day. */
+  enum Day {
+    RECENT,
+    OLD,
+    UNKNOWN
+  }
+
+  static String createTable(String table, Ids ids) {
     return "CREATE TABLE IF NOT EXISTS "
         + table
-        + " (venue text, id bigint, write_id int, line int, day date, amount numeric(18,2),"
+        + " (venue text, id "
+        + ids.type()
+        + ", write_id int, line int, day date, amount numeric(18,2),"
         + " PRIMARY KEY (venue, id))";
   }
 
@@ -67,24 +76,28 @@ record Write(int id, Form form, int[] keys) {
     return bits(line) % 100_000_000 - 1_000_000;
   }
 
-  /** One row in 50 has a day years old. */
-  boolean isOld(int line) {
-    return (bits(line) >>> 40) % 50 == 0;
+  /** One row in 50 has a day years old, and one has none. */
+  Day day(int line) {
+    long drawn = (bits(line) >>> 40) % 50;
+    return drawn == 0 ? Day.OLD : drawn == 1 ? Day.UNKNOWN : Day.RECENT;
   }
 
   String[] values(int line) {
     return row(line).split("\\|");
   }
 
-  /** The row as a query returns it. One in 50 has no day. */
+  /** The row as a query returns it. */
   String row(int line) {
     int back = (int) (bits(line) >>> 50);
-    boolean unknown = (bits(line) >>> 40) % 50 == 1;
     Object day =
-        isOld(line) ? OLD_BEFORE.minusDays(1 + back) : unknown ? "" : TODAY.plusDays(id / 1000);
+        switch (day(line)) {
+          case RECENT -> TODAY.plusDays(id / 1000);
+          case OLD -> OLD_BEFORE.minusDays(1 + back);
+          case UNKNOWN -> "";
+        };
     return venue(keys[line])
         + "|"
-        + keys[line] / VENUES
+        + ids.value(keys[line] / VENUES)
         + "|"
         + id
         + "|"

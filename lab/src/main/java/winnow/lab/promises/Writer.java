@@ -25,7 +25,7 @@ final class Writer {
   private static final int MAX_INSERT_ROWS = 300;
   private static final String INVALID_TEXT = "22P02";
 
-  /** About 1 MB, within which a statement becomes readable all at once. */
+  /** About 1 MB, or 3 MB with long ids, within which a statement becomes readable all at once. */
   private static final int MAX_ROWS = 20_000;
 
   private static final int BULK_ROWS = 500_000;

@@ -2,6 +2,7 @@ package winnow.lab.promises;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -20,7 +21,7 @@ class DoctoredHistoryTest {
   private static final long SECOND = 1_000_000_000L;
   private static final String TIMED_OUT = "08006 timed out";
 
-  private final History history = new History();
+  private final History history = new History(Ids.NUMBER);
   private final List<String> raw = new ArrayList<>();
   private Write first;
   private Write second;
@@ -34,7 +35,7 @@ class DoctoredHistoryTest {
     store(first, 1, false);
     store(second, 0, true);
     store(second, 1, false);
-    read(new Query.LookUp(1), 5, 4, -1, second.id(), first.row(1) + "|1");
+    read(new Query.LookUp(Ids.NUMBER, 1), 5, 4, -1, second.id(), first.row(1) + "|1");
   }
 
   private Write write(Form form, long second, String error, int... keys) {
@@ -94,7 +95,14 @@ class DoctoredHistoryTest {
     write(Form.COPY, 6, TIMED_OUT, 3);
     store(write(Form.COPY, 6, TIMED_OUT, 4), 0, false);
     read(new Query.Scan(View.EXCLUDED, 0, 9), 6, 4, -1, -1, second.row(0) + "|2|1|t");
-    read(new Query.KeyRange(0, 1), 7, 2, 2, -1, first.row(0) + "|0", first.row(1) + "|1");
+    read(
+        new Query.KeyRange(Ids.NUMBER, 0, 1),
+        7,
+        2,
+        2,
+        -1,
+        first.row(0) + "|0",
+        first.row(1) + "|1");
     assertThat(broken()).isEmpty();
   }
 
@@ -161,13 +169,31 @@ class DoctoredHistoryTest {
   }
 
   @Test
+  void linesThatSwapPlacesAreCaught() {
+    Write swapped = write(Form.COPY, 6, "", 3, 3);
+    store(swapped, 1, false);
+    store(swapped, 0, true);
+    assertThat(broken()).containsExactly(Promise.EARLIER_WRITES_COME_FIRST);
+  }
+
+  @Test
+  void aTopGroupThatIsLeftOutIsCaught() {
+    String ofFirst = "0|2|" + BigDecimal.valueOf(first.cents(0) + first.cents(1), 2);
+    read(new TopWrites(View.WINNERS, false), 6, 3, 3, -1, ofFirst);
+    assertThat(broken()).isEmpty();
+
+    read(new TopWrites(View.WINNERS, false), 7, 4, -1, -1, ofFirst);
+    assertThat(broken()).containsExactly(Promise.READS_MATCH_THEIR_WATERMARK);
+  }
+
+  @Test
   void aGapInTheSequenceIsCaught() {
     assertThat(broken(5)).containsExactly(Promise.SEQUENCE_HAS_NO_GAPS);
   }
 
   @Test
   void aReadThatReturnsALoserIsCaught() {
-    read(new Query.LookUp(1), 6, 4, -1, -1, second.row(0) + "|2");
+    read(new Query.LookUp(Ids.NUMBER, 1), 6, 4, -1, -1, second.row(0) + "|2");
     assertThat(broken()).containsExactly(Promise.READS_MATCH_THEIR_WATERMARK);
   }
 
@@ -181,6 +207,24 @@ class DoctoredHistoryTest {
   @Test
   void aWrongTotalIsCaught() {
     read(new Query.Totals(View.WINNERS, false, false), 6, 4, -1, -1, "3|0.01");
+    assertThat(broken()).containsExactly(Promise.READS_MATCH_THEIR_WATERMARK);
+  }
+
+  @Test
+  void aSumThatCountsALoserOrRowsPastItsWatermarkIsCaught() {
+    Query query =
+        new Sums(View.WINNERS, Sums.By.VENUE, Set.of(1, 2), Sums.Days.ALL, second.id(), 1, 9);
+    String winner = "V2|1|" + BigDecimal.valueOf(second.cents(1), 2) + "|1";
+    String loser = "V1|1|" + BigDecimal.valueOf(second.cents(0), 2) + "|0";
+    read(query, 6, 4, -1, -1, winner);
+    read(query, 6, 3, 3, -1);
+    assertThat(broken()).isEmpty();
+
+    read(query, 7, 4, -1, -1, winner, loser);
+    assertThat(broken()).containsExactly(Promise.READS_MATCH_THEIR_WATERMARK);
+
+    history.reads.removeLast();
+    read(query, 7, 3, 3, -1, winner);
     assertThat(broken()).containsExactly(Promise.READS_MATCH_THEIR_WATERMARK);
   }
 
