@@ -71,6 +71,8 @@ public final class NodeJvm {
               "-XX:MaxHeapFreeRatio=100",
               // Left alone, garbage would fill the heap, which the page cache has better uses for.
               "-XX:MaxNewSize=" + (long) (shared * YOUNG_SHARE) + "m",
+              // No classes are made for queries, and looking for dead ones is most of a pause.
+              "-XX:-ClassUnloadingWithConcurrentMark",
               "-XX:+UseTransparentHugePages",
               "-XX:ParallelGCThreads=" + Math.min(4, cores),
               "-XX:CICompilerCount=" + Math.clamp(cores / 2, 2, 4),
