@@ -10,7 +10,7 @@ separate rule for partial aggregates, which cannot be resumed in the middle.
 Chosen instead: the holder is stateless. A request names pieces of extents; the answer is one page that says exactly which
 rows it accounts for, however the workers happened to divide them. `Tiling` takes a page whole if all its rows are still
 missing, and otherwise drops it whole. Rows, partial aggregates, top-N and relayed pages all go through that one check.
-Backpressure is not asking for the next page, and there is no cancel message, since a turn ends by itself. The price is a
+Backpressure is not asking for the next page, and a turn ends by itself, so the cancel message that was added later may be lost. The price is a
 round trip for each page, and partial groups that repeat between the pages of a large aggregate. The stream design was not built.
 
 One bug came of it. A join to an empty side never pulls its scan, so the page covered nothing, and the coordinator asked
@@ -30,6 +30,35 @@ a newer one, and would otherwise scan everything. The design by segment was not 
 
 Planning for each holder set would put a whole set's segments on one node, and a day's segments are few. Each extent goes
 instead to its least loaded holder, in id order, so every coordinator chooses alike and each segment is read from one page cache.
+
+That was wrong as first built. The choice ran over the extents of one read, and a cached query reads only the newer ones, so
+it started from other loads and chose other holders. A segment could so be read through all three page caches. `Homes` now
+chooses over all of a table's segments, once for each version of the list. Listing 40,000 segments for a read takes 0.9 ms
+against 2.6 ms (`simulate scale`, the best of several, so with homes known).
+
+Requests still name every segment: about 67 for each of 600 holders. Naming holder sets instead was not built, since exactly-once
+tiling is by extent, and the list is small beside the holders' work. A coordinator that learns each segment's times, to leave nodes
+out of a one-day report, was not built either: every writer's open extent has to be asked anyway. What was built:
+
+- A holder keeps up to 8 ranges around its winners' values (`Reach`). Resends from all of history had kept every later segment
+  in every day's report, each for a read of its outliers.
+- The second scan of top groups asks only about extents in which the first found a row.
+- Small extents share a few nodes. At 25 nodes of 256 MB on 8 cores, with 15,000 rows a second and a third of the readers, scan threads
+  took 0.4 of 6.85 cores and links 2.15, so most of the cost there is messages, not fragments. The old code was not profiled that way.
+- Probes are shared and back off, and only a holder that lags the read's others is hedged. Twenty cold nodes on 8 cores had each
+  sent 1,500 to 4,400 probes in 30 s, and missed probes ran scans twice.
+
+## Workers must repay their set-up
+
+A scan used to add a worker whenever a thread was idle. Each worker interns each dictionary that it meets, and makes groups
+or a 2 MB sketch that then have to be merged, and scan threads made 75% of a node's garbage. A worker is now added for every
+65,536 rows that the summaries leave (262,144 for groups, 524,288 for a sketch), or every 4 ms of work done.
+
+## Winners only for the losers that are read
+
+`SELECT ..., _differs FROM excluded.t ORDER BY _seq DESC LIMIT 20` took 6 s on few cores, because every loser's winner was
+fetched before the sort. The sort now goes below the fetch, with the limit too unless the filter needs winners. The fetch starts
+with 256 losers and grows to 131,072, so that winners share the blocks that are read for them.
 
 ## Where the scan's time went
 

@@ -38,3 +38,8 @@ the dictionary of every segment it touches, and the load was unpaced, so feeds d
 
 It does not help when values are even over the groups, or mostly of the wrong sign. Two scans are then wasted at first, until
 the node has tried a larger sketch and given up on that grouping.
+
+On 120 machines each node shipped 3.3 MB a second for R3. Every holder sent a whole sketch however few rows it had, and with many
+coordinators most queries were a node's first, which makes all groups. A sketch with few counters in use is now sent as a list, and above
+24 nodes a grouping by two or more keys starts with the sketch. Neither was measured at that size by this change. The first scan also
+hashes only the rows with a positive value.

@@ -52,3 +52,11 @@ one run each:
 
 The nodes' whole CPU hardly moved in that pair (19.7 and 19.3 s per million rows): at that size, and with five JVMs still
 compiling, scans were the smaller part. What totals remove is the part that grew with the table.
+
+## Subtracting stray rows
+
+At first a range on another column had to pass every row of a segment, which late rows prevent: each has about a thousand. R2 then
+scanned its day, and beside ClickHouse at 50 million rows on 8 cores took 31.8 ms against 59.1, under the twofold target. Now, when only
+listed outliers fail, those rows are fetched and taken out of the totals. That still copies and checks nearly every block of the
+summed columns, but decodes a thousandth of them. It serves segments that lie within the range, so it helps one day's report
+with one writer, whose segments are short in time, and longer ranges with many.

@@ -84,6 +84,9 @@ class QueriesTest {
         "SELECT code, sum(amount) FROM trades WHERE code = 'c1' GROUP BY 1",
         "SELECT wide, count(*) FROM trades GROUP BY 1",
         "SELECT flag, sum(amount) FROM trades WHERE NOT flag GROUP BY 1",
+        "SELECT count(*), sum(amount) FROM trades WHERE at > '2020-01-01'",
+        "SELECT account, count(*), avg(amount) FROM trades WHERE at > '2020-01-01' GROUP BY 1",
+        "SELECT count(*), sum(amount) FROM trades WHERE at > '2019-01-10' AND account IN ('a0', 'a122', 'a66')",
         "SELECT DISTINCT venue FROM trades",
         "SELECT venue, id FROM trades WHERE at >= '2026-01-10' AND at < '2026-01-11'",
         "SELECT venue, id FROM trades WHERE '2020-01-01' > at",
@@ -199,7 +202,8 @@ class QueriesTest {
 
   @Test
   void totalsAnswerForWinnersLosersAndRawRows() throws SQLException, InterruptedException {
-    String query = "SELECT venue, count(*), sum(amount%s) FROM %s GROUP BY 1";
+    String query =
+        "SELECT venue, count(*), sum(amount%s) FROM %s WHERE at > '2020-01-01' GROUP BY 1";
     Sql.execute(sql, "SET winnow.cache = off");
     for (String table : List.of("trades", "raw.trades", "excluded.trades")) {
       String totaled = query.formatted("", table);

@@ -17,9 +17,7 @@ import winnow.read.Fragment;
 import winnow.read.ReadPlan;
 import winnow.row.Batch;
 import winnow.row.Batches;
-import winnow.row.BytesColumn;
 import winnow.row.Column;
-import winnow.row.DictColumn;
 import winnow.row.KeyEncoding;
 import winnow.row.Kind;
 import winnow.row.LongColumn;
@@ -27,6 +25,7 @@ import winnow.row.SqlState;
 import winnow.row.Table;
 import winnow.row.Type;
 import winnow.row.WinnowException;
+import winnow.segment.Values;
 
 /**
  * Adds {@code _winner_seq} and {@code _differs} to losers, in their order, by finding their
@@ -208,27 +207,11 @@ final class ExcludedRows implements Batches {
 
   private boolean differ(Batch rows, int row, Batch winners, int winner) {
     for (int i = 0; i < compared.size(); i++) {
-      if (!isSame(rows.column(scan.columns().size() + i), row, winners.column(i), winner)) {
+      if (!Values.same(rows.column(scan.columns().size() + i), row, winners.column(i), winner)) {
         return true;
       }
     }
     return false;
-  }
-
-  private static boolean isSame(Column a, int inA, Column b, int inB) {
-    if (a.isNull(inA) || b.isNull(inB)) {
-      return a.isNull(inA) == b.isNull(inB);
-    } else if (a instanceof DictColumn coded) {
-      return isSame(coded.dictionary(), coded.codes()[inA], b, inB);
-    } else if (b instanceof DictColumn coded) {
-      return isSame(a, inA, coded.dictionary(), coded.codes()[inB]);
-    } else if (a instanceof BytesColumn left && b instanceof BytesColumn right) {
-      int[] mine = left.offsets();
-      int[] theirs = right.offsets();
-      return Arrays.equals(
-          left.data(), mine[inA], mine[inA + 1], right.data(), theirs[inB], theirs[inB + 1]);
-    }
-    return ((LongColumn) a).values()[inA] == ((LongColumn) b).values()[inB];
   }
 
   private WinnowException noWinner() {

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 import winnow.exec.Execution;
 import winnow.exec.RowFilter;
 import winnow.exec.vector.Vectors;
@@ -24,13 +25,14 @@ import winnow.segment.Totals;
 /**
  * Makes an aggregate's states for a whole segment from its {@link Totals}, without reading a row.
  * That serves counts, sums and averages of stored columns, if the keys and the filter together read
- * at most one column. Safe from any thread.
+ * at most one column, apart from ranges that leave out only a few stray rows. Safe from any thread.
  */
 final class Totaling {
   private static final int ROWS = 1;
+  private static final int ROWS_PER_OMITTED = 32;
 
   /** What one segment's totals hold: the groups to take, and the losers left out of them. */
-  record Found(List<Batch> groups, List<Batch> excluded) {
+  record Found(List<Batch> groups, long excluded) {
     int size() {
       return groups.stream().mapToInt(Batch::rows).sum();
     }
@@ -88,23 +90,44 @@ final class Totaling {
   /** Null if the segment lacks the totals that it would take. */
   @Nullable Found find(Segment segment) {
     Set<Integer> read = new HashSet<>(columnsRead);
-    List<Condition> tested = conditions.stream().filter(each -> !segment.allPass(each)).toList();
-    tested.forEach(condition -> read.add(condition.column()));
+    List<Condition> tested = new ArrayList<>();
+    RoaringBitmap omitted = new RoaringBitmap();
+    for (Condition condition : conditions) {
+      int[] failing =
+          columnsRead.contains(condition.column()) ? null : segment.fewFailing(condition);
+      if (failing == null) {
+        tested.add(condition);
+        read.add(condition.column());
+      } else {
+        omitted.add(failing);
+      }
+    }
+    if (omitted.getCardinality() > segment.rows() / ROWS_PER_OMITTED) {
+      return null;
+    }
     int by = read.isEmpty() ? Totals.WHOLE : read.iterator().next();
     Totals winners = read.size() > 1 ? null : segment.totals(by, false);
     Totals losers = winners == null ? null : segment.totals(by, true);
     if (winners == null || losers == null || !winners.sums(measures)) {
       return null;
     }
+    int[] omittedLosers = RoaringBitmap.and(omitted, segment.losers()).toArray();
     List<Batch> groups = new ArrayList<>();
     if (mode != Plan.Mode.EXCLUDED) {
-      groups.addAll(winners.read(tested, measures));
+      groups.addAll(
+          winners.read(
+              tested, measures, RoaringBitmap.andNot(omitted, segment.losers()).toArray()));
     }
-    if (mode == Plan.Mode.WINNERS) {
-      return new Found(groups, losers.read(tested, List.of()));
+    long excluded = 0;
+    if (mode != Plan.Mode.WINNERS) {
+      groups.addAll(losers.read(tested, measures, omittedLosers));
+    } else if (tested.isEmpty()) {
+      excluded = segment.losers().getLongCardinality() - omittedLosers.length;
+    } else {
+      excluded =
+          losers.read(tested, List.of(), omittedLosers).stream().mapToLong(Totaling::rowsOf).sum();
     }
-    groups.addAll(losers.read(tested, measures));
-    return new Found(groups, List.of());
+    return new Found(groups, excluded);
   }
 
   /** Takes what is found to states, for one thread. */
@@ -130,8 +153,7 @@ final class Totaling {
           passed += rowsOf(groups);
         }
       }
-      long excluded = found.excluded.stream().mapToLong(Totaling::rowsOf).sum();
-      return new ScanStats(0, 1, segmentRows, 0, excluded, passed);
+      return new ScanStats(0, 1, segmentRows, 0, found.excluded, passed);
     }
   }
 

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import winnow.row.BytesColumn;
 import winnow.segment.ColumnIndex.Block;
 
@@ -48,13 +49,14 @@ final class ColumnSieve {
     return new ColumnSieve(column, condition, Condition.anyOf(condition.column(), codes));
   }
 
-  static boolean allPass(ColumnReader column, Condition.Between range) {
+  /** The rows that fail, if the summaries show that only outliers do; otherwise null. */
+  static int @Nullable [] fewFailing(ColumnReader column, Condition.Between range) {
     for (Block block : column.index().blocks()) {
       if (block.hasNulls() || !range.passesAll(block.min(), block.max())) {
-        return false;
+        return null;
       }
     }
-    return ofLongs(column, range).failingOutliers.length == 0;
+    return ofLongs(column, range).failingOutliers;
   }
 
   boolean mayPass(int window) {

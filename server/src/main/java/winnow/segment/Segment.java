@@ -120,11 +120,11 @@ public final class Segment implements Rows, AutoCloseable {
         .allMatch(table -> Arrays.equals(table.addUp(), tally.first(table.entry().ofLosers())));
   }
 
-  /** True only if the summaries show that every row meets the condition. */
-  public boolean allPass(Condition condition) {
-    return condition instanceof Condition.Between range
-        && range.column() < columnCount()
-        && ColumnSieve.allPass(column(range.column()), range);
+  /** The rows that fail a condition, if the summaries show them to be a few; otherwise null. */
+  public int @Nullable [] fewFailing(Condition condition) {
+    return condition instanceof Condition.Between range && range.column() < columnCount()
+        ? ColumnSieve.fewFailing(column(range.column()), range)
+        : null;
   }
 
   /** False only if no winner meets the condition. After its first use for a column it is quick. */
@@ -137,7 +137,7 @@ public final class Segment implements Rows, AutoCloseable {
 
   private List<Totals> openTotals() {
     Chunk list = footer.totals();
-    return list == null ? List.of() : Totals.open(in, list);
+    return list == null ? List.of() : Totals.open(in, list, columns);
   }
 
   /** No read may be running. */

@@ -8,6 +8,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.row.Batch;
+import winnow.row.Column;
 import winnow.row.LongColumn;
 
 /**
@@ -40,7 +41,11 @@ public final class Totals {
   private final Entry entry;
   private final Columns columns;
 
-  private Totals(ChunkReader in, Entry entry) {
+  /** Those of the segment. */
+  private final Columns source;
+
+  private Totals(ChunkReader in, Entry entry, Columns source) {
+    this.source = source;
     this.entry = entry;
     this.columns = new Columns(in, entry.indexes, entry.groups);
   }
@@ -60,7 +65,7 @@ public final class Totals {
     return out.write(bytes);
   }
 
-  static List<Totals> open(ChunkReader in, Chunk list) {
+  static List<Totals> open(ChunkReader in, Chunk list, Columns source) {
     ByteBuffer bytes = in.borrowBuffer(list);
     List<Totals> tables = new ArrayList<>();
     for (int left = bytes.getInt(); left > 0; left--) {
@@ -73,7 +78,7 @@ public final class Totals {
           Stream.generate(() -> Chunk.get(bytes))
               .limit(groups == 0 ? 0 : FIRST_SUM + 2L * count)
               .toList();
-      tables.add(new Totals(in, new Entry(by, ofLosers, groups, measures, indexes)));
+      tables.add(new Totals(in, new Entry(by, ofLosers, groups, measures, indexes), source));
     }
     return tables;
   }
@@ -119,6 +124,32 @@ public final class Totals {
       }
     }
     return groups;
+  }
+
+  /**
+   * As {@link #read(List, List)}, as if some rows had never been counted. No sum can overflow, so
+   * taking them out again is exact.
+   *
+   * @param omitted ascending offsets of rows that this table counts
+   */
+  public List<Batch> read(List<Condition> conditions, List<Integer> measures, int[] omitted) {
+    List<Batch> groups = read(conditions, measures);
+    Selection rows = Selection.of(omitted, groups.isEmpty() ? 0 : omitted.length);
+    for (int i = 0; i < conditions.size() && rows.count() > 0; i++) {
+      rows = rows.passing(conditions.get(i), valuesOf(rows));
+    }
+    if (rows.count() == 0) {
+      return groups;
+    }
+    int[] summed = measures.stream().mapToInt(Integer::intValue).toArray();
+    Omission omission = new Omission(valuesOf(rows), source.read(summed, rows, Supply.FRESH));
+    return omission.takeFrom(groups);
+  }
+
+  private Column valuesOf(Selection rows) {
+    return entry.by == WHOLE
+        ? LongColumn.of(new long[rows.count()])
+        : source.get(entry.by).read(rows, Supply.FRESH);
   }
 
   /** The rows of all groups, and then each measure's sum and NULLs. */

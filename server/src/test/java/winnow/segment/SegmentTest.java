@@ -162,7 +162,7 @@ class SegmentTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 70_000})
-  void totalsAreThoseOfTheRowsOrAbsent(int rows) {
+  void totalsLessAnyOmittedRowsAreThoseOfTheRestOrAbsent(int rows) {
     Batch batch =
         Batch.of(
             longs(rows, row -> (long) row),
@@ -181,8 +181,12 @@ class SegmentTest {
           Totals totals = Objects.requireNonNull(segment.totals(by, ofLosers));
           assertThat(totals.sums(List.of(4))).as("would overflow").isFalse();
           Map<Datum, List<Long>> expected = new HashMap<>();
+          int[] omitted =
+              IntStream.range(0, rows)
+                  .filter(row -> row % 11 == 3 && losers.contains(row) == ofLosers)
+                  .toArray();
           for (int row = 0; row < rows; row++) {
-            if (losers.contains(row) == ofLosers) {
+            if (losers.contains(row) == ofLosers && row % 11 != 3) {
               Datum value = by < 0 ? new Datum.Word(0) : Datum.of(batch.column(by), row);
               boolean isNull = batch.column(3).isNull(row);
               long number = isNull ? 0 : ((LongColumn) batch.column(3)).values()[row];
@@ -192,11 +196,11 @@ class SegmentTest {
                   (a, b) -> IntStream.range(0, 3).mapToObj(i -> a.get(i) + b.get(i)).toList());
             }
           }
-          assertThat(groupsOf(totals, List.of())).isEqualTo(expected);
+          assertThat(groupsOf(totals, List.of(), omitted)).isEqualTo(expected);
           for (Datum value : expected.keySet().stream().limit(50).toList()) {
             Condition only = conditionOn(by, value, value, false);
             if (only != null) {
-              assertThat(groupsOf(totals, List.of(only)))
+              assertThat(groupsOf(totals, List.of(only), omitted))
                   .isEqualTo(Map.of(value, expected.get(value)));
             }
           }
@@ -205,9 +209,10 @@ class SegmentTest {
     }
   }
 
-  private static Map<Datum, List<Long>> groupsOf(Totals totals, List<Condition> conditions) {
+  private static Map<Datum, List<Long>> groupsOf(
+      Totals totals, List<Condition> conditions, int[] omitted) {
     Map<Datum, List<Long>> groups = new HashMap<>();
-    for (Batch batch : totals.read(conditions, List.of(3))) {
+    for (Batch batch : totals.read(conditions, List.of(3), omitted)) {
       for (int row = 0; row < batch.rows(); row++) {
         List<Long> numbers = new ArrayList<>();
         for (Column column : batch.columns().subList(1, 4)) {
