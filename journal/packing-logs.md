@@ -39,3 +39,20 @@ bytes. So a header records the unpacked size, in two bytes that version 1 left z
 
 Appends were up to 1 MB and a block, which is past what the network's allocator pools. With 1 kB rows, allocating and zeroing
 those buffers took 2% of all CPU. They are now 256 kB and a block.
+
+## What it bought
+
+Five nodes on 12 shared cores, without readers, one short run each, with other changes of the same day in the build:
+
+| Options | 0.1.0, on 32 cores | Now |
+|---|---|---|
+| `--rate 1.5M --keys long` | 975,706 rows/s (250 M rows, with readers) | held, but only 33 M rows were run |
+| `--rate 300k --pad 1000` | 48,536 rows/s, 127 CPU-s per M rows | not held: 149,382 and 118,086 in the last quarter, 30 and 34 CPU-s |
+
+**Wide rows are still limited by the one disk.** The padding is random hex, which packs to half and no further. Three logs and
+three segments of 540 bytes at 300,000 rows a second are about 970 MB/s. Sampled every 2 s, the disk wrote 1.1 to 1.7 GB/s for
+six seconds, and then 540 to 660 MB/s while 100% busy. The rate was held until then. An offer of 150,000 a second was held on
+8 cores. Putting off freezing would halve the writes for a while, and only hide the limit.
+
+Logs were not taken out of the page cache. They are overwritten in place, every one is read again within seconds, and packing
+halved them. While freezing lagged in the wide run they still grew to 6.8 GB over the five nodes.

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
 import winnow.host.Loop;
 import winnow.host.Settings;
@@ -29,29 +31,42 @@ class ReplaysTest {
   private static final int STATEMENT_ROWS = 20_000;
   private static final int COLD_KEYS_PER_MILLI = 20;
   private static final int NEW_KEYS_PER_MILLI = 500;
-  private static final int MILLIS = 20_000;
+  private static final int MILLIS = 40_000;
 
   private final long[] rowsByFeed = new long[2];
   private Ingest ingest;
   private long replayedTable;
   private long nextRound;
   private long busyUntilMillis;
+  private final World world = new World(1, new Settings(Map.of()), this::start);
+  private final Ledger ledger = world.addNodes(1).getFirst().ledger();
 
-  @Test
-  void aFeedOfColdResendsGoesOnButLeavesOthersMostOfTheShardsTime() {
-    World world = new World(1, new Settings(Map.of()), this::start);
-    Ledger ledger = world.addNodes(1).getFirst().ledger();
-    Table replayed = create(world, ledger, "replayed");
-    Table fresh = create(world, ledger, "fresh");
-    replayedTable = replayed.id();
-    feed(0, replayed);
-    feed(1, fresh);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aFeedOfColdResendsGoesOnButLeavesOthersMostOfTheShardsTime(int inFlight) {
+    replay(inFlight);
+    feed(1, create("fresh"));
     world.runFor(MILLIS);
     assertThat(rowsByFeed[0]).isGreaterThan(MILLIS * COLD_KEYS_PER_MILLI / 8);
     assertThat(rowsByFeed[1]).isGreaterThan(MILLIS * NEW_KEYS_PER_MILLI / 2);
   }
 
-  private static Table create(World world, Ledger ledger, String name) {
+  @Test
+  void aFeedOfColdResendsIsNotSlowedWhileNobodyElseWrites() {
+    replay(1);
+    world.runFor(MILLIS);
+    assertThat(rowsByFeed[0]).isGreaterThan(MILLIS * COLD_KEYS_PER_MILLI * 3 / 4);
+  }
+
+  private void replay(int inFlight) {
+    Table replayed = create("replayed");
+    replayedTable = replayed.id();
+    for (int i = 0; i < inFlight; i++) {
+      feed(0, replayed);
+    }
+  }
+
+  private Table create(String name) {
     List<Field> fields = List.of(new Field("id", Type.INT8, true));
     long id = world.await(ledger.propose(new CatalogCommand.CreateTable(name, fields, List.of(0))));
     return ledger.state().catalog().table(id);

@@ -55,7 +55,7 @@ final class Answers {
       Type type = fields.get(column).type();
       writers[column] =
           Body.isBinary(portal.formats(), column)
-              ? Oids.binaryWriter(type)
+              ? ValueWriter.binary(type)
               : ValueWriter.text(type, session.variables().zone());
     }
     RowWriter writer = new RowWriter(writers);

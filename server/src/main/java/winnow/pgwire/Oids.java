@@ -1,14 +1,11 @@
 package winnow.pgwire;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.time.ZoneOffset;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import winnow.row.ColumnBuilder;
 import winnow.row.Kind;
@@ -16,8 +13,6 @@ import winnow.row.SqlState;
 import winnow.row.Type;
 import winnow.row.WinnowException;
 import winnow.session.Argument;
-import winnow.value.ArrayText;
-import winnow.value.ByteSink;
 import winnow.value.ValueReader;
 import winnow.value.ValueWriter;
 
@@ -78,29 +73,6 @@ final class Oids {
     }
     array.finish();
     return Argument.text(text.toString());
-  }
-
-  static ValueWriter binaryWriter(Type type) {
-    if (!type.equals(Type.TEXT_ARRAY)) {
-      return ValueWriter.binary(type);
-    }
-    return ValueWriter.ofBytes(
-        (bytes, from, to, out) ->
-            writeArray(ArrayText.elements(new String(bytes, from, to - from, UTF_8)), out));
-  }
-
-  private static void writeArray(List<@Nullable String> elements, ByteSink out) {
-    out.putInt(elements.isEmpty() ? 0 : 1);
-    out.putInt(elements.stream().anyMatch(Objects::isNull) ? 1 : 0);
-    out.putInt(Kind.TEXT.oid());
-    if (!elements.isEmpty()) {
-      out.putInt(elements.size());
-      out.putInt(1);
-    }
-    for (String element : elements) {
-      out.putInt(element == null ? -1 : element.getBytes(UTF_8).length);
-      out.putText(element == null ? "" : element);
-    }
   }
 
   private static String quote(String element) {

@@ -1,5 +1,8 @@
 package winnow.row;
 
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A SQL type.
  *
@@ -26,10 +29,10 @@ public record Type(Kind kind, int precision, int scale) {
   public static final Type BYTEA = of(Kind.BYTEA);
   public static final Type INTERVAL = of(Kind.INTERVAL);
 
-  /** Text that clients are told is a text[]. Only catalog queries yield it. */
-  public static final Type TEXT_ARRAY = new Type(Kind.TEXT, ANY, -2);
+  /** An array's scale is this, less the ordinal of its elements' kind. */
+  private static final int ARRAY = -2;
 
-  private static final int TEXT_ARRAY_OID = 1009;
+  public static final Type TEXT_ARRAY = arrayOf(Kind.TEXT);
 
   /** Which {@link Column} a builder of this type makes. */
   public enum Form {
@@ -46,8 +49,38 @@ public record Type(Kind kind, int precision, int scale) {
     return new Type(Kind.NUMERIC, precision, scale);
   }
 
+  /** An array of one dimension, held as its text. Only queries make one. */
+  public static Type arrayOf(Kind element) {
+    return new Type(Kind.TEXT, ANY, ARRAY - element.ordinal());
+  }
+
+  /** The type of an array's elements; null for any other type. */
+  public @Nullable Type element() {
+    return kind == Kind.TEXT && scale <= ARRAY ? of(Kind.values()[ARRAY - scale]) : null;
+  }
+
   public int oid() {
-    return equals(TEXT_ARRAY) ? TEXT_ARRAY_OID : kind.oid();
+    Type element = element();
+    return element == null
+        ? kind.oid()
+        : switch (element.kind) {
+          case BOOL -> 1000;
+          case BYTEA -> 1001;
+          case INT2 -> 1005;
+          case INT4 -> 1007;
+          case TEXT -> 1009;
+          case CHAR -> 1014;
+          case VARCHAR -> 1015;
+          case INT8 -> 1016;
+          case FLOAT4 -> 1021;
+          case FLOAT8 -> 1022;
+          case TIMESTAMP -> 1115;
+          case DATE -> 1182;
+          case TIMESTAMPTZ -> 1185;
+          case INTERVAL -> 1187;
+          case NUMERIC -> 1231;
+          case UUID -> 2951;
+        };
   }
 
   /** A table's columns are always LONG or BYTES. */

@@ -1,13 +1,21 @@
 package winnow.value;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.CharMatcher;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.row.SqlState;
+import winnow.row.Type;
 import winnow.row.WinnowException;
 
 /** PostgreSQL's text form of a one-dimensional array, such as <code>{1,"a b",NULL}</code>. */
 public final class ArrayText {
+  private static final CharMatcher SPACES = CharMatcher.inRange('\t', '\r').or(CharMatcher.is(' '));
+  private static final CharMatcher NEED_QUOTES = SPACES.or(CharMatcher.anyOf("{},\"\\"));
+
   private ArrayText() {}
 
   /** The text of each element; null for NULL. */
@@ -18,7 +26,7 @@ public final class ArrayText {
     }
     String body = text.substring(1, text.length() - 1);
     List<@Nullable String> elements = new ArrayList<>();
-    for (int at = 0; at <= body.length() && !body.isBlank(); at++) {
+    for (int at = 0; at <= body.length() && !SPACES.matchesAllOf(body); at++) {
       int start = at;
       boolean quoted = false;
       for (; at < body.length() && (quoted || body.charAt(at) != ','); at++) {
@@ -30,7 +38,7 @@ public final class ArrayText {
         quoted ^= c == '"';
         at += c == '\\' ? 1 : 0;
       }
-      if (quoted || at > body.length() || body.substring(start, at).isBlank()) {
+      if (quoted || at > body.length() || SPACES.matchesAllOf(body.substring(start, at))) {
         throw malformed(array);
       }
       elements.add(element(body.substring(start, at)));
@@ -38,11 +46,47 @@ public final class ArrayText {
     return elements;
   }
 
+  /** An element as it stands in an array's text. */
+  public static String quote(@Nullable String element) {
+    if (element == null) {
+      return "NULL";
+    }
+    boolean plain =
+        !element.isEmpty()
+            && !element.equalsIgnoreCase("null")
+            && NEED_QUOTES.matchesNoneOf(element);
+    return plain ? element : '"' + element.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
+  }
+
+  /** Writes arrays of a type, which are held as text, in the binary format. */
+  static ValueWriter binaryWriter(Type type) {
+    ValueWriter writer = ValueWriter.binary(type);
+    return ValueWriter.ofBytes(
+        (bytes, from, to, out) -> {
+          List<@Nullable String> elements = elements(new String(bytes, from, to - from, UTF_8));
+          out.putInt(elements.isEmpty() ? 0 : 1);
+          out.putInt(elements.contains(null) ? 1 : 0);
+          out.putInt(type.oid());
+          if (!elements.isEmpty()) {
+            out.putInt(elements.size());
+            out.putInt(1);
+          }
+          for (String element : elements) {
+            ByteSink value = new ByteSink(Long.BYTES);
+            if (element != null) {
+              writer.write(ValueReader.parse(type, ZoneOffset.UTC, element), 0, value);
+            }
+            out.putInt(element == null ? -1 : value.size());
+            out.put(value.array(), 0, value.size());
+          }
+        });
+  }
+
   private static @Nullable String element(String padded) {
-    if (padded.strip().equalsIgnoreCase("null")) {
+    if (SPACES.trimFrom(padded).equalsIgnoreCase("null")) {
       return null;
     }
-    String written = padded.stripLeading();
+    String written = SPACES.trimLeadingFrom(padded);
     StringBuilder text = new StringBuilder();
     int kept = 0;
     for (int at = 0; at < written.length(); at++) {
@@ -50,7 +94,7 @@ public final class ArrayText {
       if (c != '"') {
         text.append(c == '\\' ? written.charAt(++at) : c);
       }
-      kept = Character.isWhitespace(c) ? kept : text.length();
+      kept = SPACES.matches(c) ? kept : text.length();
     }
     return text.substring(0, kept);
   }

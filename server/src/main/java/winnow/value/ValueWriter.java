@@ -2,6 +2,7 @@ package winnow.value;
 
 import java.time.ZoneId;
 import java.util.Objects;
+import java.util.UUID;
 import winnow.row.BytesColumn;
 import winnow.row.Column;
 import winnow.row.DictColumn;
@@ -44,7 +45,8 @@ public interface ValueWriter {
 
   /** Writes the binary format. */
   static ValueWriter binary(Type type) {
-    return BinaryFormat.writer(type);
+    Type element = type.element();
+    return element == null ? BinaryFormat.writer(type) : ArrayText.binaryWriter(element);
   }
 
   /** Writes a value that is held as a range of bytes. */
