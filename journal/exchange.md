@@ -28,6 +28,34 @@ with such a stage, all buckets come from one job.
 With every possible input shuffled, 3,414 queries were compared with PostgreSQL. The 8 that differed were
 in float output and in ROLLUP with a constant key.
 
+## Whom to leave out
+
+A `GROUP BY` failed with "the node is still starting" on a healthy node. A starting node refuses at once, but it is neither
+down in the ledger nor suspected by the network, so all four attempts chose it again. Blaming the node that returned the error
+would be wrong too: a healthy node fails when one that it fetches from does. So after a failure the coordinator asks every node of
+the job whether it is ready, and leaves out those that do not say so within a second. Two failures with nobody to blame, as in a partial
+partition, make it work alone, reading through the ordinary retries of a read. That path was checked by forcing it for
+one oracle seed (626 same answers); no test makes a real partial partition. A worker also applies the plan's ledger entry first, or a
+node that is catching up could report a new table as dropped.
+
+## Unions, and joins that need no shuffle
+
+A union of scans now stays open: whatever works row by row is copied onto each branch, and each branch is a stage of the same
+shuffle. Breaks found by `UNION ALL ... GROUP BY id` over 20 million rows went from 2,531 ms to 273.
+
+A scalar subquery was a join without an equality, so `WHERE total > (SELECT avg(total) ...)` sent the whole table to the
+coordinator. One row now becomes constants in the scan. With more rows, the large side is shuffled to the small one rather than joined on the
+holders, since a holder's turn cannot stop in the middle of a batch, and one batch can make 4,096 times the small side's rows.
+
+Sides of up to a million rows are broadcast, with one table for all of a holder's threads: `IN (subquery)` of 83,000 keys went from
+132 ms to 54. The first version did this for any join. Holders keep nothing, so each 2 MB page of an export would
+have carried the side and built its table again; that was found by reading, and it is now done only under an aggregate.
+Sending 51,000 keys through the key index was a mistake of the old rule: 232 ms, against 53 for a scan. The index is now
+used for up to a thousandth of the table, and a longer list becomes a range.
+
+Buckets of 50,000 rows were tried again, on a busy machine: two joins were about a quarter faster, two aggregates 9 and 20% slower, and
+a join on text the same. They stay at 200,000.
+
 ## When to shuffle
 
 There are no statistics. The coordinator starts the plain way, and gives up after 262,144 rows or partial

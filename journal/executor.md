@@ -50,4 +50,4 @@ the depth limit; parts of a few rows are no longer split.
   entry, so it counted as 4 bytes a row until it was copied, and memory was checked after each batch.
   Expressions and joins now refuse a coded column that would be too large once written out.
 - `row_number()` over 4 million rows failed for lack of memory, because a partition was held whole. Ranks
-  are now computed as the sorted rows pass. Other window functions still hold their partition.
+  are now computed as the sorted rows pass. The others followed: see `large-groups.md`.

@@ -88,6 +88,28 @@ A wrong guess about limits: counting the nodes that get bound was not enough. Si
 their operand, and hashing that term to find a repeated subquery would have taken 2^60 steps before anything
 was counted. Terms are now compared only with ones that were already bound.
 
+## Queries that a generator does not write
+
+273 reconciliation queries were written for four new tables (composite keys, `char`, added columns, the days when clocks
+change), and run on three nodes with segments of 200 rows, every exchange forced and spilling at 4 kB. 211 agreed at once. One gave a wrong
+answer: `AT TIME ZONE 'CET'` applied summer time, where PostgreSQL takes the abbreviation first. One failed in PostgreSQL itself
+("mergejoin input data is out of order", joining `timestamp` to `timestamptz` across a gap). The other 60 were refusals or other error codes.
+
+Then 337 odd scalar expressions, aimed at code that imitates PostgreSQL rather than follows a rule. 18 gave other values, most in
+pictures: `HH24` with `PM` lost the afternoon, `to_char` of a float rounded its shortest decimal rather than its value, and a
+pattern whose first quantifier is lazy must match as little as possible as a whole. All are fixed but one, a zone's offset in 1800.
+The lesson: the joins and aggregates, which the generator covers, held, and the wrong answers were where it had no template.
+The queries that agree are in `books.sql`. Still refused from those lists: `time`, `to_number`, `to_char` of intervals, `'today'`, and dates
+with the month first.
+
+**Recursion** could have been an operator of the executor, with the other inputs spooled on the coordinator. That reads a
+whole table to follow ten links. Instead each step goes through the splitter again, and gets the key index, a broadcast or a shuffle by its size.
+Shared `WITH` entries moved to the query's level for it, or a numbered entry would be computed again at each step, with other ties.
+
+**Arrays** are their text, with the element's kind in the type. A real column form would touch every operator and codec.
+The danger is a function of text that accepts one and answers wrongly (`ORDER BY`, `||`, `max`), so one pass over the finished plan refuses all
+uses but a list of safe ones.
+
 ## The catalog
 
 Matching each client's known queries would break with its next release. Real `oid`, `name` and array types

@@ -20,14 +20,7 @@ public final class Exchanges {
     int bucketsFor(long rows) {
       long all = (long) new Partners(ledger, host.network()).reducers(0).size() * threads;
       return (int)
-          Math.min(
-              MAX_BUCKETS,
-              Math.max(
-                      1,
-                      Math.ceilDiv(
-                          rows,
-                          host.settings().getLong("exchange.bucketRows", ROWS_PER_BUCKET) * all))
-                  * all);
+          Math.min(MAX_BUCKETS, Math.max(1, Math.ceilDiv(rows, ROWS_PER_BUCKET * all)) * all);
     }
   }
 

@@ -23,7 +23,7 @@ import winnow.row.Type;
  * and gathers each bucket's pieces until they make a fair block.
  */
 final class Scatter {
-  private static final int SPLIT_ROWS_PER_BUCKET = 256;
+  private static final int SPLIT_ROWS_PER_BUCKET = 48;
   private static final int SPLIT_BYTES = 512 << 10;
 
   private final Output output;

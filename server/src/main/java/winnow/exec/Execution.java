@@ -34,8 +34,8 @@ public final class Execution implements AutoCloseable {
   }
 
   /**
-   * The plan with its parameters filled in, its constant expressions computed, and no DISTINCT
-   * calls left. Only bound plans may be split or run.
+   * The plan with its parameters filled in, its constant expressions computed, and no aggregate
+   * left with DISTINCT or ORDER BY. Only bound plans may be split or run.
    */
   public Plan bind(Plan plan) {
     Plan bound = plan.map(this::bind, constants::fold);

@@ -24,6 +24,7 @@ import winnow.row.BytesColumn;
 import winnow.row.Column;
 import winnow.row.LongColumn;
 import winnow.row.Type;
+import winnow.value.ArrayText;
 
 /** The rows that a function such as generate_series makes of one batch. */
 final class Expansion implements Batches {
@@ -142,18 +143,22 @@ final class Expansion implements Batches {
   }
 
   private static Source pieces(String function) {
-    BiFunction<String, String, List<String>> split = Splits.named(function);
+    BiFunction<String, String, ? extends List<? extends @Nullable String>> split =
+        function.equals("unnest")
+            ? (array, _) -> ArrayText.elements(array)
+            : Splits.named(function);
     return (arguments, row) -> {
-      Iterator<String> rest =
+      Iterator<? extends @Nullable String> rest =
           split
               .apply(
                   Datum.of(arguments.column(0), row).toString(),
-                  Datum.of(arguments.column(1), row).toString())
+                  Datum.of(arguments.columns().getLast(), row).toString())
               .iterator();
       return out -> {
         boolean more = rest.hasNext();
         if (more) {
-          out.add(BytesColumn.of(rest.next()), 0);
+          String piece = rest.next();
+          out.add(piece == null ? Column.allNull(Type.TEXT, 1) : BytesColumn.of(piece), 0);
         }
         return more;
       };

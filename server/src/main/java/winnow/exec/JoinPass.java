@@ -117,7 +117,8 @@ final class JoinPass {
         matchedRight.set(rights[i]);
       }
       return pairs && count > 0
-          ? Vectors.beside(inPlace ? left : left.gather(lefts, count), rightRows(rights, count))
+          ? Vectors.beside(
+              inPlace ? left : leftRows(lefts, count), view(table.rows(), rights, count))
           : null;
     }
 
@@ -149,14 +150,18 @@ final class JoinPass {
       return count;
     }
 
-    /** A small table's text goes on as codes, so that later operators work once for each value. */
-    private Batch rightRows(int[] rows, int count) {
-      Batch right = table.rows();
-      return right.rows() > 1 << 16
-          ? right.gather(rows, count)
-          : new Batch(
-              count,
-              right.columns().stream().map(column -> Vectors.view(column, rows, count)).toList());
+    /** A view of a few rows would keep all the batch's text alive. */
+    private Batch leftRows(int[] rows, int count) {
+      return count * 4 >= left.rows() ? view(left, rows, count) : left.gather(rows, count);
+    }
+
+    /**
+     * Text goes on as codes: it may never be read, and later operators work once for each value.
+     */
+    private static Batch view(Batch batch, int[] rows, int count) {
+      return new Batch(
+          count,
+          batch.columns().stream().map(column -> Vectors.view(column, rows, count)).toList());
     }
 
     private int test(Conjunction condition, int[] lefts, int[] rights, int count) {
@@ -167,8 +172,8 @@ final class JoinPass {
             !residualColumns.get(i)
                 ? Vectors.UNREAD
                 : i < width
-                    ? left.column(i).gather(lefts, count)
-                    : table.rows().column(i - width).gather(rights, count));
+                    ? Vectors.view(left.column(i), lefts, count)
+                    : Vectors.view(table.rows().column(i - width), rights, count));
       }
       int[] passed = new int[count];
       int kept = condition.select(new Batch(count, columns), null, count, passed);
@@ -198,7 +203,7 @@ final class JoinPass {
       if (count == 0) {
         return null;
       }
-      Batch kept = count == left.rows() ? left : left.gather(rows, count);
+      Batch kept = count == left.rows() ? left : leftRows(rows, count);
       return plan.kind().yieldsRight()
           ? Vectors.beside(kept, Vectors.allNull(rightTypes, count))
           : kept;

@@ -2,6 +2,7 @@ package winnow.exec;
 
 import java.util.List;
 import winnow.exec.aggregate.Aggregates;
+import winnow.exec.function.ArrayFunctions;
 import winnow.exec.function.Calls;
 import winnow.exec.function.Casts;
 import winnow.exec.function.Coercions;
@@ -96,9 +97,19 @@ public final class Typing {
     return Aggregates.resolve(name, arguments, distinct, filter, order);
   }
 
+  /** The aggregate that a window call computes over each frame. */
+  public static AggregateCall aggregateOf(WindowCall call) {
+    return Aggregates.of(call);
+  }
+
   public static WindowCall window(
       String name, List<Expr> arguments, Expr filter, WindowCall.Frame frame) {
     return WindowFunctions.resolve(name, arguments, filter, frame);
+  }
+
+  /** Refuses the uses of arrays that would give the answer for their text. */
+  public static void checkArrays(Plan plan) {
+    ArrayFunctions.check(plan);
   }
 
   /** Whether computing the expression twice may give two results. */

@@ -124,7 +124,8 @@ public sealed interface Plan {
   /**
    * GROUP BY, or DISTINCT when it has no calls. It yields the keys, then each call's result or
    * state. A phase that takes states reads that same layout, and uses its expressions only for
-   * their types. A phase that yields states may yield a group more than once.
+   * their types. A phase that yields states may yield a group more than once. A group takes its
+   * rows in their order.
    */
   record Aggregate(Plan input, List<Expr> keys, List<AggregateCall> calls, Phase phase)
       implements Plan {

@@ -60,22 +60,6 @@ final class Joins {
               List.of(key.left(), key.right().substitute(values::get))));
     }
     terms.add(join.residual().substitute(columns::get));
-    return new Plan.Project(filter(join.left(), Expr.and(terms), execution), columns);
-  }
-
-  private static Plan filter(Plan plan, Expr condition, Execution execution) {
-    return switch (plan) {
-      case Plan.Project project
-          when project.outputs().stream().allMatch(Expr.Ref.class::isInstance) ->
-          project.mapChildren(
-              input -> filter(input, condition.substitute(project.outputs()::get), execution));
-      case Plan.Scan scan ->
-          new Plan.Scan(
-              scan.table(),
-              scan.mode(),
-              scan.columns(),
-              Expr.and(List.of(scan.filter(), execution.foldIfSafe(condition))));
-      default -> new Plan.Filter(plan, condition);
-    };
+    return new Plan.Project(Plans.filtered(join.left(), Expr.and(terms), execution), columns);
   }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import winnow.exec.Execution;
 import winnow.ledger.Extent;
 import winnow.ledger.Frozen;
 import winnow.ledger.LedgerState;
@@ -18,6 +19,14 @@ final class Plans {
   private static final double SMALL_ROWS = 100;
 
   private Plans() {}
+
+  /** Whether it only filters and computes from the stored columns of one table. */
+  static boolean isPlainScan(Plan plan) {
+    return plan instanceof Plan.Scan scan
+        ? !ExcludedRows.isNeededFor(scan)
+        : (plan instanceof Plan.Project || plan instanceof Plan.Filter)
+            && isPlainScan(plan.children().getFirst());
+  }
 
   static boolean hasScan(Plan plan) {
     return has(plan, Plan.Scan.class::isInstance);
@@ -42,6 +51,23 @@ final class Plans {
   /** Tests the whole expressions of all operators. */
   static boolean anyExpr(Plan plan, Predicate<Expr> test) {
     return has(plan, operator -> operator.exprs().stream().anyMatch(test));
+  }
+
+  /** The rows that pass a condition, which goes into the scan if there is one right below. */
+  static Plan filtered(Plan plan, Expr condition, Execution execution) {
+    return switch (plan) {
+      case Plan.Project project
+          when project.outputs().stream().allMatch(Expr.Ref.class::isInstance) ->
+          project.mapChildren(
+              input -> filtered(input, condition.substitute(project.outputs()::get), execution));
+      case Plan.Scan scan ->
+          new Plan.Scan(
+              scan.table(),
+              scan.mode(),
+              scan.columns(),
+              Expr.and(List.of(scan.filter(), execution.foldIfSafe(condition))));
+      default -> new Plan.Filter(plan, condition);
+    };
   }
 
   /** Whether it is sure that no two rows have the same values of these expressions. */

@@ -3,7 +3,6 @@ package winnow.query;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -11,19 +10,15 @@ import org.jspecify.annotations.Nullable;
 import winnow.exchange.Exchanges;
 import winnow.exec.Typing;
 import winnow.exec.memory.Reservation;
-import winnow.exec.vector.Appender;
 import winnow.exec.vector.Vectors;
 import winnow.host.Host;
 import winnow.plan.AggregateCall;
-import winnow.plan.Datum;
 import winnow.plan.Expr;
 import winnow.plan.Plan;
-import winnow.plan.SortKey;
 import winnow.plan.Spread;
 import winnow.read.Fragment;
 import winnow.row.Batch;
 import winnow.row.Batches;
-import winnow.row.Type;
 
 /**
  * Decides which operators are too large for the coordinator, and puts shuffles under them. The plan
@@ -33,7 +28,7 @@ final class Shuffling {
   private static final int REMEMBERED_SHAPES = 1024;
   private static final Duration REMEMBERED_FOR = Duration.ofMinutes(5);
   private static final int BYTES_PER_ROW = 64;
-  private static final int SAMPLE_ROWS = 2048;
+
   private static final int SMALL_SIDE_ROWS = 1 << 16;
   private static final long SMALL_SIDE_BYTES = 4 << 20;
   private static final int BROADCAST_ROWS = 1 << 20;
@@ -102,6 +97,11 @@ final class Shuffling {
         : byKey(query, open, Expr.refs(open.types()), seal);
   }
 
+  /** Whether an open plan gives the same rows each time, for the price of its scans. */
+  static boolean isCheapToRepeat(Plan open) {
+    return mayShuffle(open) && !hasShuffle(open);
+  }
+
   /** Whether rows with equal keys already share a bucket. */
   private static boolean isSpreadBy(Plan open, List<Expr> keys) {
     return switch (open) {
@@ -131,12 +131,14 @@ final class Shuffling {
   }
 
   /** The last phase of an aggregate of an open plan. */
-  Plan aggregate(Query query, Plan.Aggregate partial, UnaryOperator<Plan> seal) {
+  Plan aggregate(
+      Query query, Plan.Aggregate partial, boolean mayShuffleRows, UnaryOperator<Plan> seal) {
     if (isSpreadBy(partial.input(), partial.keys()) && mayShuffle(partial)) {
       return partial.as(Plan.Phase.COMPLETE, partial.input());
     }
     Plan states = byKey(query, partial, Expr.refs(Expr.types(partial.keys())), seal);
-    if (states instanceof Plan.Shuffle
+    if (mayShuffleRows
+        && states instanceof Plan.Shuffle
         && !hasShuffle(partial)
         && mayShuffle(partial)
         && !reduces(query, partial, seal)) {
@@ -153,7 +155,7 @@ final class Shuffling {
     AggregateCall count = Typing.aggregate("count", List.of(), false, Expr.Literal.TRUE, List.of());
     Plan counting =
         new Plan.Aggregate(partial.input(), partial.keys(), List.of(count), Plan.Phase.PARTIAL);
-    try (Pulled groups = pull(query, seal.apply(counting))) {
+    try (Pulled groups = pull(query, seal.apply(counting), minRows)) {
       long rows = 0;
       for (Batch batch : groups.batches()) {
         long[] counts = Vectors.longs(batch.columns().getLast());
@@ -167,67 +169,34 @@ final class Shuffling {
 
   /** A sort of an open plan, sealed. A large one is sorted in ranges that a sample marks out. */
   Plan sort(Query query, Plan.Sort sort, UnaryOperator<Plan> seal) {
-    if (sort.keys().isEmpty() || !mayShuffle(sort) || hasShuffle(sort)) {
+    if (sort.keys().isEmpty() || !isCheapToRepeat(sort)) {
       return sort.mapChildren(seal);
     }
     Plan few = ifFew(query, sort.input(), seal);
     if (few != null) {
       return new Plan.Sort(few, sort.keys());
     }
-    Spread ranges = new Spread.ByRange(sort.keys(), bounds(query, sort, seal));
+    Sample sample = Sample.of(query, sort, seal);
+    Spread ranges =
+        new Spread.ByRange(sort.keys(), sample.bounds(exchanges.bucketsFor(sample.population())));
     return seal.apply(new Plan.Sort(new Plan.Shuffle(sort.input(), ranges), sort.keys()));
   }
 
-  /**
-   * The rows that draw the lowest numbers are a fair sample, and the highest of those tells how
-   * many drew.
-   */
-  private List<List<Datum>> bounds(Query query, Plan.Sort sort, UnaryOperator<Plan> seal) {
-    int width = sort.keys().size();
-    List<Expr> outputs = new ArrayList<>(SortKey.values(sort.keys()));
-    outputs.add(Typing.call("random", List.of()));
-    List<Expr> columns = Expr.refs(Expr.types(outputs));
-    UnaryOperator<Plan> lowest =
-        rows ->
-            new Plan.Limit(
-                new Plan.Sort(rows, List.of(SortKey.ascending(columns.getLast()))),
-                Expr.Literal.of(SAMPLE_ROWS, Type.INT8),
-                null);
-    List<SortKey> order =
-        IntStream.range(0, width)
-            .mapToObj(
-                i ->
-                    new SortKey(
-                        columns.get(i),
-                        sort.keys().get(i).descending(),
-                        sort.keys().get(i).nullsFirst()))
-            .toList();
-    Plan drawn = lowest.apply(seal.apply(lowest.apply(new Plan.Project(sort.input(), outputs))));
-    Batch sample =
-        Appender.concat(Pulled.all(query.run(new Plan.Sort(drawn, order))), drawn.types());
-    long[] draws = Vectors.longs(sample.column(width));
-    double highest =
-        IntStream.range(0, sample.rows())
-            .mapToDouble(row -> Double.longBitsToDouble(draws[row]))
-            .max()
-            .orElse(1);
-    int buckets = Math.min(sample.rows(), exchanges.bucketsFor((long) (sample.rows() / highest)));
-    return IntStream.range(1, buckets)
-        .map(bucket -> bucket * sample.rows() / buckets)
-        .mapToObj(
-            row ->
-                IntStream.range(0, width)
-                    .mapToObj(key -> Datum.of(sample.column(key), row))
-                    .toList())
-        .toList();
+  /** An open plan's rows on the coordinator, or null if they are too many. */
+  @Nullable Plan ifFew(Query query, Plan open, UnaryOperator<Plan> seal) {
+    return ifAtMost(minRows, query, open, seal);
   }
 
-  /** An open plan's rows on the coordinator, or null if they are too many. */
-  private @Nullable Plan ifFew(Query query, Plan open, UnaryOperator<Plan> seal) {
+  /** As {@link #ifFew}, for rows that are to be a join's small side. */
+  @Nullable Plan ifSmall(Query query, Plan open, UnaryOperator<Plan> seal) {
+    return ifAtMost(Math.min(minRows, SMALL_SIDE_ROWS), query, open, seal);
+  }
+
+  private @Nullable Plan ifAtMost(long most, Query query, Plan open, UnaryOperator<Plan> seal) {
     if (minRows == 0 || large.getIfPresent(shapeOf(open)) != null) {
       return null;
     }
-    Pulled rows = pull(query, seal.apply(open));
+    Pulled rows = pull(query, seal.apply(open), most);
     if (rows.isWhole()) {
       return query.input(open.types(), rows);
     }
@@ -236,15 +205,15 @@ final class Shuffling {
     return null;
   }
 
-  private Pulled pull(Query query, Plan sealed) {
-    return new Pulled(query.run(sealed), minRows, minRows * BYTES_PER_ROW);
+  private static Pulled pull(Query query, Plan sealed, long most) {
+    return new Pulled(query.run(sealed), most, most * BYTES_PER_ROW);
   }
 
   /**
    * The start of a join's smaller side: all of it if it is small, or if sending it to every node
    * costs less than shuffling the other side.
    *
-   * @param larger null if this side cannot be broadcast
+   * @param larger null unless more than a small side can be broadcast
    */
   Pulled pullSide(Query query, Plan sealed, Plan smaller, @Nullable Plan larger) {
     long worthwhile =
@@ -270,6 +239,12 @@ final class Shuffling {
       memory.tryResize(rows.isWhole() ? rows.rows() * BYTES_PER_ROW : 0);
     }
     return rows;
+  }
+
+  /** Whether a side that was pulled whole is more than a small one. */
+  static boolean isLarge(List<Batch> side) {
+    return side.stream().mapToLong(Batch::rows).sum() > SMALL_SIDE_ROWS
+        || side.stream().mapToLong(Batch::sizeBytes).sum() > SMALL_SIDE_BYTES;
   }
 
   /** The join of two open plans, with both shuffled by its keys; null if that cannot be done. */

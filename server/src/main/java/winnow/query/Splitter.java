@@ -31,6 +31,12 @@ final class Splitter {
   private final Map<Integer, List<Batch>> smallSides = new HashMap<>();
   private final SharedRows sharedRows;
 
+  /**
+   * Whether the rows being placed go straight into an aggregate. Only then does one request to a
+   * holder cover enough of them to pay for a large side, which every request carries.
+   */
+  private boolean summed;
+
   /** If it may run parts of the plan, it runs the smaller side of each join to learn its size. */
   Splitter(Query query, boolean mayRun) {
     this(query, mayRun, new SharedRows(query));
@@ -47,6 +53,28 @@ final class Splitter {
   }
 
   private Plan place(Plan plan) {
+    boolean passesRows =
+        plan instanceof Plan.Filter
+            || plan instanceof Plan.Project
+            || plan instanceof Plan.Join
+            || plan instanceof Plan.Union;
+    return place(plan, plan instanceof Plan.Aggregate || (summed && passesRows));
+  }
+
+  /** Places a plan whose rows will be moved as they are. */
+  private Plan placeRows(Plan plan) {
+    return place(plan, plan instanceof Plan.Aggregate);
+  }
+
+  private Plan place(Plan plan, boolean isSummed) {
+    boolean outer = summed;
+    summed = isSummed;
+    Plan placed = placeOperator(plan);
+    summed = outer;
+    return placed;
+  }
+
+  private Plan placeOperator(Plan plan) {
     if (plan.exprs().stream().anyMatch(Typing::isVolatile)) {
       return placeVolatile(plan);
     }
@@ -57,12 +85,7 @@ final class Splitter {
       case Plan.Aggregate aggregate -> placeAggregate(aggregate);
       case Plan.Limit limit -> placeLimit(limit);
       case Plan.Join join when mayRun && Plans.hasScan(join) -> placeJoin(join);
-      case Plan.Window window when mayRun && !window.partition().isEmpty() ->
-          window.mapChildren(
-              sort ->
-                  sort.mapChildren(
-                      rows ->
-                          shuffling().byKey(query, place(rows), window.partition(), this::seal)));
+      case Plan.Window window when mayRun -> placeWindow(window);
       case Plan.Union union -> placeUnion(union);
       case Plan.Sort sort when mayRun ->
           shuffling().sort(query, new Plan.Sort(place(sort.input()), sort.keys()), this::seal);
@@ -102,14 +125,53 @@ final class Splitter {
         : placed.mapChildren(this::seal);
   }
 
+  private Plan placeWindow(Plan.Window window) {
+    if (window.partition().isEmpty() && !window.order().isEmpty()) {
+      return window.mapChildren(this::split);
+    }
+    Plan rows =
+        window.partition().isEmpty() ? window.input() : window.input().children().getFirst();
+    Plan.Aggregate groups = Plans.isPlainScan(rows) ? WindowTotals.groups(window, rows) : null;
+    Plan states =
+        groups != null && Shuffling.isCheapToRepeat(groups)
+            ? shuffling().ifSmall(query, groups, this::seal)
+            : null;
+    if (groups != null && states != null) {
+      return place(WindowTotals.joined(rows, groups, states));
+    }
+    return window.partition().isEmpty()
+        ? window.mapChildren(this::split)
+        : window.mapChildren(
+            sort ->
+                sort.mapChildren(
+                    input ->
+                        shuffling().byKey(query, place(input), window.partition(), this::seal)));
+  }
+
   private Plan placeAggregate(Plan.Aggregate aggregate) {
+    if (mayRun
+        && aggregate.input() instanceof Plan.Sort sort
+        && !aggregate.keys().isEmpty()
+        && sort.exprs().stream().noneMatch(Typing::isVolatile)) {
+      // Order matters only within a group, so each bucket of groups is sorted on its own.
+      return aggregate.mapChildren(
+          _ ->
+              sort.mapChildren(
+                  rows -> shuffling().byKey(query, placeRows(rows), aggregate.keys(), this::seal)));
+    }
     Plan input = place(aggregate.input());
     if (!Plans.hasScan(input)) {
       return aggregate.as(aggregate.phase(), input);
     }
     Plan.Aggregate states = aggregate.as(Plan.Phase.PARTIAL, input);
+    boolean hasLargeSide =
+        Plans.has(
+            input,
+            each ->
+                each instanceof Plan.Input side
+                    && Shuffling.isLarge(smallSides.getOrDefault(side.id(), List.of())));
     return mayRun
-        ? shuffling().aggregate(query, states, this::seal)
+        ? shuffling().aggregate(query, states, !hasLargeSide, this::seal)
         : aggregate.as(Plan.Phase.FINAL, seal(states));
   }
 
@@ -123,10 +185,13 @@ final class Splitter {
       Plan below = new Plan.Limit(project.input(), limit.count(), limit.offset());
       return new Plan.Project(place(below), project.outputs());
     }
-    long count = smallConstant(limit.count());
-    long offset = limit.offset() == null ? 0 : smallConstant(limit.offset());
+    long count = constant(limit.count());
+    long offset = limit.offset() == null ? 0 : constant(limit.offset());
     if (count < 0 || offset < 0) {
       return limit.mapChildren(this::split);
+    }
+    if (Math.max(count, offset) > MAX_PUSHED_LIMIT) {
+      return placeDeepLimit(limit, count, offset);
     }
     Expr most = Expr.Literal.of(count + offset, Type.INT8);
     Plan.Sort sort = limit.input() instanceof Plan.Sort sorted ? sorted : null;
@@ -148,8 +213,23 @@ final class Splitter {
         sort == null ? rows : new Plan.Sort(rows, sort.keys()), limit.count(), limit.offset());
   }
 
-  private static long smallConstant(@Nullable Expr value) {
-    return value instanceof Expr.Literal(Datum.Word(long number), _) && number <= MAX_PUSHED_LIMIT
+  private Plan placeDeepLimit(Plan.Limit limit, long count, long offset) {
+    if (!mayRun
+        || !(limit.input() instanceof Plan.Sort sort)
+        || sort.keys().isEmpty()
+        || !Plans.isPlainScan(sort.input())
+        || !Shuffling.isCheapToRepeat(sort)) {
+      return limit.mapChildren(this::split);
+    }
+    Plan few = shuffling().ifFew(query, sort.input(), this::seal);
+    return few != null
+        ? limit.mapChildren(_ -> new Plan.Sort(few, sort.keys()))
+        : DeepLimit.narrowed(query, sort, count, offset, this::seal).mapChildren(this::split);
+  }
+
+  /** Negative unless it is a constant to which another can be added. */
+  private static long constant(@Nullable Expr value) {
+    return value instanceof Expr.Literal(Datum.Word(long number), _) && number <= Long.MAX_VALUE / 2
         ? number
         : -1;
   }
@@ -173,9 +253,10 @@ final class Splitter {
     Plan smaller = leftIsSmaller ? join.left() : join.right();
     Plan larger = leftIsSmaller ? join.right() : join.left();
 
-    Plan open = place(smaller);
+    Plan open = placeRows(smaller);
     boolean mayBroadcast = !leftIsSmaller && !join.kind().keepsRight();
-    Pulled rows = shuffling().pullSide(query, seal(open), smaller, mayBroadcast ? larger : null);
+    Pulled rows =
+        shuffling().pullSide(query, seal(open), smaller, mayBroadcast && summed ? larger : null);
     List<Batch> batches = rows.batches();
     Plan.Input small = query.input(smaller.types(), rows);
     if (rows.isWhole()

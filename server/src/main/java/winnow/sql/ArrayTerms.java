@@ -1,19 +1,14 @@
 package winnow.sql;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.List;
-import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import winnow.sql.rel.Rel;
+import winnow.sql.syntax.Query;
 import winnow.sql.syntax.Term;
 import winnow.value.ArrayText;
 
-/** There are no array values. An array that is written out is the list of its elements. */
+/** An array that is written out can be used as the list of its elements. */
 final class ArrayTerms {
-  private static final Map<String, String> ROW_FUNCTIONS =
-      Map.of(
-          "string_to_array", "string_to_table", "regexp_split_to_array", "regexp_split_to_table");
 
   private ArrayTerms() {}
 
@@ -36,23 +31,26 @@ final class ArrayTerms {
     };
   }
 
-  /** The call that returns this array's elements as rows; null if there is none. */
-  static Term.@Nullable Call asRows(Term array) {
-    return array instanceof Term.Call call
-            && ROW_FUNCTIONS.containsKey(call.name())
-            && call.equals(Term.Call.of(call.name(), call.arguments()))
-        ? Term.Call.of(requireNonNull(ROW_FUNCTIONS.get(call.name())), call.arguments())
-        : null;
+  /** {@code ARRAY(query)} as an aggregate of the query's rows. */
+  static Term aggregated(Query query) {
+    Term all =
+        Term.Call.of(
+            "coalesce",
+            Term.Call.of("array_agg", new Term.Name(List.of("x"))),
+            new Term.Text("{}"));
+    Query.From rows = new Query.Aliased(new Query.Derived(query, false), "elements", List.of("x"));
+    return new Term.Subquery(Query.select(all, rows));
   }
 
-  /** An element of the array that a function would make, stated without the array; else null. */
-  static @Nullable Term withoutArray(Term term) {
-    if (!(term instanceof Term.Subscript(Term.Call array, Term index))) {
-      return null;
-    }
-    Term.Call rows = array.name().equals("regexp_match") ? array : asRows(array);
-    return rows == null || rows.arguments().size() != 2
-        ? null
-        : Term.Call.of("piece of " + rows.name(), Rel.concat(rows.arguments(), List.of(index)));
+  /** A percentile of several fractions as an array of single ones, which is NULL over no rows. */
+  static Term percentiles(Term.Call call, List<Term> fractions) {
+    Function<Term, Term> at =
+        fraction ->
+            new Term.Call(
+                call.name(), List.of(fraction), false, call.order(), true, call.filter(), null);
+    Term any =
+        Term.Operator.of("not", Term.Operator.of("is null", at.apply(new Term.Numeral("0"))));
+    return new Term.Case(
+        null, List.of(any), List.of(new Term.Array(fractions.stream().map(at).toList())), null);
   }
 }

@@ -69,7 +69,11 @@ record CallBinder(TermBinder terms) {
   Expr apply(String name, List<Expr> arguments) {
     if (name.equals("pg_typeof") && arguments.size() == 1) {
       Expr value = arguments.getFirst();
-      return Expr.Literal.of(Bound.isUntyped(value) ? "unknown" : value.type().kind().sqlName());
+      Type element = value.type().element();
+      return Expr.Literal.of(
+          Bound.isUntyped(value)
+              ? "unknown"
+              : element == null ? value.type().kind().sqlName() : element.kind().sqlName() + "[]");
     }
     if (name.equals("overlaps") && arguments.size() == 4) {
       return apply(
@@ -111,7 +115,10 @@ record CallBinder(TermBinder terms) {
     if (!terms.clause().equals("SELECT") || terms.block().rowFunction() != null) {
       throw Tokens.unsupported("a set-returning function other than one in a select list or FROM");
     }
-    Bound rows = new RowFunctions(terms.block().statement(), terms.scope()).rows(call);
+    Bound rows = new RowFunctions(terms).rows(call);
+    if (terms.block().rowFunction() != null) {
+      throw Tokens.unsupported("a set-returning function inside another");
+    }
     Expr value = rows.outputs().getFirst();
     return terms.block().want(new Block.Each(rows.rel(), value), value.type());
   }
@@ -127,6 +134,14 @@ record CallBinder(TermBinder terms) {
     if (call.withinGroup() != ORDERED_SET.contains(call.name())) {
       throw Errors.wrongKind(
           "WITHIN GROUP is " + (call.withinGroup() ? "not for " : "required for ") + call.name());
+    }
+    if (call.withinGroup()
+        && call.arguments().size() == 1
+        && !(call.arguments().getFirst() instanceof Term.Text)) {
+      List<Term> fractions = ArrayTerms.elements(call.arguments().getFirst());
+      if (fractions != null) {
+        return terms.bind(ArrayTerms.percentiles(call, fractions));
+      }
     }
     TermBinder inner = within(IN_AGGREGATE);
     List<Expr> arguments = arguments(call, inner);

@@ -10,6 +10,7 @@ import winnow.exec.Typing;
 import winnow.plan.Expr;
 import winnow.row.Type;
 import winnow.sql.rel.Exprs;
+import winnow.sql.rel.Rel;
 import winnow.sql.syntax.Term;
 import winnow.sql.syntax.Tokens;
 
@@ -146,7 +147,7 @@ record Comparisons(TermBinder terms) {
       throw Tokens.unsupported("an array of rows");
     }
     if (written == null) {
-      return anyOfText(left.getFirst(), operator, quantified.right());
+      return anyOfText(left.getFirst(), operator, negated, quantified.right());
     }
     List<Expr> elements = terms.bindAll(written);
     if (operator.equals("=") && !elements.isEmpty()) {
@@ -165,9 +166,22 @@ record Comparisons(TermBinder terms) {
   }
 
   /** An array that arrives as a parameter is held as its text. */
-  private Expr anyOfText(Expr sought, String operator, Term array) {
+  private Expr anyOfText(Expr sought, String operator, boolean negated, Term array) {
     Term bare = array instanceof Term.Cast cast && cast.type().array() ? cast.operand() : array;
     Expr text = terms.bind(bare);
+    Statement statement = terms.block().statement();
+    if (text.type().element() != null && !statement.readsCatalog()) {
+      Bound elements = new RowFunctions(statement, terms.scope()).unnest(Rel.unit(), List.of(text));
+      Expr any =
+          terms
+              .block()
+              .want(
+                  new Block.Any(
+                      elements.rel(), test(operator, negated, List.of(sought), elements.outputs())),
+                  Type.BOOL);
+      return Typing.caseOf(
+          List.of(call("is not null", text)), List.of(any), new Expr.Untyped(null));
+    }
     if (!operator.equals("=")) {
       throw Tokens.unsupported("an array that is not written out, other than in = ANY and <> ALL,");
     }

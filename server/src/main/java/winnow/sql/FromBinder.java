@@ -83,7 +83,15 @@ final class FromBinder {
   }
 
   private Rows function(Query.Function function, String name, Scope lateral) {
-    return Rows.of(new RowFunctions(statement, lateral).table(function, name)).as(name, List.of());
+    return Rows.of(asVariables(new RowFunctions(statement, lateral).table(function, name)))
+        .as(name, List.of());
+  }
+
+  /** Only a variable turns NULL where an outer join pads the row. */
+  private Bound asVariables(Bound rows) {
+    return rows.outputs().stream().allMatch(Expr.Ref.class::isInstance)
+        ? rows
+        : rows.computed(variables);
   }
 
   private Rows join(Query.Join join, Scope lateral) {

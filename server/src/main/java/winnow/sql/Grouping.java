@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import winnow.exec.Typing;
 import winnow.plan.AggregateCall;
 import winnow.plan.Expr;
 import winnow.plan.Expr.Ref;
@@ -46,7 +47,9 @@ final class Grouping {
     List<Def<AggregateCall>> calls = new ArrayList<>();
     block
         .aggregates()
-        .forEach((call, name) -> calls.add(new Def<>(name, call.mapExprs(before::take))));
+        .forEach(
+            (call, name) ->
+                calls.add(new Def<>(name, inOrderOf(from, call).mapExprs(before::take))));
     addDependentColumns(from, sets, calls);
     Rel input = sets.size() == 1 ? before.rel() : variables.rereadable(before.rel());
     List<Rel.Branch> branches = new ArrayList<>();
@@ -74,6 +77,15 @@ final class Grouping {
     outputs.addAll(results);
     outputs.addAll(block.groupings().values());
     return new Stage(block, new Rel.Union(branches, outputs), this::regroup);
+  }
+
+  /** PostgreSQL lists values in the order of a sorted subquery, and queries rely on that. */
+  private static AggregateCall inOrderOf(Rel rows, AggregateCall call) {
+    boolean lists = call.function().equals("string_agg") || call.function().equals("array_agg");
+    return lists && call.order().isEmpty()
+        ? Typing.aggregate(
+            call.function(), call.arguments(), false, call.filter(), Facts.order(rows))
+        : call;
   }
 
   private Ref variableOf(Expr key) {

@@ -40,6 +40,13 @@ record Introspection(TermBinder terms) {
       Expr value = terms.bind(operand);
       return apply(isName(value) ? "to_" + target : "_" + target + "_name", Bound.typed(value));
     }
+    List<Term> elements = cast.type().array() && !readsCatalog() ? ArrayTerms.elements(cast) : null;
+    if (elements != null) {
+      return elements.isEmpty()
+          ? new Expr.Literal(
+              Expr.Literal.of("{}").value(), Type.arrayOf(type(TypeName.of(target)).kind()))
+          : array(new Term.Array(elements));
+    }
     List<Integer> digits = cast.type().modifiers();
     if (target.startsWith("timestamp") && digits.size() == 1 && !cast.type().array()) {
       return apply(
@@ -62,9 +69,15 @@ record Introspection(TermBinder terms) {
 
   /** An expression that makes or reads an array. */
   Expr array(Term term) {
-    Term plain = ArrayTerms.withoutArray(term);
-    if (plain != null && !terms.block().statement().readsCatalog()) {
-      return terms.bind(plain);
+    if (term instanceof Term.ArrayOf(Query query)) {
+      Expr array = terms.bind(ArrayTerms.aggregated(query));
+      return readsCatalog() ? Typing.cast(array, Type.TEXT) : array;
+    }
+    if (!readsCatalog() && term instanceof Term.Array(List<Term> elements) && !elements.isEmpty()) {
+      return Typing.call("array", terms.bindAll(elements));
+    }
+    if (!readsCatalog() && term instanceof Term.Subscript(Term array, Term index)) {
+      return Typing.call("subscript", terms.bindAll(List.of(array, index)));
     }
     requireCatalog();
     return switch (term) {
@@ -72,14 +85,7 @@ record Introspection(TermBinder terms) {
         Expr element = apply("_subscript", terms.bind(array), terms.bind(index));
         yield array instanceof Call ? element : number(element);
       }
-      case Term.ArrayOf(Query query) -> {
-        Term all =
-            Call.of(
-                "coalesce", Call.of("array_agg", new Term.Name(List.of("x"))), new Term.Text("{}"));
-        Query.From rows =
-            new Query.Aliased(new Query.Derived(query, false), "elements", List.of("x"));
-        yield terms.bind(new Term.Subquery(Query.select(all, rows)));
-      }
+
       case Term.FieldOf(Call expanded, String field) when field.equals("n") ->
           place(terms.bind(expanded.arguments().getFirst()));
       case Term.FieldOf(Term expanded, String field) when field.equals("x") -> terms.bind(expanded);
@@ -94,18 +100,16 @@ record Introspection(TermBinder terms) {
 
   /** A call of a function over arrays; null for any other function. */
   @Nullable Expr call(Call call) {
-    if (call.arguments().isEmpty()) {
+    if (call.arguments().isEmpty() || !readsCatalog()) {
       return null;
     }
     Term first = call.arguments().getFirst();
     return switch (call.name()) {
       case "array_agg" -> aggregate(call, first);
-      case "array_to_string" -> {
-        requireCatalog();
-        yield apply("_joined", terms.bind(first), terms.bind(call.arguments().getLast()));
-      }
+      case "array_to_string" ->
+          apply("_joined", terms.bind(first), terms.bind(call.arguments().getLast()));
       case "unnest", "_pg_expandarray" -> {
-        if (ArrayTerms.elements(first) != null || ArrayTerms.asRows(first) != null) {
+        if (ArrayTerms.elements(first) != null) {
           yield null;
         }
         Expr array = terms.bind(first);
@@ -121,7 +125,6 @@ record Introspection(TermBinder terms) {
   }
 
   private Expr aggregate(Call call, Term element) {
-    requireCatalog();
     List<Term> arguments = List.of(Call.of("_quoted", element), new Term.Text(","));
     Term joined =
         new Call(
@@ -138,7 +141,6 @@ record Introspection(TermBinder terms) {
 
   /** One row for each element, numbered from 1. All arrays of a select list advance together. */
   private Expr place(Expr array) {
-    requireCatalog();
     Expr known = terms.block().rowFunction();
     if (known != null) {
       return known;
@@ -165,12 +167,16 @@ record Introspection(TermBinder terms) {
   }
 
   private void requireCatalog() {
-    if (!terms.block().statement().readsCatalog()) {
+    if (!readsCatalog()) {
       throw unsupported();
     }
   }
 
+  private boolean readsCatalog() {
+    return terms.block().statement().readsCatalog();
+  }
+
   private static RuntimeException unsupported() {
-    return Tokens.unsupported("an array or a row as a value");
+    return Tokens.unsupported("a row as a value, or this use of an array,");
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import winnow.exec.Typing;
 import winnow.plan.Expr;
 import winnow.plan.Plan;
 import winnow.row.Field;
@@ -49,6 +50,9 @@ public final class Planner {
     List<Expr> outputs = Expr.map(bound.outputs(), Bound::typed);
     Rel rel = PushDown.rewrite(bound.rel(), statement.variables(), schemas.tableRows());
     Plan plan = Lowering.plan(rel, outputs);
+    if (!statement.readsCatalog()) {
+      Typing.checkArrays(plan);
+    }
     List<Field> fields = new ArrayList<>();
     for (int i = 0; i < outputs.size(); i++) {
       fields.add(new Field(bound.names().get(i), outputs.get(i).type(), false));

@@ -31,7 +31,12 @@ record RecursionBinder(Statement statement, WithEntry entry, Scope scope) {
             inner);
 
     // Later rows may have other lengths and scales than the first.
-    List<Type> types = seed.outputs().stream().map(value -> Type.of(value.type().kind())).toList();
+    List<Type> types =
+        seed.outputs().stream()
+            .map(
+                value ->
+                    value.type().element() != null ? value.type() : Type.of(value.type().kind()))
+            .toList();
     int id = -1 - statement.variables().fresh(Type.BOOL).index();
     List<Ref> last = statement.variables().fresh(types);
     entry.defineForOneUse(

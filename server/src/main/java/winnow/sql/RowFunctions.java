@@ -2,6 +2,7 @@ package winnow.sql;
 
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import winnow.exec.Typing;
 import winnow.plan.Expr;
 import winnow.plan.Expr.Ref;
@@ -23,10 +24,19 @@ final class RowFunctions {
 
   private final Statement statement;
   private final Scope scope;
+  private final @Nullable TermBinder selectList;
 
   RowFunctions(Statement statement, Scope scope) {
     this.statement = statement;
     this.scope = scope;
+    this.selectList = null;
+  }
+
+  /** In a select list, the arguments may use that query's aggregates. */
+  RowFunctions(TermBinder selectList) {
+    this.statement = selectList.block().statement();
+    this.scope = selectList.scope();
+    this.selectList = selectList;
   }
 
   /** A function in FROM, with its column under this name. An ordinary function gives one row. */
@@ -41,7 +51,7 @@ final class RowFunctions {
     }
     if (rows.rel() instanceof Rel.Expand expand) {
       return new Bound(
-          expand, List.of(expand.value(), expand.number()), List.of(name, "ordinality"));
+          expand, List.of(rows.outputs().getFirst(), expand.number()), List.of(name, "ordinality"));
     }
     Rel.Def<WindowCall> number =
         new Rel.Def<>(statement.variables().fresh(Type.INT8), Exprs.rowNumber());
@@ -55,13 +65,6 @@ final class RowFunctions {
     if (NAMES.contains(call.name()) && !call.name().equals("unnest")) {
       return expand(call);
     }
-    Term.Call pieces =
-        call.name().equals("unnest") && call.arguments().size() == 1
-            ? ArrayTerms.asRows(call.arguments().getFirst())
-            : null;
-    if (pieces != null) {
-      return expand(pieces);
-    }
 
     List<Term> values = List.of(call);
     if (call.name().equals("unnest")) {
@@ -72,8 +75,11 @@ final class RowFunctions {
             .bind(Query.select(call), scope)
             .computed(statement.variables());
       }
-      if (values == null || values.isEmpty()) {
-        throw Tokens.unsupported("unnest of anything but one array that is written out");
+      if (values == null) {
+        return expand(call);
+      }
+      if (values.isEmpty()) {
+        throw Tokens.unsupported("unnest of an empty array");
       }
     }
     return new QueryBinder(statement).values(values.stream().map(List::of).toList(), scope);
@@ -82,17 +88,32 @@ final class RowFunctions {
   private Bound expand(Term.Call call) {
     Block block = new Block(statement);
     Stage stage = new Stage(block, Rel.unit());
-    List<Expr> written =
-        Expr.map(
-            new TermBinder(block, scope, "functions in FROM").bindAll(call.arguments()),
-            stage::take);
-    List<Expr> arguments =
-        call.name().equals("generate_series") ? series(written) : split(call.name(), written);
+    TermBinder terms =
+        selectList != null ? selectList : new TermBinder(block, scope, "functions in FROM");
+    List<Expr> written = Expr.map(terms.bindAll(call.arguments()), stage::take);
+    return switch (call.name()) {
+      case "generate_series" -> expand(stage.rel(), call.name(), series(written));
+      case "unnest" -> unnest(stage.rel(), written);
+      default -> expand(stage.rel(), call.name(), split(call.name(), written));
+    };
+  }
+
+  private Bound expand(Rel input, String function, List<Expr> arguments) {
     Ref value = statement.variables().fresh(arguments.getFirst().type());
     Rel rows =
-        new Rel.Expand(
-            stage.rel(), call.name(), arguments, value, statement.variables().fresh(Type.INT8));
-    return new Bound(rows, List.of(value), List.of(call.name()));
+        new Rel.Expand(input, function, arguments, value, statement.variables().fresh(Type.INT8));
+    return new Bound(rows, List.of(value), List.of(function));
+  }
+
+  /** The elements of an array that is computed for each of these rows. */
+  Bound unnest(Rel input, List<Expr> arguments) {
+    Type element = arguments.size() == 1 ? arguments.getFirst().type().element() : null;
+    if (element == null) {
+      throw Tokens.unsupported("unnest of anything but one array");
+    }
+    Bound texts = expand(input, "unnest", List.of(Typing.cast(arguments.getFirst(), Type.TEXT)));
+    return new Bound(
+        texts.rel(), List.of(Typing.cast(texts.outputs().getFirst(), element)), texts.names());
   }
 
   private List<Expr> split(String function, List<Expr> arguments) {

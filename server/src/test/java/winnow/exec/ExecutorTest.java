@@ -122,6 +122,16 @@ class ExecutorTest {
   }
 
   @Test
+  void anOrderedListNeedsMemoryOnlyForItsText() {
+    Sandbox sandbox = new Sandbox(folder, Map.of("exec.memoryBytes", "4000000"));
+    assertThat(
+            sandbox.answer(
+                "SELECT length(s), left(s, 12), right(s, 2) FROM (SELECT string_agg((i % 10)::text, '' ORDER BY 'key ' || lpad(i::text, 20) DESC) AS s FROM generate_series(1, 400000) i) x",
+                "UTC"))
+        .isEqualTo("int4,text,text (400000|098765432109|21)");
+  }
+
+  @Test
   void allCallsOfAnAggregateSeeTheSameRandomRows() {
     assertThat(
             new Sandbox(folder, Map.of())

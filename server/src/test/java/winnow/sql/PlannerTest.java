@@ -138,7 +138,7 @@ class PlannerTest {
       textBlock =
           """
           with recursive r as (select 1 union all select 1 from r limit 1) table r | recursive
-          select array_agg(id) from trades | array
+          select array_agg(id) from trades order by 1 | array
           select id::jsonb from trades | jsonb
           select * from trades for update | locking
           select id collate "en_US" from trades | en_US

@@ -274,6 +274,38 @@ select memo from ledger order by lower(memo) desc, memo, entry limit 30;
 select count(*) from ledger where ref in ('00000000-0000-0001-0000-000000000002', '00000000-0000-0003-0000-000000000001') or memo between 'INV' and 'INV-3'
 select int4(line), int8(amount), float8(amount), text(entry), numeric '1.5' from ledger
 
+-- Arrays
+select entry, array_agg(line order by book, line), array_agg(memo order by book, line), array_agg(distinct ccy), array_agg(reversed order by book, line), array_agg(distinct posted), array_agg(distinct ref) from ledger group by 1
+select account, array_agg(amount order by id) filter (where amount > 50), coalesce(array_agg(booked order by id desc) filter (where id < 30), '{}'), array_agg(distinct amount / 3) from bank group by 1
+select account, (array_agg(amount order by id desc))[1], (array_agg(narrative order by id))[2], (array_agg(booked order by id))[0], pg_typeof(array_agg(entry))::text from bank group by 1
+select account, array_to_string(array_agg(narrative order by id), ';'), array_to_string(array_agg(amount order by id), ' ', '-'), cardinality(array_agg(id)), array_length(array_agg(distinct ccy), 1), array_agg(id order by id)::text from bank group by 1
+select array_agg(id), string_agg(ccy, '') from bank where id < 0
+select percentile_cont(array[0.25, 0.5, 0.75]) within group (order by amount), percentile_disc(array[0.1, null]) within group (order by booked) filter (where id < 0), percentile_disc('{0,1}'::float8[]) within group (order by narrative) from bank
+select account, array(select id from bank b where b.account = a.account order by amount desc, id), (select string_agg(ccy, '/') from (select ccy from bank b where b.account = a.account order by id desc limit 5) x) from accounts a
+select entry, string_agg(id::text, ',') from (select * from bank order by id desc) x group by entry
+select entry from ledger group by 1 having 'EUR' = any (array_agg(ccy::text)) and 3 > all (array_agg(line))
+select id, '2024' = any (string_to_array(narrative, '/')), 'a' <> all (string_to_array(narrative, null)), string_to_array(narrative, ''), regexp_match(narrative, '(i)nv-(x)?', 'i'), regexp_split_to_array(narrative, '\s+') from bank
+select x.entry, v, n from (select entry, array_agg(amount order by id) a from bank group by 1) x, unnest(a) with ordinality u (v, n)
+select x.entry, v from (select entry, array_agg(booked) filter (where id < 500) a from bank group by 1) x left join unnest(a) v on true
+select entry, unnest(array_agg(score)) from bank group by 1
+select l.entry from (select entry, array_agg(distinct account::text) a from ledger group by 1) l join (select entry, array_agg(distinct account) a from bank group by 1) b using (entry) where l.a <> b.a
+select a, count(*) from (select array_agg(distinct ccy) a from bank group by entry) x group by a
+select id, array[id, entry], array[amount, 1, null], array[narrative, 'NULL', '　'], (array[ccy, account])[(id % 3)::int], array_agg(id) over (order by id rows 2 preceding), case when id > 9 then array[booked] end from bank
+
+select string_agg(ccy, ',' order by id), string_agg(account, '' order by id desc), count(*), sum(amount), count(distinct ccy), array_agg(distinct entry order by entry desc) from bank
+select string_agg(ccy, narrative order by id) filter (where entry > 5), string_agg(ref::text::bytea, '\x00' order by 10 / entry, id) filter (where entry <> 0) from bank group by account
+select ccy, string_agg(id::text, ',' order by id), percentile_cont(0.5) within group (order by id) from bank group by rollup (ccy)
+select entry, string_agg(x.n::text, ',') from (select entry, id n from bank order by id desc limit 300) x group by 1
+select id, amount / nullif(sum(amount) over (partition by ccy, entry % 2), 0), count(*) filter (where amount > 0) over (), max(narrative) over (partition by amount), avg(score) over (partition by score), sum(case when id > 5 then amount else 0 end) over (partition by account) from bank
+select generate_series(1, count(*) % 4), ccy from bank group by ccy
+with recursive r (i) as (select 1 union all select i + 1 from r where i < 3), s (j) as (select i from r union all select j * 10 + i from s, r where j < 100) select * from s
+with recursive r (i) as (select 1 union all (with recursive q (k) as (select i from r union all select k + 1 from q where k % 3 > 0) select max(k) + 1 from q having max(k) < 20)) select * from r
+select count(*) from bank where booked > (select max(posted) - interval '20 days' from ledger) and ccy = (select min(ccy) from rates) and amount <> (select min(credit) from accounts)
+select count(*) from rates where ccy > (select min(ccy) from bank) and mid < (select avg(score) + 2 from bank) and day in (select booked from bank)
+select count(*) from ledger l join bank b on l.entry = b.id and l.value_date = b.booked::date
+with recursive walk (account, path) as (select account, array[account::text] from accounts union all select a.parent, path || a.parent from walk w join accounts a using (account) where a.parent <> all (path)) select * from walk
+select id, entry || array[1, 2], array[narrative] || string_to_array(account, '-'), array_append(string_to_array(ccy, 'S'), 'x y'), array[id] || entry, '{}'::int[] || entry, array[id, entry]::text[], '{1, 2}'::numeric(4,1)[] from bank
+
 -- Pictures and patterns
 select to_timestamp('2024-03-10 03:00 PM', 'YYYY-MM-DD HH24:MI AM'), to_timestamp('20240310123000123456', 'YYYYMMDDHH24MISSMSUS'), to_timestamp('2024 1:2:3.004.000005', 'YYYY HH24:MI:SS.MS.US'), to_date('1st Mar 2024', 'DDth Mon YYYY')
 select to_timestamp('2024-03-10 13:00 PM', 'YYYY-MM-DD HH24:MI AM')

@@ -9,6 +9,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -111,6 +112,51 @@ class ExchangeTest {
         assertThat(Sql.rows(connection, "EXPLAIN ANALYZE " + grouped))
             .anyMatch(line -> line.contains("rows shuffled: " + (size == 1 ? ROWS : "1")));
       }
+    }
+  }
+
+  @Test
+  void aDeepOffsetSortsOnlyTheRowsAroundIt() throws SQLException {
+    try (Connection connection = cluster.connect(0)) {
+      for (String nulls : List.of("FIRST", "LAST")) {
+        for (String direction : List.of("ASC", "DESC")) {
+          String sorted =
+              "SELECT id FROM ours ORDER BY CASE WHEN id %% 7 > 0 THEN amount %% 999 END %s NULLS %s, id"
+                  .formatted(direction, nulls);
+          List<String> all = Sql.rows(connection, sorted);
+          for (int[] page : new int[][] {{70_000, 5}, {0, 66_000}, {85_700, 30}, {99_998, 9}}) {
+            assertThat(Sql.rows(connection, sorted + " OFFSET " + page[0] + " LIMIT " + page[1]))
+                .isEqualTo(all.subList(page[0], Math.min(ROWS, page[0] + page[1])));
+          }
+        }
+      }
+      assertThat(
+              Sql.rows(
+                  connection,
+                  "EXPLAIN ANALYZE SELECT id FROM ours ORDER BY amount OFFSET 70000 LIMIT 5"))
+          .noneMatch(line -> line.contains("rows shuffled: " + ROWS));
+    }
+  }
+
+  @Test
+  void aUnionIsGroupedAcrossNodes() throws SQLException {
+    String breaks =
+        "SELECT count(*) FROM (SELECT id FROM (SELECT id, amount FROM ours UNION ALL SELECT id, -amount FROM theirs) u GROUP BY id HAVING sum(amount) <> 0) b";
+    try (Connection connection = cluster.connect(0)) {
+      assertThat(Sql.rows(connection, breaks)).containsExactly("101");
+      assertThat(Sql.rows(connection, "EXPLAIN ANALYZE " + breaks))
+          .anyMatch(line -> line.contains("rows shuffled: 200000"));
+    }
+  }
+
+  @Test
+  void aJoinWithoutAnEqualityRunsAcrossNodes() throws SQLException {
+    String pairs =
+        "SELECT count(*), count(b.id) FROM ours a LEFT JOIN theirs b ON b.id <= 50 AND b.amount > a.amount";
+    try (Connection connection = cluster.connect(0)) {
+      assertThat(Sql.rows(connection, pairs)).containsExactly("101225|1275");
+      assertThat(Sql.rows(connection, "EXPLAIN ANALYZE " + pairs))
+          .anyMatch(line -> line.contains("rows shuffled: " + ROWS));
     }
   }
 

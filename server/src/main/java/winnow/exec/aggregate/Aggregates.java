@@ -16,6 +16,7 @@ import winnow.exec.vector.Decimals;
 import winnow.plan.AggregateCall;
 import winnow.plan.Expr;
 import winnow.plan.SortKey;
+import winnow.plan.WindowCall;
 import winnow.row.Kind;
 import winnow.row.Type;
 
@@ -27,7 +28,7 @@ public final class Aggregates {
    */
   static final String MIXED_SUM = "sum of mixed scales";
 
-  private static final Set<String> OF_ANY_TYPE = Set.of("count", "any_value");
+  private static final Set<String> OF_ANY_TYPE = Set.of("count", "any_value", "array_agg");
   private static final Map<String, List<Signature>> SIGNATURES = signatures();
 
   private Aggregates() {}
@@ -85,6 +86,16 @@ public final class Aggregates {
     if (OrderedSets.NAMES.contains(name)) {
       return orderedSet(name, arguments, condition, order);
     }
+    if (name.equals("array_agg") && arguments.size() == 1) {
+      Expr value = Coercions.typed(arguments.getFirst());
+      return call(
+          name,
+          List.of(value),
+          distinct,
+          condition,
+          shownOrder(value, distinct, order),
+          Type.arrayOf(value.type().kind()));
+    }
     if (OF_ANY_TYPE.contains(name)
         && (arguments.size() == 1 || (arguments.isEmpty() && name.equals("count")))) {
       return call(
@@ -115,11 +126,16 @@ public final class Aggregates {
       }
       type = Decimals.type(input.kind() == Kind.NUMERIC ? input.scale() : 0);
     }
-    // PostgreSQL finds distinct values by sorting, and string_agg shows that order.
-    List<SortKey> keys =
-        distinct && order.isEmpty() ? List.of(SortKey.ascending(values.getFirst())) : order;
+    List<SortKey> keys = shownOrder(values.getFirst(), distinct, order);
     return call(
         name, values, distinct, condition, name.equals("string_agg") ? keys : List.of(), type);
+  }
+
+  /**
+   * PostgreSQL finds distinct values by sorting, and an aggregate that lists them shows that order.
+   */
+  private static List<SortKey> shownOrder(Expr value, boolean distinct, List<SortKey> order) {
+    return distinct && order.isEmpty() ? List.of(SortKey.ascending(value)) : order;
   }
 
   private static AggregateCall orderedSet(
@@ -152,6 +168,11 @@ public final class Aggregates {
         List.of());
   }
 
+  public static AggregateCall of(WindowCall window) {
+    return call(
+        window.function(), window.arguments(), false, window.filter(), List.of(), window.type());
+  }
+
   private static AggregateCall call(
       String name,
       List<Expr> arguments,
@@ -160,7 +181,7 @@ public final class Aggregates {
       List<SortKey> order,
       Type type) {
     List<Type> state =
-        Recipe.of(name, arguments, filter, order, type).parts().stream().map(Part::state).toList();
+        Recipe.of(name, arguments, filter, type).parts().stream().map(Part::state).toList();
     return new AggregateCall(name, arguments, distinct, filter, order, type, state);
   }
 

@@ -32,20 +32,14 @@ public final class Calculator {
   private int capacity;
 
   public Calculator(List<AggregateCall> calls, Compiler compiler) {
-    if (calls.stream().anyMatch(AggregateCall::distinct)) {
-      throw new IllegalArgumentException("DISTINCT calls are rewritten when a plan is bound");
+    if (calls.stream().anyMatch(call -> call.distinct() || !call.order().isEmpty())) {
+      throw new IllegalArgumentException(
+          "DISTINCT and ORDER BY are rewritten when a plan is bound");
     }
     this.compiler = compiler;
     this.recipes =
         calls.stream()
-            .map(
-                call ->
-                    Recipe.of(
-                        call.function(),
-                        call.arguments(),
-                        call.filter(),
-                        call.order(),
-                        call.type()))
+            .map(call -> Recipe.of(call.function(), call.arguments(), call.filter(), call.type()))
             .toList();
     List<Part> columns = recipes.stream().flatMap(recipe -> recipe.parts().stream()).toList();
     this.parts = columns.stream().distinct().toList();

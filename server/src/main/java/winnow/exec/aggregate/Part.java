@@ -3,7 +3,6 @@ package winnow.exec.aggregate;
 import java.util.List;
 import winnow.exec.vector.Decimals;
 import winnow.plan.Expr;
-import winnow.plan.SortKey;
 import winnow.row.Kind;
 import winnow.row.Type;
 
@@ -13,7 +12,7 @@ import winnow.row.Type;
  *
  * @param kind an aggregate's name, or "moments"
  */
-record Part(String kind, List<Expr> inputs, Expr filter, List<SortKey> order) {
+record Part(String kind, List<Expr> inputs, Expr filter) {
 
   boolean collects() {
     return kind.equals("string_agg");
@@ -38,7 +37,7 @@ record Part(String kind, List<Expr> inputs, Expr filter, List<SortKey> order) {
 
   Accumulator start() {
     if (collects()) {
-      return new Collect(Expr.types(inputs), order);
+      return new Concatenation();
     }
     return switch (kind) {
       case "count" -> new Count();

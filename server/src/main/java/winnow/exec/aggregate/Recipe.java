@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import winnow.exec.function.ArrayFunctions;
 import winnow.exec.function.Calls;
 import winnow.exec.function.Coercions;
 import winnow.exec.function.Compiler;
@@ -15,7 +15,6 @@ import winnow.exec.function.DecimalMath;
 import winnow.exec.function.Evaluator;
 import winnow.exec.function.Row;
 import winnow.plan.Expr;
-import winnow.plan.SortKey;
 import winnow.row.Column;
 import winnow.row.Kind;
 import winnow.row.Type;
@@ -41,17 +40,15 @@ record Recipe(List<Part> parts, Function<Compiler, Evaluator> finish) {
           "regr_sxy",
           "regr_syy");
 
-  static Recipe of(
-      String function, List<Expr> arguments, Expr filter, List<SortKey> order, Type type) {
-    BiFunction<String, List<Expr>, Part> part =
-        (kind, inputs) -> new Part(kind, inputs, filter, List.of());
+  static Recipe of(String function, List<Expr> arguments, Expr filter, Type type) {
+    BiFunction<String, List<Expr>, Part> part = (kind, inputs) -> new Part(kind, inputs, filter);
     if (SPREADS.contains(function)) {
       return spread(function, arguments.getFirst(), part);
     }
     if (REGRESSIONS.contains(function)) {
       Expr both = Expr.and(List.of(filter, Calls.of("is not null", arguments.get(1))));
       return byRow(
-          List.of(new Part("moments", arguments, both, List.of())),
+          List.of(new Part("moments", arguments, both)),
           type,
           row -> regression(function, Moments.decode(row.bytes(0))));
     }
@@ -76,10 +73,16 @@ record Recipe(List<Part> parts, Function<Compiler, Evaluator> finish) {
               new Part(
                   "count",
                   arguments.subList(0, 1),
-                  Expr.and(List.of(filter, Calls.of("is not null", arguments.get(1)))),
-                  List.of()));
+                  Expr.and(List.of(filter, Calls.of("is not null", arguments.get(1))))));
       case "bool_or" -> only(part.apply("max", arguments));
-      case "string_agg" -> collect(function, arguments, filter, order);
+
+      case "array_agg" ->
+          byExpr(
+              List.of(
+                  part.apply(
+                      "string_agg",
+                      List.of(ArrayFunctions.quoted(arguments.getFirst()), Expr.Literal.of(",")))),
+              results -> ArrayFunctions.of(results.getFirst(), arguments.getFirst().type().kind()));
 
       default -> only(part.apply(function, arguments));
     };
@@ -89,16 +92,6 @@ record Recipe(List<Part> parts, Function<Compiler, Evaluator> finish) {
     return Expr.map(
         arguments,
         value -> value.type().kind().isInteger() ? Coercions.toKind(value, Kind.NUMERIC) : value);
-  }
-
-  private static Recipe collect(
-      String function, List<Expr> arguments, Expr filter, List<SortKey> order) {
-    return only(
-        new Part(
-            function,
-            Stream.concat(arguments.stream(), SortKey.values(order).stream()).toList(),
-            filter,
-            order));
   }
 
   private static Recipe only(Part part) {

@@ -20,6 +20,10 @@ public final class Calls {
   }
 
   public static Expr of(String name, List<Expr> arguments) {
+    Expr overArrays = ArrayFunctions.resolve(name, arguments);
+    if (overArrays != null) {
+      return overArrays;
+    }
     return switch (name + "/" + arguments.size()) {
       case "not/1" -> bool(name, List.of(truth(arguments.getFirst(), "NOT")));
       case "is null/1", "is not null/1" -> bool(name, Expr.map(arguments, Coercions::typed));

@@ -34,6 +34,9 @@ public final class Casts {
       throw Errors.coded(
           "42846", "cannot cast type %s to %s".formatted(from.sqlName(), to.sqlName()));
     }
+    if (value.type().element() != null && to.isText()) {
+      return Coercions.toType(Calls.of("array text", value), type);
+    }
     if (type.equals(Type.NUMERIC)) {
       // Dropping the modifiers leaves each value's scale as it was.
       Expr number = Coercions.toKind(value, to);

@@ -108,7 +108,11 @@ public final class Coercions {
       return first;
     }
     if (kind != Kind.NUMERIC) {
-      return Type.of(kind);
+      return values.stream()
+          .map(Expr::type)
+          .filter(type -> type.element() != null)
+          .findFirst()
+          .orElse(Type.of(kind));
     }
     List<Integer> scales =
         values.stream()

@@ -30,6 +30,7 @@ public final class Library {
     TextFunctions.define(this);
     Substrings.define(this);
     Splits.define(this);
+    ArrayFunctions.define(this);
     Like.define(this);
     Regexes.define(this);
     TimeArithmetic.define(this);

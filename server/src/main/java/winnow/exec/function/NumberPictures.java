@@ -40,7 +40,8 @@ final class NumberPictures {
     BigDecimal exact = new BigDecimal(value);
     int whole = exact.setScale(0, RoundingMode.HALF_EVEN).precision();
     int decimals = Math.clamp(goodDigits - whole, 0, Math.max(0, parts.group(5).length() - 1));
-    return format(exact.setScale(decimals, RoundingMode.HALF_EVEN), parts, decimals);
+    return format(
+        exact.setScale(decimals, RoundingMode.HALF_EVEN), Math.copySign(1, value) < 0, parts);
   }
 
   private static Matcher parse(String picture) {
@@ -53,13 +54,15 @@ final class NumberPictures {
 
   private static String format(BigDecimal value, String picture) {
     Matcher parts = parse(picture);
-    return format(value, parts, Math.max(0, parts.group(5).length() - 1));
+    BigDecimal rounded =
+        value.setScale(Math.max(0, parts.group(5).length() - 1), RoundingMode.HALF_UP);
+    return format(rounded, rounded.signum() < 0, parts);
   }
 
-  private static String format(BigDecimal value, Matcher parts, int decimals) {
+  private static String format(BigDecimal rounded, boolean negative, Matcher parts) {
     boolean fill = parts.group(1) == null;
-    String fraction = decimals == 0 ? "" : parts.group(5).substring(0, decimals + 1);
-    BigDecimal rounded = value.setScale(decimals, RoundingMode.HALF_UP);
+    String fraction = rounded.scale() == 0 ? "" : parts.group(5).substring(0, rounded.scale() + 1);
+
     String[] digits = rounded.abs().toPlainString().split("\\.");
     boolean overflows = digits[0].length() > parts.group(4).replaceAll("[^90]", "").length();
     String whole =
@@ -76,7 +79,7 @@ final class NumberPictures {
     if (number.equals(".")) {
       number = "0.";
     }
-    boolean negative = rounded.signum() < 0;
+
     String explicit = negative ? "-" : "+";
     String implicit = negative ? "-" : fill ? " " : "";
     String after = parts.group(6).toUpperCase(Locale.ROOT);

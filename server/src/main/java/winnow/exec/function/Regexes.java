@@ -8,6 +8,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.exec.vector.Vectors;
 import winnow.row.WinnowException;
@@ -47,6 +48,10 @@ final class Regexes {
           (cache, row) -> cache.matcher(row.text(0), row.text(1), row.text(2, "")).find());
       define(
           library,
+          "regexp_match(text,text" + more + ") text",
+          (cache, row) -> cache.groups(row.text(0), row.text(1), row.text(2, "")));
+      define(
+          library,
           "regexp_replace(text,text,text" + more + ") text",
           (cache, row) -> cache.replace(row.text(0), row.text(1), row.text(2), row.text(3, "")));
       define(
@@ -68,15 +73,7 @@ final class Regexes {
           Matcher matcher = cache.matcher(row.text(0), row.text(1), "");
           return matcher.find() ? row.text(0).codePointCount(0, matcher.start()) + 1 : 0;
         });
-    define(
-        library,
-        "piece of regexp_match(text,text,int4) text",
-        (cache, row) -> {
-          int groups = Math.max(1, cache.matcher("", row.text(1), "").groupCount());
-          return row.integer(2) < 1 || row.integer(2) > groups
-              ? null
-              : cache.part(row.text(0), row.text(1), row.integer(2));
-        });
+
     define(
         library,
         "substring(text,text) text",
@@ -190,6 +187,22 @@ final class Regexes {
                   : end + (end < text.length() ? Character.charCount(text.codePointAt(end)) : 1);
     }
     return found;
+  }
+
+  /** The array of the first match's groups, or of the whole match if it has none. */
+  private @Nullable String groups(String text, String regex, String options) {
+    if (options.contains("g")) {
+      throw Errors.invalid("regexp_match() does not support the \"global\" option");
+    }
+    List<MatchResult> found = matches(text, regex, options);
+    if (!found.isEmpty()) {
+      MatchResult match = found.getFirst();
+      return ArrayFunctions.textOf(
+          IntStream.rangeClosed(Math.min(1, match.groupCount()), match.groupCount())
+              .mapToObj(match::group)
+              .toList());
+    }
+    return null;
   }
 
   private String replace(String text, String regex, String with, String options) {

@@ -5,10 +5,11 @@ import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import winnow.exec.vector.Vectors;
 import winnow.plan.Expr;
+import winnow.row.Column;
 import winnow.row.LongColumn;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
@@ -43,14 +44,7 @@ public final class SessionFunctions {
     library.strict("current_setting(text) text", row -> setting(row, row.text(0), false));
     library.strict(
         "current_setting(text,bool) text", row -> setting(row, row.text(0), row.word(1) != 0));
-    library.kernel(
-        "random() float8",
-        (_, rows) ->
-            LongColumn.of(
-                ThreadLocalRandom.current()
-                    .doubles(rows)
-                    .mapToLong(Double::doubleToRawLongBits)
-                    .toArray()));
+    library.kernel("random() float8", (_, rows) -> random(rows));
     library.strict(
         "gen_random_uuid() uuid",
         row -> HexFormat.of().parseHex(java.util.UUID.randomUUID().toString().replace("-", "")));
@@ -82,5 +76,14 @@ public final class SessionFunctions {
       Thread.currentThread().interrupt();
       throw Vectors.canceled();
     }
+  }
+
+  private static Column random(int rows) {
+    SplittableRandom source = new SplittableRandom();
+    long[] values = new long[rows];
+    for (int row = 0; row < rows; row++) {
+      values[row] = Double.doubleToRawLongBits(source.nextDouble());
+    }
+    return LongColumn.of(values);
   }
 }

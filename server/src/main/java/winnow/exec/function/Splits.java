@@ -4,26 +4,29 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 
-/** Cuts text into pieces, for the functions that return them as rows or by their number. */
+/** Cuts text into pieces, for the functions that return them as rows or as an array. */
 public final class Splits {
   private Splits() {}
 
   static void define(Library library) {
-    for (String function : List.of("string_to_table", "regexp_split_to_table")) {
+    for (String function : List.of("string_to_", "regexp_split_to_")) {
       library.factory(
-          "piece of " + function + "(text,text,int4) text",
+          function + "array(text,text) text",
           (call, context) -> {
-            BiFunction<String, String, List<String>> split = named(function);
+            BiFunction<String, String, List<String>> split = named(function + "table");
             return Row.kernel(
                 call,
                 context,
-                true,
-                row -> {
-                  List<String> pieces = split.apply(row.text(0), row.text(1));
-                  return row.integer(2) < 1 || row.integer(2) > pieces.size()
-                      ? null
-                      : pieces.get(row.integer(2) - 1);
-                });
+                false,
+                row ->
+                    row.isNull(0)
+                        ? null
+                        : !row.isNull(1)
+                            ? ArrayFunctions.textOf(split.apply(row.text(0), row.text(1)))
+                            : function.equals("string_to_")
+                                ? ArrayFunctions.textOf(
+                                    row.text(0).codePoints().mapToObj(Character::toString).toList())
+                                : null);
           });
     }
   }

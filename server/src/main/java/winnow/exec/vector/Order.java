@@ -34,18 +34,19 @@ public final class Order {
    * look at the first key, and counts them.
    */
   public int notAfter(Batch values, Batch limit, int[] rows) {
-    if (types[0].kind().isFloat()
-        || !(values.column(0) instanceof LongColumn first)
+    if (!(values.column(0) instanceof LongColumn first)
         || !(limit.column(0) instanceof LongColumn last)
         || last.isNull(0)) {
       Arrays.setAll(rows, row -> row);
       return values.rows();
     }
     long flip = keys.getFirst().descending() ? -1 : 0;
-    long bound = last.values()[0] ^ flip;
+    boolean floating = types[0].kind().isFloat();
+    long bound = (floating ? floatRank(last.values()[0]) : last.values()[0]) ^ flip;
     int count = 0;
     for (int row = 0; row < values.rows(); row++) {
-      if ((first.values()[row] ^ flip) <= bound || first.isNull(row)) {
+      long value = first.values()[row];
+      if (((floating ? floatRank(value) : value) ^ flip) <= bound || first.isNull(row)) {
         rows[count++] = row;
       }
     }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import winnow.exec.aggregate.Aggregates;
 import winnow.exec.aggregate.Calculator;
 import winnow.exec.function.Compiler;
 import winnow.exec.memory.Reservation;
@@ -47,14 +48,7 @@ final class FramedAggregate implements Function<Layout, Column> {
     List<Expr> refs = Expr.refs(types);
     this.call =
         List.of(
-            new AggregateCall(
-                    window.function(),
-                    window.arguments(),
-                    false,
-                    window.filter(),
-                    List.of(),
-                    window.type(),
-                    List.of())
+            Aggregates.of(window)
                 .mapExprs(
                     expr ->
                         expr.substitute(column -> refs.get(Arrays.binarySearch(read, column)))));

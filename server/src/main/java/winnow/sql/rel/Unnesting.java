@@ -62,6 +62,12 @@ public final class Unnesting {
         && expand.input().equals(Rel.unit())) {
       return Rel.filter(expand.map(_ -> left, expr -> expr), condition.conjuncts());
     }
+    if (kind == JoinKind.INNER
+        && right instanceof Rel.Extend(Rel.Expand expand, List<Def<Expr>> defs)) {
+      return Rel.filter(
+          new Rel.Extend(join(variables, kind, left, expand, Expr.Literal.TRUE), defs),
+          condition.conjuncts());
+    }
     Unnesting unnesting = new Unnesting(variables, left, outer);
     if (kind == JoinKind.INNER && right instanceof Rel.Aggregate total && total.keys().isEmpty()) {
       Lifted groups = unnesting.group(total);
