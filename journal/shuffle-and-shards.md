@@ -10,6 +10,32 @@ On 5 nodes at 400,000 rows/s (`winnow bench --rows 16M --keys random --readers 0
 time from acknowledged to readable was 213 ms with a node killed, 278 ms during a replay of 5 M old keys, and 210 ms
 with one key resent 5 M times.
 
+## Pulling made overload worse
+
+A pull costs its holder a pass over the whole slice, for one range of it. With 20 cold nodes on 8 cores, senders ran over
+150 ms late, so every copy of every range pulled, on the thread that also sent new rounds, and pulled again while its
+request was still queued. That was 1,219 pulls a node in 30 s, and acknowledgements 20 s late.
+
+Since eee9225 a second holder stands by in clusters of every size, which at worst doubles the shuffle. A shard pulls only
+after five times as long, and longer for a large round, unless both holders seem down or it refused the slice itself. Pulls
+are answered on their own thread, and repeated at doubling intervals.
+
+Two runs of that load followed, at 100,000 rows/s with readers. In the first the ledger began a new term, and
+acknowledgements were still up to 19 s late, though the shuffle was no longer among the busiest threads. The second, on
+later code, pulled no slice and acknowledged within 3.6 s. Neither held the rate: the benchmark saw rows up to 17 s after their
+acknowledgement, and the compilers took 40% of the CPU.
+
+## One node's cores
+
+One thread split all of a node's slices, and a round waited for it. A slice of over 16,384 rows is now split on up to
+four. Freezing, with four threads, was the largest cost of one node, at 25% against 17% for the shuffle and the shards; it now has
+up to eight. The four shards were far from busy, so their number stayed.
+
+`winnow bench peers --rows 40M` on 16 cores took 6.8 M rows/s with the first change alone, and 7.9 M with five times the
+window of unjudged rows and ten times the backlog. On 5 nodes and 8 cores, unpaced, the last quarter of 70 M `venue` rows cost 1.99 CPU-seconds
+per million, with many other changes in. Judging was 27% of the profile and freezing 17%. No method of either is over 3.4%: the
+filter's cache miss leads, then the memtable's, then merging.
+
 ## A shard's bounds never change
 
 A split could share the parent's files, and so be instant, but then every search, merge and checkpoint must know about
