@@ -102,7 +102,7 @@ final class TopGroups {
         || aggregate.keys().isEmpty()
         || ref.index() < aggregate.keys().size()
         || !aggregate.keys().stream().allMatch(each -> isHeldOneWay(each.type().kind()))
-        || !isPlainScan(aggregate.input())
+        || !Plans.isPlainScan(aggregate.input())
         || Plans.anyExpr(sort, Typing::isVolatile)) {
       return null;
     }
@@ -217,13 +217,6 @@ final class TopGroups {
       case Datum.Null _ -> key.nullsFirst() ? Double.MAX_VALUE : 0;
       default -> 0;
     };
-  }
-
-  private static boolean isPlainScan(Plan plan) {
-    return plan instanceof Plan.Scan scan
-        ? !ExcludedRows.isNeededFor(scan)
-        : (plan instanceof Plan.Project || plan instanceof Plan.Filter)
-            && isPlainScan(plan.children().getFirst());
   }
 
   private static boolean isHeldOneWay(Kind kind) {

@@ -76,7 +76,8 @@ final class Morsel implements Batches {
     this.pruned = pruned;
 
     this.pushed = pipeline.pushdown().residual().equals(Expr.Literal.TRUE);
-    this.mayReorder = pipeline.aggregates() && source.copy().rows() instanceof Segment;
+    this.mayReorder =
+        pipeline.aggregates() && (source.copy().rows() instanceof Segment || yieldsOnlyLongs());
     this.losers = new Losers(source.copy().losers());
     this.tested = pipeline.pushdown().residual().columns().stream().toArray();
     if (mayBeWide()) {
@@ -139,6 +140,11 @@ final class Morsel implements Batches {
       }
     }
     return null;
+  }
+
+  private boolean yieldsOnlyLongs() {
+    List<Type> types = pipeline.scan().types();
+    return Arrays.stream(pipeline.yielded()).allMatch(i -> types.get(i).form() == Type.Form.LONG);
   }
 
   /** A log's widths are unknown until some rows are read. */

@@ -13,7 +13,9 @@ public interface Rows {
   /** How many columns the table had when these rows were written. */
   int columnCount();
 
-  /** Rows {@code [from, to)}. */
+  /**
+   * Rows {@code [from, to)}. A log or a segment gives new arrays of longs, which a scan changes.
+   */
   Batch read(int[] columns, int from, int to);
 
   /** The rows at {@code offsets[0..count)}, which ascend. */
