@@ -44,6 +44,9 @@ final class Queries {
           "F percentile_cont({0.5|0.75}) within group (order by {I})",
           "T mode() within group (order by {T}::text {asc|desc}) filter (where {B})",
           "I bit_xor({I})",
+          "T string_agg(distinct {T}::text, '{,|}')",
+          "T array_agg(distinct {I}) filter (where {B})::text",
+          "T array_to_string(array_agg(distinct {D}), '/', '-')",
           "N sum({N}) filter (where {B})",
           "I count(*) filter (where {B})");
   private static final List<String> WINDOWS =

@@ -51,6 +51,8 @@ select md5(string_agg(concat_ws('|', book, entry, line, amount, value_date), E'\
 select book, sum(('x' || left(md5(entry::text), 8) > 'x8')::int) from ledger group by 1
 select book, bit_xor(entry), bit_or(line), bit_and(entry) from ledger group by 1
 
+select l.id, round(b.amount, 1), b.ref::text, round(l.amount), l.ref::text from (select * from bank where id % 9 > 0) l join (select * from bank where id < 400 union all select 401, 7, null, null, null, null, null, null, null) b using (entry)
+
 -- Keys
 select * from ledger where book = 'ny' and entry = 17
 select * from ledger where book = 'ny' and entry in (1, 2, 3, 17, 40) and line in (1, 2)

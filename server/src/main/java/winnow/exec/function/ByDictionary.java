@@ -4,10 +4,12 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.exec.vector.Vectors;
+import winnow.plan.Expr;
 import winnow.row.Batch;
 import winnow.row.BytesColumn;
 import winnow.row.Column;
 import winnow.row.DictColumn;
+import winnow.row.Kind;
 import winnow.row.LongColumn;
 import winnow.row.WinnowException;
 
@@ -17,6 +19,7 @@ import winnow.row.WinnowException;
  */
 final class ByDictionary implements Evaluator {
   private final int position;
+  private final boolean fixedWidth;
   private final Evaluator direct;
   private @Nullable BytesColumn dictionary;
   private long rowsSeen;
@@ -26,8 +29,9 @@ final class ByDictionary implements Evaluator {
   /** The result for each entry, and last for NULL. */
   private @Nullable Column results;
 
-  ByDictionary(int position, Evaluator direct) {
-    this.position = position;
+  ByDictionary(Expr.Ref column, Evaluator direct) {
+    this.position = column.index();
+    this.fixedWidth = column.type().kind() == Kind.NUMERIC || column.type().kind() == Kind.UUID;
     this.direct = direct;
   }
 
@@ -53,10 +57,13 @@ final class ByDictionary implements Evaluator {
     int size = entries.size() + 1;
     int[] offsets = Arrays.copyOf(entries.offsets(), size + 1);
     offsets[size] = offsets[size - 1];
+    boolean[] nulls = Vectors.mark(null, size - 1, size);
+    for (int entry = 0; fixedWidth && entry < entries.size(); entry++) {
+      // The entry that a NULL row's code names may be empty.
+      nulls[entry] = entries.length(entry) == 0;
+    }
     Column[] columns = new Column[position + 1];
-    Arrays.fill(
-        columns,
-        new BytesColumn(entries.data(), offsets, Vectors.mark(null, size - 1, size), size));
+    Arrays.fill(columns, new BytesColumn(entries.data(), offsets, nulls, size));
     try {
       Column values = direct.evaluate(new Batch(size, Arrays.asList(columns)));
       someEntryIsNull = IntStream.range(0, entries.size()).anyMatch(values::isNull);

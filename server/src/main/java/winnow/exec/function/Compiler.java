@@ -1,8 +1,11 @@
 package winnow.exec.function;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -62,9 +65,19 @@ public final class Compiler {
         && read.cardinality() == 1
         && readsOnlyBytes(expr)
         && !SessionFunctions.isVolatile(expr)) {
-      return new ByDictionary(read.nextSetBit(0), plain(expr));
+      return new ByDictionary(requireNonNull(firstColumn(expr)), plain(expr));
     }
     return compile(expr, this::compile);
+  }
+
+  private static Expr.@Nullable Ref firstColumn(Expr expr) {
+    return expr instanceof Expr.Ref ref
+        ? ref
+        : expr.operands().stream()
+            .map(Compiler::firstColumn)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
   }
 
   private static boolean readsOnlyBytes(Expr expr) {

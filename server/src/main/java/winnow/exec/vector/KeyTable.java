@@ -140,14 +140,14 @@ public final class KeyTable {
             part[i] = values[rows[i]];
           }
         }
-        flagNulls(k, column, rows, count);
+        flagNulls(k, column, rows, count, add);
       } else if (Canonical.isMostlyLong(types.get(k))) {
         interner.number(column, rows, count, scratch, add);
         for (int i = 0; i < count; i++) {
           parts[wordOf[k]][i] =
               Canonical.wordOr((BytesColumn) column, rows[i], Long.MAX_VALUE - 1 - scratch[i]);
         }
-        flagNulls(k, column, rows, count);
+        flagNulls(k, column, rows, count, add);
       } else {
         interner.number(column, rows, count, scratch, add);
         long[] part = parts[wordOf[k]];
@@ -158,20 +158,36 @@ public final class KeyTable {
       }
     }
     tuples.number(parts, count, ids, add);
+    for (int k = 0; !add && k < types.size(); k++) {
+      boolean isWord = interners[k] == null || Canonical.isMostlyLong(types.get(k));
+      boolean[] nulls = isWord && !isFlagged(k) ? Vectors.nulls(keys.column(k)) : null;
+      for (int i = 0; nulls != null && i < count; i++) {
+        ids[i] = nulls[rows[i]] ? ABSENT : ids[i];
+      }
+    }
   }
 
-  private void flagNulls(int key, Column column, int[] rows, int count) {
+  /** Finding changes nothing, since copies share their arrays. */
+  private void flagNulls(int key, Column column, int[] rows, int count, boolean add) {
+    if (!add && !isFlagged(key)) {
+      return;
+    }
     long[] part = parts[wordOf[key]];
     boolean[] nulls = Vectors.nulls(column);
     for (int i = 0; nulls != null && i < count; i++) {
       if (nulls[rows[i]]) {
-        while (tuples.width() <= flagWord(key)) {
+        while (!isFlagged(key)) {
           tuples.widen();
         }
         part[i] = 0;
         parts[flagWord(key)][i] |= flag(key);
       }
     }
+  }
+
+  /** False only if no tuple has a NULL in this long key. */
+  private boolean isFlagged(int key) {
+    return tuples.width() > flagWord(key);
   }
 
   private int flagWord(int key) {
@@ -207,7 +223,7 @@ public final class KeyTable {
   private Column longKeys(int key, int from, int to) {
     long[] values = new long[to - from];
     boolean[] nulls = null;
-    boolean flagged = tuples.width() > flagWord(key);
+    boolean flagged = isFlagged(key);
     for (int i = 0; i < values.length; i++) {
       values[i] = tuples.word(from + i, wordOf[key]);
       if (flagged && (tuples.word(from + i, flagWord(key)) & flag(key)) != 0) {
