@@ -51,4 +51,8 @@ The key log and the shuffle were left as they are. Hexadecimal ends are packed a
 is random. Front-coding the shuffle would save about 27 bytes a `venue` key and copy, but by estimate costs as much CPU as
 it saves. Packing more, such as UUIDs with dashes, would change every key's hash, and so need all shards rebuilt at once.
 
+With `long` keys, 28 M rows unpaced on 8 cores ran at 1.87 M rows/s before these changes and 1.86 M after. So short a run
+is bound by the cores and not the disk, and shows nothing about the full-size miss. The bytes that reach the disk were not
+measured: a thread's `write_bytes` counts pages when they are dirtied, written or not.
+
 Reading each memtable bucket's end ahead of the stores gained nothing: 4.21 M keys per CPU-second with it, 4.34 M without.
