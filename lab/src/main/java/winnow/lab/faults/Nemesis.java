@@ -159,7 +159,13 @@ public final class Nemesis {
   private void awaitFreeze(int node) {
     long start = System.nanoTime();
     while (System.nanoTime() - start < FREEZE_PATIENCE_NANOS) {
-      String[] drafts = rig.cluster.folder(node).resolve("drafts").toFile().list();
+      // Finished logs wait in the same folder to be reused, and are no sign of a freeze.
+      String[] drafts =
+          rig.cluster
+              .folder(node)
+              .resolve("drafts")
+              .toFile()
+              .list((_, name) -> !name.startsWith("spare-"));
       if (drafts != null && drafts.length > 0) {
         return;
       }

@@ -52,7 +52,7 @@ record Sums(View view, By by, Set<Integer> venues, Days days, int write, long fr
     UNKNOWN("day IS NULL", Day.UNKNOWN),
     RECENT("day >= DATE '" + Write.OLD_BEFORE + "'", Day.RECENT),
     OLD("day < DATE '" + Write.OLD_BEFORE + "'", Day.OLD),
-    /** True of every row that has a day, so a whole segment's range lies within it. */
+    /** As {@link #KNOWN}, but as a range, which a summary must not apply to NULLs. */
     ANY("day > DATE '1900-01-01'", Day.RECENT, Day.OLD);
 
     private final String sql;
