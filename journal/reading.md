@@ -47,6 +47,9 @@ out of a one-day report, was not built either: every writer's open extent has to
   took 0.4 of 6.85 cores and links 2.15, so most of the cost there is messages, not fragments. The old code was not profiled that way.
 - Probes are shared and back off, and only a holder that lags the read's others is hedged. Twenty cold nodes on 8 cores had each
   sent 1,500 to 4,400 probes in 30 s, and missed probes ran scans twice.
+- A relay gave up on all its holders after 600 ms. With 120 cold nodes all were that slow, a small aggregate took up to 25 s, and
+  links rose to 204 a node. The suspects were that limit, groups that changed with every read, and the queue for page memory. A relay now
+  cuts off only stragglers, groups follow node ids, and an aggregate of few rows passes the queue. None of the three was tested alone.
 
 ## Workers must repay their set-up
 

@@ -60,3 +60,30 @@ scanned its day, and beside ClickHouse at 50 million rows on 8 cores took 31.8 m
 listed outliers fail, those rows are fetched and taken out of the totals. That still copies and checks nearly every block of the
 summed columns, but decodes a thousandth of them. It serves segments that lie within the range, so it helps one day's report
 with one writer, whose segments are short in time, and longer ranges with many.
+
+## Where it ended
+
+One node on 8 cores of a shared machine, 25 million rows with `random` keys, cache off, the median of 25 runs in milliseconds to
+the first row, and CPU milliseconds. R5's accounts are those of actual trades, so mostly busy ones.
+
+| | 0.1.0 | CPU | ab0318f | CPU | The same on `raw.trades` |
+|---|---|---|---|---|---|
+| R1 | 10.5 | 36 | 3.6 | 8 | 3.5 |
+| R1 with `max(price)`, which is scanned | 17.8 | 74 | 15.3 | 56 | 14.8 |
+| R2 | 19.8 | 78 | 12.5 | 46 | 16.4 |
+| R3 | 78.0 | 310 | 58.6 | 216 | 64.2 |
+| R5 | 16.0 | 56 | 7.5 | 27 | 7.6 |
+| sum by account | 116.7 | 400 | 48.7 | 126 | |
+
+The newest 20 losers with `_differs` went from 947 to 20 ms, and counting all that differ from 762 to 520 ms (6467091).
+
+`bench peers --rows 50M` on 8 cores, one run of each commit, median milliseconds. The disk had no room for 100 million.
+
+| | R1 | R2 | R3 | R4 | R5 |
+|---|---|---|---|---|---|
+| Before subtracting, with 8 scan threads in place of 4 | 7.4 | 31.8 | 66.1 | 1.4 | 7.3 |
+| ClickHouse's best FINAL in that run | 60.0 | 59.1 | 262.4 | 7.7 | 98.1 |
+| 3c87728 | 9.4 | 26.7 | 71.2 | 1.2 | 7.2 |
+| ClickHouse's best FINAL in that run | 56.4 | 56.9 | 228.5 | 6.3 | 73.0 |
+
+R2 is the narrow one, at 2.1 times. It still scans the segments at each end of its day, and sends 8,000 rows.

@@ -250,6 +250,16 @@ class ReadTest {
     assertThat(stage.world.await(probes.answers(2, 0))).isFalse();
   }
 
+  @Test
+  void anAggregateOfFewRowsPassesLargeOnesThatQueueForMemory() {
+    Buffers buffers = new Buffers(8 << 20);
+    List<Integer> sent = new ArrayList<>();
+    for (int bytes : new int[] {2 << 20, 2 << 20, 2 << 20, 2 << 20, 2 << 20, 50_000}) {
+      buffers.expect(bytes, true, () -> sent.add(bytes));
+    }
+    assertThat(sent).hasSize(5).endsWith(50_000);
+  }
+
   private static Read open(Stage stage) {
     Plan.Scan scan = stage.scan(WINNERS);
     ReadPlan plan = ReadPlan.of(stage.state(), 0, stage.state().watermark(), scan);

@@ -12,6 +12,7 @@ final class Buffers {
   private static final int MAX_ROW_PAGE_BYTES = 2 << 20;
   private static final int MAX_GROUP_PAGE_BYTES = 16 << 20;
   private static final int USUAL_GROUP_PAGE_BYTES = 2 << 20;
+  private static final int USUAL_GROUP_BYTES = 32;
   private static final int PAGES_IN_BUDGET = 8;
 
   private final long budgetBytes;
@@ -38,17 +39,26 @@ final class Buffers {
       return 0;
     }
     boolean groups = request.fragment().aggregates();
-    return groups && request.turn() == 0 ? USUAL_GROUP_PAGE_BYTES : request.pageBytes();
+    if (!groups || request.turn() > 0) {
+      return request.pageBytes();
+    }
+    long rows = request.pieces().stream().mapToLong(Piece::rows).sum();
+    return (int) Math.min(USUAL_GROUP_PAGE_BYTES, rows * USUAL_GROUP_BYTES);
   }
 
-  /** Runs the task, which sends a request, as soon as its answer has room. */
-  void expect(int bytes, Runnable send) {
+  /**
+   * Runs the task, which sends a request, as soon as its answer has room. An aggregate of few rows
+   * may pass the queue, into a reserve.
+   */
+  void expect(int bytes, boolean aggregates, Runnable send) {
     Runnable admitted =
         () -> {
           expectedBytes += bytes;
           send.run();
         };
-    if (bytes == 0 || (queued.isEmpty() && expectedBytes < budgetBytes)) {
+    boolean overtakes =
+        bytes < USUAL_GROUP_PAGE_BYTES / 2 && aggregates && expectedBytes < budgetBytes * 5 / 4;
+    if (bytes == 0 || overtakes || (queued.isEmpty() && expectedBytes < budgetBytes)) {
       admitted.run();
     } else {
       queued.addLast(admitted);

@@ -1,14 +1,15 @@
 package winnow.read;
 
-import com.google.common.collect.Lists;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -176,10 +177,14 @@ public final class Read implements AutoCloseable {
   }
 
   private void useRelays() {
-    int size = (int) Math.ceil(Math.sqrt(unsent.size()));
-    List<List<Attempt>> groups = Lists.partition(List.copyOf(unsent), size);
+    // A node is in the same group for every read, so that it needs links to few others.
+    int count = (int) Math.ceil(Math.sqrt(shared.ledger().state().cluster().members().size()));
+    Map<Integer, List<Attempt>> groups = new TreeMap<>();
+    unsent.forEach(
+        each -> groups.computeIfAbsent(each.node % count, _ -> new ArrayList<>()).add(each));
     unsent.clear();
-    for (List<Attempt> group : groups) {
+    for (List<Attempt> group : groups.values()) {
+      group.sort(Comparator.comparingInt(each -> each.node));
       // Each coordinator picks its own relay in a group, which spreads the merging.
       int node = group.get(shared.ledger().self() % group.size()).node;
       unsent.addLast(
@@ -254,7 +259,9 @@ public final class Read implements AutoCloseable {
             attempt.turn);
     awaited.add(attempt);
     int expected = Buffers.expectedBytes(request);
-    shared.buffers().expect(expected, () -> call(attempt, request, expected));
+    shared
+        .buffers()
+        .expect(expected, fragment.aggregates(), () -> call(attempt, request, expected));
   }
 
   private void call(Attempt attempt, ScanRequest request, int expectedBytes) {

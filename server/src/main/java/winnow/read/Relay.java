@@ -18,7 +18,10 @@ import winnow.row.WinnowException;
  * not cover, the coordinator asks for directly.
  */
 final class Relay {
-  /** Two turns, after which stragglers are left to the coordinator. */
+  /**
+   * Once half have answered, the rest get two turns more, or as long again, and are then left to
+   * the coordinator. A fixed limit would have all the work done twice whenever all are slow.
+   */
   private static final long WAIT_MILLIS = 600;
 
   /** One holder's share. */
@@ -37,30 +40,30 @@ final class Relay {
   private final Ask ask;
   private final CompletableFuture<Page> result = new CompletableFuture<>();
   private final List<Page> pages = new ArrayList<>();
+  private final long startMillis;
   private int awaited;
 
   Relay(Holder.Shared shared, Scheduler scheduler, Ask ask) {
     this.shared = shared;
     this.scheduler = scheduler;
     this.ask = ask;
+    this.startMillis = shared.host().nowMillis();
     this.awaited = ask.shares.size();
   }
 
   /** Runs on the loop, as does all that follows apart from the merge. */
   CompletableFuture<Page> start(Loop loop) {
-    Loop.Timer timer = loop.after(WAIT_MILLIS, this::stopWaiting);
-    result.whenComplete((_, _) -> timer.cancel());
     for (Share share : ask.shares) {
       shared
           .host()
           .network()
           .call(share.node, ask.request.of(share.pieces), Read.CALL_TIMEOUT_MILLIS)
-          .whenCompleteAsync(this::answered, loop);
+          .whenCompleteAsync((page, error) -> answered(loop, page, error), loop);
     }
     return result;
   }
 
-  private void answered(@Nullable Page page, @Nullable Throwable error) {
+  private void answered(Loop loop, @Nullable Page page, @Nullable Throwable error) {
     if (error != null && !WinnowException.of(error).state().equals(SqlState.UNAVAILABLE)) {
       result.completeExceptionally(WinnowException.of(error));
     } else if (awaited > 0 && page != null) {
@@ -68,8 +71,10 @@ final class Relay {
     }
     if (awaited == 1) {
       stopWaiting();
-    } else if (awaited > 1) {
-      awaited--;
+    } else if (awaited > 1 && --awaited == ask.shares.size() / 2) {
+      long elapsed = shared.host().nowMillis() - startMillis;
+      Loop.Timer timer = loop.after(Math.max(WAIT_MILLIS, elapsed), this::stopWaiting);
+      result.whenComplete((_, _) -> timer.cancel());
     }
   }
 
