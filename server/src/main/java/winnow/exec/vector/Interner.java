@@ -11,6 +11,7 @@ import winnow.row.DictColumn;
  */
 final class Interner {
   private static final int UNSEEN = 0;
+  private static final int PENDING = -1;
   private static final int SHIFT = 2;
 
   private final Slots index;
@@ -100,16 +101,27 @@ final class Interner {
       missed[misses] = i;
       misses += (ids[i] + SHIFT - 1) >>> 31;
     }
-    int[] missedRows = new int[misses];
+    int[] codes = column.codes();
+    int[] firstRows = new int[misses];
+    int firsts = 0;
     for (int m = 0; m < misses; m++) {
-      missedRows[m] = rows[missed[m]];
-    }
-    numberValues(column.dictionary(), column.codes(), nulls, missedRows, misses, missedIds, add);
-    for (int m = 0; m < misses; m++) {
-      ids[missed[m]] = missedIds[m];
-      if (nulls == null || !nulls[missedRows[m]]) {
-        known[column.codes()[missedRows[m]]] = missedIds[m] + SHIFT;
+      int row = rows[missed[m]];
+      if (nulls != null && nulls[row]) {
+        firstRows[firsts++] = row;
+      } else if (known[codes[row]] == UNSEEN) {
+        known[codes[row]] = PENDING;
+        firstRows[firsts++] = row;
       }
+    }
+    numberValues(column.dictionary(), codes, nulls, firstRows, firsts, missedIds, add);
+    for (int f = 0; f < firsts; f++) {
+      if (nulls == null || !nulls[firstRows[f]]) {
+        known[codes[firstRows[f]]] = missedIds[f] + SHIFT;
+      }
+    }
+    for (int m = 0; m < misses; m++) {
+      int row = rows[missed[m]];
+      ids[missed[m]] = nulls != null && nulls[row] ? nullId : known[codes[row]] - SHIFT;
     }
   }
 
