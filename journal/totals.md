@@ -87,3 +87,6 @@ The newest 20 losers with `_differs` went from 947 to 20 ms, and counting all th
 | ClickHouse's best FINAL in that run | 56.4 | 56.9 | 228.5 | 6.3 | 73.0 |
 
 R2 is the narrow one, at 2.1 times. It still scans the segments at each end of its day, and sends 8,000 rows.
+
+The five-node run above, repeated at 79350aa with all other changes since: 17.6 CPU-seconds per million rows, R5 8.4 ms at the median and
+51 at p99, and a look-up 2.1 and 27. Neither 400 million rows nor the 12 GB limit was run for this entry.
