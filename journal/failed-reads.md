@@ -36,6 +36,7 @@ a matter of tuning. Its log had the real cause: a buffer freed twice.
 Frames wait in a list until their link has connected. If the peer reset the connection during the first write, the channel closed inside the loop over
 that list. The closing code freed the list again and threw, before it had taken the link out of the table. So every later call on that route failed, for
 as long as the process lived. The list is now emptied before the first write. `LinkTest` fails without that.
+With the fix, `grow`, `shrink` and three rounds of `chaos` passed on 3 nodes and 2 cores. The whole run was not repeated.
 
 ## A holder that was avoided for too long
 

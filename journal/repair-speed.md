@@ -36,7 +36,7 @@ One run each, on two cores of their own, with `store.openSegments=16`:
 
 That is twice as fast, which is less than was aimed for. The 8 a second was never reproduced. That run also had the slow `_differs` query on its
 cores, since fixed. In a later run of every fault on 3 nodes and 2 cores, the wipe healed 4.3 s after it was lifted. Busy transfer threads
-now mostly wait in the file's fsync (14 of 17 samples), and two thirds of the threads are idle, so the two cores are the limit.
+now mostly wait in the file's fsync (14 of 17 samples), and two thirds of the threads are idle, so the two cores are the likely limit.
 
 ## Balancing
 
