@@ -63,52 +63,53 @@ equality (8.6 times ClickHouse's time), two unions (6.9 and 4.3), a deep `OFFSET
 machine, with 3 nodes. Every answer was equal. Run A came before the changes for deep offsets and unordered windows. B, C and the
 small run are one build, just before bfdc240, which also has others' changes to scans and logs. In the small run all rows are still in logs.
 
-| Query | 0.1.0 | A | B | C | 300,000 rows, 41 repeats |
-|---|---|---|---|---|---|
-| range count | 19 / 30 | 19 / 34 | 27 / 30 | 24 / 25 | 14 / 7 |
-| product sum | 27 / 37 | 25 / 43 | 25 / 36 | 28 / 32 | 10 / 5 |
-| few groups | 56 / 132 | 46 / 125 | 56 / 138 | 53 / 111 | 20 / 13 |
-| by day | 24 / 31 | 20 / 31 | 23 / 31 | 23 / 31 | 6 / 5 |
-| by hour of day | 35 / 18 | 32 / 17 | 28 / 20 | 23 / 20 | 6 / 5 |
-| conditional sums | 50 / 41 | 41 / 40 | 72 / 43 | 48 / 38 | 15 / 7 |
-| integer groups | 69 / 160 | 62 / 145 | 82 / 169 | 55 / 144 | 14 / 12 |
-| text groups | 179 / 224 | 135 / 216 | 134 / 268 | 125 / 224 | 21 / 22 |
-| a group a row | 225 / 151 | 190 / 181 | 242 / 187 | 211 / 173 | 21 / 19 |
-| count distinct | 106 / 78 | 120 / 72 | 111 / 71 | 89 / 69 | 6 / 6 |
-| distinct by group | 185 / 110 | 232 / 107 | 280 / 103 | 273 / 95 | 38 / 13 |
-| like | 116 / 37 | 79 / 31 | 127 / 32 | 100 / 30 | 9 / 7 |
-| substring groups | 100 / 52 | 82 / 43 | 103 / 53 | 82 / 42 | 12 / 6 |
-| in list | 39 / 35 | 38 / 32 | 35 / 35 | 41 / 30 | 5 / 7 |
-| top rows | 14 / 19 | 11 / 19 | 17 / 20 | 18 / 18 | 4 / 7 |
-| deep offset | 99 / 138 | 83 / 117 | 106 / 121 | 105 / 117 | 8 / 10 |
-| small join | 96 / 82 | 46 / 67 | 56 / 83 | 62 / 68 | 15 / 18 |
-| medium join | 239 / 128 | 205 / 124 | 213 / 127 | 228 / 113 | 14 / 14 |
-| breaks | 307 / 578 | 347 / 540 | 398 / 619 | 341 / 551 | 34 / 35 |
-| unpaid | 240 / 179 | 240 / 142 | 278 / 212 | 244 / 157 | 23 / 18 |
-| latest by key | 222 / 369 | 193 / 347 | 275 / 365 | 236 / 345 | 16 / 12 |
-| running total | 36 / 85 | 95 / 79 | 141 / 78 | 91 / 79 | 11 / 7 |
-| union groups | 2531 / 369 | 273 / 328 | 324 / 355 | 289 / 325 | 23 / 25 |
-| union distinct | 2409 / 557 | 204 / 610 | 202 / 645 | 172 / 529 | 17 / 12 |
-| except | 330 / 1475 | 306 / 1717 | 364 / 1156 | 308 / 1193 | 21 / 34 |
-| in subquery | 132 / 43 | 54 / 44 | 43 / 40 | 43 / 45 | 7 / 7 |
-| selective join | 232 / 91 | 53 / 89 | 96 / 92 | 55 / 87 | 13 / 12 |
-| band join | 1478 / 173 | 265 / 160 | 376 / 172 | 242 / 184 | 27 / 18 |
-| rollup | 48 / 102 | 36 / 94 | 68 / 105 | 74 / 94 | 30 / 12 |
-| first and last | 432 / 304 | 419 / 293 | 481 / 310 | 718 / 285 | 20 / 17 |
-| text distinct | 376 / 293 | 296 / 327 | 357 / 335 | 343 / 307 | 38 / 23 |
-| months | 52 / 77 | 22 / 73 | 33 / 87 | 39 / 70 | 9 / 10 |
-| text case | 71 / 39 | 24 / 41 | 18 / 49 | 18 / 36 | 3 / 7 |
-| casts | 59 / 31 | 32 / 38 | 42 / 34 | 44 / 30 | 6 / 6 |
-| search text | 179 / 42 | 88 / 45 | 111 / 51 | 90 / 44 | 8 / 7 |
-| whole running total | failed | 823 / 556 | 848 / 520 | 846 / 522 | 42 / 35 |
-| share of total | not run | 223 / 111 | 59 / 115 | 46 / 100 | 19 / 14 |
-| gaps | not run | 398 / 271 | 454 / 302 | 351 / 263 | 24 / 20 |
-| whole sort | 396 / 84 | 268 / 72 | 156 / 79 | 147 / 77 | 30 / 10 |
-| one day | 4 / 15 | 2 / 14 | 3 / 16 | 3 / 13 | 3 / 7 |
+| Query | 0.1.0 | A | B | C | D, at d45efd3 | 300,000 rows, 41 repeats |
+|---|---|---|---|---|---|---|
+| range count | 19 / 30 | 19 / 34 | 27 / 30 | 24 / 25 | 16 / 26 | 14 / 7 |
+| product sum | 27 / 37 | 25 / 43 | 25 / 36 | 28 / 32 | 27 / 31 | 10 / 5 |
+| few groups | 56 / 132 | 46 / 125 | 56 / 138 | 53 / 111 | 50 / 107 | 20 / 13 |
+| by day | 24 / 31 | 20 / 31 | 23 / 31 | 23 / 31 | 23 / 26 | 6 / 5 |
+| by hour of day | 35 / 18 | 32 / 17 | 28 / 20 | 23 / 20 | 19 / 16 | 6 / 5 |
+| conditional sums | 50 / 41 | 41 / 40 | 72 / 43 | 48 / 38 | 45 / 34 | 15 / 7 |
+| integer groups | 69 / 160 | 62 / 145 | 82 / 169 | 55 / 144 | 59 / 129 | 14 / 12 |
+| text groups | 179 / 224 | 135 / 216 | 134 / 268 | 125 / 224 | 112 / 205 | 21 / 22 |
+| a group a row | 225 / 151 | 190 / 181 | 242 / 187 | 211 / 173 | 207 / 167 | 21 / 19 |
+| count distinct | 106 / 78 | 120 / 72 | 111 / 71 | 89 / 69 | 91 / 67 | 6 / 6 |
+| distinct by group | 185 / 110 | 232 / 107 | 280 / 103 | 273 / 95 | 219 / 95 | 38 / 13 |
+| like | 116 / 37 | 79 / 31 | 127 / 32 | 100 / 30 | 87 / 31 | 9 / 7 |
+| substring groups | 100 / 52 | 82 / 43 | 103 / 53 | 82 / 42 | 80 / 44 | 12 / 6 |
+| in list | 39 / 35 | 38 / 32 | 35 / 35 | 41 / 30 | 29 / 32 | 5 / 7 |
+| top rows | 14 / 19 | 11 / 19 | 17 / 20 | 18 / 18 | 11 / 18 | 4 / 7 |
+| deep offset | 99 / 138 | 83 / 117 | 106 / 121 | 105 / 117 | 82 / 121 | 8 / 10 |
+| small join | 96 / 82 | 46 / 67 | 56 / 83 | 62 / 68 | 48 / 73 | 15 / 18 |
+| medium join | 239 / 128 | 205 / 124 | 213 / 127 | 228 / 113 | 183 / 120 | 14 / 14 |
+| breaks | 307 / 578 | 347 / 540 | 398 / 619 | 341 / 551 | 283 / 545 | 34 / 35 |
+| unpaid | 240 / 179 | 240 / 142 | 278 / 212 | 244 / 157 | 197 / 146 | 23 / 18 |
+| latest by key | 222 / 369 | 193 / 347 | 275 / 365 | 236 / 345 | 183 / 334 | 16 / 12 |
+| running total | 36 / 85 | 95 / 79 | 141 / 78 | 91 / 79 | 74 / 77 | 11 / 7 |
+| union groups | 2531 / 369 | 273 / 328 | 324 / 355 | 289 / 325 | 227 / 312 | 23 / 25 |
+| union distinct | 2409 / 557 | 204 / 610 | 202 / 645 | 172 / 529 | 141 / 509 | 17 / 12 |
+| except | 330 / 1475 | 306 / 1717 | 364 / 1156 | 308 / 1193 | 236 / 1206 | 21 / 34 |
+| in subquery | 132 / 43 | 54 / 44 | 43 / 40 | 43 / 45 | 49 / 35 | 7 / 7 |
+| selective join | 232 / 91 | 53 / 89 | 96 / 92 | 55 / 87 | 54 / 75 | 13 / 12 |
+| band join | 1478 / 173 | 265 / 160 | 376 / 172 | 242 / 184 | 244 / 163 | 27 / 18 |
+| rollup | 48 / 102 | 36 / 94 | 68 / 105 | 74 / 94 | 66 / 81 | 30 / 12 |
+| first and last | 432 / 304 | 419 / 293 | 481 / 310 | 718 / 285 | 722 / 245 | 20 / 17 |
+| text distinct | 376 / 293 | 296 / 327 | 357 / 335 | 343 / 307 | 299 / 277 | 38 / 23 |
+| months | 52 / 77 | 22 / 73 | 33 / 87 | 39 / 70 | 25 / 68 | 9 / 10 |
+| text case | 71 / 39 | 24 / 41 | 18 / 49 | 18 / 36 | 14 / 39 | 3 / 7 |
+| casts | 59 / 31 | 32 / 38 | 42 / 34 | 44 / 30 | 38 / 29 | 6 / 6 |
+| search text | 179 / 42 | 88 / 45 | 111 / 51 | 90 / 44 | 85 / 45 | 8 / 7 |
+| whole running total | failed | 823 / 556 | 848 / 520 | 846 / 522 | 782 / 531 | 42 / 35 |
+| share of total | not run | 223 / 111 | 59 / 115 | 46 / 100 | 56 / 93 | 19 / 14 |
+| gaps | not run | 398 / 271 | 454 / 302 | 351 / 263 | 362 / 260 | 24 / 20 |
+| whole sort | 396 / 84 | 268 / 72 | 156 / 79 | 147 / 77 | 139 / 69 | 30 / 10 |
+| one day | 4 / 15 | 2 / 14 | 3 / 16 | 3 / 13 | 2 / 11 | 3 / 7 |
 
-Over the 37 shapes of the first column, the geometric mean of the ratios went from 1.24 to 0.84, 0.95 and 0.96. On 300,000 rows it is
+Over the 37 shapes of the first column, the geometric mean of the ratios went from 1.24 to 0.84, 0.95, 0.96 and 0.87. On 300,000 rows it is
 1.19 with 41 repeats, and was 1.76 with 9 on the build of run A: much of that gap is three JVMs warming up. Some shapes got worse: `running total` and
-`distinct by group` in all three runs, `rollup` and `first and last` in the last two.
+`distinct by group` in every run, `rollup` and `first and last` in the last three. On warm, restarted nodes the latter took 395 ms;
+why it takes over 700 in runs C and D was not found.
 
 | Cause | Change |
 |---|---|
