@@ -25,6 +25,9 @@ has its own thread now.
 | Leave small mappings to the collector | An idle scrubber makes no garbage, and would run into the limit on mappings. |
 | Check a heap array | The scan's code would see a third kind of memory. |
 
+At first, 32 extents of up to 65,000 rows could be under way. Then a node that had just outlived three others ran out of direct memory in a long run. That this was
+the cause is not shown, but several nodes pulling 32 MB each from one survivor could be. Now only extents of under 4,096 rows go 32 at a time.
+
 All fetches of a node now share one throttle. Before, each had a quarter of the rate, so one large file alone was slower than it had to be.
 
 One run each, on two cores of their own, with `store.openSegments=16`:

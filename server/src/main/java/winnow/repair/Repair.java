@@ -35,11 +35,13 @@ public final class Repair {
   private static final long RETRY_MILLIS = 1_000;
   private static final long MAX_RETRY_MILLIS = 16_000;
 
-  /** A small extent is mostly waiting, so it takes one slot, and a large one up to eight. */
+  /**
+   * A tiny extent is mostly waiting, and takes one slot. Larger ones fill the links, and take more.
+   */
   private static final int SLOTS = 32;
 
   private static final int MAX_SLOTS_EACH = 8;
-  private static final int ROWS_PER_SLOT = 1 << 15;
+  private static final int ROWS_PER_SLOT = 1 << 11;
 
   private record Setback(long untilMillis, long forMillis) {}
 
