@@ -72,8 +72,10 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
         result -> {
           connected = result.isSuccess();
           if (connected) {
-            early.forEach(channel::writeAndFlush);
+            // A write that fails closes the channel at once, which frees whatever is still early.
+            List<ByteBuf> frames = List.copyOf(early);
             early.clear();
+            frames.forEach(channel::writeAndFlush);
           } else {
             channel.close();
           }
