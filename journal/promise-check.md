@@ -119,13 +119,13 @@ while a majority was left; brackets give the longest of all.
 | 16 | cafe21f | 7, 4 | run 10's seed: 20 applied | | Stopped unfinished; the wipe and 18 others healed, rows not judged | |
 | 17 | cafe21f and the fix of D | 3, 2 | restore, and the last 8, aimed at a repair | | All 9 healed; stopped before its rows were judged | 2.8 (28.3) |
 
-**A. Key shards took over two minutes to rebuild. Open.** At 35 million rows the last learner caught up 129 s after the
+**A. Key shards took over two minutes to rebuild. Cause removed in a2dfee5 ([batched search](batched-search.md)); see run 20.** At 35 million rows the last learner caught up 129 s after the
 fault was lifted, and healing had slowed all along: 24, 55, 71, 122 s. Raw rows had their copies. The run had drawn
 18-bit fingerprints, with which each insert meets more false matches as the shard grows. Run 2 had the same seed and
 full fingerprints, and healed in at most 13.4 s up to 43 million rows. So the test setting is the likely cause, but run 2
 also had other faults and another rate. No run has lasted 30 minutes.
 
-**B. Repair of many tiny segments on 2 cores. Open.** A wiped node steadily gained 8 segments a second, and still lacked
+**B. Repair of many tiny segments on 2 cores. Worked on in [repair speed](repair-speed.md).** A wiped node steadily gained 8 segments a second, and still lacked
 181 of 1,215 at the limit. Three nodes and the clients shared the cores with the slow query below.
 
 **C. A new voter that died held up every change of voters. Fixed in 129e666.** This is the 135 s finding above, which
@@ -136,7 +136,7 @@ all four wipes hit that window, and each change was given up within 6 s.
 **D. The check's own mistake. Fixed.** A restore aimed at a repair copied the folder, wiped the node, and put the copy
 back. That is a retired member's folder, which is not promised to work, and the member that replaced it was gone for good. The
 copy is now taken after the wipe. One oddity remains: `docs/ledger.md` says that such a node exits, but while it is
-still a voter and nobody can replace it, it stays and serves. Its answers were right.
+still a voter and nobody can replace it, it stayed and served. Its answers were right, and since c952367 it refuses clients.
 
 ### Against the targets
 
@@ -150,4 +150,80 @@ no read failed elsewhere. Partial partitions stalled it for up to 2.4 s. Under o
 - A GROUP BY fails with `57P03`, "the node is still starting", on a healthy node while another one starts. It
   was seen with `exchange.minRows=1000`.
 
-In run 4 two reads failed around one follower's power loss. Its history was not kept, so their cause is unknown.
+In run 4 two reads failed around one follower's power loss. Its history was not kept, so their cause is unknown. [Failed reads](failed-reads.md) follows all of these up.
+
+## The check after 0.1.0
+
+Totals in segments, summaries of the tail, packed logs, a batched key search, parallel COPY and balancing came in together. The
+check gained sums with filters and ranges of `_seq` (half without the cache), top groups, `--ids hex` and `long`, the order of
+a statement's lines, and draws of `balance.leastRows`, `query.fewGroups` and `read.smallRows`. Four bugs were planted by hand in
+a copy, to see that this can fail:
+
+| Planted bug | Broken |
+|---|---|
+| Totals ignore `=` on text | `READS_MATCH_THEIR_WATERMARK`, 22 times |
+| Totals of a segment that the watermark cuts | The same, 22 times |
+| The tail's filter lacks a window's last 200 rows | The same, once in 47 s |
+| Parallel COPY delivers out of order | `EARLIER_WRITES_COME_FIRST`, 79 times, by the new rule on lines |
+
+The aim at a freeze was often a miss: spare logs wait in `drafts/` too, and ended the wait at once. It skips them since ff4cd1c.
+
+| Run | Commit | Nodes, cores | Options | Rows | Result | Stall, s |
+|---|---|---|---|---|---|---|
+| 18 | 6ae0fd7 | 3, 8 shared | seed 3, one kill | 0.03 M | Passed | 0.18 |
+| 19 | 6ae0fd7 | 3, 8 shared | seed 12, long ids, 4 faults | 0.6 M | Passed | 0.38 (9.0) |
+| 20 | 6ae0fd7 | 5 to 7, 8 | seed 1, 50,000 rows/s, 70 random faults; ended at 24 of 30 minutes | 25.7 M | **Broken** (E) | 2.1 (14.9) |
+| 21 | 8dd51e6 | 3, 8 shared | seed 8, hex ids, 6 faults | 0.6 M | Passed | 1.2 |
+| 22 | 7741bd5 | 3, 8 shared | seed 1, long ids, 7 faults aimed at a freeze | 0.4 M | Passed | 0.77 (10.1) |
+| 23 | 7243b64 | 7, 8 | seed 1, 50,000 rows/s, 150 s of kills, pauses, cuts and resets | 4.8 M | Passed | 0.74 |
+| 24 | 7243b64 | 7, 8 | the same, with Netty's pooled allocator | 2.4 M | **Broken** (F) | 0.97 |
+| 25 | 7243b64 | 7, 8 | the same again, in a session of its own | 5.0 M | Passed | 0.87 |
+
+Run 20 repeats run 1, whose seed was not kept. Seed 1 is the first that draws 18-bit fingerprints, and it also draws a 1 MB key index:
+
+```sh
+./winnow promises --nodes 5 --rate 50000 --seconds 1800 --seed 1 --set balance.leastRows=1000 --keep
+```
+
+It lost no row, and none of its 275,819 reads gave a wrong answer. Healing took at most 41 s, and 39 s after three of seven nodes were wiped at
+about 24 million rows. That does not yet prove A closed, since run 1 failed at 35 million: with 8 cores the clients send smaller
+statements, and reached only 17,000 rows a second. **No run has lasted 30 minutes.**
+
+With a majority left, six reads failed on spared nodes. Three were in flight on a node that the next fault killed, which also explains the
+run's one `MISSED TARGET`. The other three were on the node of finding E.
+
+**E. A leader ran out of direct memory, and stopped.** It had run for 171 s and led for 8, and three killed voters had just come back.
+A frame for the ledger's feed found all 155 MB taken. The others served on. The survivors' direct memory rose with their age: 27 MB after 43 s,
+42 after 64 s, and 58 after 143 s. Netty's adaptive allocator caches chunks for each event loop's thread
+([netty#17166](https://github.com/netty/netty/pull/17166)), and every loop of a node is one.
+
+| Allocator | Direct memory of a node after a minute or more, in runs 23 and 25 |
+|---|---|
+| Adaptive | 44 to 72 MB, and creeping up |
+| `-Dio.netty.allocator.type=pooled -Dio.netty.allocator.numDirectArenas=2` | 13 to 17 MB, and flat |
+
+So that cache took a third or more of the limit. What took the rest is not known, as the failure was not reproduced. A link may queue 96 MB, answers
+have no limit, and nothing bounds a node's sum. Repair has fetched fewer extents at once since 2577f25.
+
+**F. Not the product's.** The shell that had started the run in the background ended while a node was paused, and the machine killed that
+node. It did the same to a stopped `sleep`. Start a background run with `setsid`.
+
+### Beside the history
+
+Throwaway scripts compared answers with PostgreSQL 15's, on commits from 6ae0fd7 to 7741bd5. The table had 145,000 rows and 20 columns, with NULLs, extreme
+values, strays, added columns and seven styles of key, in segments and a tail. Reads were at old watermarks too. No answer differed in 13,509
+queries that aimed at totals and summaries, nor in 1,268 top groups, windows, joins and deep offsets. Of 24 files of awkward CSV and text, 20 loaded
+alike, and both servers refused the other four. Reading the totals, the key search, catch-up, balancing and the log's packing showed no way to a wrong row.
+
+### Changes to existing tests
+
+| Change | Verdict |
+|---|---|
+| bcbebf6 copies a disk only after its wipe | Right, but narrower. The restore now strikes 2 s or more into the repair, not within 0.5 s. No real process meets a retired member's folder any more; `RaftLedgerTest` covers a retired voter. |
+| `PlannerTest` drops two refusals that became features | Each was replaced by another refusal. As strict. |
+| `ExtentLogTest` sizes a read by unpacked bytes | It follows the new contract, with the same expected row. As strict. |
+| `ReadTest` counts a column, and `Stage` sets `read.smallRows` | The same assertions, and both ways of placing are taken. As strict. |
+| `SuccessionTest` passes `impatient = false` | The old behaviour, and a new test has both. As strict. |
+| `CopyTest`, `KeyIndexTest`, `SegmentTest`, `LoneNode`, `DoctoredHistoryTest` | Helpers and signatures only. |
+| The simulator draws `balance.leastRows` | Wider, but an old seed no longer replays its old run. |
+| Two planted patches were refreshed | The same bugs. The fingerprint's is now planted only where one key nominates a block. |
