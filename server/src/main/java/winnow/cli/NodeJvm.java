@@ -23,6 +23,7 @@ public final class NodeJvm {
   /** Classes, compiled code and stacks. The collector's own tables take what the shares leave. */
   private static final long FIXED_MEGABYTES = 110;
 
+  private static final long ARENA_MEGABYTES = 480;
   private static final double HEAP_SHARE = 0.66;
   private static final double YOUNG_SHARE = 0.2;
   private static final double DIRECT_SHARE = 0.17;
@@ -86,6 +87,9 @@ public final class NodeJvm {
             "--add-modules=jdk.incubator.vector",
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
+            // Netty's default allocator keeps megabytes for each thread, and a node has dozens.
+            "-Dio.netty.allocator.type=pooled",
+            "-Dio.netty.allocator.numDirectArenas=" + Math.clamp(shared / ARENA_MEGABYTES, 2, 8),
             "-Dio.netty.leakDetection.level=disabled"));
     Arrays.stream(System.getenv().getOrDefault("WINNOW_JAVA_OPTS", "").split("\\s+"))
         .filter(word -> !word.isEmpty())

@@ -72,7 +72,16 @@ record Frame(Kind kind, long call, int tag, long cluster, int from, int to) {
     return new Frame(replyKind, call, tag, cluster, to, from);
   }
 
+  /** The whole frame. Raises UNAVAILABLE without direct memory, since any message may be lost. */
   ByteBuf with(Type bodyType, Object body) {
+    try {
+      return encode(bodyType, body);
+    } catch (OutOfMemoryError _) {
+      throw new WinnowException(SqlState.UNAVAILABLE, "the node is out of network memory");
+    }
+  }
+
+  private ByteBuf encode(Type bodyType, Object body) {
     AtomicInteger usualBytes = USUAL_BYTES.computeIfAbsent(bodyType, _ -> new AtomicInteger());
     ByteBuf out = ByteBufAllocator.DEFAULT.ioBuffer(LEAST_BYTES + usualBytes.getPlain());
     try {

@@ -34,7 +34,6 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
   private static final int SUSPECT_AT_TICK = 4;
   private static final int CLOSE_AT_TICK = 16;
   private static final int IDLE_TICKS = 240;
-  private static final long MAX_QUEUED_BYTES = 96 << 20;
   private static final Logger LOG = LoggerFactory.getLogger(Link.class);
 
   /** Learns how the peer is doing. */
@@ -51,19 +50,22 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
   private final Channel channel;
   private final String address;
   private final Frame ping;
+  private final Queues queues;
   private final Watcher watcher;
   private final Map<Long, Call> calls = new HashMap<>();
   private final List<ByteBuf> early = new ArrayList<>();
+  private long earlyBytes;
   private boolean connected;
   private boolean closed;
   private boolean owesAnswer;
   private int silentTicks;
   private int idleTicks;
 
-  Link(Channel channel, String address, Frame ping, Watcher watcher) {
+  Link(Channel channel, String address, Frame ping, Queues queues, Watcher watcher) {
     this.channel = channel;
     this.address = address;
     this.ping = ping;
+    this.queues = queues;
     this.watcher = watcher;
   }
 
@@ -158,7 +160,7 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private boolean write(ByteBuf frame) {
-    if (closed || (connected && channel.bytesBeforeWritable() > MAX_QUEUED_BYTES)) {
+    if (closed || !queues.admits(connected ? channel.bytesBeforeWritable() : earlyBytes)) {
       frame.release();
       return false;
     }
@@ -168,6 +170,7 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
       channel.writeAndFlush(frame);
     } else {
       early.add(frame);
+      earlyBytes += frame.readableBytes();
     }
     return true;
   }

@@ -90,12 +90,18 @@ public final class NettyNetwork implements Network, AutoCloseable {
     if (node == me.self) {
       handlers.deliver(node, message);
     } else {
-      me.directory
-          .addressOf(node)
-          .ifPresent(
-              address ->
-                  link(node, address, message.lane())
-                      .send(frame(Frame.Kind.MESSAGE, 0, node, message)));
+      me.directory.addressOf(node).ifPresent(address -> send(node, address, message));
+    }
+  }
+
+  private void send(int node, String address, Message message) {
+    try {
+      link(node, address, message.lane()).send(frame(Frame.Kind.MESSAGE, 0, node, message));
+    } catch (WinnowException refused) {
+      if (!refused.state().equals(SqlState.UNAVAILABLE)) {
+        throw refused;
+      }
+      LOG.warn("Dropped a message to node {}: {}", node, refused.getMessage());
     }
   }
 
@@ -123,8 +129,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
       Link link = link(node, address, request.lane());
       ByteBuf frame = frame(Frame.Kind.REQUEST, id, node, request);
       return typed(link.call(id, frame, Handlers.answerType(request.getClass()), timeoutMillis));
-    } catch (WinnowException tooLarge) {
-      return CompletableFuture.failedFuture(tooLarge);
+    } catch (WinnowException unsent) {
+      return CompletableFuture.failedFuture(unsent);
     }
   }
 
@@ -189,7 +195,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     var registering = dialer.register();
     Channel channel = registering.channel();
     Frame ping = new Frame(Frame.Kind.PING, 0, 0, me.cluster, me.self, route.node);
-    Link link = new Link(channel, route.address, ping, watcher(route));
+    Link link = new Link(channel, route.address, ping, Queues.OF_PROCESS, watcher(route));
     channel
         .eventLoop()
         .execute(
@@ -296,7 +302,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
     private void reply(Channel channel, Frame request, Class<?> type, CompletableFuture<?> answer) {
       answer
           .thenApply(
-              value -> request.reply(Frame.Kind.ANSWER).with(Handlers.answerType(type), value))
+              value -> {
+                if (!Queues.OF_PROCESS.admits(channel.bytesBeforeWritable())) {
+                  throw unavailable(identity.self, "has too many answers waiting to be read");
+                }
+                return request.reply(Frame.Kind.ANSWER).with(Handlers.answerType(type), value);
+              })
           .exceptionally(
               failure -> {
                 if (WinnowException.of(failure).state().equals(SqlState.INTERNAL)) {

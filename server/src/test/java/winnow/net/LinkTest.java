@@ -12,9 +12,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class LinkTest {
+  private static final Frame PING = new Frame(Frame.Kind.PING, 0, 0, 1, 1, 2);
+
   private static final class Closings implements Link.Watcher {
     final List<Link> links = new ArrayList<>();
 
@@ -41,10 +44,27 @@ class LinkTest {
   }
 
   @Test
+  void aLongQueueTakesNoMoreOnceHalfOfTheMemoryIsInUse() {
+    EmbeddedChannel channel = new EmbeddedChannel();
+    AtomicLong used = new AtomicLong(1601);
+    Link link = new Link(channel, "peer:1", PING, new Queues(3200, used::get), new Closings());
+    link.begin(channel.newPromise());
+    List<Boolean> refused = new ArrayList<>();
+    for (int id = 0; id < 4; id++) {
+      used.set(id == 3 ? 1600 : 1601);
+      CompletableFuture<?> call =
+          link.call(id, Unpooled.wrappedBuffer(new byte[60]), Boolean.class, 60_000);
+      channel.runPendingTasks();
+      refused.add(call.isCompletedExceptionally());
+    }
+    assertThat(refused).containsExactly(false, false, true, false);
+  }
+
+  @Test
   void aLinkThatBreaksOnItsFirstWriteFailsItsCallsAndMakesWayForANewOne() {
     EmbeddedChannel channel = new EmbeddedChannel(new Reset());
     Closings closings = new Closings();
-    Link link = new Link(channel, "peer:1", new Frame(Frame.Kind.PING, 0, 0, 1, 1, 2), closings);
+    Link link = new Link(channel, "peer:1", PING, Queues.OF_PROCESS, closings);
     ChannelPromise connecting = channel.newPromise();
     link.begin(connecting);
     List<ByteBuf> frames = List.of(Unpooled.copyInt(1), Unpooled.copyInt(2));
