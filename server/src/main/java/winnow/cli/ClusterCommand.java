@@ -38,7 +38,11 @@ final class ClusterCommand {
               paramLabel = "F",
               description = "When founding: how many nodes may be lost for good.")
           @Nullable Integer tolerance,
-      @Option(names = "--set", paramLabel = "NAME=NUMBER", description = "Changes a setting.")
+      @Option(
+              names = "--set",
+              converter = SettingName.class,
+              paramLabel = "NAME=NUMBER",
+              description = "Changes a setting.")
           @Nullable Map<String, Long> settings)
       throws IOException {
     List<String> assignments =

@@ -73,7 +73,11 @@ final class NodeCommand implements Callable<Integer> {
       description = "A folder made by 'winnow secrets'. Required off loopback.")
   @Nullable Path secrets;
 
-  @Option(names = "--set", paramLabel = "NAME=NUMBER", description = "Changes a setting.")
+  @Option(
+      names = "--set",
+      converter = SettingName.class,
+      paramLabel = "NAME=NUMBER",
+      description = "Changes a setting.")
   Map<String, Long> settings = new LinkedHashMap<>();
 
   @Override
