@@ -27,7 +27,7 @@ The last column has all three changes, and the next one.
 ## One connection
 
 A COPY was parsed on one thread. Now its own thread only finds the cells, and up to four others convert and encode them.
-Cutting the input at line ends, so that helpers could also split, would leave less on that thread. But a cut needs the state of
+Cutting the input at line ends, so that the other threads could also split, would leave less on that thread. But a cut needs the state of
 the quotes, and errors need line numbers, so it was not built.
 
 | 6 million trades, one node, 8 cores, seconds | Before | After |

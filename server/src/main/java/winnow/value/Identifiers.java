@@ -1,9 +1,7 @@
 package winnow.value;
 
-import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** Names in SQL: which words PostgreSQL 15 keeps for itself, and how a name is written out. */
 public final class Identifiers {
@@ -42,10 +40,6 @@ public final class Identifiers {
           array as char character create day except fetch filter for from grant group having hour
           intersect into isnull limit minute month notnull offset on order over overlaps precision
           returning second to union varying where window with within without year""");
-
-  /** The words that are quoted when a name is written out, in order. */
-  public static final List<String> QUOTED =
-      Stream.of(RESERVED, FUNCTIONS_ONLY, COLUMNS_ONLY).flatMap(Set::stream).sorted().toList();
 
   private static final Pattern PLAIN = Pattern.compile("[a-z_][a-z0-9_]*");
 

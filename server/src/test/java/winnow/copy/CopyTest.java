@@ -3,6 +3,7 @@ package winnow.copy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.ZoneOffset.UTC;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
@@ -239,17 +240,42 @@ class CopyTest {
     return read(text.getBytes(UTF_8), options);
   }
 
+  /** Reads both on several threads and a batch at a time, which must end alike. */
   private List<List<String>> read(byte[] bytes, CopyOptions options) {
-    return read(new ByteArrayInputStream(bytes)::read, options);
+    List<List<String>> rows;
+    try {
+      rows = read(new ByteArrayInputStream(bytes)::read, options);
+    } catch (WinnowException error) {
+      assertThatThrownBy(() -> readByBatch(bytes, options))
+          .isInstanceOf(WinnowException.class)
+          .hasMessage(error.getMessage());
+      throw error;
+    }
+    assertThatCode(() -> assertThat(readByBatch(bytes, options)).isEqualTo(rows))
+        .doesNotThrowAnyException();
+    return rows;
   }
 
   private List<List<String>> read(ByteSource source, CopyOptions options) {
     List<List<String>> rows = new ArrayList<>();
-    try (CopyReader reader =
-        new CopyReader(source, new Target("COPY", TABLE, List.of()), options, UTC, memory)) {
+    try (CopyReader reader = reader(source, options)) {
       reader.readAll(CopyTest::texts, rows::addAll);
     }
     return rows;
+  }
+
+  private List<List<String>> readByBatch(byte[] bytes, CopyOptions options) {
+    List<List<String>> rows = new ArrayList<>();
+    try (CopyReader reader = reader(new ByteArrayInputStream(bytes)::read, options)) {
+      for (Batch batch = reader.next(); batch != null; batch = reader.next()) {
+        rows.addAll(texts(batch));
+      }
+    }
+    return rows;
+  }
+
+  private CopyReader reader(ByteSource source, CopyOptions options) {
+    return new CopyReader(source, new Target("COPY", TABLE, List.of()), options, UTC, memory);
   }
 
   private static List<List<String>> texts(Batch batch) {
