@@ -34,6 +34,17 @@ handshakes needed a thread of their own, had the right cost and the wrong cure.
 
 What is left has a flat profile: the link thread is 35% of the CPU, with no frame over 2%. So only fewer messages help.
 
+## With real rows: 20 nodes of 1 GB on 8 cores, 100,000 rows/s
+
+A fourth loop showed. Each request for an overdue slice made its holder read and hash the whole slice again, on the thread
+that sends new ones, and was repeated while it still waited. Each node asked 1,219 times in 30 s, the shuffle cost 12 s per million
+rows, and acknowledgements were up to 21 s late. Now a second holder stands by at every size, which costs at most twice the
+work, and shards ask only much later. The same run then asked for none, and acknowledged within 3.6 s. It still did not hold its rate,
+with 42% of the CPU in the compilers.
+
+**Lower priority for scans was wrong.** With the scan threads at nice 10, alone or with the optimising compiler, the poll for
+new rows starved: it saw them 15 to 26 s late at the median, against 2 s.
+
 ## The ahead-of-time cache: measured, and not used
 
 JDK 25 can store loaded classes and method profiles from a training run. 8 nodes of 1 GB on 4 cores, CPU-seconds a node,

@@ -1,8 +1,7 @@
 # Scale: what broke on the way to 600 nodes
 
-The plan was 5, 20 and 60 machines, then 600 nodes. Only 17 machines of 4 cores could be had: three requests for more
-found no capacity. So larger clusters ran as several processes on each machine, and 600 nodes ran only in the simulator.
-The current figures are in `docs/sizing.md`.
+For 0.1.0 only 17 machines of 4 cores could be had, so 600 nodes ran only in the simulator. For 0.2.0 there were 75 of 8
+cores. The current figures are in `docs/sizing.md`.
 
 ## The pace of rounds
 
@@ -10,6 +9,14 @@ A round has a fixed cost on every node: an entry to apply, a message to each sha
 were 2 ms apart plus 1 ms for each 1,000 rows, up to 10 ms. A profile at 1 M rows/s put the ledger's and the sequencer's
 threads at 10% of node CPU. Rounds now lengthen with rows and with the number of writers, up to 16 ms, and a later profile
 at 2.2 M rows/s had them at 4%. The two profiles differ in more than this change. A lone client still gets 2 ms rounds.
+
+The rule by rows was wrong: four clients with 10,000 rows a statement waited 16 ms for each round while the cores stood idle.
+A round's cost comes from its writers, so now only they lengthen it, up to 2N ms. Rounds without any pause were tried for a
+lone client's single rows: 2.1 to 1.8 ms a statement on one node, and 4.3 to 3.2 on five. That did not seem worth a ledger
+that runs flat out.
+
+A fixed window of 200,000 unjudged rows held one node to 4.5 M rows/s, and 800,000 gave 6.4 M. 1.6 million once collapsed to
+1 M rows/s, unexplained. So the window follows what the shards judged in the last 200 ms, up to four times the setting.
 
 ## Placement was quadratic
 
@@ -33,17 +40,65 @@ The same cluster, once warm and without active readers, held the rate after 15 s
 leader and three more nodes were killed (both on f295945). So the steady state works and the way into it does not. The same
 showed with 68 nodes on 68 cores, where compilers were the largest user of CPU.
 
-Not tried, in the order I would try them:
+`cold-start.md` has the causes and what was done about them.
 
-1. Give the ledger's traffic its own thread and priority, so that a saturated node still votes on time.
-2. Limit how fast the cluster opens and closes extents. Moving away from a slow holder is useless when all are slow, and it
-   feeds the overload.
-3. Keep followers from falling back on the leader when their relay is slow, which is the likely source of its 12,900
-   messages a second.
-4. Warm nodes before they serve, with an ahead-of-time cache.
+## 120 and 240 nodes
+
+Eight nodes of 2 GB to each machine of 8 cores, 5 copies, TLS, the workload's readers, straight from a cold start.
+
+| Commit | Nodes | Offered | Result |
+|---|---|---|---|
+| 5bd9fbd | 120 | 300,000 rows/s | Held in the last quarter, after 50 s in which the poll showed nothing new for 5 to 10 s at a time. R3 p99 1.6 s, R4 80 ms. |
+| 5bd9fbd | 240, half a core each | 600,000 | **Collapsed.** 1,008 extents closed for lag, 245 false downs, two changes of leader; the feeds gave up after 100 s. Not repeated. |
+| 4cac4cf | 120 | 300,000 | Held in the last quarter. Over the whole run, acknowledgements took up to 18 s, and the poll saw rows up to 22 s later. |
+| 4cac4cf | 120 | 300,000, for 40 s | 9.6 s and 25 s. The watermark was never over 1.1 s old in samples 2 s apart. |
+
+The last run showed that the rows were covered, and that the polling query itself was slow: the machines were saturated for
+35 s, with a third of the time in the compilers. Relays then gave up on all their holders at 600 ms, so each scan was done
+twice. They now cut off only stragglers. That change has run on 600 nodes, but not on these 120.
+
+## 600 nodes
+
+Commit 4cac4cf, 75 machines. One node of the 600 did not start, because the launcher took a JVM warning for the path of
+java; it was started by hand, and the launcher is fixed. Then 60 s at 500,000 rows/s with 100 active readers, as a warm-up,
+which is also the only healthy run with figures. Then 900 million rows at 1.5 M rows/s, with the promise check beside it.
+The leader was killed after 480 s, and three more nodes after 510 s, one of them the largest feed's.
+
+Statements were of up to 200,000 rows. The largest feed sends 255,000 rows/s, one statement at a time, and an
+acknowledgement takes about 350 ms at this size, so the default 50,000 could not have kept up.
+
+Until the kills, every 5 s sample after the first was between 1.31 and 1.67 M rows/s. After them, the half of the feeds
+without the largest stayed within 3 s of due. The other half did not: 88% of its rows were within 5 s, and the worst 10 s. In
+the same minute the 8 GB disks of four machines filled, and 15 extents were closed for it. A writer keeps to one holder set,
+so the largest feeds' holders get many times the mean, and balancing at 32 MB/s had not caught up. Which of the two
+events made the feed late is not known. Reports' p99 rose to 3.4 to 6.5 s in that quarter, also untraced.
+
+Look-ups take 31 ms at the median, against 5 to 9 on five nodes. With 600 nodes and 36 look-ups a second, nearly every one is
+a node's first word with that shard and that holder, and so pays for two TLS handshakes. That is the likely cost, not a traced
+one. Sending small requests along the shuffle's grid, whose links are always open, is the next thing to try.
+
+**A wasted run.** A second cluster of 600, on d72ddbc, was to give healthy figures and compare 5 copies with 3. All nodes
+started and settled within 20 s, and after the same warm-up it took 1.42 to 1.60 M rows/s in each tenth of 165 million rows. Then
+my own time limit on the benchmark ended it while it printed, the waits and the verdict on its answers were lost, and the run
+with 3 copies never began. In that cluster's warm-up, the poll saw rows up to 5.7 s after their acknowledgement.
+
+## Does the rate grow with the machines?
+
+Commit 4cac4cf, one node on each machine of 8 cores, 3 copies, 25 million rows and 8 feeds a node, unpaced, no readers.
+
+| Machines | M rows/s, whole run | Last quarter | Median node's cores |
+|---|---|---|---|
+| 5, three clusters | 4.04, 3.22, 3.06 | 3.50, 2.87, 2.86 | 2.7, 2.5, 2.5 |
+| 20, two clusters | 11.9, 9.5 | 10.4, 6.6 | 2.2, 1.5 |
+| 60 | 23.1 | 21.0 | 2.1 |
+
+Against the median of 5, that is 83% of linear at 20 (the mean of two) and 60% at 60. The 60 ran at 25 to 30 M rows/s from 20 s on,
+which is about 75%; a run ends with its slowest feed, which costs the larger clusters more. No node was short of CPU. Each sent
+about 130 MB/s through its tunnel, on 5 machines as on 60, while the share of copies and keys that stay on the writer's own node
+falls from a fifth to a sixtieth. The network is the suspect, and was not measured.
 
 ## The catalogue
 
 A segment costs 50 bytes in a snapshot, as planned, but 255 on the heap after a snapshot is read, since each has its own
 list of holders and a tree node. That is 10 MB at 40 billion rows and 105 MB at 400 billion, so holder lists need sharing
-only for the larger. A read still lists every segment (1.3 ms and 20 ms) instead of planning by holder set.
+only for the larger. A read still lists every segment (1.3 ms and 20 ms when this was measured) instead of planning by holder set.
