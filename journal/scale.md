@@ -97,6 +97,19 @@ which is about 75%; a run ends with its slowest feed, which costs the larger clu
 about 130 MB/s through its tunnel, on 5 machines as on 60, while the share of copies and keys that stay on the writer's own node
 falls from a fifth to a sixtieth. The network is the suspect, and was not measured.
 
+## On one machine
+
+Commit d72ddbc, 18 cores, 15,000 rows/s; `docs/sizing.md` has the command and the chart. 0.1.0 did not hold 100 nodes on 9 cores.
+
+| Nodes | 5 | 25 | 100 | 200 |
+|---|---|---|---|---|
+| Leader: cores; messages in and out; kB out | 1.09; 3,390, 2,719; 1,185 | 0.67; 2,741, 2,429; 1,718 | 0.40; 1,791, 1,453; 1,409 | 0.20; 967, 769; 354 |
+| Median node: the same | 0.77; 1,878, 2,051; 706 | 0.35; 1,638, 1,652; 288 | 0.12; 265, 255; 105 | 0.08; 267, 232; 46 |
+| Acknowledged to readable: p99.9, and the worst of the whole run, ms | 253, 292 | 275, 516 | 582, 2,361 | 2,015, 4,428 |
+| Look-up p99, and R2 p99, ms | 109, 112 | 92, 79 | 155, 253 | 579, 926 |
+
+The leader's load falls with N, because rounds lengthen faster than they grow.
+
 ## The catalogue
 
 A segment costs 50 bytes in a snapshot, as planned, but 255 on the heap after a snapshot is read, since each has its own
