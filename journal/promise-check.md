@@ -123,7 +123,7 @@ while a majority was left; brackets give the longest of all.
 fault was lifted, and healing had slowed all along: 24, 55, 71, 122 s. Raw rows had their copies. The run had drawn
 18-bit fingerprints, with which each insert meets more false matches as the shard grows. Run 2 had the same seed and
 full fingerprints, and healed in at most 13.4 s up to 43 million rows. So the test setting is the likely cause, but run 2
-also had other faults and another rate. No run has lasted 30 minutes.
+also had other faults and another rate.
 
 **B. Repair of many tiny segments on 2 cores. Worked on in [repair speed](repair-speed.md).** A wiped node steadily gained 8 segments a second, and still lacked
 181 of 1,215 at the limit. Three nodes and the clients shared the cores with the slow query below.
@@ -187,12 +187,12 @@ Run 20 repeats run 1, whose seed was not kept. Seed 1 is the first that draws 18
 
 It lost no row, and none of its 275,819 reads gave a wrong answer. Healing took at most 41 s, and 39 s after three of seven nodes were wiped at
 about 24 million rows. That does not yet prove A closed, since run 1 failed at 35 million: with 8 cores the clients send smaller
-statements, and reached only 17,000 rows a second. **No run has lasted 30 minutes.**
+statements, and reached only 17,000 rows a second. Run 26 is the first that lasted 30 minutes.
 
 With a majority left, six reads failed on spared nodes. Three were in flight on a node that the next fault killed, which also explains the
 run's one `MISSED TARGET`. The other three were on the node of finding E.
 
-**E. A leader ran out of direct memory, and stopped.** It had run for 171 s and led for 8, and three killed voters had just come back.
+**E. A leader ran out of direct memory, and stopped. Bounded in 78bbd21; see run 26.** It had run for 171 s and led for 8, and three killed voters had just come back.
 A frame for the ledger's feed found all 155 MB taken. The others served on. The survivors' direct memory rose with their age: 27 MB after 43 s,
 42 after 64 s, and 58 after 143 s. Netty's adaptive allocator caches chunks for each event loop's thread
 ([netty#17166](https://github.com/netty/netty/pull/17166)), and every loop of a node is one.
@@ -227,3 +227,67 @@ alike, and both servers refused the other four. Reading the totals, the key sear
 | `CopyTest`, `KeyIndexTest`, `SegmentTest`, `LoneNode`, `DoctoredHistoryTest` | Helpers and signatures only. |
 | The simulator draws `balance.leastRows` | Wider, but an old seed no longer replays its old run. |
 | Two planted patches were refreshed | The same bugs. The fingerprint's is now planted only where one key nominates a block. |
+
+## The check of 0.2.0
+
+All runs are of d72ddbc, each on cores of its own, and none was repeated. Run 26 has the command, seed and cores of run 20. The others
+apply each fault once at `--rate 10000`. Run 31 has the seed that met the dead link in [failed reads](failed-reads.md).
+
+| Run | Nodes, cores | Options | Rows | Reads | Result | Stall, s | Longest healing, s |
+|---|---|---|---|---|---|---|---|
+| 26 | 5 to 7, 8 | seed 1, 50,000 rows/s, 83 random faults in 30 minutes | 31.7 M | 334,171 | Passed | 2.1 (12.8) | 49.9 |
+| 27 | 3, 2 | seed 184275040 | 6.1 M | 20,617 | Passed | 1.4 (19.8) | 63.6 |
+| 28 | 9, 4 | seed 675470432 | 7.7 M | 68,003 | Passed | 1.7 (20.5) | 79.9 |
+| 29 | 5, 4 | seed 137580968, long ids | 4.2 M | 23,843 | Passed | 1.3 (13.2) | 31.9 |
+| 30 | 7, 4 | seed 969293026 | 4.9 M | 35,929 | Passed | 1.4 (17.0) | 19.9 |
+| 31 | 3, 2 | seed 31337 | 4.3 M | 14,326 | Passed | 1.5 (29.6) | 22.8 |
+
+No run printed `MISSED TARGET`, and no call failed outside a fault. No node's log has a broken invariant or an `OutOfMemoryError`.
+The logs were searched because the check itself would miss a node that stops during `chaos`.
+
+- **E did not come back.** It had struck once, at 24 minutes, so one clean run is modest evidence.
+- **A is still not tested at its size.** Run 26 reached 31.7 million rows, not 35. Healing did not grow as in run 1: the last wipe,
+  two minutes before the end, healed in 18.3 s.
+- With a majority left, three reads failed on spared nodes. Two, in run 26, were in flight on a node that the next fault killed. One, in run 27,
+  was a GROUP BY over 2 million rows that passed the clients' 20 s while two nodes joined and a third was repaired, all on 2 cores.
+- The slowest healing in runs 27 and 28 followed that same fault, `grow` aimed at a repair.
+
+### Planted bugs
+
+`scripts/planted.sh` ran twice in full on 2 cores, and **exited with 1 both times**. Every bug is caught by its own test, and each
+of the four that have a run on real processes was caught there too, but one not reliably.
+
+| Planted bug | First run | Second run, with two patches refreshed |
+|---|---|---|
+| Acknowledging before fsync; a restored voter voting | Caught by both | Caught by both |
+| Counting a retried scan twice | Caught by its test | The same |
+| Reading a missing set as empty | The patch applied, but had not compiled since 77f83c3 | Caught by its test |
+| Trusting the fingerprint | Caught by its test. The check broke `THE_TABLE_CAN_BE_READ`, not the promise named | Caught by both, as `FIRST_ROW_WINS` |
+| A stale live set | Caught by both | Caught by its test. **Missed** on real processes |
+
+The fingerprint's patch trusted it only where one key nominated a block. That depends on how a copy batches its rounds, so the copies
+disagreed, and the cluster's own alarm refused the table before the check could judge a verdict. The patch now makes equal fingerprints
+equal keys throughout the search. The promise that must break and the options are unchanged. Both refreshed patches were also caught once when run alone.
+
+The stale live set needs a holder that has numbered a round but not yet applied its losers. To learn the odds, exactly three more runs were
+made on 4 cores: caught, missed, caught. That is three of five in all, so three faults are too few for this race. The entry was left as it
+is. A longer run should do better, and was not tried.
+
+### Changes to existing tests, read again
+
+| Change | Verdict |
+|---|---|
+| `PlannerTest`'s three refusals | Recursion, `array_agg` and `WITH TIES` became features, which the oracle's queries cover. Each case now names something that is still refused, with the same two assertions. As strict. |
+| `ExtentLogTest.aReadCanBeSizedByBytes` | The budget is 2.5 blocks of unpacked bytes, and the expected row is the same. As strict. |
+| `CopyTest`'s helper | It reads through `readAll`, and still compares all rows in order. As strict. |
+| `SegmentTest` | Two assertions more. The vector loops now run only once compiled, and the test waits up to 5 s for that, silently. Two wrong loops, planted on 2 cores, failed 6 and 3 of its 16 tests. As strict here, but a very slow machine would skip those loops unnoticed. |
+| `Stage`, `ReadTest` | `read.smallRows=500` takes both ways of placing. The relays' test counts a column that is never NULL, against the same total. As strict. |
+| `SuccessionTest` | The old cases keep the old behaviour, and a new one has both. As strict. |
+| `LinkTest` | A new argument with the real limits, and the same assertions. As strict. |
+| The aim at a freeze | Stricter: spare logs no longer end the wait. None of 51 such aims ran out of patience. A download, or a file that is being deleted, still counts as a freeze. |
+
+### The manual
+
+`docs/promises.md` now maps the five promises to the rules, and says where the rules are narrower than it had claimed. Healing gets two
+minutes for each of three steps. Refusals are judged only when a majority is killed. A retryable error breaks nothing, even without
+a fault. It no longer says that real machines cover lost overwrites: they last ran on 643b371.
