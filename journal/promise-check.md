@@ -252,6 +252,15 @@ The logs were searched because the check itself would miss a node that stops dur
   was a GROUP BY over 2 million rows that passed the clients' 20 s while two nodes joined and a third was repaired, all on 2 cores.
 - The slowest healing in runs 27 and 28 followed that same fault, `grow` aimed at a repair.
 
+### On separate machines
+
+These were run apart from the check above, with `--url`, and their figures are as reported. 3,000 simulator seeds passed too.
+
+| Commit | Cluster | Faults | Rows | Result | Longest stall, s |
+|---|---|---|---|---|---|
+| d72ddbc | 5 machines of 4 cores, TLS; 250 s at 40,000 rows/s, seed 736532391, `extent.rows=40000` | Power loss of the founder, of two nodes, and four times of all five (once 9 s after a restart); a 2 to 3 partition; a wiped disk | 7,252,225 | Passed, and `winnow verify` agrees | 7.74 |
+| 4cac4cf | 600 nodes, beside 1.5 M rows/s | The leader killed, then three more | 4.9 M | Passed | 1.07 |
+
 ### Planted bugs
 
 `scripts/planted.sh` ran twice in full on 2 cores, and **exited with 1 both times**. Every bug is caught by its own test, and each
@@ -290,4 +299,4 @@ is. A longer run should do better, and was not tried.
 
 `docs/promises.md` now maps the five promises to the rules, and says where the rules are narrower than it had claimed. Healing gets two
 minutes for each of three steps. Refusals are judged only when a majority is killed. A retryable error breaks nothing, even without
-a fault. It no longer says that real machines cover lost overwrites: they last ran on 643b371.
+a fault.
