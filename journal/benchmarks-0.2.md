@@ -57,3 +57,27 @@ reported lost connections, as expected when the nodes are stopped under them.
 ClickHouse loaded 3.25 M rows/s in the earlier run of 20 M rows, so part of the ratio's rise comes from the larger size.
 `--rows 5M --systems winnow,postgresql` (d72ddbc, seed 172049151) was stopped after 90 s, during PostgreSQL's turn, with
 no figures. `bench reports`, which gives the cost of exclusion, was not run again for lack of time.
+
+## On a second machine
+
+The same kind of machine, commit d72ddbc, one run each, every checked answer right. `docs/benchmarks.md` has the commands.
+
+**12 GB in all**, seed 232288612. Two small promise checks shared 6 of the cores for its first minutes. Thousand rows/s by tenth:
+1505 1500 1501 1498 1503 1499 1499 1488 1426 1062. The nodes and the load took 6.4 GB, which left 4.8 GB of cache. At the end judging read
+410 MB/s and scans 200, and acknowledgements were up to 29 s late. So what limits it is still the index's reads, as in
+`short-memory.md`, but from 300 million rows instead of 75. The final audit then took 110 s, reading 1.3 GB/s, probably for `_differs`.
+
+**`random` keys, 300 M rows**, seed 621566975, run because of the miss above. Every 5 s sample after the first two was within 2% of
+the rate. The disk wrote about 500 MB/s, and 865 to 1,037 for 10 s, with 9% I/O wait. Such a burst on a slower disk would be the
+dip, but that is a guess, and this run stopped 60 million rows sooner.
+
+**5 M rows/s** with readers, 200 M rows: acknowledgements up to 7.1 s late. Unpaced and without readers, by tenth of 420 M rows:
+4.4, 5.3, 5.8, 5.0, 2.5, 3.5, 5.9, 5.2 and 4.8 M rows/s, at 2.7 to 3.2 CPU-seconds per million after the first. The dip was not traced.
+
+**Repeated reports** in the last, paced part of that run, in ms: the first time, then the least, median and most of 20.
+
+| R1 | R2 | R3 | R5 |
+|---|---|---|---|
+| 117; 3.2, 3.6, 15.1 | 349; 4.7, 7.0, 21.3 | 1,149; 2.9, 4.2, 23.4 | 140; 4.8, 6.0, 14.0 |
+
+Those first times are of nodes that had never run a report.

@@ -177,7 +177,7 @@ The aim at a freeze was often a miss: spare logs wait in `drafts/` too, and ende
 | 22 | 7741bd5 | 3, 8 shared | seed 1, long ids, 7 faults aimed at a freeze | 0.4 M | Passed | 0.77 (10.1) |
 | 23 | 7243b64 | 7, 8 | seed 1, 50,000 rows/s, 150 s of kills, pauses, cuts and resets | 4.8 M | Passed | 0.74 |
 | 24 | 7243b64 | 7, 8 | the same, with Netty's pooled allocator | 2.4 M | **Broken** (F) | 0.97 |
-| 25 | 7243b64 | 7, 8 | the same again, in a session of its own | 5.0 M | Passed | 0.87 |
+| 25 | 7243b64 | 7, 8 | the same again, under `setsid` | 5.0 M | Passed | 0.87 |
 
 Run 20 repeats run 1, whose seed was not kept. Seed 1 is the first that draws 18-bit fingerprints, and it also draws a 1 MB key index:
 

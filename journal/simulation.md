@@ -38,5 +38,4 @@ one disk emptied.
 |---|---|---|---|
 | 643b371 | 3,062,191 | No promise broken; all verdicts agree | 19.6 s |
 
-This was not repeated on later commits, since no machines could be had. They were checked on one machine, with power loss
-imitated by cutting files back (`promise-check.md`).
+It was repeated on d72ddbc with more faults (`promise-check.md`). That commit also passed 3,000 simulator seeds, from 200,000 on.
