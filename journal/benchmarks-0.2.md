@@ -71,6 +71,10 @@ The same kind of machine, commit d72ddbc, one run each, every checked answer rig
 the rate. The disk wrote about 500 MB/s, and 865 to 1,037 for 10 s, with 9% I/O wait. Such a burst on a slower disk would be the
 dip, but that is a guess, and this run stopped 60 million rows sooner.
 
+**`long` keys, 220 M rows**, seed 452235570: held, at 8.7 CPU-seconds per million rows, with acknowledgements at 881 ms (p99). The disk wrote about
+700 MB/s. The one low sample, 1,385 thousand rows/s, came with 1,060 MB/s and 41% I/O wait. That supports the guess. The bursts may be
+the shards' merges, which all copies reach at the same row; staggering or throttling them is the next thing to try.
+
 **5 M rows/s** with readers, 200 M rows: acknowledgements up to 7.1 s late. Unpaced and without readers, by tenth of 420 M rows:
 4.4, 5.3, 5.8, 5.0, 2.5, 3.5, 5.9, 5.2 and 4.8 M rows/s, at 2.7 to 3.2 CPU-seconds per million after the first. The dip was not traced.
 

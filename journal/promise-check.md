@@ -261,6 +261,12 @@ These were run apart from the check above, with `--url`, and their figures are a
 | d72ddbc | 5 machines of 4 cores, TLS; 250 s at 40,000 rows/s, seed 736532391, `extent.rows=40000` | Power loss of the founder, of two nodes, and four times of all five (once 9 s after a restart); a 2 to 3 partition; a wiped disk | 7,252,225 | Passed, and `winnow verify` agrees | 7.74 |
 | 4cac4cf | 600 nodes, beside 1.5 M rows/s | The leader killed, then three more | 4.9 M | Passed | 1.07 |
 
+### Past 35 million rows
+
+The 30-minute run that passed stopped at 31.7 million rows, short of the size at which run 1 failed. So the authors made one more run of
+d72ddbc, on 20 cores: `--nodes 5 --rate 250000 --seconds 420 --seed 1 --faults wipe,delete_files,grow,shrink`, which also has 18-bit
+fingerprints. It passed with 45.7 million rows and 23 faults. Healing took at most 32.6 s, and under 10 s for the last two wipes. It had more cores than run 1.
+
 ### Planted bugs
 
 `scripts/planted.sh` ran twice in full on 2 cores, and **exited with 1 both times**. Every bug is caught by its own test, and each
