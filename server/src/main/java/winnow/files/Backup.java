@@ -52,8 +52,7 @@ public final class Backup {
         throw Problems.of("another backup is writing to " + folder);
       }
       long watermark = Watermarks.coveringAcknowledged(client);
-      long cluster =
-          client.query("SELECT cluster_id FROM sys.coverage", row -> row.getLong(1)).getFirst();
+      long cluster = client.number("SELECT cluster_id FROM sys.coverage");
       Manifest earlier =
           Manifest.existsIn(folder) ? Manifest.read(folder) : new Manifest(cluster, 0, List.of());
       if (earlier.cluster() != cluster || earlier.watermark() > watermark) {

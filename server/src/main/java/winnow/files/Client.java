@@ -93,6 +93,11 @@ public final class Client implements AutoCloseable {
     return retrying(open -> query(open, sql, reader));
   }
 
+  /** The answer of a query that gives one number. */
+  long number(String sql) throws SQLException, IOException {
+    return query(sql, row -> row.getLong(1)).getFirst();
+  }
+
   static <T> List<T> query(Connection open, String sql, RowReader<T> reader) throws SQLException {
     try (Statement statement = open.createStatement();
         ResultSet rows = statement.executeQuery(sql)) {

@@ -86,10 +86,7 @@ public final class Restore {
   private void confirm(Client client, Saved saved) throws SQLException, IOException {
     String name = saved.table().name();
     long expected = saved.parts().stream().mapToLong(Part::winners).sum();
-    long found =
-        client
-            .query("SELECT count(*) FROM " + Identifiers.quoteIfNeeded(name), row -> row.getLong(1))
-            .getFirst();
+    long found = client.number("SELECT count(*) FROM " + Identifiers.quoteIfNeeded(name));
     if (found != expected) {
       throw Problems.of(
           "table %s has %,d winners, but the backup has %,d".formatted(name, found, expected),

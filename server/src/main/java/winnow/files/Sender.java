@@ -84,7 +84,7 @@ final class Sender implements AutoCloseable {
     try (twin) {
       WinnowException.await(acknowledged);
       if (statements > 0 && statements % 2 == 0) {
-        twin.query("SELECT watermark()", row -> row.getLong(1));
+        twin.number("SELECT watermark()");
       }
     }
   }

@@ -18,17 +18,13 @@ final class Watermarks {
   static long coveringAcknowledged(Client client) throws SQLException, IOException {
     String current = "SELECT watermark()";
     // sys.coverage shows the node's own state, which the first statement brings up to date.
-    long watermark = number(client, current);
-    long numbered = number(client, "SELECT numbered FROM sys.coverage");
+    long watermark = client.number(current);
+    long numbered = client.number("SELECT numbered FROM sys.coverage");
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     while (watermark < numbered && System.nanoTime() < deadline) {
       LockSupport.parkNanos(POLL.toNanos());
-      watermark = number(client, current);
+      watermark = client.number(current);
     }
     return watermark;
-  }
-
-  private static long number(Client client, String sql) throws SQLException, IOException {
-    return client.query(sql, row -> row.getLong(1)).getFirst();
   }
 }

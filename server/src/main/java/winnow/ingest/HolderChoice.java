@@ -16,7 +16,6 @@ final class HolderChoice {
   private static final int LAGS_REMEMBERED = 32;
   private static final int MAX_PATIENCE_FACTOR = 4;
   private static final long MAX_PATIENCE_MILLIS = 4_000;
-  private static final int LARGEST_SMALL_CLUSTER = 16;
   private static final int PACES_OF_PATIENCE = 6;
 
   private record Shunned(long untilMillis, long forMillis) {}
@@ -88,7 +87,7 @@ final class HolderChoice {
             MAX_PATIENCE_FACTOR * slowMillis,
             slowMillis + (long) (MAX_PATIENCE_FACTOR * usualLagMillis));
     Cluster cluster = ledger.state().cluster();
-    if (cluster.members().size() > LARGEST_SMALL_CLUSTER) {
+    if (cluster.members().size() > Pace.LARGEST_SMALL_CLUSTER) {
       patience += PACES_OF_PATIENCE * Pace.millis(cluster);
     }
     // One failure is one node's, and must not slow the answer to a second.

@@ -14,7 +14,7 @@ import winnow.ledger.Round;
  *     more than its rows, so one that is short of processor time must make fewer, not queue them.
  */
 public record Pace(long leastMillis, long mostMillis, int openRounds) {
-  static final int LARGEST_SMALL_CLUSTER = 16;
+  public static final int LARGEST_SMALL_CLUSTER = 16;
 
   private static final int SHORTEST_MILLIS = 2;
   private static final int LONGEST_MILLIS = 200;

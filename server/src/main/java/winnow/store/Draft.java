@@ -12,19 +12,22 @@ import winnow.host.DiskFile;
  * would hold up those that acknowledgements wait for. Closing it discards it, unless {@link
  * Shelf#install} has taken it.
  */
-public final class Draft implements DiskFile {
+public final class Draft extends ForwardingFile {
   static final String FOLDER = "drafts";
   private static final long SYNC_BYTES = 4 << 20;
 
   private final Disk disk;
   private final String path;
-  private final DiskFile file;
   private long unsyncedBytes;
 
   Draft(Disk disk, long number) {
+    super(disk.create(pathOf(number)));
     this.disk = disk;
-    this.path = FOLDER + "/" + number;
-    this.file = disk.create(path);
+    this.path = pathOf(number);
+  }
+
+  private static String pathOf(long number) {
+    return FOLDER + "/" + number;
   }
 
   /** Another handle on the file, for the caller to close. */
@@ -34,16 +37,6 @@ public final class Draft implements DiskFile {
 
   String path() {
     return path;
-  }
-
-  @Override
-  public long size() {
-    return file.size();
-  }
-
-  @Override
-  public void read(long position, ByteBuffer into) {
-    file.read(position, into);
   }
 
   @Override
@@ -59,11 +52,6 @@ public final class Draft implements DiskFile {
   public void sync() {
     file.sync();
     unsyncedBytes = 0;
-  }
-
-  @Override
-  public void truncate(long size) {
-    file.truncate(size);
   }
 
   @Override

@@ -10,16 +10,15 @@ import winnow.host.DiskFile;
  * mapped. Closing a shared mapping waits until every running thread of the process has had a turn
  * on a core, which on a busy machine takes far longer than reading the file.
  */
-final class LoadedFile implements DiskFile {
+final class LoadedFile extends ForwardingFile {
   private static final long MAX_BYTES = 2 << 20;
 
-  private final DiskFile file;
   private final Arena arena;
   private boolean closed;
 
   @SuppressWarnings("MustBeClosedChecker") // The arena is closed with the file.
   private LoadedFile(DiskFile file) {
-    this.file = file;
+    super(file);
     this.arena = Arena.ofConfined();
   }
 
@@ -36,16 +35,6 @@ final class LoadedFile implements DiskFile {
   }
 
   @Override
-  public long size() {
-    return file.size();
-  }
-
-  @Override
-  public void read(long position, ByteBuffer into) {
-    file.read(position, into);
-  }
-
-  @Override
   public void write(long position, ByteBuffer from) {
     file.write(position, from);
   }
@@ -53,11 +42,6 @@ final class LoadedFile implements DiskFile {
   @Override
   public void sync() {
     file.sync();
-  }
-
-  @Override
-  public void truncate(long size) {
-    file.truncate(size);
   }
 
   @Override
