@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
+import winnow.host.Message;
 import winnow.host.Network;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
@@ -14,14 +15,14 @@ import winnow.wire.Codec;
 
 /**
  * The header of everything sent between nodes. Big-endian: length of the rest (4 bytes), {@link
- * #VERSION} (1), kind (1), call (8), tag (4), cluster (8), from (4), to (4), then the body as Codec
- * writes it.
+ * #VERSION} (1), lane (1), kind (1), call (8), tag (4), cluster (8), from (4), to (4), then the
+ * body as Codec writes it.
  *
  * @param call pairs an answer with its request
  * @param tag names the class of a message or request
  */
 record Frame(Kind kind, long call, int tag, long cluster, int from, int to) {
-  static final byte VERSION = 2;
+  static final byte VERSION = 3;
 
   enum Kind {
     MESSAGE,
@@ -30,6 +31,26 @@ record Frame(Kind kind, long call, int tag, long cluster, int from, int to) {
     FAILURE,
     PING,
     PONG
+  }
+
+  /** The length, the version and the lane, which are read before room is made for the rest. */
+  record Prefix(int restBytes, Message.Lane lane) {
+    static final int BYTES = 6;
+
+    static Prefix read(ByteBuf in) {
+      int length = in.readInt();
+      byte version = in.readByte();
+      if (length <= BYTES || length > Network.MAX_MESSAGE_BYTES) {
+        throw new WinnowException(
+            SqlState.PROTOCOL_VIOLATION, "the peer is no node, or only one side has secrets");
+      }
+      if (version != VERSION) {
+        throw new WinnowException(
+            SqlState.PROTOCOL_VIOLATION,
+            "the peer speaks link version " + version + ", and this node " + VERSION);
+      }
+      return new Prefix(length + Integer.BYTES - BYTES, LANES[in.readByte()]);
+    }
   }
 
   /** The body of a FAILURE. */
@@ -45,20 +66,15 @@ record Frame(Kind kind, long call, int tag, long cluster, int from, int to) {
   }
 
   private static final Kind[] KINDS = Kind.values();
+  private static final Message.Lane[] LANES = Message.Lane.values();
   private static final int LEAST_BYTES = 256;
   private static final int MOST_PRESIZED_BYTES = 512 << 10;
 
   /** The size of the last frame of each type, so that the next is not copied as it grows. */
   private static final Map<Type, AtomicInteger> USUAL_BYTES = new ConcurrentHashMap<>();
 
-  /** Reads a header that follows the length. */
+  /** Reads what follows the {@link Prefix}, up to the body. */
   static Frame read(ByteBuf in) {
-    byte version = in.readByte();
-    if (version != VERSION) {
-      throw new WinnowException(
-          SqlState.PROTOCOL_VIOLATION,
-          "the peer speaks link version " + version + ", and this node " + VERSION);
-    }
     return new Frame(
         KINDS[in.readByte()],
         in.readLong(),
@@ -85,7 +101,8 @@ record Frame(Kind kind, long call, int tag, long cluster, int from, int to) {
     AtomicInteger usualBytes = USUAL_BYTES.computeIfAbsent(bodyType, _ -> new AtomicInteger());
     ByteBuf out = ByteBufAllocator.DEFAULT.ioBuffer(LEAST_BYTES + usualBytes.getPlain());
     try {
-      out.writeInt(0).writeByte(VERSION).writeByte(kind.ordinal());
+      Message.Lane lane = body instanceof Message message ? message.lane() : Message.Lane.CONTROL;
+      out.writeInt(0).writeByte(VERSION).writeByte(lane.ordinal()).writeByte(kind.ordinal());
       out.writeLong(call).writeInt(tag).writeLong(cluster).writeInt(from).writeInt(to);
       Codec.write(out, bodyType, body);
       if (out.readableBytes() > Network.MAX_MESSAGE_BYTES) {

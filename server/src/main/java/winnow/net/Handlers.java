@@ -28,7 +28,11 @@ public final class Handlers {
         }
       };
 
-  private record Entry(Class<?> type, Network.Handler<Object, ?> handler) {}
+  private interface Taker {
+    CompletableFuture<?> take(int from, Object message, Runnable onBegin);
+  }
+
+  private record Entry(Class<?> type, Taker taker) {}
 
   private final Map<Integer, Entry> byTag = new ConcurrentHashMap<>();
 
@@ -40,8 +44,12 @@ public final class Handlers {
   public <M extends Message> void listen(Class<M> type, Executor on, Network.Listener<M> listener) {
     add(
         type,
-        (from, message) -> {
-          on.execute(() -> listener.receive(from, type.cast(message)));
+        (from, message, onBegin) -> {
+          on.execute(
+              () -> {
+                onBegin.run();
+                listener.receive(from, type.cast(message));
+              });
           return CompletableFuture.completedFuture(true);
         });
   }
@@ -50,8 +58,13 @@ public final class Handlers {
       Class<Q> type, Executor on, Network.Handler<Q, R> handler) {
     add(
         type,
-        (from, request) ->
-            CompletableFuture.supplyAsync(() -> handler.answer(from, type.cast(request)), on)
+        (from, request, onBegin) ->
+            CompletableFuture.supplyAsync(
+                    () -> {
+                      onBegin.run();
+                      return handler.answer(from, type.cast(request));
+                    },
+                    on)
                 .thenCompose(answer -> answer.thenApply(value -> (Object) value)));
   }
 
@@ -62,8 +75,13 @@ public final class Handlers {
 
   /** Hands a message to its taker. For a request, the result is the answer. */
   public CompletableFuture<?> deliver(int from, Object message) {
+    return deliver(from, message, () -> {});
+  }
+
+  /** The task runs when the message has left its taker's queue. */
+  CompletableFuture<?> deliver(int from, Object message, Runnable onBegin) {
     try {
-      return entry(Codec.tag(message.getClass())).handler.answer(from, message);
+      return entry(Codec.tag(message.getClass())).taker.take(from, message, onBegin);
     } catch (RuntimeException refused) {
       return CompletableFuture.failedFuture(refused);
     }
@@ -77,12 +95,12 @@ public final class Handlers {
     return entry;
   }
 
-  private void add(Class<?> type, Network.Handler<Object, Object> handler) {
+  private void add(Class<?> type, Taker taker) {
     if (type.isSealed()) {
       for (Class<?> subtype : type.getPermittedSubclasses()) {
-        add(subtype, handler);
+        add(subtype, taker);
       }
-    } else if (byTag.putIfAbsent(Codec.tag(type), new Entry(type, handler)) != null) {
+    } else if (byTag.putIfAbsent(Codec.tag(type), new Entry(type, taker)) != null) {
       throw new IllegalStateException(type + " is taken already");
     }
   }

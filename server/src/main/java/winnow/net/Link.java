@@ -14,8 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
 import winnow.wire.Codec;
@@ -28,13 +26,12 @@ import winnow.wire.Codec;
  *
  * <p>All but {@link #send} and {@link #call} runs on the channel's thread.
  */
-final class Link extends SimpleChannelInboundHandler<ByteBuf> {
+final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
   static final long TICK_MILLIS = 250;
   private static final int PING_AT_TICK = 2;
   private static final int SUSPECT_AT_TICK = 4;
-  private static final int CLOSE_AT_TICK = 16;
+  static final int CLOSE_AT_TICK = 16;
   private static final int IDLE_TICKS = 240;
-  private static final Logger LOG = LoggerFactory.getLogger(Link.class);
 
   /** Learns how the peer is doing. */
   interface Watcher {
@@ -132,8 +129,10 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
-    Frame frame = Frame.read(in);
+  protected void channelRead0(ChannelHandlerContext context, FrameReader.Arrival arrival) {
+    arrival.room().release();
+    Frame frame = arrival.frame();
+    ByteBuf in = arrival.body();
     owesAnswer = false;
     silentTicks = 0;
     if (frame.kind() != Frame.Kind.FAILURE) {
@@ -155,7 +154,7 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    LOG.info("The link to {} broke: {}", address, cause.toString());
+    Complaints.warn("The link to " + address + " broke: " + cause);
     context.close();
   }
 

@@ -16,11 +16,11 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -43,6 +43,10 @@ import winnow.wire.Codec;
 public final class NettyNetwork implements Network, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
   private static final int CONNECT_TIMEOUT_MILLIS = 1500;
+  private static final int LANES_IN_HEAP = 16;
+
+  /** Also the most that a connection holds while it waits for room. */
+  private static final int MAX_READ_BYTES = 128 << 10;
 
   private record Identity(long cluster, int self, Directory directory) {}
 
@@ -52,6 +56,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private final Map<Route, Link> links = new ConcurrentHashMap<>();
   private final Set<Integer> suspects = ConcurrentHashMap.newKeySet();
   private final AtomicLong calls = new AtomicLong();
+  private final Intake ingest = new Intake(Runtime.getRuntime().maxMemory() / LANES_IN_HEAP);
+  private final Intake bulk = new Intake(Runtime.getRuntime().maxMemory() / LANES_IN_HEAP);
+
+  /** For what is urgent, and for answers, whose callers bound what they ask for. */
+  private final Intake unbounded = new Intake(Long.MAX_VALUE);
+
   private final EventLoopGroup threads;
   private final Bootstrap dialer;
   private final Traffic traffic;
@@ -101,7 +111,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
       if (!refused.state().equals(SqlState.UNAVAILABLE)) {
         throw refused;
       }
-      LOG.warn("Dropped a message to node {}: {}", node, refused.getMessage());
+      Complaints.warn("Dropped a message to node " + node + ": " + refused.getMessage());
     }
   }
 
@@ -245,18 +255,26 @@ public final class NettyNetwork implements Network, AutoCloseable {
       protected void initChannel(Channel channel) {
         channel
             .config()
-            .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(256, 4096, 1 << 19));
+            .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(256, 4096, MAX_READ_BYTES));
         if (tls != null) {
           channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
         channel
             .pipeline()
             .addLast(new FlushConsolidationHandler(64, true))
-            .addLast(new LengthFieldBasedFrameDecoder(MAX_MESSAGE_BYTES, 0, 4, 0, 4));
+            .addLast(new FrameReader(lane -> accepted ? intakeOf(lane) : unbounded));
         if (accepted) {
           channel.pipeline().addLast(new Accepted());
         }
       }
+    };
+  }
+
+  private Intake intakeOf(Message.Lane lane) {
+    return switch (lane) {
+      case CONTROL -> unbounded;
+      case INGEST -> ingest;
+      case BULK -> bulk;
     };
   }
 
@@ -265,28 +283,47 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   /** The receiving end of another node's link. */
-  private final class Accepted extends SimpleChannelInboundHandler<ByteBuf> {
+  private final class Accepted extends SimpleChannelInboundHandler<FrameReader.Arrival> {
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
-      Frame frame = Frame.read(in);
+    protected void channelRead0(ChannelHandlerContext context, FrameReader.Arrival arrival) {
+      Frame frame = arrival.frame();
       traffic.received();
-      CompletableFuture<?> outcome;
+      CompletableFuture<?> outcome = null;
       Class<?> type = Boolean.class;
       try {
         checkAddressee(frame);
-        if (frame.kind() == Frame.Kind.PING) {
-          context.writeAndFlush(
-              traffic.sent(Link.class, frame.reply(Frame.Kind.PONG).with(type, true)));
-          return;
+        // The sender's own pings are stuck behind a frame that had to wait.
+        if (frame.kind() == Frame.Kind.PING || arrival.room().waited()) {
+          Frame pong = new Frame(Frame.Kind.PONG, 0, 0, frame.cluster(), frame.to(), frame.from());
+          context.writeAndFlush(traffic.sent(Link.class, pong.with(type, true)));
         }
-        type = handlers.typeOf(frame.tag());
-        outcome = handlers.deliver(frame.from(), Codec.read(in, type));
+        if (frame.kind() != Frame.Kind.PING) {
+          type = handlers.typeOf(frame.tag());
+          outcome = deliver(arrival, Codec.read(arrival.body(), type));
+        }
       } catch (WinnowException refused) {
+        arrival.room().release();
         outcome = CompletableFuture.failedFuture(refused);
+      } finally {
+        if (outcome == null) {
+          arrival.room().release();
+        }
       }
-      if (frame.kind() == Frame.Kind.REQUEST) {
+      if (outcome != null && frame.kind() == Frame.Kind.REQUEST) {
         reply(context.channel(), frame, type, outcome);
       }
+    }
+
+    /**
+     * Rows keep their room until they are on disk. All else gives it back once it is taken up,
+     * since its answer may wait for other frames of its lane.
+     */
+    private CompletableFuture<?> deliver(FrameReader.Arrival arrival, Object message) {
+      Intake.Claim room = arrival.room();
+      int from = arrival.frame().from();
+      return arrival.lane() == Message.Lane.INGEST && arrival.frame().kind() == Frame.Kind.REQUEST
+          ? handlers.deliver(from, message).whenComplete((_, _) -> room.release())
+          : handlers.deliver(from, message, room::release);
     }
 
     private void checkAddressee(Frame frame) {
@@ -323,7 +360,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       if (!(cause instanceof IOException)) {
-        LOG.warn("Dropped a link from {}: {}", context.channel().remoteAddress(), cause.toString());
+        InetSocketAddress peer = (InetSocketAddress) context.channel().remoteAddress();
+        Complaints.warn("Dropped a link from " + peer.getHostString() + ": " + cause);
       }
       context.close();
     }

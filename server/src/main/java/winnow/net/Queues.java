@@ -21,7 +21,11 @@ record Queues(long memoryBytes, LongSupplier usedBytes) {
   /** Whether a connection with this much waiting may be given another frame. */
   boolean admits(long queuedBytes) {
     return queuedBytes <= MAX_BYTES
-        && (queuedBytes <= memoryBytes / SHORT_QUEUES_IN_MEMORY
-            || usedBytes.getAsLong() <= memoryBytes / 2);
+        && (queuedBytes <= memoryBytes / SHORT_QUEUES_IN_MEMORY || canSpare(0));
+  }
+
+  /** Whether at most half of the memory would be in use with so many bytes more. */
+  boolean canSpare(long bytes) {
+    return usedBytes.getAsLong() + bytes <= memoryBytes / 2;
   }
 }

@@ -15,6 +15,8 @@ public enum Fault {
   MUTE,
   /** Each victim is cut off from some of its peers. */
   PARTIAL,
+  /** The victims hear the leader late, so other nodes ask them about entries that they lack. */
+  LAG,
   /** Every connection between nodes breaks, again and again. */
   RESET,
   WIPE,

@@ -181,6 +181,10 @@ public final class Nemesis {
       case POWER_LOSS, POWER_LOSS_ALL -> losePower(victims);
       case ISOLATE, SPLIT, DEAF, MUTE, PARTIAL ->
           victims.forEach(node -> partition(fault, node, victims));
+      case LAG -> {
+        int leader = rig.leader();
+        victims.forEach(node -> rig.network.delay(leader, node, random.nextInt(50, 300)));
+      }
       case RESET -> {
         for (int i = 0; i < 10; i++) {
           rig.network.hangUp();

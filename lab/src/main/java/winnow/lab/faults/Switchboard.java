@@ -1,18 +1,23 @@
 package winnow.lab.faults;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.ProcessCluster;
 
 /**
- * Carries every connection between nodes, and can hold back each direction between any two. As with
- * lost packets, nobody is told, and what was held arrives late once the way is open again.
+ * Carries every connection between nodes, and can hold back or delay each direction between any
+ * two. As with lost packets, nobody is told, and what was held arrives late once the way is open
+ * again.
  */
 final class Switchboard implements AutoCloseable {
   private static final int BUFFER_BYTES = 64 << 10;
@@ -20,9 +25,12 @@ final class Switchboard implements AutoCloseable {
 
   private record Way(int from, int to) {}
 
+  private record Late(byte[] bytes, long dueNanos) {}
+
   private final int basePort;
   private final ServerSocket listener;
   private final Set<Way> blocked = ConcurrentHashMap.newKeySet();
+  private final Map<Way, Integer> delaysMillis = new ConcurrentHashMap<>();
   private final Set<Socket> callers = ConcurrentHashMap.newKeySet();
 
   Switchboard(int basePort) throws IOException {
@@ -49,7 +57,13 @@ final class Switchboard implements AutoCloseable {
     blocked.remove(new Way(other, one));
   }
 
+  /** Everything arrives this much later, and as far apart as it was sent. */
+  void delay(int from, int to, int millis) {
+    delaysMillis.put(new Way(from, to), millis);
+  }
+
   void heal() {
+    delaysMillis.clear();
     blocked.clear();
   }
 
@@ -92,16 +106,32 @@ final class Switchboard implements AutoCloseable {
 
   private void carry(Socket from, Socket to, Way way) {
     byte[] buffer = new byte[BUFFER_BYTES];
+    Queue<Late> late = new ArrayDeque<>();
     try (to) {
       to.setTcpNoDelay(true);
-      InputStream in = from.getInputStream();
-      for (int length = in.read(buffer); length >= 0; length = in.read(buffer)) {
-        awaitOpen(way);
-        to.getOutputStream().write(buffer, 0, length);
+      for (int length = 0; length >= 0; length = read(from, buffer, late.isEmpty() ? 0 : 1)) {
+        if (length > 0) {
+          long due = System.nanoTime() + delaysMillis.getOrDefault(way, 0) * 1_000_000L;
+          late.add(new Late(Arrays.copyOf(buffer, length), due));
+        }
+        while (!late.isEmpty() && late.element().dueNanos() <= System.nanoTime()) {
+          awaitOpen(way);
+          to.getOutputStream().write(late.remove().bytes());
+        }
       }
       awaitOpen(way);
     } catch (IOException hungUp) {
       // Closing the other side passes that on.
+    }
+  }
+
+  /** No bytes at the timeout. One of 0 waits for ever. */
+  private static int read(Socket from, byte[] buffer, int timeoutMillis) throws IOException {
+    from.setSoTimeout(timeoutMillis);
+    try {
+      return from.getInputStream().read(buffer);
+    } catch (SocketTimeoutException _) {
+      return 0;
     }
   }
 
