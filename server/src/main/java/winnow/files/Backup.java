@@ -15,8 +15,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import winnow.files.Manifest.Part;
 import winnow.files.Manifest.Saved;
+import winnow.host.LocalDisk;
 import winnow.row.Table;
 import winnow.value.Identifiers;
 
@@ -44,7 +46,13 @@ public final class Backup {
   }
 
   public Done run() throws SQLException, IOException {
-    Files.createDirectories(folder);
+    Path whole = folder.toAbsolutePath().normalize();
+    if (!Files.isDirectory(whole)) {
+      // As in a node's folder: only its owner may read the rows, and its name is durable.
+      new LocalDisk(Objects.requireNonNull(whole.getParent()))
+          .create(whole.getFileName() + "/lock")
+          .close();
+    }
     try (FileChannel lock =
         FileChannel.open(
             folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {

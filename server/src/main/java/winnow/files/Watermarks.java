@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import org.slf4j.LoggerFactory;
 
 /**
  * Chooses the watermark for a file, which should have every row that was acknowledged before it.
@@ -24,6 +25,12 @@ final class Watermarks {
     while (watermark < numbered && System.nanoTime() < deadline) {
       LockSupport.parkNanos(POLL.toNanos());
       watermark = client.number(current);
+    }
+    if (watermark < numbered) {
+      LoggerFactory.getLogger(Watermarks.class)
+          .warn(
+              "The watermark is held back, so up to {} acknowledged rows are left out",
+              numbered - watermark);
     }
     return watermark;
   }

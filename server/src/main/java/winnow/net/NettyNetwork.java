@@ -62,6 +62,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   /** For what is urgent, and for answers, whose callers bound what they ask for. */
   private final Intake unbounded = new Intake(Long.MAX_VALUE);
 
+  private final CompletableFuture<Boolean> sought = new CompletableFuture<>();
   private final EventLoopGroup threads;
   private final Bootstrap dialer;
   private final Traffic traffic;
@@ -162,6 +163,14 @@ public final class NettyNetwork implements Network, AutoCloseable {
   @Override
   public void identify(long clusterId, int self, Directory directory) {
     identity = new Identity(clusterId, self, directory);
+  }
+
+  /**
+   * Listens for so long, and says whether some node takes this address for that of a member which
+   * this node is not. A cluster keeps probing the members that it misses.
+   */
+  public boolean isSought(long millis) {
+    return sought.copy().completeOnTimeout(false, millis, TimeUnit.MILLISECONDS).join();
   }
 
   @Override
@@ -332,6 +341,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
         throw new WinnowException(SqlState.UNAVAILABLE, "that node belongs to another cluster");
       }
       if (frame.to() != NOBODY && frame.to() != me.self) {
+        sought.complete(true);
         throw unavailable(frame.to(), "is not at its address");
       }
     }

@@ -21,7 +21,7 @@ record Image(
       new Image(LedgerState.EMPTY, Lineage.EMPTY, TreePMap.empty(), List.of());
 
   /** A session is forgotten after at least this many entries from others. */
-  private static final long SESSION_ENTRIES = 50_000;
+  static final long SESSION_ENTRIES = 50_000;
 
   long index() {
     return state.index();

@@ -19,7 +19,10 @@ import winnow.wire.Codec;
 
 /** Sends proposals up the relay tree, again and again, until their outcome shows in the history. */
 final class Proposer {
-  record Forward(byte[] proposal, int hopsLeft) implements Message {}
+  /**
+   * @param unseenAt an entry up to which the proposal had not been applied
+   */
+  record Forward(byte[] proposal, int hopsLeft, long unseenAt) implements Message {}
 
   private static final class Pending {
     final byte[] command;
@@ -49,6 +52,7 @@ final class Proposer {
   private Feed.Route route = Feed.Route.NONE;
   private Session seen = Session.NEW;
   private long nextNumber;
+  private long applied;
 
   /** The last argument puts a proposal in the log, if this node leads. */
   Proposer(Host host, Loop loop, int self, Consumer<byte[]> append) {
@@ -85,9 +89,9 @@ final class Proposer {
     return proposal.future;
   }
 
-  /** Sends a proposal once, and does not wait for it. */
+  /** Sends a proposal that may be applied any number of times, and does not wait for it. */
   void suggest(Proposal proposal) {
-    pass(new Forward(proposal.encode(), MAX_HOPS));
+    pass(new Forward(proposal.encode(), MAX_HOPS, Long.MAX_VALUE));
   }
 
   void reroute(Feed.Route changed) {
@@ -96,6 +100,7 @@ final class Proposer {
   }
 
   void settle(Image image) {
+    applied = image.index();
     Session own = pending.isEmpty() ? seen : image.sessions().getOrDefault(session, seen);
     if (own == seen) {
       return;
@@ -136,14 +141,23 @@ final class Proposer {
 
   private void send(long number, Pending proposal) {
     proposal.sentAtMillis = host.nowMillis();
-    suggest(new Proposal.Submission(session, number, pending.firstKey(), proposal.command));
+    Proposal submission =
+        new Proposal.Submission(session, number, pending.firstKey(), proposal.command);
+    pass(new Forward(submission.encode(), MAX_HOPS, applied));
   }
 
   private void pass(Forward forward) {
+    // After so long in a paused relay, the session that would show it to be a repeat may be gone.
+    if (forward.unseenAt() < applied - Image.SESSION_ENTRIES / 2) {
+      return;
+    }
     if (route.parent() == self) {
       append.accept(forward.proposal());
     } else if (route.parent() != Network.NOBODY && forward.hopsLeft() > 0) {
-      host.network().send(route.parent(), new Forward(forward.proposal(), forward.hopsLeft() - 1));
+      host.network()
+          .send(
+              route.parent(),
+              new Forward(forward.proposal(), forward.hopsLeft() - 1, forward.unseenAt()));
     }
   }
 

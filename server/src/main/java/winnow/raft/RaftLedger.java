@@ -9,6 +9,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import winnow.host.Disk;
 import winnow.host.Host;
 import winnow.host.Loop;
 import winnow.host.Network;
@@ -90,6 +91,11 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     }
     RaftLedger ledger = new RaftLedger(host, nodeFolder, place, papers, papers.cluster().id());
     return ledger.finish(() -> ledger.resume(seeds));
+  }
+
+  /** Whether the disk has never been a member's, as far as it knows. */
+  public static boolean isBlank(Disk disk) {
+    return Papers.load(disk) == null;
   }
 
   /** The papers are written last, so a founding that is cut short leaves no cluster behind. */

@@ -1,7 +1,6 @@
 package winnow.segment;
 
 import com.google.common.base.Suppliers;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -109,15 +108,9 @@ public final class Segment implements Rows, AutoCloseable {
     return null;
   }
 
-  /** Whether every table of totals adds up to what the rows themselves do. */
+  /** Whether every group of every table of totals adds up to what its rows do. */
   public boolean totalsAddUp() {
-    if (totals.get().isEmpty()) {
-      return true;
-    }
-    Tally tally = new Tally(columns, Totals.WHOLE, totals.get().getFirst().entry().measures(), 1);
-    tally.count(losers.toArray());
-    return totals.get().stream()
-        .allMatch(table -> Arrays.equals(table.addUp(), tally.first(table.entry().ofLosers())));
+    return TotalsCheck.agree(totals.get(), this, losers);
   }
 
   /** The rows that fail a condition, if the summaries show them to be a few; otherwise null. */

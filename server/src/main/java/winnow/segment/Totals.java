@@ -2,13 +2,13 @@ package winnow.segment;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.row.Batch;
 import winnow.row.Column;
+import winnow.row.DictColumn;
 import winnow.row.LongColumn;
 
 /**
@@ -152,16 +152,20 @@ public final class Totals {
         : source.get(entry.by).read(rows, Supply.FRESH);
   }
 
-  /** The rows of all groups, and then each measure's sum and NULLs. */
-  long[] addUp() {
-    long[] all = new long[1 + 2 * entry.measures.size()];
-    for (Batch groups : read(List.of(), entry.measures)) {
-      for (int i = 0; i < all.length; i++) {
-        all[i] +=
-            Arrays.stream(((LongColumn) groups.column(1 + i)).values(), 0, groups.rows()).sum();
+  /** Whether each group is where a condition on its value will look for it. */
+  boolean isInBuckets() {
+    for (int window = 0; window < entry.groups; window += Segment.WINDOW_ROWS) {
+      Batch groups = columns.read(new int[] {BUCKET, VALUE}, columns.window(window), Supply.FRESH);
+      long[] buckets = ((LongColumn) groups.column(BUCKET)).values();
+      Column values = groups.column(VALUE);
+      Column plain = values instanceof DictColumn ? DictColumn.plain(values) : values;
+      for (int group = 0; group < groups.rows(); group++) {
+        if (buckets[group] != bucketOf(ValueFilter.hash(plain, group))) {
+          return false;
+        }
       }
     }
-    return all;
+    return true;
   }
 
   void verify() {

@@ -43,7 +43,7 @@ class SegmentTest {
   /** So that these tests run the vector loops, where the processor has them. */
   @BeforeAll
   static void warmUp() {
-    long deadline = System.nanoTime() + 5_000_000_000L;
+    long deadline = System.nanoTime() + 60_000_000_000L;
     for (WarmUp loop :
         List.of(
             WideUnpacking.UNPACK_LONGS,
@@ -53,6 +53,7 @@ class SegmentTest {
       while (BitPacking.WIDE && !loop.isDone() && System.nanoTime() < deadline) {
         Thread.onSpinWait();
       }
+      assertThat(!BitPacking.WIDE || loop.isDone()).as("the vector loop is in use").isTrue();
     }
   }
 

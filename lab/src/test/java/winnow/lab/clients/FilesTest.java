@@ -11,6 +11,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -238,6 +239,8 @@ class FilesTest {
     Sql.execute(winnow, ALL_TYPES);
     Sql.copy(winnow, "trades", "a,,first,1\nb,,,2\na,,second,3\n");
     assertThat(run("backup " + backup)).contains("from watermark 0 to");
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(backup)))
+        .isEqualTo("rwx------");
     Sql.execute(winnow, "ALTER TABLE trades ADD COLUMN desk integer; DROP TABLE every");
     Sql.copy(winnow, "trades", "b,,third,4,7\nc,,,5,8\n");
     assertThat(run("backup " + backup)).startsWith("2 rows added");
