@@ -30,6 +30,12 @@ final class Entry {
     return (int) entry & MAX_PAGE;
   }
 
+  /** Bits that look random, for a filter to choose its probes by. Stored sieves depend on it. */
+  static long scatter(long value) {
+    long bits = value * 0xD6E8FEB86659FD93L;
+    return (bits ^ (bits >>> 32)) * 0xD6E8FEB86659FD93L;
+  }
+
   /** Spreads fingerprints evenly over {@code [0, slots)}, keeping their order. */
   static long home(long fingerprint, long slots) {
     return Math.multiplyHigh(fingerprint << PAGE_BITS, slots << 1);

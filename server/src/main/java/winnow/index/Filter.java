@@ -50,7 +50,7 @@ final class Filter {
     /** Adds the fingerprint, and tells whether it may have been there already. */
     boolean add(long fingerprint) {
       int block = block(fingerprint);
-      long bits = scatter(fingerprint);
+      long bits = Entry.scatter(fingerprint);
       long missing = 0;
       for (int i = 0; i < BLOCK_WORDS; i++) {
         int word = block + word(bits, i);
@@ -63,7 +63,7 @@ final class Filter {
 
     boolean mayContain(long fingerprint) {
       int block = block(fingerprint);
-      long bits = scatter(fingerprint);
+      long bits = Entry.scatter(fingerprint);
       long missing = 0;
       for (int i = 0; i < BLOCK_WORDS; i++) {
         missing |= mask(bits, i) & ~words[block + word(bits, i)];
@@ -89,11 +89,6 @@ final class Filter {
     private int block(long fingerprint) {
       long block = ((fingerprint & ((1L << PART_SHIFT) - 1)) * blocks) >>> PART_SHIFT;
       return SKIPPED_WORDS + (int) block * BLOCK_WORDS;
-    }
-
-    private static long scatter(long fingerprint) {
-      long bits = fingerprint * 0xD6E8FEB86659FD93L;
-      return (bits ^ (bits >>> 32)) * 0xD6E8FEB86659FD93L;
     }
 
     /** Keys start at different words, so that any number of probes fills them evenly. */

@@ -27,6 +27,9 @@ public final class KeyIndex implements AutoCloseable {
   /** Look-ups of more keys than this wait for each other, but hold up no smaller one. */
   public static final int FEW_KEYS = 64;
 
+  /** The time to leave between calls of {@link #tidy} while it {@link #isMerging}. */
+  public static final long MERGE_STEP_MILLIS = 100;
+
   private static final int CHUNK_ROWS = 512;
   private static final int BATCH_ROWS = 1 << 16;
   private static final int MAX_STRETCH_RECORDS = 1 << 20;
@@ -49,6 +52,7 @@ public final class KeyIndex implements AutoCloseable {
   private volatile long checkpointed;
   private volatile long logBytes;
   private volatile boolean untidy = true;
+  private volatile boolean merging;
 
   private KeyIndex(
       IndexFiles files,
@@ -225,18 +229,30 @@ public final class KeyIndex implements AutoCloseable {
     return untidy;
   }
 
+  /** Whether {@link #tidy} has left a merge unfinished. */
+  public boolean isMerging() {
+    return merging;
+  }
+
   /** Whether a crash now would lose some judging. */
   public boolean isAheadOfCheckpoint() {
     return judged > checkpointed;
   }
 
-  /** Sizes the filter and merges runs, as far as that is due. Judging goes on meanwhile. */
+  /**
+   * Sizes the filter and merges runs, as far as the keys since the last call pay for. Judging goes
+   * on meanwhile.
+   */
   public void tidy() {
     untidy = false;
     guard.unlocked(
         () -> {
           upkeep.resizeFilter(budget, keys());
           List<Run> replaced = upkeep.mergeRuns(budget, keys());
+          merging = upkeep.isMerging();
+          if (!replaced.isEmpty()) {
+            untidy = true;
+          }
           if (replaced.stream().anyMatch(Run::isSynced)) {
             checkpoint();
           }
@@ -286,6 +302,7 @@ public final class KeyIndex implements AutoCloseable {
     guard.always(
         () -> {
           guard.close();
+          upkeep.close();
           runs.close();
           log.close();
         });

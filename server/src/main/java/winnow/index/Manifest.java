@@ -3,6 +3,8 @@ package winnow.index;
 import java.util.List;
 import java.util.Map;
 import winnow.host.Disk;
+import winnow.row.SqlState;
+import winnow.row.WinnowException;
 import winnow.wire.Envelope;
 
 /**
@@ -24,10 +26,44 @@ record Manifest(
     int indexedPage,
     List<Run.Shape> runs,
     Map<Long, Long> keysByTable) {
-  private static final Envelope<Manifest> FORMAT = new Envelope<>("key-index", 1, Manifest.class);
+  private static final String NAME = "key-index";
+  private static final Envelope<Manifest> FORMAT = new Envelope<>(NAME, 2, Manifest.class);
+  private static final Envelope<Version1> FORMAT_1 = new Envelope<>(NAME, 1, Version1.class);
+
+  /** Its runs have no sieves, and are otherwise the same. */
+  record Version1(
+      long hashSeed,
+      int fingerprintBits,
+      long salt,
+      long judged,
+      int endPage,
+      int indexedPage,
+      List<Shape1> runs,
+      Map<Long, Long> keysByTable) {
+    Manifest upgrade() {
+      List<Run.Shape> shapes = runs.stream().map(Shape1::upgrade).toList();
+      return new Manifest(
+          hashSeed, fingerprintBits, salt, judged, endPage, indexedPage, shapes, keysByTable);
+    }
+  }
+
+  /** A run in {@link Version1}. */
+  record Shape1(int id, long salt, long entries, long homes, long blocks) {
+    Run.Shape upgrade() {
+      return new Run.Shape(id, salt, entries, homes, blocks, 0);
+    }
+  }
 
   static Manifest read(Disk disk, String name) {
-    return FORMAT.open(disk.readAll(name));
+    byte[] bytes = disk.readAll(name);
+    try {
+      return FORMAT.open(bytes);
+    } catch (WinnowException refusal) {
+      if (!refusal.state().equals(SqlState.NOT_SUPPORTED)) {
+        throw refusal;
+      }
+      return FORMAT_1.open(bytes).upgrade();
+    }
   }
 
   void write(Disk disk, String name) {

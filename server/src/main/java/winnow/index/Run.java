@@ -1,14 +1,7 @@
 package winnow.index;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.util.Arrays;
-import java.util.zip.CRC32C;
-import winnow.host.Advice;
+import java.util.function.IntConsumer;
+import java.util.function.IntToLongFunction;
 import winnow.host.Disk;
 import winnow.host.DiskFile;
 
@@ -16,10 +9,9 @@ import winnow.host.DiskFile;
  * An immutable file of sorted entries, laid out as an ordered hash table so that it is searched
  * with one read and no index in memory.
  *
- * <p>The file is blocks of 128 bytes: 15 slots, then a seal, each a little-endian long. A slot is
- * an {@link Entry} or zero. An entry lies in its home slot, or right after the entry before it if
- * that is later. The seal is the CRC32C of the slots, xor the run's salt and the block's number in
- * the high half. The manifest holds the version and the {@link Shape}.
+ * <p>The file is two sections of {@link Blocks}: a {@link Sieve}, which may be empty, and the
+ * slots. A slot is one word, an {@link Entry} or zero. An entry lies in its home slot, or right
+ * after the entry before it if that is later. The manifest holds the version and the {@link Shape}.
  */
 final class Run implements AutoCloseable {
   /**
@@ -27,23 +19,25 @@ final class Run implements AutoCloseable {
    *
    * @param salt tells its blocks from those of any other run
    * @param homes the number of home slots
+   * @param blocks of slots
    */
-  record Shape(int id, long salt, long entries, long homes, long blocks) {}
+  record Shape(int id, long salt, long entries, long homes, long blocks, long sieveBlocks) {}
 
-  private static final int BLOCK_BYTES = 128;
-  private static final int SLOTS = BLOCK_BYTES / Long.BYTES - 1;
-  private static final int SEAL_AT = SLOTS * Long.BYTES;
+  private static final int SLOTS = Blocks.WORDS;
   private static final int PROBED_BLOCKS = 2;
-  private static final int BUFFER_BLOCKS = 1024;
   private static final double LOAD = 0.9;
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** How many reads from memory are started together. */
+  static final int TOUCHED_KEYS = 32;
+
+  /** How many reads from the disk are started together, while as many before them are used. */
+  static final int FETCHED_PAGES = 1024;
 
   private final String name;
   private final Shape shape;
   private final DiskFile file;
-  private final MemorySegment mapped;
-  private final Warmth warmth = new Warmth();
+  private final Blocks sieve;
+  private final Blocks slots;
   private boolean synced;
 
   private Run(String name, Shape shape, DiskFile file, boolean synced) {
@@ -51,7 +45,8 @@ final class Run implements AutoCloseable {
     this.shape = shape;
     this.file = file;
     this.synced = synced;
-    this.mapped = file.mapForProbes();
+    this.sieve = new Blocks(name, file, shape.salt, 0, shape.sieveBlocks);
+    this.slots = new Blocks(name, file, shape.salt, shape.sieveBlocks, shape.blocks);
   }
 
   static Run open(Disk disk, String name, Shape shape) {
@@ -59,30 +54,19 @@ final class Run implements AutoCloseable {
       throw Damage.in(name, "it is missing");
     }
     DiskFile file = disk.open(name);
-    if (file.size() != shape.blocks * BLOCK_BYTES) {
+    if (file.size() != (shape.sieveBlocks + shape.blocks) * Blocks.BYTES) {
       file.close();
       throw Damage.in(name, "it has the wrong length");
     }
     return new Run(name, shape, file, true);
   }
 
-  /**
-   * Writes {@code count} entries, and does not sync them.
-   *
-   * @param shortLived whether it is likely to be merged away before it is synced
-   */
+  /** Writes a whole run at once, as a {@link Draft} does in steps. */
   static Run write(
-      Disk disk, String name, int id, long salt, Entries entries, long count, boolean shortLived) {
-    DiskFile file = disk.create(name);
-    try {
-      long homes = (long) (count / LOAD) + 1;
-      long blocks =
-          new Writer(shortLived ? file::writeLazily : file::write, salt, homes, count)
-              .write(entries);
-      return new Run(name, new Shape(id, salt, count, homes, blocks), file, false);
-    } catch (RuntimeException failure) {
-      file.close();
-      throw failure;
+      Disk disk, String name, int id, long salt, Entries entries, long count, boolean young) {
+    try (Draft draft = new Draft(disk, name, id, salt, entries, count, young)) {
+      draft.advance(count);
+      return draft.finish();
     }
   }
 
@@ -110,21 +94,17 @@ final class Run implements AutoCloseable {
     }
   }
 
-  /** Reads both ends of a fingerprint's home block, so that many cache misses can overlap. */
-  long touch(long fingerprint) {
-    long at = homeBlock(fingerprint) * BLOCK_BYTES;
-    return mapped.get(ValueLayout.JAVA_BYTE, at) ^ mapped.get(ValueLayout.JAVA_BYTE, at + SEAL_AT);
-  }
-
-  /** Whether searches like this fingerprint's are likely to wait for the disk. */
-  boolean isCold(long fingerprint) {
-    return warmth.isCold(mapped, homeBlock(fingerprint) * BLOCK_BYTES);
-  }
-
-  /** Asks the disk for a fingerprint's home block and the next, without waiting for them. */
-  void willRead(long fingerprint) {
-    long at = homeBlock(fingerprint) * BLOCK_BYTES;
-    Advice.prefetch(mapped, at, PROBED_BLOCKS * BLOCK_BYTES);
+  /** Adds the blocks of the key log that the fingerprints of the first keys nominate. */
+  void nominate(Wanted wanted, int[] keys, int count, Nominations into) {
+    int[] passed = keys;
+    int passers = count;
+    if (sieve.count() > 0) {
+      passed = new int[count];
+      passers = sift(wanted, keys, count, passed);
+    }
+    if (passers > 0) {
+      probe(wanted, passed, passers, into);
+    }
   }
 
   /** The entries of fingerprints {@code [from, to)}, checked as they are read, for any thread. */
@@ -132,54 +112,92 @@ final class Run implements AutoCloseable {
     return new Reader(from, to);
   }
 
+  /** Checks every block that a search for the fingerprints {@code [from, to)} may read. */
+  void verify(long from, long to) {
+    Entries entries = entries(from, to);
+    for (long[] chunk = new long[Entries.CHUNK]; entries.next(chunk) > 0; ) {
+      // Reading is what checks them.
+    }
+    long first = sieveBlock(from);
+    long end = Math.min(sieve.count(), sieveBlock(to - 1) + 1);
+    Blocks.Cursor cursor = sieve.scan(first, end);
+    for (long block = first; block < end; block++) {
+      cursor.enter(block);
+    }
+  }
+
   @Override
   public void close() {
     file.close();
+  }
+
+  private int sift(Wanted wanted, int[] keys, int count, int[] passed) {
+    IntToLongFunction home = i -> sieveBlock(wanted.fingerprint(keys[i]));
+    boolean cold = sieve.isCold(home.applyAsLong(0));
+    Blocks.Cursor cursor = sieve.probe(cold, 1);
+    int[] passers = {0};
+    readingAhead(
+        cursor,
+        cold,
+        count,
+        home,
+        i -> {
+          cursor.enter(home.applyAsLong(i));
+          passed[passers[0]] = keys[i];
+          passers[0] += Sieve.passes(cursor, wanted.fingerprint(keys[i])) ? 1 : 0;
+        });
+    return passers[0];
+  }
+
+  private void probe(Wanted wanted, int[] keys, int count, Nominations into) {
+    IntToLongFunction home = i -> homeBlock(wanted.fingerprint(keys[i]));
+    boolean cold = slots.isCold(home.applyAsLong(0));
+    Probe probe = new Probe(cold);
+    readingAhead(
+        probe.cursor,
+        cold,
+        count,
+        home,
+        i -> probe.nominate(wanted.fingerprint(keys[i]), keys[i], into));
+  }
+
+  private static void readingAhead(
+      Blocks.Cursor cursor, boolean cold, int count, IntToLongFunction home, IntConsumer search) {
+    int ahead = cold ? FETCHED_PAGES : TOUCHED_KEYS;
+    for (int i = 0, started = 0; i < count; i++) {
+      if ((i & (ahead - 1)) == 0) {
+        for (int end = Math.min(count, i + 2 * ahead); started < end; started++) {
+          cursor.expect(home.applyAsLong(started));
+        }
+      }
+      search.accept(i);
+    }
+  }
+
+  private long sieveBlock(long fingerprint) {
+    return Entry.home(fingerprint, shape.sieveBlocks);
   }
 
   private long homeBlock(long fingerprint) {
     return Entry.home(fingerprint, shape.homes) / SLOTS;
   }
 
-  private void check(CRC32C crc, byte[] bytes, int at, long block) {
-    if ((long) LONGS.get(bytes, at + SEAL_AT) != seal(crc, bytes, at, shape.salt, block)) {
-      throw Damage.in(name, "block " + block + " fails its checksum");
-    }
-  }
-
-  private static long seal(CRC32C crc, byte[] bytes, int at, long salt, long block) {
-    crc.reset();
-    crc.update(bytes, at, SEAL_AT);
-    return crc.getValue() ^ salt ^ (block << 32);
-  }
-
-  /**
-   * One thread's means to search the run. A cold run is read by calls and not through its mapping:
-   * a thread that waits for a mapped page holds up the collector, and with it the whole node.
-   */
+  /** One thread's means to search the slots. */
   final class Probe {
-    private final boolean cold;
-    private final byte[] probed = new byte[PROBED_BLOCKS * BLOCK_BYTES];
-    private final CRC32C crc = new CRC32C();
+    private final Blocks.Cursor cursor;
 
     Probe(boolean cold) {
-      this.cold = cold;
+      cursor = slots.probe(cold, PROBED_BLOCKS);
     }
 
     /** Adds the blocks that a key's fingerprint nominates. */
     void nominate(long fingerprint, int key, Nominations into) {
       long home = Entry.home(fingerprint, shape.homes);
       int slot = (int) (home % SLOTS);
-      int at = 0;
-      int loaded = 0;
-      for (long block = home / SLOTS; block < shape.blocks; block++, slot = 0, at += BLOCK_BYTES) {
-        if (at == loaded) {
-          at = 0;
-          loaded = load(block);
-        }
-        check(crc, probed, at, block);
+      for (long block = home / SLOTS; block < shape.blocks; block++, slot = 0) {
+        cursor.enter(block);
         for (; slot < SLOTS; slot++) {
-          long entry = (long) LONGS.get(probed, at + slot * Long.BYTES);
+          long entry = cursor.word(slot);
           if (entry == Entry.NONE || Entry.fingerprint(entry) > fingerprint) {
             return;
           }
@@ -189,28 +207,14 @@ final class Run implements AutoCloseable {
         }
       }
     }
-
-    /** Returns how many bytes it read. */
-    private int load(long block) {
-      if (!cold) {
-        MemorySegment.copy(
-            mapped, ValueLayout.JAVA_BYTE, block * BLOCK_BYTES, probed, 0, BLOCK_BYTES);
-        return BLOCK_BYTES;
-      }
-      int bytes = (int) Math.min(PROBED_BLOCKS, shape.blocks - block) * BLOCK_BYTES;
-      file.read(block * BLOCK_BYTES, probed, 0, bytes);
-      return bytes;
-    }
   }
 
   private final class Reader implements Entries {
     private final long lowest;
     private final long highest;
     private final long lastHomeBlock;
-    private final byte[] buffer;
-    private final CRC32C crc = new CRC32C();
+    private final Blocks.Cursor cursor;
     private long block;
-    private int at;
     private boolean ended;
 
     Reader(long from, long to) {
@@ -218,87 +222,108 @@ final class Run implements AutoCloseable {
       highest = Entry.of(to - 1, Entry.MAX_PAGE);
       block = homeBlock(from);
       lastHomeBlock = homeBlock(to - 1);
-      buffer = new byte[(int) Math.min(BUFFER_BLOCKS, lastHomeBlock - block + 2) * BLOCK_BYTES];
+      cursor = slots.scan(block, lastHomeBlock + PROBED_BLOCKS);
     }
 
     @Override
     public int next(long[] into) {
       int count = 0;
       for (; count + SLOTS <= CHUNK && block < shape.blocks && !ended; block++) {
-        if (at == 0) {
-          int bytes = (int) Math.min(buffer.length, (shape.blocks - block) * BLOCK_BYTES);
-          file.read(block * BLOCK_BYTES, buffer, 0, bytes);
-        }
-        check(crc, buffer, at, block);
+        cursor.enter(block);
         long entry = Entry.NONE;
         for (int slot = 0; slot < SLOTS; slot++) {
-          entry = (long) LONGS.get(buffer, at + slot * Long.BYTES);
+          entry = cursor.word(slot);
           into[count] = entry;
           count += (int) (~((entry - lowest) | (highest - entry)) >>> 63);
         }
         ended = block >= lastHomeBlock && (entry == Entry.NONE || entry > highest);
-        at = at + BLOCK_BYTES == buffer.length ? 0 : at + BLOCK_BYTES;
       }
       return count;
     }
   }
 
-  private interface Output {
-    void write(long position, ByteBuffer from);
-  }
+  /** A run that is being written, a step at a time, and is not synced. */
+  static final class Draft implements AutoCloseable {
+    private final String name;
+    private final Shape planned;
+    private final DiskFile file;
+    private final Entries entries;
+    private final Blocks.Writer sieve;
+    private final Blocks.Writer slots;
+    private final long[] chunk = new long[Entries.CHUNK];
+    private long free;
+    private boolean finished;
 
-  private static final class Writer {
-    private final Output file;
-    private final long salt;
-    private final long homes;
-    private final long[] slots;
-    private final byte[] buffer;
-    private final CRC32C crc = new CRC32C();
-    private long writtenBlocks;
-
-    Writer(Output file, long salt, long homes, long count) {
-      this.file = file;
-      this.salt = salt;
-      this.homes = homes;
-      int blocks = (int) Math.min(BUFFER_BLOCKS, count / SLOTS + 1);
-      slots = new long[blocks * SLOTS];
-      buffer = new byte[blocks * BLOCK_BYTES];
+    /**
+     * @param count how many entries there are
+     * @param young whether it is likely to be merged away before it is synced. It then has no
+     *     sieve, and is not sent to the disk early.
+     */
+    Draft(Disk disk, String name, int id, long salt, Entries entries, long count, boolean young) {
+      long homes = (long) (count / LOAD) + 1;
+      long sieveBlocks = young ? 0 : Sieve.blocksFor(count);
+      this.name = name;
+      this.planned = new Shape(id, salt, count, homes, Math.ceilDiv(homes, SLOTS), sieveBlocks);
+      this.entries = entries;
+      this.file = disk.create(name);
+      Blocks.Output output = young ? file::writeLazily : file::write;
+      this.sieve = new Blocks.Writer(output, salt, 0, sieveBlocks);
+      this.slots = new Blocks.Writer(output, salt, sieveBlocks, planned.blocks);
     }
 
-    /** Returns the number of blocks written. */
-    long write(Entries entries) {
-      long[] chunk = new long[Entries.CHUNK];
-      long free = 0;
-      long first = 0;
-      for (int count; (count = entries.next(chunk)) > 0; ) {
-        for (int i = 0; i < count; i++) {
-          long ahead = Entry.home(Entry.fingerprint(chunk[i]), homes) - free;
-          long slot = free + (ahead & ~(ahead >> 63));
-          for (; slot - first >= slots.length; first += slots.length) {
-            drain(slots.length / SLOTS);
-          }
-          slots[(int) (slot - first)] = chunk[i];
-          free = slot + 1;
+    /** Writes more than this many entries, or all that are left. Returns whether all are in. */
+    boolean advance(long wanted) {
+      for (long taken = 0; taken <= wanted; ) {
+        int count = entries.next(chunk);
+        if (count == 0) {
+          return true;
         }
+        place(count);
+        if (planned.sieveBlocks > 0) {
+          Sieve.add(sieve, planned.sieveBlocks, chunk, count);
+        }
+        taken += count;
       }
-      long blocks = Math.ceilDiv(Math.max(free, homes), SLOTS);
-      while (writtenBlocks < blocks) {
-        drain((int) Math.min(slots.length / SLOTS, blocks - writtenBlocks));
-      }
-      return blocks;
+      return false;
     }
 
-    private void drain(int blocks) {
-      for (int block = 0; block < blocks; block++) {
-        int at = block * BLOCK_BYTES;
-        for (int slot = 0; slot < SLOTS; slot++) {
-          LONGS.set(buffer, at + slot * Long.BYTES, slots[block * SLOTS + slot]);
-        }
-        LONGS.set(buffer, at + SEAL_AT, seal(crc, buffer, at, salt, writtenBlocks + block));
+    /** Once all entries are in. The run takes over the file. */
+    Run finish() {
+      long blocks = Math.max(planned.blocks, Math.ceilDiv(free, SLOTS));
+      sieve.finish(planned.sieveBlocks);
+      slots.finish(blocks);
+      Shape shape =
+          new Shape(
+              planned.id,
+              planned.salt,
+              planned.entries,
+              planned.homes,
+              blocks,
+              planned.sieveBlocks);
+      Run run = new Run(name, shape, file, false);
+      finished = true;
+      return run;
+    }
+
+    /** An unfinished file stays until its index is next opened. */
+    @Override
+    public void close() {
+      if (!finished) {
+        file.close();
       }
-      file.write(writtenBlocks * BLOCK_BYTES, ByteBuffer.wrap(buffer, 0, blocks * BLOCK_BYTES));
-      writtenBlocks += blocks;
-      Arrays.fill(slots, Entry.NONE);
+    }
+
+    private void place(int count) {
+      long[] words = slots.words;
+      long homes = planned.homes;
+      long next = free;
+      for (int i = 0; i < count; i++) {
+        long ahead = Entry.home(Entry.fingerprint(chunk[i]), homes) - next;
+        long slot = next + (ahead & ~(ahead >> 63));
+        words[slots.reach(slot)] = chunk[i];
+        next = slot + 1;
+      }
+      free = next;
     }
   }
 }

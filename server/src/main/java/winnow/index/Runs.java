@@ -1,8 +1,6 @@
 package winnow.index;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 
 /**
@@ -13,11 +11,8 @@ final class Runs implements AutoCloseable {
   /** The runs that a checkpoint names, which have every key of the blocks before a page. */
   record Prefix(List<Run> runs, int indexedPage) {}
 
-  /** A run that came from the memtable, and where the key log's indexed part ended before it. */
-  private record Young(Run run, int fromPage) {}
-
-  /** So many are usually made before a merge replaces them. */
-  private static final int MAX_YOUNG_RUNS = 4;
+  /** The runs, oldest first, in two lists. */
+  record Ages(List<Run> old, List<Run> young) {}
 
   /** A run with fewer is within one page of the disk, so leaving it out saves nothing. */
   private static final int MIN_YOUNG_ENTRIES = 400;
@@ -30,8 +25,11 @@ final class Runs implements AutoCloseable {
   private int lastPage;
   private int indexedPage = KeyLog.FIRST_PAGE;
 
-  /** The newest runs, oldest first, while they are neither merged nor named by a checkpoint. */
-  private final Deque<Young> young = new ArrayDeque<>();
+  /**
+   * One number for each of the newest runs, which no checkpoint names: where the key log's indexed
+   * part ended before it.
+   */
+  private final List<Integer> youngFromPages = new ArrayList<>();
 
   private Memtable memtable;
 
@@ -44,7 +42,7 @@ final class Runs implements AutoCloseable {
   void open(List<Run.Shape> shapes, int endPage) {
     indexedPage = endPage;
     for (Run.Shape shape : shapes) {
-      replace(runs.size(), 0, Run.open(files.disk(), files.run(shape.id()), shape));
+      splice(runs.size(), 0, Run.open(files.disk(), files.run(shape.id()), shape));
       nextId = Math.max(nextId, shape.id() + 1);
     }
   }
@@ -60,8 +58,12 @@ final class Runs implements AutoCloseable {
    */
   Prefix worthKeeping() {
     return new Prefix(
-        runs.subList(0, runs.size() - young.size()),
-        young.isEmpty() ? indexedPage : young.getFirst().fromPage);
+        ages().old, youngFromPages.isEmpty() ? indexedPage : youngFromPages.getFirst());
+  }
+
+  Ages ages() {
+    int old = runs.size() - youngFromPages.size();
+    return new Ages(runs.subList(0, old), runs.subList(old, runs.size()));
   }
 
   long memoryBytes() {
@@ -85,16 +87,15 @@ final class Runs implements AutoCloseable {
 
   /** Writes the run that stands for the memtable. Needs no lock, so long as nothing is added. */
   Run writeMemtable(int id) {
-    return write(id, memtable.sorted(), memtable.count(), true);
+    return Run.write(
+        files.disk(), files.run(id), id, saltOf(id), memtable.sorted(), memtable.count(), true);
   }
 
   void replaceMemtable(Run run, Budget budget) {
-    replace(runs.size(), 0, run);
-    young.add(new Young(run, indexedPage));
+    splice(runs.size(), 0, run);
+    youngFromPages.add(indexedPage);
     if (run.count() < MIN_YOUNG_ENTRIES) {
-      young.clear();
-    } else if (young.size() > MAX_YOUNG_RUNS) {
-      young.remove();
+      youngFromPages.clear();
     }
     indexedPage = lastPage;
     int bytes = Math.min(budget.memtableBytes(), memtable.bytes() * 4);
@@ -109,20 +110,21 @@ final class Runs implements AutoCloseable {
     return nextId++;
   }
 
-  /** Writes the run that stands for these. Needs no lock. */
-  Run merge(int id, List<Run> inputs) {
+  /** Begins the run that stands for these. Needs no lock. */
+  Run.Draft merge(int id, List<Run> inputs, boolean young) {
     Entries merged =
         Entries.merge(inputs.stream().map(run -> run.entries(0, Entry.FINGERPRINTS)).toList());
-    return write(id, merged, inputs.stream().mapToLong(Run::count).sum(), false);
+    long count = inputs.stream().mapToLong(Run::count).sum();
+    return new Run.Draft(files.disk(), files.run(id), id, saltOf(id), merged, count, young);
   }
 
-  void replace(int first, int count, Run replacement) {
-    List<Run> changed = new ArrayList<>(runs);
-    List<Run> replaced = changed.subList(first, first + count);
-    young.removeIf(candidate -> replaced.contains(candidate.run));
-    replaced.clear();
-    changed.add(first, replacement);
-    runs = List.copyOf(changed);
+  /** Puts a run in the place of some neighbours. Once it is not young, no earlier one is. */
+  void replace(List<Run> inputs, Run merged, boolean young) {
+    int first = runs.indexOf(inputs.getFirst());
+    int firstYoung = first - (runs.size() - youngFromPages.size());
+    int from = young && firstYoung >= 0 ? firstYoung + 1 : 0;
+    youngFromPages.subList(from, Math.max(0, firstYoung + inputs.size())).clear();
+    splice(first, inputs.size(), merged);
   }
 
   /**
@@ -143,7 +145,14 @@ final class Runs implements AutoCloseable {
     runs.forEach(Run::close);
   }
 
-  private Run write(int id, Entries entries, long count, boolean shortLived) {
-    return Run.write(files.disk(), files.run(id), id, salt + id + 1, entries, count, shortLived);
+  private void splice(int first, int count, Run replacement) {
+    List<Run> changed = new ArrayList<>(runs);
+    changed.subList(first, first + count).clear();
+    changed.add(first, replacement);
+    runs = List.copyOf(changed);
+  }
+
+  private long saltOf(int id) {
+    return salt + id + 1;
   }
 }

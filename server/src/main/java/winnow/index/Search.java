@@ -1,5 +1,8 @@
 package winnow.index;
 
+import static winnow.index.Run.FETCHED_PAGES;
+import static winnow.index.Run.TOUCHED_KEYS;
+
 import java.util.Arrays;
 import java.util.concurrent.locks.ReentrantLock;
 
@@ -13,12 +16,6 @@ import java.util.concurrent.locks.ReentrantLock;
  */
 final class Search {
   private static final int KEYS_PER_LOCK = 512;
-
-  /** How many reads from memory are started together. */
-  private static final int TOUCHED_KEYS = 32;
-
-  /** How many reads from the disk are started together, while as many before them are used. */
-  private static final int FETCHED_PAGES = 1024;
 
   /** Blocks this near each other are read in one call. */
   private static final int NEAR_PAGES = 4;
@@ -86,7 +83,9 @@ final class Search {
     for (Run run : guard.get(runs::list)) {
       count = keepMissing(wanted, keys, count);
       if (count > 0) {
-        confirm(wanted, nominate(run, wanted, keys, count), wholeBlocks);
+        Nominations nominated = new Nominations();
+        run.nominate(wanted, keys, count, nominated);
+        confirm(wanted, nominated, wholeBlocks);
       }
     }
   }
@@ -117,26 +116,6 @@ final class Search {
               recent.nominate(wanted.fingerprint(keys[i]), keys[i], nominated);
             }
           });
-    }
-    return nominated;
-  }
-
-  private Nominations nominate(Run run, Wanted wanted, int[] keys, int count) {
-    Nominations nominated = new Nominations();
-    boolean cold = run.isCold(wanted.fingerprint(keys[0]));
-    int ahead = cold ? FETCHED_PAGES : TOUCHED_KEYS;
-    Run.Probe probe = run.new Probe(cold);
-    for (int i = 0, started = 0; i < count; i++) {
-      if (i % ahead == 0) {
-        for (int end = Math.min(count, i + 2 * ahead); started < end; started++) {
-          if (cold) {
-            run.willRead(wanted.fingerprint(keys[started]));
-          } else {
-            touched += run.touch(wanted.fingerprint(keys[started]));
-          }
-        }
-      }
-      probe.nominate(wanted.fingerprint(keys[i]), keys[i], nominated);
     }
     return nominated;
   }

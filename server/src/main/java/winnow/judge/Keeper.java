@@ -41,6 +41,7 @@ final class Keeper {
   private long openAfterMillis = Long.MIN_VALUE;
   private long checkpointMillis;
   private long scrubMillis;
+  private long tidyMillis;
 
   Keeper(Context context, IndexFiles files, KeyHash hash, Workers workers, Runnable onChange) {
     this.context = context;
@@ -125,8 +126,9 @@ final class Keeper {
     if (open.isAheadOfCheckpoint()
         && context.now() - checkpointMillis >= context.tuning().checkpointMillis()) {
       upkeep(open::checkpoint, () -> checkpointMillis = context.now());
-    } else if (open.isUntidy()) {
-      upkeep(open::tidy, () -> {});
+    } else if (open.isUntidy()
+        || (open.isMerging() && context.now() - tidyMillis >= KeyIndex.MERGE_STEP_MILLIS)) {
+      upkeep(open::tidy, () -> tidyMillis = context.now());
     } else if (context.now() - scrubMillis >= context.tuning().scrubMillis()) {
       upkeep(open::scrub, () -> scrubMillis = context.now());
     }

@@ -31,19 +31,6 @@ public final class IndexBench implements Callable<Integer> {
     ROCKSDB
   }
 
-  /** Rows judged, the time that took, and the process's CPU without the making of keys. */
-  private record Cost(long rows, long wallNanos, long cpuNanos) {
-    Cost plus(Cost more) {
-      return new Cost(rows + more.rows, wallNanos + more.wallNanos, cpuNanos + more.cpuNanos);
-    }
-
-    void print(String phase) {
-      System.out.printf(
-          "  %-12s %,13.0f keys/s %,13.0f keys/CPU-s%n",
-          phase, rows * 1e9 / wallNanos, rows * 1e9 / cpuNanos);
-    }
-  }
-
   @Option(names = "--rows", converter = Count.class, description = "Rows to judge, such as 100M.")
   long rows = 20_000_000;
 
@@ -101,7 +88,7 @@ public final class IndexBench implements Callable<Integer> {
 
   private void measure(Contender contender, Path folder) throws Exception {
     KeyStream stream = new KeyStream(keys, seed);
-    Cost all = new Cost(0, 0, 0);
+    Cost all = Cost.NONE;
     for (int tenth = 1; tenth <= TENTHS; tenth++) {
       Cost cost = run(contender, stream, Traffic.FRESH, rows / TENTHS, tenth == TENTHS);
       all = all.plus(cost);
@@ -113,11 +100,9 @@ public final class IndexBench implements Callable<Integer> {
     System.out.printf(
         "  %-12s %13.1f bytes a key%n", "disk", (double) Folders.bytes(folder) / stream.keys());
     if (contender instanceof IndexContender index) {
-      long wallNanos = -System.nanoTime();
-      long cpuNanos = -processCpuNanos();
+      Cost start = Cost.soFar();
       allRight &= index.copy() == stream.keys();
-      new Cost(stream.keys(), wallNanos + System.nanoTime(), cpuNanos + processCpuNanos())
-          .print("new copy");
+      Cost.since(start, stream.keys(), 0).print("new copy");
     }
     run(contender, stream, Traffic.REPLAY, rows / TENTHS, false).print("replay");
     run(contender, stream, Traffic.SCATTERED, rows / 50, false).print("scattered");
@@ -145,15 +130,13 @@ public final class IndexBench implements Callable<Integer> {
       Contender contender, KeyStream stream, Traffic traffic, long count, boolean settle)
       throws Exception {
     var threads = ManagementFactory.getThreadMXBean();
-    long wallNanos = -System.nanoTime();
-    long cpuNanos = -processCpuNanos();
+    Cost start = Cost.soFar();
+    long makingNanos = 0;
     long done = 0;
     for (; done < count; done += KeyStream.PIECE_ROWS) {
-      long makingNanos = -threads.getCurrentThreadCpuTime();
+      makingNanos -= threads.getCurrentThreadCpuTime();
       KeyStream.Batch batch = stream.next(traffic);
       makingNanos += threads.getCurrentThreadCpuTime();
-      wallNanos -= makingNanos;
-      cpuNanos -= makingNanos;
       long[] loserSum = {0};
       contender.judge(batch.piece(), seq -> loserSum[0] += seq + 1);
       allRight &= loserSum[0] == batch.loserSum();
@@ -161,11 +144,7 @@ public final class IndexBench implements Callable<Integer> {
     if (settle) {
       contender.settle();
     }
-    return new Cost(done, wallNanos + System.nanoTime(), cpuNanos + processCpuNanos());
-  }
-
-  private static long processCpuNanos() {
-    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+    return Cost.since(start, done, makingNanos);
   }
 
   private static String name(Enum<?> value) {

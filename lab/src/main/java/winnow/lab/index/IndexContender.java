@@ -19,6 +19,8 @@ import winnow.index.Stretch;
 /** Winnow's key index, with its upkeep on a second thread as in a node. */
 final class IndexContender implements Contender {
   private static final long CHECKPOINT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long MERGE_STEP_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(KeyIndex.MERGE_STEP_MILLIS);
   private static final HashRange ALL = new HashRange(0, 1L << 32);
   private static final long STRETCH_BYTES = 2 << 20;
 
@@ -28,6 +30,7 @@ final class IndexContender implements Contender {
   private final ExecutorService background = Executors.newSingleThreadExecutor();
   private CompletableFuture<Void> upkeep = CompletableFuture.completedFuture(null);
   private long checkpointNanos = System.nanoTime();
+  private long tidyNanos = checkpointNanos;
 
   IndexContender(Path folder, long memoryBytes, int fingerprintBits, long seed) {
     files = new IndexFiles(new LocalDisk(folder), "bench");
@@ -51,7 +54,9 @@ final class IndexContender implements Contender {
     if (System.nanoTime() - checkpointNanos > CHECKPOINT_NANOS) {
       checkpointNanos = System.nanoTime();
       upkeep = CompletableFuture.runAsync(index::checkpoint, background);
-    } else if (index.isUntidy()) {
+    } else if (index.isUntidy()
+        || (index.isMerging() && System.nanoTime() - tidyNanos > MERGE_STEP_NANOS)) {
+      tidyNanos = System.nanoTime();
       upkeep = CompletableFuture.runAsync(index::tidy, background);
     }
   }
@@ -77,7 +82,9 @@ final class IndexContender implements Contender {
   @Override
   public void settle() {
     upkeep.join();
-    index.tidy();
+    do {
+      index.tidy();
+    } while (index.isUntidy() || index.isMerging());
     index.checkpoint();
   }
 
