@@ -200,6 +200,32 @@ class QueriesTest {
     }
   }
 
+  /** A keeper that answers late is passed over, so one of several queries has to show it. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT code, sum(amount) FROM trades WHERE id <> %d GROUP BY 1 ORDER BY 1",
+        "SELECT id, sum(amount) FROM trades WHERE id <> %d GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3"
+      })
+  void whatOneNodeHasComputedTheOthersReuse(String template) throws SQLException {
+    String misses =
+        "SELECT value FROM sys.meters WHERE name = 'winnow.query.cache' AND tags = 'result=miss'";
+    try (Connection second = cluster.connect(1);
+        Connection third = cluster.connect(2)) {
+      long missed = 1;
+      for (int id = 0; missed > 0; id++) {
+        assertThat(id).as("queries that some node computed again").isLessThan(30);
+        List<String> expected = Sql.rows(sql, template.formatted(id));
+        missed = 0;
+        for (Connection other : List.of(second, third)) {
+          missed -= Sql.number(other, misses);
+          assertThat(Sql.rows(other, template.formatted(id))).isEqualTo(expected);
+          missed += Sql.number(other, misses);
+        }
+      }
+    }
+  }
+
   @Test
   void totalsAnswerForWinnersLosersAndRawRows() throws SQLException, InterruptedException {
     String query =

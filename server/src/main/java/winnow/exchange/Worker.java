@@ -40,16 +40,17 @@ final class Worker {
   private final ExecutorService pool =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("exchange-", 0).factory());
 
-  private final Map<Long, Job> jobs = new HashMap<>();
+  private final Map<Long, Lease> jobs = new HashMap<>();
   private final Queue<Share> waiting = new ArrayDeque<>();
   private int busyShares;
 
-  private static final class Job {
+  /** What this node holds for one job, for as long as it hears of it. */
+  private static final class Lease {
     final Execution execution;
     final Map<Integer, Share> shares = new HashMap<>();
     long heardMillis;
 
-    Job(Execution execution) {
+    Lease(Execution execution) {
       this.execution = execution;
     }
   }
@@ -93,10 +94,10 @@ final class Worker {
             "too many large queries are running at once",
             "Try again later.");
       }
-      jobs.put(stage.job(), new Job(workspace.open(stage.fragment().bindings())));
+      jobs.put(stage.job(), new Lease(workspace.open(stage.fragment().bindings())));
       loop.after(LEASE_MILLIS, () -> expire(stage.job()));
     }
-    Job job = requireNonNull(heardOf(stage.job()));
+    Lease job = requireNonNull(heardOf(stage.job()));
     return job.shares.computeIfAbsent(
         stage.stage(),
         _ -> {
@@ -125,8 +126,8 @@ final class Worker {
     }
   }
 
-  private @Nullable Job heardOf(long id) {
-    Job job = jobs.get(id);
+  private @Nullable Lease heardOf(long id) {
+    Lease job = jobs.get(id);
     if (job != null) {
       job.heardMillis = host.nowMillis();
     }
@@ -134,7 +135,7 @@ final class Worker {
   }
 
   private Share share(long id, int stage) {
-    Job job = heardOf(id);
+    Lease job = heardOf(id);
     Share share = job == null ? null : job.shares.get(stage);
     if (share == null) {
       throw lost();
@@ -166,7 +167,7 @@ final class Worker {
   }
 
   private void expire(long id) {
-    Job job = jobs.get(id);
+    Lease job = jobs.get(id);
     if (job != null && host.nowMillis() - job.heardMillis < LEASE_MILLIS) {
       loop.after(LEASE_MILLIS / 4, () -> expire(id));
     } else {
@@ -175,7 +176,7 @@ final class Worker {
   }
 
   private void drop(long id) {
-    Job job = jobs.remove(id);
+    Lease job = jobs.remove(id);
     if (job != null) {
       job.shares.values().forEach(share -> share.fail(lost()));
       job.execution.close();

@@ -23,12 +23,14 @@ public final class Streams {
     Batch rows(int from, int to);
   }
 
-  /** Passes each batch on, then closes the stream. */
+  /** Passes on each batch that has rows, then closes the stream. */
   public static void drain(Batches input, Consumer<Batch> sink) {
     try (input) {
       for (Batch batch; (batch = input.next()) != null; ) {
         Vectors.checkCanceled();
-        sink.accept(batch);
+        if (batch.rows() > 0) {
+          sink.accept(batch);
+        }
       }
     }
   }

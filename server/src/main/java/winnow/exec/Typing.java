@@ -48,6 +48,21 @@ public final class Typing {
     return Coercions.toType(value, type);
   }
 
+  /** Whether it is a quoted literal, a NULL or a parameter that its use has yet to give a type. */
+  public static boolean isUntyped(Expr value) {
+    return Coercions.isUntyped(value);
+  }
+
+  /** What nothing gave a type is text. */
+  public static Expr typed(Expr value) {
+    return Coercions.typed(value);
+  }
+
+  /** A value that a clause or an operator needs to be boolean. */
+  public static Expr truth(Expr value, String construct) {
+    return Calls.truth(value, construct);
+  }
+
   /** The type that CASE, COALESCE, VALUES and UNION give to these alternatives. */
   public static Type commonType(List<Expr> values) {
     return Coercions.commonType(values, "types");
@@ -95,6 +110,16 @@ public final class Typing {
   public static AggregateCall aggregate(
       String name, List<Expr> arguments, boolean distinct, Expr filter, List<SortKey> order) {
     return Aggregates.resolve(name, arguments, distinct, filter, order);
+  }
+
+  /** An aggregate of all rows, in any order. */
+  public static AggregateCall aggregate(String name, Expr... arguments) {
+    return Aggregates.plain(name, arguments);
+  }
+
+  /** Whether an aggregate takes WITHIN GROUP. */
+  public static boolean isOrderedSet(String name) {
+    return Aggregates.isOrderedSet(name);
   }
 
   /** The aggregate that a window call computes over each frame. */

@@ -35,9 +35,6 @@ public record AggregateCall(
    * error.
    */
   public Expr guarded(Expr expr) {
-    return filter.equals(Expr.Literal.TRUE) || expr.equals(filter)
-        ? expr
-        : new Expr.Case(
-            List.of(filter), List.of(expr), Expr.Literal.ofNull(expr.type()), expr.type());
+    return expr.equals(filter) ? expr : Expr.onlyIf(filter, expr);
   }
 }

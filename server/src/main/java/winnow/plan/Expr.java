@@ -106,6 +106,13 @@ public sealed interface Expr {
     };
   }
 
+  /** A value where a condition holds, and elsewhere NULL without computing it. */
+  static Expr onlyIf(Expr condition, Expr value) {
+    return condition.equals(Literal.TRUE)
+        ? value
+        : new Case(List.of(condition), List.of(value), Literal.ofNull(value.type()), value.type());
+  }
+
   /** The terms that this ANDs together; none for TRUE. */
   default List<Expr> conjuncts() {
     if (this instanceof Call call && call.function().equals("and")) {

@@ -1,7 +1,5 @@
 package winnow.query;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +10,8 @@ import winnow.exec.Typing;
 import winnow.host.Host;
 import winnow.plan.Expr;
 import winnow.plan.Plan;
+import winnow.query.Versions.Question;
+import winnow.query.Versions.Version;
 import winnow.read.Fragment;
 import winnow.read.Pushdown;
 import winnow.read.ReadPlan;
@@ -25,56 +25,17 @@ import winnow.row.Type;
  * so a repeat at a later watermark reads only the rows in between, and no entry is ever stale.
  */
 final class AggregateCache {
-  private static final long MAX_UNMERGED_BYTES = 6 << 20;
-  private static final int ENTRY_BYTES = 2048;
-
-  /** Keeping a version this much older serves queries that took their watermark a moment ago. */
-  private static final long VERSION_MILLIS = 250;
-
-  private record Key(Plan plan, String zone) {}
-
-  private record Version(long watermark, List<Batch> states, long madeMillis) {
-    long sizeBytes() {
-      return states.stream().mapToLong(Batch::sizeBytes).sum();
-    }
-  }
-
-  /** The newer has the higher watermark, if they differ. */
-  private record Entry(Version newer, Version older) {
-    @Nullable Version usableAt(long watermark) {
-      if (newer.watermark <= watermark) {
-        return newer;
-      }
-      return older.watermark <= watermark ? older : null;
-    }
-
-    Entry with(Version made) {
-      if (made.watermark < newer.watermark) {
-        return made.watermark < older.watermark ? new Entry(newer, made) : this;
-      }
-      return made.madeMillis - newer.madeMillis < VERSION_MILLIS ? this : new Entry(made, newer);
-    }
-
-    /** Arrays are often twice as long as their contents. */
-    int weight() {
-      return (int) (ENTRY_BYTES + 2 * (newer.sizeBytes() + older.sizeBytes()));
-    }
-  }
-
-  private final Host host;
-  private final Cache<Key, Entry> entries;
+  private final Versions own;
+  private final Keepers keepers;
   private final Counter hits;
+  private final Counter recalls;
   private final Counter misses;
 
-  AggregateCache(Host host, long budgetBytes) {
-    this.host = host;
-    entries =
-        Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumWeight(budgetBytes)
-            .<Key, Entry>weigher((_, entry) -> entry.weight())
-            .build();
+  AggregateCache(Host host, int self, long budgetBytes) {
+    own = new Versions(host, budgetBytes);
+    keepers = new Keepers(host, self, own);
     hits = host.meters().counter("winnow.query.cache", "result", "hit");
+    recalls = host.meters().counter("winnow.query.cache", "result", "shared");
     misses = host.meters().counter("winnow.query.cache", "result", "miss");
   }
 
@@ -91,14 +52,16 @@ final class AggregateCache {
         || !isWorthKeeping(partial, fragment.scan())) {
       return readFrom.apply(0);
     }
-    Key key = new Key(partial, fragment.bindings().zone());
-    Version known = find(key, query);
-    List<Batch> states = new ArrayList<>(known == null ? List.of() : known.states);
+    Question question = new Question(partial, query.zone());
+    Version local = own.find(question, query.watermark());
+    Version known = local != null ? local : recall(query, question);
+    (local != null ? hits : known != null ? recalls : misses).increment();
+    List<Batch> states = new ArrayList<>(known == null ? List.of() : known.rows());
     Pulled added =
         new Pulled(
-            readFrom.apply(known == null ? 0 : known.watermark),
+            readFrom.apply(known == null ? 0 : known.watermark()),
             Long.MAX_VALUE,
-            MAX_UNMERGED_BYTES);
+            Versions.MAX_BYTES);
     if (!added.isWhole()) {
       Batches first = Batches.of(states);
       return () -> {
@@ -108,7 +71,7 @@ final class AggregateCache {
     }
     states.addAll(added.batches());
     List<Batch> merged = added.rows() == 0 ? states : fragment.merge(query.execution(), states);
-    keep(key, query, merged.stream().map(AggregateCache::withoutDictionaries).toList());
+    keep(query, question, merged, local == null);
     return Batches.of(merged);
   }
 
@@ -123,36 +86,48 @@ final class AggregateCache {
     if (!query.usesCache() || !isWorthKeeping(plan, scan)) {
       return find.get();
     }
-    Plan any =
-        new Plan.Limit(new Plan.Project(scan, List.of()), Expr.Literal.of(1, Type.INT8), null);
-    Fragment probe = query.fragment(any, List.of());
-    Key key = new Key(plan, probe.bindings().zone());
-    Version known = find(key, query);
-    List<Batch> rows = null;
-    if (known != null) {
-      ReadPlan since = ReadPlan.of(query.state(), known.watermark, query.watermark(), scan);
-      try (Batches added = new RemoteRows(query, probe, since)) {
-        rows = added.next() == null ? known.states : null;
-      }
+    Question question = new Question(plan, query.zone());
+    Version local = own.find(question, query.watermark());
+    if (local != null && stands(local, query, scan)) {
+      hits.increment();
+      keep(query, question, local.rows(), false);
+      return local.rows();
     }
-    rows = rows == null ? find.get() : rows;
+    Version shared = recall(query, question);
+    boolean serves =
+        shared != null
+            && (local == null || shared.watermark() > local.watermark())
+            && stands(shared, query, scan);
+    (serves ? recalls : misses).increment();
+    List<Batch> rows = shared != null && serves ? shared.rows() : find.get();
     if (rows != null) {
-      keep(key, query, rows.stream().map(AggregateCache::withoutDictionaries).toList());
+      keep(query, question, rows, true);
     }
     return rows;
   }
 
-  private @Nullable Version find(Key key, Query query) {
-    Entry entry = entries.getIfPresent(key);
-    Version known = entry == null ? null : entry.usableAt(query.watermark());
-    (known == null ? misses : hits).increment();
-    return known;
+  private static boolean stands(Version known, Query query, Plan.Scan scan) {
+    Plan any =
+        new Plan.Limit(new Plan.Project(scan, List.of()), Expr.Literal.of(1, Type.INT8), null);
+    ReadPlan since = ReadPlan.of(query.state(), known.watermark(), query.watermark(), scan);
+    try (Batches added = new RemoteRows(query, query.fragment(any, List.of()), since)) {
+      return added.next() == null;
+    }
   }
 
-  private void keep(Key key, Query query, List<Batch> states) {
-    Version made = new Version(query.watermark(), states, host.nowMillis());
-    if (made.sizeBytes() <= MAX_UNMERGED_BYTES) {
-      entries.asMap().merge(key, new Entry(made, made), (old, _) -> old.with(made));
+  private @Nullable Version recall(Query query, Question question) {
+    return keepers.recall(query.state().cluster(), question, query.watermark());
+  }
+
+  private void keep(Query query, Question question, List<Batch> rows, boolean shares) {
+    Version made =
+        new Version(
+            query.watermark(), rows.stream().map(AggregateCache::withoutDictionaries).toList());
+    if (made.sizeBytes() <= Versions.MAX_BYTES) {
+      own.keep(question, made);
+      if (shares) {
+        keepers.offer(query.state().cluster(), question, made);
+      }
     }
   }
 

@@ -3,64 +3,88 @@ package winnow.query;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import winnow.exec.Streams;
 import winnow.exec.Typing;
 import winnow.exec.vector.Appender;
 import winnow.exec.vector.Decimals;
+import winnow.exec.vector.Vectors;
 import winnow.judge.KeyLookup;
 import winnow.plan.Expr;
 import winnow.plan.Plan;
 import winnow.plan.SortKey;
-import winnow.read.Fragment;
-import winnow.read.ReadPlan;
 import winnow.row.Batch;
 import winnow.row.Batches;
 import winnow.row.Column;
 import winnow.row.KeyEncoding;
 import winnow.row.Kind;
 import winnow.row.LongColumn;
-import winnow.row.SqlState;
 import winnow.row.Table;
 import winnow.row.Type;
-import winnow.row.WinnowException;
-import winnow.segment.Values;
 
 /**
- * Adds {@code _winner_seq} and {@code _differs} to losers, in their order, by finding their
- * winners. It starts with a few, since its reader may want no more, and then takes many at once, so
- * that winners share the blocks that are read for them.
+ * Adds {@code _winner_seq} and {@code _differs} to losers, by finding their winners. It starts with
+ * a few, since its reader may want no more, and then takes many at once, so that winners share the
+ * blocks that are read for them.
  */
 final class ExcludedRows implements Batches {
   private static final int FIRST_ROWS = 256;
+  private static final int GROWTH = 8;
   private static final int MAX_ROWS = 1 << 17;
   private static final long MAX_BYTES = 8 << 20;
+  private static final long MAX_SORTED_BYTES = 256 << 20;
+
+  /** A winner's number, extent and offset. */
+  private static final List<Type> PLACE = List.of(Type.INT8, Type.INT8, Type.INT8);
 
   private final Query query;
   private final Plan.Scan scan;
   private final Table table;
 
-  /** The columns of the table that follow the scan's own in the losers' batches. */
+  /** Never the key, which is the same in a loser and its winner. */
   private final List<Integer> compared;
 
-  private final Plan.Scan loserScan;
-  private final Batches losers;
-  private int wantedRows = FIRST_ROWS;
+  /**
+   * The scan's own columns and the compared ones. The key, or later the winner's place, follows.
+   */
+  private final int width;
+
+  private final Batches rows;
+  private long sortedRows = FIRST_ROWS;
 
   private ExcludedRows(Query query, Plan.Scan scan, Expr filter, UnaryOperator<Plan> arrange) {
     this.query = query;
     this.scan = scan;
     table = scan.table();
+    boolean compares = scan.columns().contains(Plan.Scan.DIFFERS);
     compared =
-        scan.columns().contains(Plan.Scan.DIFFERS)
-            ? IntStream.range(0, table.fields().size()).boxed().toList()
-            : table.key();
+        IntStream.range(0, compares ? table.fields().size() : 0)
+            .boxed()
+            .filter(column -> !table.key().contains(column))
+            .toList();
     List<Integer> columns = new ArrayList<>(scan.columns());
     columns.replaceAll(column -> needsWinner(column) ? Plan.Scan.SEQ : column);
     columns.addAll(compared);
-    loserScan = new Plan.Scan(table, scan.mode(), columns, filter);
-    losers = query.run(new Splitter(query, false).split(arrange.apply(loserScan)));
+    width = columns.size();
+    columns.addAll(table.key());
+    Plan losers = arrange.apply(new Plan.Scan(table, scan.mode(), columns, filter));
+    List<Type> placed =
+        Stream.concat(losers.types().stream().limit(width), PLACE.stream()).toList();
+    Batches located =
+        Streams.map(
+            inBulk(query.run(new Splitter(query, false).split(losers)), losers.types()),
+            this::locate);
+    rows =
+        Streams.map(
+            compares && losers instanceof Plan.Scan
+                ? inBulk(byWinner(located, placed), placed)
+                : located,
+            this::complete);
   }
 
   static boolean isNeededFor(Plan.Scan scan) {
@@ -109,41 +133,98 @@ final class ExcludedRows implements Batches {
 
   @Override
   public @Nullable Batch next() {
-    Pulled pulled = new Pulled(losers, wantedRows, MAX_BYTES);
-    if (pulled.rows() == 0) {
-      return null;
-    }
-    wantedRows = Math.min(MAX_ROWS, 8 * wantedRows);
-    Batch rows = asStored(pulled.batches());
-    int own = scan.columns().size();
-    Batch key =
-        rows.project(table.key().stream().mapToInt(c -> own + compared.indexOf(c)).toArray());
-    KeyLookup.Winners winners = query.winners(table.id(), KeyEncoding.encode(key));
-    if (Arrays.stream(winners.seqs()).anyMatch(seq -> seq == KeyLookup.ABSENT)) {
-      throw noWinner();
-    }
-    List<Column> columns = new ArrayList<>(rows.columns().subList(0, own));
-    for (int i = 0; i < own; i++) {
-      if (scan.columns().get(i) == Plan.Scan.WINNER_SEQ) {
-        columns.set(i, LongColumn.of(winners.seqs()));
-      } else if (scan.columns().get(i) == Plan.Scan.DIFFERS) {
-        columns.set(i, differences(rows, winners));
-      }
-    }
-    return new Batch(rows.rows(), columns);
+    return rows.next();
   }
 
-  /** Keys are encoded and rows compared in the table's form, which a sort may change. */
-  private Batch asStored(List<Batch> batches) {
-    List<Type> types = loserScan.types();
-    Batch rows = Appender.concat(batches, types);
-    List<Column> columns = new ArrayList<>(rows.columns());
-    for (int i = scan.columns().size(); i < columns.size(); i++) {
-      if (types.get(i).kind() == Kind.NUMERIC) {
-        columns.set(i, Decimals.stored(columns.get(i), types.get(i)));
+  @Override
+  public void close() {
+    rows.close();
+  }
+
+  /**
+   * Ever larger batches. Keys are encoded and rows compared in the table's form, so they get it.
+   */
+  private Batches inBulk(Batches source, List<Type> types) {
+    int[] wantedRows = {FIRST_ROWS};
+    return Streams.closing(
+        () -> {
+          Pulled pulled = new Pulled(source, wantedRows[0], MAX_BYTES);
+          if (pulled.rows() == 0) {
+            return null;
+          }
+          wantedRows[0] = Math.min(MAX_ROWS, GROWTH * wantedRows[0]);
+          List<Column> columns =
+              new ArrayList<>(Appender.concat(pulled.batches(), types).columns());
+          for (int i = scan.columns().size(); i < columns.size(); i++) {
+            if (types.get(i).kind() == Kind.NUMERIC) {
+              columns.set(i, Decimals.stored(columns.get(i), types.get(i)));
+            }
+          }
+          return new Batch((int) pulled.rows(), columns);
+        },
+        source::close);
+  }
+
+  private Batch locate(Batch losers) {
+    Batch key = Vectors.columns(losers, width, losers.columns().size());
+    KeyLookup.Winners winners = query.winners(table.id(), KeyEncoding.encode(key));
+    if (Arrays.stream(winners.seqs()).anyMatch(seq -> seq == KeyLookup.ABSENT)) {
+      throw Differences.noWinner(table);
+    }
+    long[] offsets = Arrays.stream(winners.offsets()).asLongStream().toArray();
+    return Vectors.beside(
+        Vectors.columns(losers, 0, width),
+        Batch.of(
+            LongColumn.of(winners.seqs()),
+            LongColumn.of(winners.extents()),
+            LongColumn.of(offsets)));
+  }
+
+  /**
+   * Sorts ever longer runs of losers by their winners. Resends come from all of history, so in
+   * their own order each batch of them would read most of the table again.
+   */
+  private Batches byWinner(Batches located, List<Type> types) {
+    Plan sort =
+        new Plan.Sort(
+            new Plan.Input(0, types), List.of(SortKey.ascending(new Expr.Ref(width, Type.INT8))));
+    return Streams.flatMap(
+        located, first -> query.execution().run(sort, _ -> runFrom(first, located)));
+  }
+
+  private Batches runFrom(Batch first, Batches rest) {
+    long most = Math.min(sortedRows, MAX_SORTED_BYTES / Vectors.rowBytes(first));
+    sortedRows = GROWTH * most;
+    long[] taken = {0};
+    return () -> {
+      Batch batch = taken[0] == 0 ? first : taken[0] > most ? null : rest.next();
+      taken[0] += batch == null ? 0 : batch.rows();
+      return batch;
+    };
+  }
+
+  private Batch complete(Batch losers) {
+    int own = scan.columns().size();
+    List<Column> columns = new ArrayList<>(losers.columns().subList(0, own));
+    for (int i = 0; i < own; i++) {
+      if (scan.columns().get(i) == Plan.Scan.WINNER_SEQ) {
+        columns.set(i, losers.column(width));
+      } else if (scan.columns().get(i) == Plan.Scan.DIFFERS) {
+        Differences differences =
+            new Differences(Vectors.columns(losers, own, width), winnersOf(losers));
+        columns.set(i, differences.find(query, table, compared));
       }
     }
-    return new Batch(rows.rows(), columns);
+    return new Batch(losers.rows(), columns);
+  }
+
+  private KeyLookup.Winners winnersOf(Batch losers) {
+    IntFunction<LongStream> place =
+        i -> Arrays.stream(Vectors.longs(losers.column(width + i)), 0, losers.rows());
+    return new KeyLookup.Winners(
+        place.apply(0).toArray(),
+        place.apply(1).toArray(),
+        place.apply(2).mapToInt(Math::toIntExact).toArray());
   }
 
   private static boolean needsWinner(int column) {
@@ -152,72 +233,5 @@ final class ExcludedRows implements Batches {
 
   private static boolean needsWinner(Plan.Scan scan, Expr expr) {
     return expr.columns().stream().anyMatch(place -> needsWinner(scan.columns().get(place)));
-  }
-
-  /** Each page of winners is compared as it comes, so wide winners of narrow losers fit too. */
-  private Column differences(Batch rows, KeyLookup.Winners winners) {
-    List<Integer> columns = new ArrayList<>(compared);
-    columns.add(Plan.Scan.SEQ);
-    Plan.Scan winnerScan = new Plan.Scan(table, Plan.Mode.WINNERS, columns, Expr.Literal.TRUE);
-    Fragment fragment = query.fragment(winnerScan, List.of());
-    ReadPlan plan = ReadPlan.of(query.state(), query.watermark(), table.id(), winners);
-    Rivals rivals = new Rivals(winners.seqs());
-    long[] differs = new long[rows.rows()];
-    int paired = 0;
-    try (Batches found = new RemoteRows(query, fragment, plan)) {
-      for (Batch batch = found.next(); batch != null; batch = found.next()) {
-        long[] seqs = ((LongColumn) batch.columns().getLast()).values();
-        for (int winner = 0; winner < batch.rows(); winner++) {
-          for (int row = rivals.first(seqs[winner]); row >= 0; row = rivals.next[row]) {
-            differs[row] = differ(rows, row, batch, winner) ? 1 : 0;
-            paired++;
-          }
-        }
-      }
-    }
-    if (paired != rows.rows()) {
-      throw noWinner();
-    }
-    return LongColumn.of(differs);
-  }
-
-  /** The losers of each winner, as chains of their rows that end in -1. */
-  private static final class Rivals {
-    final long[] seqs;
-    final int[] firsts;
-    final int[] next;
-
-    Rivals(long[] winnerSeqs) {
-      seqs = Arrays.stream(winnerSeqs).sorted().distinct().toArray();
-      firsts = new int[seqs.length];
-      next = new int[winnerSeqs.length];
-      Arrays.fill(firsts, -1);
-      for (int row = 0; row < next.length; row++) {
-        int winner = Arrays.binarySearch(seqs, winnerSeqs[row]);
-        next[row] = firsts[winner];
-        firsts[winner] = row;
-      }
-    }
-
-    int first(long seq) {
-      int winner = Arrays.binarySearch(seqs, seq);
-      return winner < 0 ? -1 : firsts[winner];
-    }
-  }
-
-  private boolean differ(Batch rows, int row, Batch winners, int winner) {
-    for (int i = 0; i < compared.size(); i++) {
-      if (!Values.same(rows.column(scan.columns().size() + i), row, winners.column(i), winner)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private WinnowException noWinner() {
-    return new WinnowException(
-        SqlState.DATA_CORRUPTED,
-        "the key index names no winner for an excluded row of " + table.name(),
-        "Run winnow verify.");
   }
 }

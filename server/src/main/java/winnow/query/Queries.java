@@ -14,6 +14,7 @@ import winnow.host.Host;
 import winnow.judge.KeyLookup;
 import winnow.ledger.Catalog;
 import winnow.ledger.Ledger;
+import winnow.ledger.LedgerState;
 import winnow.plan.Plan;
 import winnow.read.Reads;
 import winnow.row.Batch;
@@ -31,6 +32,9 @@ public final class Queries implements QueryEngine {
   private static final int AGGREGATE_CACHE_PERCENT = 5;
   private static final int PLAN_BYTES = 2048;
   private static final int PLAN_BYTES_PER_CHARACTER = 32;
+
+  /** A plan outlives the sizes that it was made for, and a small table may soon be large. */
+  private static final long LEAST_PLANNED_ROWS = 10_000;
 
   /** What all of a node's queries use. System tables are named {@code schema.name}. */
   record Shared(
@@ -59,9 +63,11 @@ public final class Queries implements QueryEngine {
   }
 
   private final Shared shared;
+  private final Ledger ledger;
   private final Cache<Text, Statement> plans;
 
-  private Queries(Shared shared, long planCacheBytes) {
+  private Queries(Shared shared, Ledger ledger, long planCacheBytes) {
+    this.ledger = ledger;
     this.shared = shared;
     this.plans =
         Caffeine.newBuilder()
@@ -87,13 +93,13 @@ public final class Queries implements QueryEngine {
             reads,
             keys,
             new Shuffling(host, Exchanges.start(host, ledger, reads, workspace)),
-            new AggregateCache(host, cacheBytes),
+            new AggregateCache(host, ledger.self(), cacheBytes),
             new TopGroups.Hints(host.settings()),
             systemTables.stream()
                 .collect(
                     Collectors.toMap(
                         table -> table.schema() + "." + table.name(), table -> table)));
-    return new Queries(shared, PLAN_CACHE_PERCENT * percent);
+    return new Queries(shared, ledger, PLAN_CACHE_PERCENT * percent);
   }
 
   @Override
@@ -101,7 +107,13 @@ public final class Queries implements QueryEngine {
     Text text = new Text(catalog.version(), sql, new ArrayList<>(parameters));
     Statement statement = plans.getIfPresent(text);
     if (statement == null) {
-      Planned planned = Planner.plan(new Schemas(catalog, this::systemFields), sql, parameters);
+      LedgerState state = ledger.state();
+      Schemas schemas =
+          new Schemas(
+              catalog,
+              this::systemFields,
+              table -> Math.max(LEAST_PLANNED_ROWS, (long) Plans.tableRows(table.id(), state)));
+      Planned planned = Planner.plan(schemas, sql, parameters);
       Plan plan = planned.plan();
       boolean covered = Plans.has(plan, Queries::readsLedger) || Plans.calls(plan, "watermark");
       statement = new Statement(planned, catalog.version(), covered, Plans.tables(plan));

@@ -53,6 +53,10 @@ final class Query {
     return context.watermark();
   }
 
+  String zone() {
+    return bindings.zone();
+  }
+
   Execution execution() {
     return execution;
   }

@@ -152,7 +152,7 @@ final class Shuffling {
     if (known != null) {
       return known;
     }
-    AggregateCall count = Typing.aggregate("count", List.of(), false, Expr.Literal.TRUE, List.of());
+    AggregateCall count = Typing.aggregate("count");
     Plan counting =
         new Plan.Aggregate(partial.input(), partial.keys(), List.of(count), Plan.Phase.PARTIAL);
     try (Pulled groups = pull(query, seal.apply(counting), minRows)) {

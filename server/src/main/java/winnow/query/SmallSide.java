@@ -49,7 +49,7 @@ final class SmallSide {
     if (firstWillDo || Plans.isUnique(side, keys)) {
       return true;
     }
-    for (Batch batch : aggregate(keys, List.of(call("count")))) {
+    for (Batch batch : aggregate(keys, List.of(Typing.aggregate("count")))) {
       long[] counts = Vectors.longs(batch.columns().getLast());
       if (Arrays.stream(counts, 0, batch.rows()).anyMatch(count -> count > MAX_BROADCAST_MATCHES)) {
         return false;
@@ -115,7 +115,11 @@ final class SmallSide {
                   .forEach(row -> list.add(Expr.Literal.of(batch.column(0), row, known.type()))));
       test = new Expr.In(tested, List.copyOf(list));
     } else if (known.type().kind().isInteger() || known.type().kind().isTime()) {
-      Batch ends = aggregate(List.of(), List.of(call("min", known), call("max", known))).getFirst();
+      Batch ends =
+          aggregate(
+                  List.of(),
+                  List.of(Typing.aggregate("min", known), Typing.aggregate("max", known)))
+              .getFirst();
       test =
           Expr.and(
               List.of(
@@ -131,10 +135,6 @@ final class SmallSide {
 
   private static Plan.Scan filtered(Plan.Scan scan, Expr filter) {
     return new Plan.Scan(scan.table(), scan.mode(), scan.columns(), filter);
-  }
-
-  private static AggregateCall call(String function, Expr... arguments) {
-    return Typing.aggregate(function, List.of(arguments), false, Expr.Literal.TRUE, List.of());
   }
 
   private List<Batch> aggregate(List<Expr> by, List<AggregateCall> calls) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.exec.Execution;
+import winnow.exec.Streams;
 import winnow.plan.Bindings;
 import winnow.plan.Plan;
 import winnow.row.Batch;
@@ -66,7 +67,7 @@ public record Fragment(
       return made;
     }
     List<Batch> merged = new ArrayList<>();
-    Pipeline.drain(execution.run(merge, _ -> Batches.of(made)), merged::add);
+    Streams.drain(execution.run(merge, _ -> Batches.of(made)), merged::add);
     return merged;
   }
 

@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import winnow.exec.vector.ByteRanges;
 import winnow.exec.vector.Vectors;
 import winnow.row.Batch;
 import winnow.row.BytesColumn;
@@ -82,15 +83,7 @@ final class KeyHashes {
     if (length > 2 * Long.BYTES) {
       return (int) HASHER.hashBytesToLong(data, from, length);
     }
-    long head = 0;
-    if (from + Long.BYTES <= data.length) {
-      head =
-          LittleEndian.getLong(data, from) & (length < Long.BYTES ? (1L << (8 * length)) - 1 : -1);
-    } else {
-      for (int i = 0; i < length; i++) {
-        head |= (data[from + i] & 0xFFL) << (8 * i);
-      }
-    }
+    long head = ByteRanges.word(data, from, Math.min(length, Long.BYTES));
     long tail = length > Long.BYTES ? LittleEndian.getLong(data, from + length - Long.BYTES) : 0;
     return (int) (fold(fold(length, head), tail) >>> 32);
   }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import winnow.exec.RowFilter;
+import winnow.exec.vector.Vectors;
 import winnow.plan.Expr;
 import winnow.plan.Plan;
 import winnow.row.Batch;
@@ -30,7 +31,6 @@ final class Morsel implements Batches {
   private static final int BATCH_BYTES = 1 << 20;
   private static final int WIDE_ROW_BYTES = BATCH_BYTES / Segment.WINDOW_ROWS;
   private static final int FIRST_WIDE_ROWS = 16;
-  private static final Column UNREAD = LongColumn.of();
 
   private final ExtentScan extent;
   private final ExtentScan.Source source;
@@ -224,7 +224,7 @@ final class Morsel implements Batches {
     residual =
         residual == null ? pipeline.execution().filter(pipeline.pushdown().residual()) : residual;
     List<Column> all =
-        new ArrayList<>(Collections.nCopies(pipeline.scan().columns().size(), UNREAD));
+        new ArrayList<>(Collections.nCopies(pipeline.scan().columns().size(), Vectors.UNREAD));
     Batch values = read(tested, rows);
     for (int i = 0; i < tested.length; i++) {
       all.set(tested[i], values.column(i));
@@ -237,13 +237,14 @@ final class Morsel implements Batches {
     if (cutoff != null) {
       return readPassed(rows.pick(places, count));
     }
-    int[] rest = Arrays.stream(pipeline.yielded()).filter(i -> all.get(i) == UNREAD).toArray();
+    int[] rest =
+        Arrays.stream(pipeline.yielded()).filter(i -> all.get(i) == Vectors.UNREAD).toArray();
     Batch others = read(rest, rows.pick(places, count));
     List<Column> columns = new ArrayList<>();
     int taken = 0;
     for (int place : pipeline.yielded()) {
       Column column = all.get(place);
-      if (column == UNREAD) {
+      if (column == Vectors.UNREAD) {
         columns.add(others.column(taken++));
       } else {
         columns.add(count == rows.count() ? column : column.gather(places, count));

@@ -2,10 +2,10 @@ package winnow.read;
 
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.exec.Execution;
+import winnow.exec.Streams;
 import winnow.plan.Datum;
 import winnow.plan.Expr;
 import winnow.plan.Plan;
@@ -94,7 +94,7 @@ final class Pipeline {
 
   /** Takes scanned rows through the operators below the sink. */
   void feed(Batches scanned, Sink sink) {
-    drain(
+    Streams.drain(
         run(plan instanceof Plan.Aggregate aggregate ? aggregate.input() : plan, scanned),
         sink::add);
   }
@@ -139,15 +139,5 @@ final class Pipeline {
           int id = ((Plan.Input) leaf).id();
           return id == SCANNED ? scanned : Batches.of(fragment.inputs().get(id));
         });
-  }
-
-  static void drain(Batches rows, Consumer<Batch> into) {
-    try (rows) {
-      for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
-        if (batch.rows() > 0) {
-          into.accept(batch);
-        }
-      }
-    }
   }
 }

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +24,8 @@ import winnow.segment.Condition;
  * @param residual the rest, over the scan's columns
  */
 public record Pushdown(long firstSeq, long endSeq, List<Condition> conditions, Expr residual) {
-  private static final Map<String, String> MIRRORED =
-      Map.of("=", "=", "<", ">", "<=", ">=", ">", "<", ">=", "<=");
+  /** Binding has put the constant of each on the right. */
+  private static final Set<String> COMPARISONS = Set.of("=", "<", "<=", ">", ">=");
 
   public static Pushdown of(Plan.Scan scan) {
     TreeMap<Integer, Condition.Between> ranges = new TreeMap<>();
@@ -64,15 +64,9 @@ public record Pushdown(long firstSeq, long endSeq, List<Condition> conditions, E
       case Expr.In in -> anyOf(in.operand(), in.list(), columns);
       case Expr.Call(String function, List<Expr> arguments, _) when function.equals("or") ->
           anyOfEqualities(arguments, columns);
-      case Expr.Call(String function, List<Expr> arguments, _) -> {
-        String mirrored = MIRRORED.get(function);
-        if (mirrored == null) {
-          yield null;
-        }
-        yield arguments.getFirst() instanceof Expr.Literal
-            ? comparison(mirrored, arguments.getLast(), arguments.getFirst(), columns)
-            : comparison(function, arguments.getFirst(), arguments.getLast(), columns);
-      }
+      case Expr.Call(String function, List<Expr> arguments, _)
+          when COMPARISONS.contains(function) ->
+          comparison(function, arguments.getFirst(), arguments.getLast(), columns);
       default -> null;
     };
   }

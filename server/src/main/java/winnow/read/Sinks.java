@@ -6,6 +6,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import winnow.exec.Aggregation;
 import winnow.exec.Execution;
+import winnow.exec.Streams;
 import winnow.exec.vector.Vectors;
 import winnow.plan.Plan;
 import winnow.row.Batch;
@@ -110,12 +111,12 @@ final class Sinks {
       Aggregation ofRows = groups;
       groups = null;
       if (ofRows != null) {
-        Pipeline.drain(ofRows.finish(), states::add);
+        Streams.drain(ofRows.finish(), states::add);
       }
       Aggregation ofStates = merged;
       merged = null;
       if (ofStates != null) {
-        Pipeline.drain(ofStates.finish(), states::add);
+        Streams.drain(ofStates.finish(), states::add);
       }
       return states;
     }

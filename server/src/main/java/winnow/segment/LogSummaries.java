@@ -19,14 +19,17 @@ public final class LogSummaries {
   private static final int MAX_PROBES = 64;
   private static final int OVERHEAD_BYTES = 96;
 
+  /** More are quicker to decode all together. */
+  private static final int MAX_PICKED_ROWS = Segment.WINDOW_ROWS / 16;
+
   private record Key(int column, boolean filters, int window) {}
 
   /** What is known of one column in one window. */
   private sealed interface Summary {
     long sizeBytes();
 
-    /** Those of the rows that pass, or null if only their values can tell. */
-    @Nullable Selection select(Condition condition, long[] hashes, Selection rows);
+    /** Those of the rows that may pass. If only their values can tell, the condition stays open. */
+    Selection select(Condition condition, long[] hashes, Selection rows, List<Condition> open);
   }
 
   /** As in a segment, a few stray values are listed, and do not widen the range. */
@@ -38,11 +41,13 @@ public final class LogSummaries {
     }
 
     @Override
-    public @Nullable Selection select(Condition condition, long[] hashes, Selection rows) {
+    public Selection select(
+        Condition condition, long[] hashes, Selection rows, List<Condition> open) {
       Condition.OnLongs test = (Condition.OnLongs) condition;
       boolean any = test.passesAny(min, max);
       if (any && (hasNulls || !test.passesAll(min, max))) {
-        return null;
+        open.add(condition);
+        return rows;
       }
       int[] odd = new int[strays.length];
       int count = 0;
@@ -54,20 +59,40 @@ public final class LogSummaries {
     }
   }
 
-  private record Filter(ValueFilter values) implements Summary {
+  /** Sixteen bits of each row's hash. Only the blocks of rows that match have to be read. */
+  private record Prints(int window, short[] prints) implements Summary {
     @Override
     public long sizeBytes() {
-      return OVERHEAD_BYTES + Segment.WINDOW_ROWS;
+      return OVERHEAD_BYTES + (long) Short.BYTES * prints.length;
     }
 
     @Override
-    public @Nullable Selection select(Condition condition, long[] hashes, Selection rows) {
+    public Selection select(
+        Condition condition, long[] hashes, Selection rows, List<Condition> open) {
+      open.add(condition);
+      long classes = 0;
       for (long hash : hashes) {
-        if (values.mayHold(hash)) {
-          return null;
+        classes |= 1L << hash;
+      }
+      int[] found = Selection.PLACES.get();
+      int count = 0;
+      for (int row = 0; row < prints.length; row++) {
+        if (hashes.length == 1
+            ? prints[row] == (short) hashes[0]
+            : (classes >>> prints[row] & 1) != 0 && isAmong(prints[row], hashes)) {
+          found[count++] = window + row;
         }
       }
-      return Selection.NONE;
+      return count > MAX_PICKED_ROWS ? rows : rows.only(found, 0, count);
+    }
+
+    private static boolean isAmong(short print, long[] hashes) {
+      for (long hash : hashes) {
+        if (print == (short) hash) {
+          return true;
+        }
+      }
+      return false;
     }
   }
 
@@ -99,12 +124,10 @@ public final class LogSummaries {
         for (int i = 0; i < conditions.size() && passing.count() > 0; i++) {
           Condition condition = conditions.get(i);
           Summary summary = find(log, condition, hashes.get(i).length, passing, summarisedRows);
-          Selection known =
-              summary == null ? null : summary.select(condition, hashes.get(i), passing);
-          if (known == null) {
+          if (summary == null) {
             open.add(condition);
           } else {
-            passing = known;
+            passing = summary.select(condition, hashes.get(i), passing, open);
           }
         }
         return new PlainSieve(log, open).select(passing);
@@ -128,7 +151,7 @@ public final class LogSummaries {
       return null;
     } else if (summary == null && end <= summarisedRows && 2 * rows.count() > Segment.WINDOW_ROWS) {
       Column values = log.read(new int[] {condition.column()}, window, end).column(0);
-      summary = filters ? filterOf(values) : rangeOf((LongColumn) values, window);
+      summary = filters ? printsOf(values, window) : rangeOf((LongColumn) values, window);
       if (summaries.putIfAbsent(key, summary) == null) {
         sizeBytes.addAndGet(summary.sizeBytes());
       }
@@ -136,13 +159,13 @@ public final class LogSummaries {
     return summary;
   }
 
-  private static Summary filterOf(Column values) {
+  private static Summary printsOf(Column values, int window) {
     Column plain = values instanceof DictColumn ? DictColumn.plain(values) : values;
-    ValueFilter filter = new ValueFilter(plain.size());
+    short[] prints = new short[plain.size()];
     for (int row = 0; row < plain.size(); row++) {
-      filter.add(ValueFilter.hash(plain, row));
+      prints[row] = (short) ValueFilter.hash(plain, row);
     }
-    return new Filter(filter);
+    return new Prints(window, prints);
   }
 
   private static Summary rangeOf(LongColumn values, int window) {

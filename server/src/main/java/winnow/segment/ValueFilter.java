@@ -66,10 +66,6 @@ final class ValueFilter {
     return (~BitPacking.word(page, word % PAGE_WORDS * Long.BYTES) & bitsOf(hash)) == 0;
   }
 
-  boolean mayHold(long hash) {
-    return (~words[wordOf(hash, words.length)] & bitsOf(hash)) == 0;
-  }
-
   void add(long hash) {
     words[wordOf(hash, words.length)] |= bitsOf(hash);
   }

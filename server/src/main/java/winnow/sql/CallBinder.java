@@ -36,8 +36,6 @@ record CallBinder(TermBinder terms) {
           "first_value",
           "last_value",
           "nth_value");
-  private static final Set<String> ORDERED_SET =
-      Set.of("percentile_cont", "percentile_disc", "mode");
 
   Expr bind(Term.Call call) {
     String name = call.name();
@@ -71,7 +69,7 @@ record CallBinder(TermBinder terms) {
       Expr value = arguments.getFirst();
       Type element = value.type().element();
       return Expr.Literal.of(
-          Bound.isUntyped(value)
+          Typing.isUntyped(value)
               ? "unknown"
               : element == null ? value.type().kind().sqlName() : element.kind().sqlName() + "[]");
     }
@@ -87,7 +85,7 @@ record CallBinder(TermBinder terms) {
     Term body = BuiltIns.function(name, arguments.size());
     return body == null
         ? Typing.call(name, arguments)
-        : Bound.typed(
+        : Typing.typed(
             new TermBinder(terms.block(), Scope.builtIn(arguments), terms.clause()).bind(body));
   }
 
@@ -131,7 +129,7 @@ record CallBinder(TermBinder terms) {
   }
 
   private Expr aggregate(Term.Call call) {
-    if (call.withinGroup() != ORDERED_SET.contains(call.name())) {
+    if (call.withinGroup() != Typing.isOrderedSet(call.name())) {
       throw Errors.wrongKind(
           "WITHIN GROUP is " + (call.withinGroup() ? "not for " : "required for ") + call.name());
     }
@@ -153,7 +151,7 @@ record CallBinder(TermBinder terms) {
       throw Tokens.unsupported("an aggregate of only an outer query's columns");
     }
     requireGroups();
-    if (call.distinct() && !Expr.map(arguments, Bound::typed).containsAll(SortKey.values(order))) {
+    if (call.distinct() && !Expr.map(arguments, Typing::typed).containsAll(SortKey.values(order))) {
       throw Errors.badReference(
           "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
     }
@@ -168,7 +166,7 @@ record CallBinder(TermBinder terms) {
 
   private static List<SortKey> order(List<Term.Ordering> written, TermBinder binder) {
     return written.stream()
-        .map(o -> new SortKey(Bound.typed(binder.bind(o.key())), o.descending(), o.nullsFirst()))
+        .map(o -> new SortKey(Typing.typed(binder.bind(o.key())), o.descending(), o.nullsFirst()))
         .toList();
   }
 
@@ -184,7 +182,7 @@ record CallBinder(TermBinder terms) {
     }
     Term.Window window = inherited(written, 0);
     TermBinder inner = within(IN_WINDOW);
-    List<Expr> partition = Expr.map(inner.bindAll(window.partition()), Bound::typed);
+    List<Expr> partition = Expr.map(inner.bindAll(window.partition()), Typing::typed);
     List<SortKey> order = order(window.order(), inner);
     WindowCall.Frame frame =
         window.frame() == null ? WindowCall.Frame.DEFAULT : frame(window.frame(), order);
@@ -240,7 +238,7 @@ record CallBinder(TermBinder terms) {
     Type type = unit == WindowCall.Unit.RANGE ? distanceType(order) : Type.INT8;
     if (unit == WindowCall.Unit.RANGE
         && type.equals(Type.INT8)
-        && !Bound.isUntyped(offset)
+        && !Typing.isUntyped(offset)
         && !offset.type().kind().isInteger()) {
       throw Tokens.unsupported("RANGE with an offset of type " + offset.type() + " over integers");
     }

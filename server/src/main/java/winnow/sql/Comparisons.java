@@ -51,9 +51,7 @@ record Comparisons(TermBinder terms) {
     if (name.startsWith("!~")) {
       return call("not", apply(name.substring(1), operands));
     }
-    if (name.equals("is unknown")) {
-      return call("is null", Typing.coerce(operands.getFirst(), Type.BOOL));
-    }
+
     return Typing.call(PATTERN_MATCHES.getOrDefault(name, name), operands);
   }
 
@@ -188,6 +186,6 @@ record Comparisons(TermBinder terms) {
     if (!Exprs.reads(text).isEmpty()) {
       return new Introspection(terms).holds(text, sought);
     }
-    return call("= any", Bound.typed(sought), Typing.coerce(text, Type.TEXT));
+    return call("= any", Typing.typed(sought), Typing.coerce(text, Type.TEXT));
   }
 }

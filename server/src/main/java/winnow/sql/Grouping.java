@@ -11,7 +11,6 @@ import winnow.plan.AggregateCall;
 import winnow.plan.Expr;
 import winnow.plan.Expr.Ref;
 import winnow.row.Type;
-import winnow.sql.rel.Exprs;
 import winnow.sql.rel.Facts;
 import winnow.sql.rel.Rel;
 import winnow.sql.rel.Rel.Def;
@@ -41,15 +40,14 @@ final class Grouping {
     for (List<Expr> set : sets) {
       for (Expr key : set) {
         keys.computeIfAbsent(key, _ -> variables.fresh(key.type()));
-        taken.computeIfAbsent(key, before::take);
+        taken.computeIfAbsent(key, before::takeFixed);
       }
     }
     List<Def<AggregateCall>> calls = new ArrayList<>();
     block
         .aggregates()
         .forEach(
-            (call, name) ->
-                calls.add(new Def<>(name, inOrderOf(from, call).mapExprs(before::take))));
+            (call, name) -> calls.add(new Def<>(name, before.takeFixed(inOrderOf(from, call)))));
     addDependentColumns(from, sets, calls);
     Rel input = sets.size() == 1 ? before.rel() : variables.rereadable(before.rel());
     List<Rel.Branch> branches = new ArrayList<>();
@@ -101,7 +99,7 @@ final class Grouping {
       if (sets.stream().allMatch(set -> set.containsAll(scan.key()))) {
         for (Ref column : scan.variables()) {
           if (!keys.containsKey(column)) {
-            calls.add(variables.define(Exprs.aggregate("any_value", column)));
+            calls.add(variables.define(Typing.aggregate("any_value", column)));
             keys.put(column, calls.getLast().variable());
           }
         }
@@ -123,7 +121,7 @@ final class Grouping {
   }
 
   private Expr regroup(Expr expr) {
-    Ref key = keys.get(Bound.typed(expr));
+    Ref key = keys.get(Typing.typed(expr));
     return key != null ? key : regroupOperand(expr);
   }
 

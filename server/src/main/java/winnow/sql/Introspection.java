@@ -38,7 +38,7 @@ record Introspection(TermBinder terms) {
     String target = cast.type().name();
     if (NAMED_OIDS.contains(target) && !cast.type().array()) {
       Expr value = terms.bind(operand);
-      return apply(isName(value) ? "to_" + target : "_" + target + "_name", Bound.typed(value));
+      return apply(isName(value) ? "to_" + target : "_" + target + "_name", Typing.typed(value));
     }
     List<Term> elements = cast.type().array() && !readsCatalog() ? ArrayTerms.elements(cast) : null;
     if (elements != null) {
@@ -56,7 +56,7 @@ record Introspection(TermBinder terms) {
     }
     Type type = type(cast.type());
     if (operand instanceof Term.Cast(Term inner, TypeName via) && NAMED_OIDS.contains(via.name())) {
-      Expr value = Bound.typed(terms.bind(inner));
+      Expr value = Typing.typed(terms.bind(inner));
       Expr oid = isName(value) ? apply("to_" + via.name(), value) : value;
       return Typing.cast(type.kind().isText() ? apply("_" + via.name() + "_name", oid) : oid, type);
     }

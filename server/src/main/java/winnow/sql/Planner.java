@@ -47,7 +47,7 @@ public final class Planner {
       statement = new Statement(schemas, new ArrayList<>(statement.parameters().types()));
       bound = new QueryBinder(statement).bind(query, Scope.EMPTY);
     }
-    List<Expr> outputs = Expr.map(bound.outputs(), Bound::typed);
+    List<Expr> outputs = Expr.map(bound.outputs(), Typing::typed);
     Rel rel = PushDown.rewrite(bound.rel(), statement.variables(), schemas.tableRows());
     Plan plan = Lowering.plan(rel, outputs);
     if (!statement.readsCatalog()) {

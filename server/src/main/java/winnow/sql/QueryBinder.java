@@ -209,7 +209,7 @@ final class QueryBinder {
       throw Tokens.unsupported("DISTINCT or a set operation without columns");
     }
     List<Def<Expr>> keys =
-        rows.outputs().stream().map(Bound::typed).map(variables::define).toList();
+        rows.outputs().stream().map(Typing::typed).map(variables::define).toList();
     return new Bound(
         new Rel.Aggregate(rows.rel(), keys, List.of()),
         List.copyOf(Def.variables(keys)),

@@ -70,7 +70,7 @@ record RecursionBinder(Statement statement, WithEntry entry, Scope scope) {
       throw Errors.syntax("each UNION query must have the same number of columns");
     }
     for (int i = 0; i < seed.outputs().size(); i++) {
-      Expr first = Bound.typed(seed.outputs().get(i));
+      Expr first = Typing.typed(seed.outputs().get(i));
       Kind overall = Typing.commonType(List.of(first, step.outputs().get(i))).kind();
       if (overall != first.type().kind()) {
         throw new WinnowException(

@@ -9,10 +9,4 @@ import winnow.row.Table;
  *
  * @param tableRows about how many rows a table has; it decides only the order of joins
  */
-public record Schemas(Catalog catalog, SystemTables system, ToLongFunction<Table> tableRows) {
-  private static final long UNKNOWN_ROWS = 1_000_000;
-
-  public Schemas(Catalog catalog, SystemTables system) {
-    this(catalog, system, _ -> UNKNOWN_ROWS);
-  }
-}
+public record Schemas(Catalog catalog, SystemTables system, ToLongFunction<Table> tableRows) {}

@@ -2,6 +2,7 @@ package winnow.sql;
 
 import java.util.ArrayList;
 import java.util.List;
+import winnow.exec.Typing;
 import winnow.plan.Expr;
 import winnow.plan.SortKey;
 import winnow.plan.WindowCall;
@@ -106,7 +107,7 @@ final class SelectBinder {
   }
 
   private Bound distinct(Stage stage, SelectList list, List<SortKey> order) {
-    List<Expr> written = Expr.map(list.values(), Bound::typed);
+    List<Expr> written = Expr.map(list.values(), Typing::typed);
     List<Expr> values = Expr.map(written, stage::take);
     Bound rows = new QueryBinder(statement).distinct(new Bound(stage.rel(), values, list.names()));
     List<SortKey> keys =

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import winnow.exec.Typing;
 import winnow.plan.Expr;
 import winnow.plan.SortKey;
 import winnow.sql.rel.Rel;
@@ -112,10 +113,10 @@ record SelectList(List<String> names, List<Expr> values) {
         }
       }
     }
-    return found != null ? reused(found, terms) : Bound.typed(terms.bind(term));
+    return found != null ? reused(found, terms) : Typing.typed(terms.bind(term));
   }
 
   private static Expr reused(Expr output, TermBinder terms) {
-    return Bound.typed(terms.block().statement().variables().copy(output));
+    return Typing.typed(terms.block().statement().variables().copy(output));
   }
 }

@@ -5,6 +5,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import winnow.exec.Typing;
+import winnow.plan.AggregateCall;
 import winnow.plan.Expr;
 import winnow.plan.Expr.Ref;
 import winnow.plan.Plan.JoinKind;
@@ -46,6 +48,38 @@ final class Stage {
     return block.wantedBy(regrouped).isEmpty() ? regrouped : supply(regrouped);
   }
 
+  /** As {@link #take}, for an operator that may compute it more than once for a row. */
+  Expr takeFixed(Expr expr) {
+    return rows.fixed(take(expr));
+  }
+
+  /** An aggregate is computed in several parts, each of which evaluates its arguments. */
+  AggregateCall takeFixed(AggregateCall written) {
+    AggregateCall call = written.mapExprs(this::take);
+    Expr filter = rows.fixed(call.filter());
+    List<Expr> arguments = Expr.map(call.arguments(), value -> fixedIf(filter, value));
+    List<SortKey> order =
+        SortKey.map(
+            call.order(),
+            key ->
+                call.arguments().contains(key)
+                    ? arguments.get(call.arguments().indexOf(key))
+                    : fixedIf(filter, key));
+    return new AggregateCall(
+        call.function(), arguments, call.distinct(), filter, order, call.type(), call.state());
+  }
+
+  private Expr fixedIf(Expr filter, Expr value) {
+    return Typing.isVolatile(value) ? rows.fixed(Expr.onlyIf(filter, value)) : value;
+  }
+
+  /** What is sought among a subquery's rows is the same for all of them. */
+  private Expr fixedOutside(Rel subquery, Expr test) {
+    return Exprs.readsAny(test, subquery.yielded())
+        ? test.mapOperands(operand -> fixedOutside(subquery, operand))
+        : rows.fixed(test);
+  }
+
   /** Keeps the rows that pass. The plain terms go first, to leave less for the subqueries. */
   void filter(Expr condition) {
     List<Expr> plain = new ArrayList<>();
@@ -60,7 +94,7 @@ final class Stage {
         case Block.Exists(Rel subquery) ->
             rows.join(negated ? JoinKind.ANTI : JoinKind.SEMI, inside(subquery), Expr.Literal.TRUE);
         case Block.Any(Rel subquery, Expr test) ->
-            rows.filterByAny(inside(subquery), take(test), negated);
+            rows.filterByAny(inside(subquery), fixedOutside(subquery, take(test)), negated);
         case null, default -> rows.filter(List.of(supply(term)));
       }
     }
@@ -77,7 +111,8 @@ final class Stage {
           switch (wanted) {
             case Block.Scalar(Rel subquery, Expr only) -> rows.scalar(inside(subquery), take(only));
             case Block.Exists(Rel subquery) -> rows.exists(inside(subquery));
-            case Block.Any(Rel subquery, Expr test) -> rows.any(inside(subquery), take(test));
+            case Block.Any(Rel subquery, Expr test) ->
+                rows.any(inside(subquery), fixedOutside(subquery, take(test)));
             case Block.Windowed windowed -> window((Ref) expr, windowed);
             case Block.Each(Rel values, Expr each) -> {
               rows.join(JoinKind.INNER, inside(values), Expr.Literal.TRUE);
@@ -95,10 +130,17 @@ final class Stage {
   }
 
   private Expr window(Ref variable, Block.Windowed windowed) {
-    List<Expr> partition = Expr.map(windowed.partition(), this::take);
-    List<SortKey> order = SortKey.map(windowed.order(), this::take);
-    Def<WindowCall> call = new Def<>(variable, windowed.call().mapExprs(this::take));
-    rows.window(partition, order, call);
+    List<Expr> partition = Expr.map(windowed.partition(), this::takeFixed);
+    List<SortKey> order = SortKey.map(windowed.order(), this::takeFixed);
+    WindowCall call = windowed.call().mapExprs(this::take);
+    Expr filter = rows.fixed(call.filter());
+    List<Expr> arguments = Expr.map(call.arguments(), value -> fixedIf(filter, value));
+    rows.window(
+        partition,
+        order,
+        new Def<>(
+            variable,
+            new WindowCall(call.function(), arguments, filter, call.frame(), call.type())));
     return variable;
   }
 }

@@ -12,6 +12,7 @@ import winnow.sql.rel.Exprs;
 import winnow.sql.syntax.Query;
 import winnow.sql.syntax.Term;
 import winnow.sql.syntax.Tokens;
+import winnow.value.Numerics;
 
 /**
  * Gives an expression its columns and types. The rules of each operator are {@link Typing}'s.
@@ -19,8 +20,7 @@ import winnow.sql.syntax.Tokens;
  * @param clause where the expression stands, in the words of PostgreSQL's messages
  */
 record TermBinder(Block block, Scope scope, String clause) {
-  private static final int MAX_WHOLE_DIGITS = 131_072;
-  private static final int MAX_FRACTION_DIGITS = 16_383;
+
   private static final Set<String> COLLATIONS = Set.of("C", "POSIX", "default", "ucs_basic");
 
   List<Expr> bindAll(List<Term> terms) {
@@ -28,14 +28,7 @@ record TermBinder(Block block, Scope scope, String clause) {
   }
 
   Expr condition(Term term) {
-    Expr value = bind(term);
-    if (!Bound.isUntyped(value) && !value.type().equals(Type.BOOL)) {
-      throw new WinnowException(
-          SqlState.DATATYPE_MISMATCH,
-          "argument of %s must be type boolean, not type %s"
-              .formatted(clause, value.type().kind().sqlName()));
-    }
-    return learn(Typing.coerce(value, Type.BOOL));
+    return learn(Typing.truth(bind(term), clause));
   }
 
   Expr learn(Expr expr) {
@@ -85,7 +78,7 @@ record TermBinder(Block block, Scope scope, String clause) {
       throw Errors.syntax("subquery must return only one column");
     }
     block.nameColumn(written, query.names().getFirst());
-    Expr value = Bound.typed(query.outputs().getFirst());
+    Expr value = Typing.typed(query.outputs().getFirst());
     return block.want(new Block.Scalar(query.rel(), value), value.type());
   }
 
@@ -93,14 +86,14 @@ record TermBinder(Block block, Scope scope, String clause) {
   private static Expr number(String text) {
     BigDecimal value;
     try {
-      value = text.length() > MAX_WHOLE_DIGITS ? null : new BigDecimal(text);
+      value = text.length() > Numerics.MAX_WHOLE_DIGITS ? null : new BigDecimal(text);
     } catch (NumberFormatException hugeExponent) {
       value = null;
     }
     if (value == null
-        || (long) value.precision() - value.scale() > MAX_WHOLE_DIGITS
-        || value.scale() > MAX_FRACTION_DIGITS) {
-      throw new WinnowException(SqlState.OUT_OF_RANGE, "value overflows numeric format");
+        || (long) value.precision() - value.scale() > Numerics.MAX_WHOLE_DIGITS
+        || value.scale() > Numerics.MAX_SCALE) {
+      throw Numerics.formatOverflow();
     }
     int bits = value.unscaledValue().bitLength();
     if (bits >= Long.SIZE || text.chars().anyMatch(c -> c == '.' || c == 'e' || c == 'E')) {
@@ -127,7 +120,7 @@ record TermBinder(Block block, Scope scope, String clause) {
     if (choice.subject() == null) {
       conditions = bindAll(choice.conditions());
     } else {
-      Expr subject = Bound.typed(bind(choice.subject()));
+      Expr subject = Typing.typed(bind(choice.subject()));
       if (Typing.isVolatile(subject)) {
         throw Tokens.unsupported("a random value between CASE and WHEN");
       }

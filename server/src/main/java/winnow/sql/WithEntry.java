@@ -2,6 +2,7 @@ package winnow.sql;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import winnow.exec.Typing;
 import winnow.plan.Expr;
 import winnow.plan.Expr.Ref;
 import winnow.row.SqlState;
@@ -30,7 +31,7 @@ final class WithEntry {
         Names.of(bound).as(name, written.columns()).columns().stream()
             .map(Names.Column::name)
             .toList();
-    query = new Bound(bound.rel(), Expr.map(bound.outputs(), Bound::typed), names);
+    query = new Bound(bound.rel(), Expr.map(bound.outputs(), Typing::typed), names);
     used = false;
     recursing = false;
   }

@@ -21,9 +21,9 @@ public final class Numerics {
   static final int WIDE_BYTES = 16;
 
   /** PostgreSQL's limits for a numeric without a precision. */
-  static final int MAX_WHOLE_DIGITS = 131_072;
+  public static final int MAX_WHOLE_DIGITS = 131_072;
 
-  static final int MAX_SCALE = 16_383;
+  public static final int MAX_SCALE = 16_383;
 
   private static final long[] POWERS = new long[Type.MAX_LONG_DIGITS + 1];
 
@@ -90,7 +90,7 @@ public final class Numerics {
     return rounded;
   }
 
-  static WinnowException formatOverflow() {
+  public static WinnowException formatOverflow() {
     return new WinnowException(SqlState.OUT_OF_RANGE, "value overflows numeric format");
   }
 

@@ -39,7 +39,8 @@ final class Sandbox {
         workspace.open(new Bindings(Bindings.NONE.arguments(), 0, zone, 0, Map.of()))) {
       Planned planned =
           Planner.plan(
-              new Schemas(new Catalog(0, TreePMap.empty(), TreePMap.empty()), (_, _) -> null),
+              new Schemas(
+                  new Catalog(0, TreePMap.empty(), TreePMap.empty()), (_, _) -> null, _ -> 0),
               sql,
               List.of());
       List<Type> types = planned.plan().types();

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import winnow.lab.cluster.Sql;
 import winnow.lab.oracle.Queries.Case;
 
@@ -58,9 +59,7 @@ final class Oracle {
 
   /** Replaces the tables in both servers. The seed also chooses the time zone. */
   void load(long seed) throws SQLException {
-    for (Connection server : List.of(winnow, postgres)) {
-      Sql.execute(server, "SET TIME ZONE '" + ZONES.get(Math.floorMod(seed, ZONES.size())) + "'");
-    }
+    setBoth("TIME ZONE '" + ZONES.get(Math.floorMod(seed, ZONES.size())) + "'");
     Sql.execute(postgres, "SET statement_timeout = '1s'; SET jit = off");
     Sql.execute(winnow, "SET statement_timeout = '20s'");
     Dataset.load(winnow, postgres, seed);
@@ -75,9 +74,10 @@ final class Oracle {
   /** None of these may be refused. One that ends with a semicolon has its order compared too. */
   void compareWritten(List<String> queries) throws SQLException {
     for (String sql : queries) {
-      String difference =
-          Answer.of(winnow, sql).differenceFrom(Answer.of(postgres, sql), sql.endsWith(";"));
-      note(difference.isEmpty() ? Verdict.SAME_ROWS : Verdict.DIFFERENT, sql, difference);
+      Answer expected = Answer.of(postgres, sql);
+      String difference = Answer.of(winnow, sql).differenceFrom(expected, sql.endsWith(";"));
+      Verdict same = expected.failed() ? Verdict.SAME_ERROR : Verdict.SAME_ROWS;
+      note(difference.isEmpty() ? same : Verdict.DIFFERENT, sql, difference);
     }
   }
 
@@ -86,6 +86,33 @@ final class Oracle {
     for (int i = 0; i < count; i++) {
       compare(queries.next());
     }
+  }
+
+  /**
+   * Asks the same queries of a table each time that it has grown, which tests the cache too, and
+   * then at an earlier watermark.
+   */
+  void compareGrowing(long seed, int rows, int count) throws SQLException {
+    Sql.execute(postgres, "SET statement_timeout = 0");
+    Flow flow = new Flow(winnow, postgres, seed);
+    FlowQueries source = new FlowQueries(seed, flow.firstSeq(), rows);
+    List<String> queries = Stream.generate(source::next).limit(count).toList();
+    flow.grow(rows / 2);
+    flow.addColumns();
+    for (int more : List.of(rows / 4, rows - rows / 2 - rows / 4 - 1, 1)) {
+      flow.grow(more);
+      compareWritten(queries);
+    }
+    for (String sql : queries) {
+      setBoth("winnow.as_of = " + source.anySeq());
+      compareWritten(List.of(sql));
+    }
+    setBoth("winnow.as_of = ''");
+  }
+
+  private void setBoth(String setting) throws SQLException {
+    Sql.execute(winnow, "SET " + setting);
+    Sql.execute(postgres, "SET " + setting);
   }
 
   private void compare(Case query) throws SQLException {

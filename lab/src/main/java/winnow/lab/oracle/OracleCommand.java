@@ -36,6 +36,12 @@ public final class OracleCommand implements Callable<Integer> {
       description = "Your own queries, one a line, in place of the written ones.")
   private @Nullable Path file;
 
+  @Option(
+      names = "--growing",
+      description =
+          "Tests totals, pruning, the cache and as_of instead, on one table of this many rows.")
+  private int growingRows;
+
   @Override
   public Integer call() throws IOException, SQLException {
     try (Postgres reference = Postgres.start("fsync=off");
@@ -43,16 +49,24 @@ public final class OracleCommand implements Callable<Integer> {
         Connection winnow = Endpoints.parse(url).connect(0)) {
       Oracle oracle = new Oracle(winnow, postgres, System.out::println);
       for (long each = seed; each < seed + seeds; each++) {
-        oracle.load(each);
-        if (file == null) {
-          oracle.compareWritten();
-        } else {
-          oracle.compareWritten(Oracle.linesOf(Files.readString(file)));
-        }
-        oracle.compareGenerated(each, queries);
+        compare(oracle, each);
         System.out.println("after seed " + each + ": " + oracle.counts());
       }
       return oracle.counts().containsKey(Oracle.Verdict.DIFFERENT) ? 1 : 0;
     }
+  }
+
+  private void compare(Oracle oracle, long each) throws IOException, SQLException {
+    if (growingRows > 0) {
+      oracle.compareGrowing(each, growingRows, queries);
+      return;
+    }
+    oracle.load(each);
+    if (file == null) {
+      oracle.compareWritten();
+    } else {
+      oracle.compareWritten(Oracle.linesOf(Files.readString(file)));
+    }
+    oracle.compareGenerated(each, queries);
   }
 }

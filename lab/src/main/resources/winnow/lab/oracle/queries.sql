@@ -155,3 +155,21 @@ select 'open
 select 1x
 select * from w x (a, b, c, d, e, f)
 select * from u join w using (venue)
+-- An array's elements may be NULL.
+select 1 where 99 not in (select unnest(array_agg(k)) from t)
+select id from w where id not in (select x from unnest((select array_agg(k + 100) from t)) x)
+select id from w where id <> all (select x from (select array[100, k + 100] a from t) z, unnest(a) x)
+select count(*) from (select array[100, k + 100] a from t) z, unnest(a) x where x not in (select id from w)
+-- A random value is drawn once for each row, however often an operator reads it.
+select avg(case when random() < 0.5 then 1 end), regr_avgx(1, case when random() < 0.5 then 1 end) from t
+select var_pop((random() * 1000)::int) between 50000 and 120000, abs(corr(random(), random())) < 0.5 from t
+select count(distinct random() < 0.5) filter (where random() < 0.5), sum(random() / k) filter (where k <> 0) > 0 from t
+select array_agg(distinct floor(random() * 3) order by floor(random() * 3) desc) from t
+select array_agg(case when random() < 0.5 then true end)::text like '%""%' from t
+select count(*) from (select array[case when random() < 0.5 then true end] a from t) x where a::text = '{""}'
+select bool_and(a = b) from (select count(*) a, count(distinct id) b from t group by floor(random() * 9)) x
+select min(a), max(a) from (select avg(case when random() < 0.5 then 1 end) over () a from t) x
+select count(*) from (select row_number() over (partition by floor(random() * 3)) n from t) x where n = 1
+select max(n) from (select dense_rank() over (order by floor(random() * 3)) n from t) x
+select count(*) = (select count(*) from t) from t where floor(random() * 2) in (select generate_series(0, 1))
+select bool_or(floor(random() * 2) not in (select generate_series(0, 1))) from t

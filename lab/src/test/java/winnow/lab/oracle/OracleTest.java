@@ -41,6 +41,21 @@ class OracleTest {
     compare(2, 1, "extent.rows=200", "exec.spillBytes=2048");
   }
 
+  @Test
+  void totalsTopGroupsAndTheCacheFollowAGrowingTable() throws Exception {
+    try (ProcessCluster cluster =
+            ProcessCluster.start(dir, 3, "extent.rows=7000", "query.fewGroups=100");
+        Connection winnow = cluster.connect(0);
+        Connection reference = postgres.endpoints().connect(0)) {
+      List<String> differences = new ArrayList<>();
+      Oracle oracle = new Oracle(winnow, reference, differences::add);
+      oracle.compareGrowing(3, 30_000, 80);
+
+      assertThat(differences).isEmpty();
+      assertThat(oracle.counts().get(Verdict.SAME_ROWS)).isGreaterThan(4 * 80 * 9 / 10);
+    }
+  }
+
   private void compare(long seed, int nodes, String... settings) throws IOException, SQLException {
     try (ProcessCluster cluster = ProcessCluster.start(dir, nodes, settings);
         Connection winnow = cluster.connect(0);

@@ -80,6 +80,14 @@ public final class Aggregates {
         || OrderedSets.NAMES.contains(name);
   }
 
+  public static boolean isOrderedSet(String name) {
+    return OrderedSets.NAMES.contains(name);
+  }
+
+  public static AggregateCall plain(String name, Expr... arguments) {
+    return resolve(name, List.of(arguments), false, Expr.Literal.TRUE, List.of());
+  }
+
   public static AggregateCall resolve(
       String name, List<Expr> arguments, boolean distinct, Expr filter, List<SortKey> order) {
     Expr condition = Calls.truth(filter, "FILTER");

@@ -1,22 +1,28 @@
 package winnow.exec.aggregate;
 
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import winnow.exec.vector.Vectors;
 import winnow.row.BytesColumn;
 import winnow.row.Column;
 import winnow.row.ColumnBuilder;
 import winnow.row.Type;
 
-/** The least, the greatest or the first of values that order as their bytes do. */
+/**
+ * The least, the greatest or the first of values that order as their bytes do. All groups' values
+ * share one array, since the collector would copy and trace a million small ones again and again.
+ */
 final class BytesFold implements Accumulator {
-  private static final int BYTES_PER_ARRAY = 24;
+  private static final long UNSEEN = -1;
 
   /** 1 keeps the greatest, -1 the least and 0 the first. */
   private final int sign;
 
-  private byte[] @Nullable [] held = {};
-  private long bytes;
+  /** Where each group's value starts in the high half, and its length in the low. */
+  private long[] spans = {};
+
+  private byte[] data = {};
+  private int end;
+  private long liveBytes;
 
   BytesFold(int sign) {
     this.sign = sign;
@@ -24,7 +30,9 @@ final class BytesFold implements Accumulator {
 
   @Override
   public void grow(int capacity) {
-    held = Arrays.copyOf(held, capacity);
+    int before = spans.length;
+    spans = Arrays.copyOf(spans, capacity);
+    Arrays.fill(spans, before, capacity, UNSEEN);
   }
 
   @Override
@@ -35,26 +43,60 @@ final class BytesFold implements Accumulator {
       int entry = entries[rows[i]];
       int from = values.offsets()[entry];
       int to = values.offsets()[entry + 1];
-      byte[] before = held[groups[i]];
-      if (before == null
-          || (sign != 0
-              && sign * Arrays.compareUnsigned(values.data(), from, to, before, 0, before.length)
-                  > 0)) {
-        bytes += to - from + (before == null ? BYTES_PER_ARRAY : -before.length);
-        held[groups[i]] = Arrays.copyOfRange(values.data(), from, to);
+      long span = spans[groups[i]];
+      if (span == UNSEEN || (sign != 0 && sign * compare(values.data(), from, to, span) > 0)) {
+        hold(groups[i], values.data(), from, to - from);
       }
     }
+  }
+
+  private int compare(byte[] value, int from, int to, long span) {
+    return Arrays.compareUnsigned(value, from, to, data, startOf(span), startOf(span) + (int) span);
+  }
+
+  private void hold(int group, byte[] value, int from, int length) {
+    int room = (int) spans[group];
+    int start = startOf(spans[group]);
+    liveBytes += length - Math.max(0, room);
+    if (length > room) {
+      spans[group] = UNSEEN;
+      if (length > data.length - end) {
+        compact();
+      }
+      start = end;
+      end += length;
+    }
+    System.arraycopy(value, from, data, start, length);
+    spans[group] = (long) start << Integer.SIZE | length;
+  }
+
+  /** Drops the replaced values, and leaves room enough to repay the visit to every group. */
+  private void compact() {
+    byte[] old = data;
+    data = new byte[Math.toIntExact(liveBytes + liveBytes / 2 + 2L * spans.length)];
+    end = 0;
+    for (int group = 0; group < spans.length; group++) {
+      if (spans[group] != UNSEEN) {
+        int length = (int) spans[group];
+        System.arraycopy(old, startOf(spans[group]), data, end, length);
+        spans[group] = (long) end << Integer.SIZE | length;
+        end += length;
+      }
+    }
+  }
+
+  private static int startOf(long span) {
+    return (int) (span >> Integer.SIZE);
   }
 
   @Override
   public Column state(int from, int to) {
     ColumnBuilder out = new ColumnBuilder(Type.Form.BYTES, to - from);
     for (int group = from; group < to; group++) {
-      byte[] value = held[group];
-      if (value == null) {
+      if (spans[group] == UNSEEN) {
         out.addNull();
       } else {
-        out.addBytes(value, 0, value.length);
+        out.addBytes(data, startOf(spans[group]), (int) spans[group]);
       }
     }
     return out.build();
@@ -62,6 +104,6 @@ final class BytesFold implements Accumulator {
 
   @Override
   public long sizeBytes() {
-    return 4L * held.length + bytes;
+    return 8L * spans.length + data.length;
   }
 }

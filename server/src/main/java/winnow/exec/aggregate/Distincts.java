@@ -64,13 +64,7 @@ public final class Distincts {
     }
     List<Expr> columns = Expr.refs(aggregate.types());
     List<AggregateCall> picks =
-        columns.stream()
-            .skip(keys)
-            .map(
-                column ->
-                    Aggregates.resolve(
-                        "any_value", List.of(column), false, Expr.Literal.TRUE, List.of()))
-            .toList();
+        columns.stream().skip(keys).map(column -> Aggregates.plain("any_value", column)).toList();
     return new Plan.Aggregate(
         new Plan.Union(List.copyOf(branches)),
         List.copyOf(columns.subList(0, keys)),

@@ -49,9 +49,7 @@ final class OrderedSets {
     List<Expr> grouped = new ArrayList<>(keys);
     grouped.add(first.guarded(order.value()));
     calls.forEach(call -> grouped.addAll(call.arguments()));
-    AggregateCall count =
-        Aggregates.resolve(
-            "count", List.of(grouped.get(keys.size())), false, Expr.Literal.TRUE, List.of());
+    AggregateCall count = Aggregates.plain("count", grouped.get(keys.size()));
     Plan counted =
         new Plan.Aggregate(input, List.copyOf(grouped), List.of(count), Plan.Phase.COMPLETE);
 

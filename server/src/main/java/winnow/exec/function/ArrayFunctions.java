@@ -59,38 +59,27 @@ public final class ArrayFunctions {
               ? null
               : elements.get(row.integer(1) - 1);
         });
-    library.factory(
+    library.lenient(
         "array concat(text,text) text",
-        (call, context) ->
-            Row.kernel(
-                call,
-                context,
-                false,
-                row ->
-                    row.isNull(0) && row.isNull(1)
-                        ? null
-                        : textOf(
-                            IntStream.of(0, 1)
-                                .filter(i -> !row.isNull(i))
-                                .boxed()
-                                .flatMap(i -> ArrayText.elements(row.text(i)).stream())
-                                .toList())));
+        row ->
+            row.isNull(0) && row.isNull(1)
+                ? null
+                : textOf(
+                    IntStream.of(0, 1)
+                        .filter(i -> !row.isNull(i))
+                        .boxed()
+                        .flatMap(i -> ArrayText.elements(row.text(i)).stream())
+                        .toList()));
     library.strict("quoting(text) text", row -> ArrayText.quote(row.text(0)));
-    library.factory(
+    library.lenient(
         "array join(text,text,text) text",
-        (call, context) ->
-            Row.kernel(
-                call,
-                context,
-                false,
-                row ->
-                    row.isNull(0) || row.isNull(1)
-                        ? null
-                        : ArrayText.elements(row.text(0)).stream()
-                            .map(
-                                element -> element != null || row.isNull(2) ? element : row.text(2))
-                            .filter(Objects::nonNull)
-                            .collect(Collectors.joining(row.text(1)))));
+        row ->
+            row.isNull(0) || row.isNull(1)
+                ? null
+                : ArrayText.elements(row.text(0)).stream()
+                    .map(element -> element != null || row.isNull(2) ? element : row.text(2))
+                    .filter(Objects::nonNull)
+                    .collect(Collectors.joining(row.text(1))));
   }
 
   /** The text of an array of these elements. */
@@ -165,12 +154,10 @@ public final class ArrayFunctions {
     if (value.type().element() != null) {
       throw Errors.unsupported("an array of arrays");
     }
+    // As a separator a value is written as for output, which a cast of these kinds is not.
     Expr text =
         value.type().kind() == Kind.BOOL || value.type().kind() == Kind.CHAR
-            ? Calls.caseOf(
-                List.of(Calls.of("is not null", value)),
-                List.of(Calls.of("concat", value)),
-                new Expr.Untyped(null))
+            ? Calls.of("concat_ws", value, Expr.Literal.of(""), Expr.Literal.of(""))
             : Coercions.toKind(value, Kind.TEXT);
     return Calls.of(
         "coalesce",

@@ -28,25 +28,17 @@ public final class Calls {
       case "not/1" -> bool(name, List.of(truth(arguments.getFirst(), "NOT")));
       case "is null/1", "is not null/1" -> bool(name, Expr.map(arguments, Coercions::typed));
       case "is unknown/1" -> of("is null", truth(arguments.getFirst(), "IS UNKNOWN"));
-      case "is not unknown/1" -> of("is not null", truth(arguments.getFirst(), "IS NOT UNKNOWN"));
+
       case "is true/1" ->
           of("coalesce", truth(arguments.getFirst(), "IS TRUE"), Expr.Literal.FALSE);
       case "is false/1" -> of("is true", of("not", arguments));
-      case "is not true/1" -> of("not", of("is true", arguments));
-      case "is not false/1" -> of("not", of("is false", arguments));
+
       case "is distinct from/2" -> bool(name, of("=", arguments).operands());
       case "is not distinct from/2" -> of("not", of("is distinct from", arguments));
-      case "!=/2" -> of("<>", arguments);
-      case "not like/2", "not like/3", "not ilike/2", "not ilike/3" ->
-          of("not", of(name.substring("not ".length()), arguments));
-      case "!~/2", "!~*/2", "!~~/2", "!~~*/2" -> of("not", of(name.substring(1), arguments));
+
       case "nullif/2" -> nullIf(arguments);
       case "||/2" -> join(arguments);
-      case "pg_typeof/1" ->
-          Expr.Literal.of(
-              Coercions.isUntyped(arguments.getFirst())
-                  ? "unknown"
-                  : arguments.getFirst().type().kind().sqlName());
+
       case "date/1", "int2/1", "int4/1", "int8/1", "float4/1", "float8/1", "text/1" ->
           Casts.explicit(
               arguments.getFirst(), Type.of(Kind.valueOf(name.toUpperCase(Locale.ROOT))));
@@ -73,9 +65,9 @@ public final class Calls {
         yield new Expr.Call(
             name, Expr.map(arguments, value -> Coercions.toType(value, type)), type);
       }
-      case "concat", "concat_ws" ->
+      case "concat", "concat_ws", "format" ->
           new Expr.Call(name, Expr.map(arguments, Coercions::typed), Type.TEXT);
-      case "format" -> new Expr.Call(name, Expr.map(arguments, Coercions::typed), Type.TEXT);
+
       case "num_nulls", "num_nonnulls" ->
           Expr.map(
                   arguments,

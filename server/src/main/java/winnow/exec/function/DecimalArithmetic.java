@@ -13,9 +13,7 @@ import winnow.plan.Datum;
 import winnow.plan.Expr;
 import winnow.row.Column;
 import winnow.row.LongColumn;
-import winnow.row.SqlState;
 import winnow.row.Type;
-import winnow.row.WinnowException;
 import winnow.value.Numerics;
 
 /** Exact arithmetic on numerics: on longs while a batch fits them, and on BigDecimals beyond. */
@@ -23,8 +21,7 @@ public final class DecimalArithmetic {
   private static final int MIN_SIGNIFICANT_DIGITS = 16;
   private static final int MAX_DISPLAY_SCALE = 1000;
   private static final int MAX_ROUND_SCALE = 2000;
-  private static final int MAX_SCALE = 16_383;
-  private static final int MAX_INTEGER_DIGITS = 131_072;
+
   private static final int GROUP_DIGITS = 4;
 
   private DecimalArithmetic() {}
@@ -109,7 +106,7 @@ public final class DecimalArithmetic {
   private static int productScale(List<Expr> factors) {
     Type a = factors.get(0).type();
     Type b = factors.get(1).type();
-    return widerScale(a, b) == Type.ANY || a.scale() + b.scale() > MAX_SCALE
+    return widerScale(a, b) == Type.ANY || a.scale() + b.scale() > Numerics.MAX_SCALE
         ? Type.ANY
         : a.scale() + b.scale();
   }
@@ -225,10 +222,10 @@ public final class DecimalArithmetic {
 
   /** The value within PostgreSQL's limits, with a scale that is not negative. */
   static BigDecimal checked(BigDecimal value) {
-    if (value.precision() - value.scale() > MAX_INTEGER_DIGITS) {
-      throw new WinnowException(SqlState.OUT_OF_RANGE, "value overflows numeric format");
+    if (value.precision() - value.scale() > Numerics.MAX_WHOLE_DIGITS) {
+      throw Numerics.formatOverflow();
     }
-    return value.setScale(Math.clamp(value.scale(), 0, MAX_SCALE), RoundingMode.HALF_UP);
+    return value.setScale(Math.clamp(value.scale(), 0, Numerics.MAX_SCALE), RoundingMode.HALF_UP);
   }
 
   private static BigDecimal divisor(BigDecimal value) {

@@ -4,8 +4,7 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import winnow.exec.vector.Vectors;
-import winnow.row.SqlState;
-import winnow.row.WinnowException;
+import winnow.value.Numerics;
 
 /**
  * Roots, logarithms and powers of numerics, rounded to the scales that PostgreSQL 15 gives them.
@@ -77,7 +76,7 @@ public final class DecimalMath {
     double size =
         ln(base.abs(), MathContext.DECIMAL64).doubleValue() * exponent.doubleValue() * LOG10_E;
     if (size > MAX_EXPONENT) {
-      throw overflow();
+      throw Numerics.formatOverflow();
     }
     int scale =
         small
@@ -133,7 +132,7 @@ public final class DecimalMath {
   private static BigDecimal exp(BigDecimal value, MathContext wanted) {
     if (value.abs().compareTo(BigDecimal.valueOf(MAX_EXPONENT)) >= 0) {
       if (value.signum() > 0) {
-        throw overflow();
+        throw Numerics.formatOverflow();
       }
       return BigDecimal.ZERO;
     }
@@ -161,9 +160,5 @@ public final class DecimalMath {
 
   private static BigDecimal round(BigDecimal value, int scale) {
     return value.setScale(scale, RoundingMode.HALF_UP);
-  }
-
-  private static WinnowException overflow() {
-    return new WinnowException(SqlState.OUT_OF_RANGE, "value overflows numeric format");
   }
 }

@@ -69,6 +69,11 @@ public final class Library {
     factory(signature, (call, context) -> Row.kernel(call, context, true, function));
   }
 
+  /** Defines a function that is called for NULL arguments too. */
+  void lenient(String signature, Row.Scalar function) {
+    factory(signature, (call, context) -> Row.kernel(call, context, false, function));
+  }
+
   static Expr.Call resolve(String name, List<Expr> arguments) {
     Map<Signature, Overload> overloads = ALL.byName.getOrDefault(name, Map.of());
     Signature chosen = Signature.choose(name, overloads.keySet(), arguments);

@@ -48,8 +48,8 @@ final class Like {
             "(char,text) bool",
             "(text,text,text) bool",
             "(char,text,text) bool")) {
-      library.factory("like / ~~" + parameters, (call, context) -> kernel(call, false));
-      library.factory("ilike / ~~*" + parameters, (call, context) -> kernel(call, true));
+      library.factory("like" + parameters, (call, context) -> kernel(call, false));
+      library.factory("ilike" + parameters, (call, context) -> kernel(call, true));
     }
   }
 

@@ -10,7 +10,7 @@ public final class ByteRanges {
   private ByteRanges() {}
 
   /** Up to eight bytes as a little-endian long. */
-  static long word(byte[] data, int from, int length) {
+  public static long word(byte[] data, int from, int length) {
     if (from + Long.BYTES <= data.length) {
       return LittleEndian.getLong(data, from) & ~(-1L << (4 * length) << (4 * length));
     }

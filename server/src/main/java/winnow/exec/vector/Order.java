@@ -15,10 +15,10 @@ import winnow.row.Kind;
 import winnow.row.LongColumn;
 import winnow.row.ObjectColumn;
 import winnow.row.Type;
+import winnow.value.Times;
 
 /** PostgreSQL's order of values under COLLATE "C", and of rows under an ORDER BY. */
 public final class Order {
-  private static final long MICROS_PER_DAY = 86_400_000_000L;
 
   private final Type[] types;
   private final List<SortKey> keys;
@@ -116,7 +116,7 @@ public final class Order {
   /** An interval's microseconds, at 30 days a month. */
   static BigInteger length(Interval span) {
     return BigInteger.valueOf(span.months() * 30L + span.days())
-        .multiply(BigInteger.valueOf(MICROS_PER_DAY))
+        .multiply(BigInteger.valueOf(Times.MICROS_PER_DAY))
         .add(BigInteger.valueOf(span.micros()));
   }
 }

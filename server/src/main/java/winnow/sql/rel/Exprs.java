@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import winnow.exec.Typing;
-import winnow.plan.AggregateCall;
 import winnow.plan.Expr;
 import winnow.plan.Expr.Ref;
 import winnow.plan.WindowCall;
@@ -35,10 +34,6 @@ public final class Exprs {
 
   public static Expr same(Expr left, Expr right) {
     return call("is not distinct from", left, right);
-  }
-
-  public static AggregateCall aggregate(String name, Expr... arguments) {
-    return Typing.aggregate(name, List.of(arguments), false, Expr.Literal.TRUE, List.of());
   }
 
   public static WindowCall rowNumber() {

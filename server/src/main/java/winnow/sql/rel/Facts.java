@@ -67,7 +67,9 @@ public final class Facts {
       case Rel.Filter _, Rel.Sort _, Rel.Limit _, Rel.Window _ ->
           isNeverNull(variable, rel.inputs().getFirst());
       case Rel.Expand expand ->
-          variable.equals(expand.value()) || isNeverNull(variable, expand.input());
+          variable.equals(expand.value())
+              ? !expand.function().equals("unnest")
+              : isNeverNull(variable, expand.input());
       case Rel.Source _, Rel.Union _, Rel.Shared _, Rel.Recursion _ -> false;
     };
   }

@@ -42,6 +42,16 @@ public final class Subqueries {
     rel = Rel.filter(rel, conditions);
   }
 
+  /** A volatile expression as a variable, so that all who read it see one value for each row. */
+  public Expr fixed(Expr expr) {
+    if (!Typing.isVolatile(expr)) {
+      return expr;
+    }
+    Def<Expr> def = variables.define(expr);
+    rel = new Rel.Extend(rel, List.of(def));
+    return def.variable();
+  }
+
   public void join(JoinKind kind, Rel subquery, Expr condition) {
     rel = Unnesting.join(variables, kind, rel, subquery, condition);
   }
@@ -68,13 +78,13 @@ public final class Subqueries {
       return value;
     }
     List<Expr> found =
-        totals(subquery, Exprs.aggregate("count"), Exprs.aggregate("any_value", value));
+        totals(subquery, Typing.aggregate("count"), Typing.aggregate("any_value", value));
     return Typing.call("single_row", found);
   }
 
   public Expr exists(Rel subquery) {
     Rel enough = subquery.free().isEmpty() ? new Rel.Limit(subquery, bigint(1), null) : subquery;
-    return isPositive(totals(enough, Exprs.aggregate("count")).getFirst());
+    return isPositive(totals(enough, Typing.aggregate("count")).getFirst());
   }
 
   /** Keeps the rows for which {@link #any} is true, or if negated, false. */
@@ -104,10 +114,10 @@ public final class Subqueries {
       String extreme = EXTREME_FOR.get(operator);
       Expr sought = sides.getFirst();
       Expr value = sides.getLast();
-      AggregateCall rows = Exprs.aggregate("count");
-      AggregateCall values = Exprs.aggregate("count", value);
+      AggregateCall rows = Typing.aggregate("count");
+      AggregateCall values = Typing.aggregate("count", value);
       if (extreme != null && !WITHOUT_EXTREMES.contains(value.type().kind())) {
-        List<Expr> totals = totals(subquery, rows, values, Exprs.aggregate(extreme, value));
+        List<Expr> totals = totals(subquery, rows, values, Typing.aggregate(extreme, value));
         return compared(call(operator, sought, totals.getLast()), sought, totals);
       }
       if (operator.equals("=") && (subquery.free().isEmpty() || Facts.isRepeatable(subquery))) {

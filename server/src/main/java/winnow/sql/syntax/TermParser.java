@@ -3,8 +3,6 @@ package winnow.sql.syntax;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import winnow.row.SqlState;
-import winnow.row.WinnowException;
 import winnow.sql.syntax.Term.Call;
 import winnow.sql.syntax.Term.Operator;
 import winnow.sql.syntax.Token.Sort;
@@ -31,7 +29,6 @@ final class TermParser {
     CAST
   }
 
-  private static final int MAX_PARAMETERS = 65_535;
   private static final Set<String> PREDICATES = Identifiers.words("between in like ilike similar");
 
   private final Tokens in;
@@ -266,18 +263,10 @@ final class TermParser {
     return switch (token.sort()) {
       case NUMBER -> new Term.Numeral(in.take().text());
       case STRING -> new Term.Text(in.take().text());
-      case PARAMETER -> indirection(parameter(in.take().text()));
+      case PARAMETER -> indirection(new Term.Parameter(Integer.parseInt(in.take().text())));
       case WORD, QUOTED_NAME -> named(token);
       default -> indirection(parenthesized());
     };
-  }
-
-  private static Term parameter(String digits) {
-    int number = digits.length() > 9 ? 0 : Integer.parseInt(digits);
-    if (number < 1 || number > MAX_PARAMETERS) {
-      throw new WinnowException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + digits);
-    }
-    return new Term.Parameter(number);
   }
 
   private Term parenthesized() {

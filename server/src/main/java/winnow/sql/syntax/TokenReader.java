@@ -31,7 +31,10 @@ final class TokenReader {
           case WORD -> word(text, written.to());
           case QUOTED_NAME -> name(text);
           case NUMBER -> whole(written, "numeric literal");
-          case PARAMETER -> whole(written, "parameter").substring(1);
+          case PARAMETER -> {
+            whole(written, "parameter");
+            yield Integer.toString(lexer.parameter());
+          }
           default -> text;
         };
     lexer.advance();
