@@ -60,6 +60,43 @@ Unpaced feeds lose between nothing and 18%, since they wait for their acknowledg
 - In the extended protocol, CommandComplete comes before the commit at Sync. Drivers wait for ReadyForQuery.
 - A voter whose fsync fails just as Ratis rolls a file goes on as if it had worked. If the bytes are then lost, its next start
   finds the file short, and it counts as one of the F damaged voters.
-- A proposal that is delayed by over 50,000 entries, say in a paused relay, can be applied twice. Commands about rows check
-  what they assumed, but a grant or a password does not.
 - `winnow.as_of` on a table that was dropped and made again reads the new table, which was empty then.
+
+## The second check, after 0.2.0
+
+It covered what had been added since, and what the first had left out. Calcite is no dependency: the parser and planner are our own.
+
+| Assumed | Checked against | Result |
+|---|---|---|
+| A mapped page that cannot be read throws InternalError at the read | `ShrinkingFileTest`; HotSpot's `UnsafeAccessErrorHandshake` | **False.** The read yields arbitrary bytes, and the error is thrown asynchronously, outside the `try` in all four cases tried. Checksums kept those bytes out of answers, but the error stopped the node, and would again after each start. `MappedFaults` forces it out at once, by a call of a native method. That rests on HotSpot's behaviour, so the test guards it. |
+| A direct buffer that cannot be had fails at once | `Bits.reserveMemory`, JDK 25 | **False.** See [direct memory](direct-memory.md). |
+| The JDK's temporary buffers for file I/O count against that limit | `sun.nio.ch.Util` | They do not, so full links cannot fail a log's write. |
+| A new folder's name is durable | `Backup` | **Not for a backup's own folder.** Its parent is now synced. |
+| A background fsync's failure is not lost | `WriteBehind` | True: it is kept, under the lock that the real sync takes. |
+| A reused log file shows nothing of its old log | `Spares`, `LogBlock`, `ExtentLog.recover` | True. The new name is synced before the first write. After a power loss a new header may stand before old bytes, but those fail the columns' checksums, and lie past the ledger's length. |
+| pgjdbc with `channelBinding=require` gives no password to a server that asks for it plainly | The strings in the bytecode of 42.7.15, which has no sources jar | It has a refusal for that, for a skipped login, and for SCRAM without binding. Not tried against such a server. |
+| Kafka's parser reads a quoted password as we escape it | `JaasConfig`, 4.4.0 | True. It is a `StreamTokenizer`, and line ends cannot be in a password. |
+| A consumer's position belongs to one topic | `SubscriptionState`, `FetchCollector` | **It belongs to a name.** A topic that is made again and outgrows the position before the next fetch loses its first messages. Read, not tried. The consumer does not expose a topic's id, so the manual names it. |
+
+The extended protocol, COPY's messages, version negotiation and SCRAM were read again, without a finding.
+
+| Before | Now |
+|---|---|
+| The freezer compared only each table of totals' grand sums, so a builder's bug or bad bit that moved an amount between groups would have been served for good | Every group is checked, by one weighted sum over the rows for each grouping. Tallying again would have repeated the builder's own code. Blocks' ranges and filters are still only checksummed. |
+| `cluster up --set ledger.accept_damage=1` was remembered for every later start | It holds for that start only |
+| `RETIRE NODE`, or an empty folder at a member's address, could retire the last holder of some rows. An unmounted disk is enough for the second. | Refused. The proposer checks, so two that race within one commit can still pass. |
+| An emptied founder with `--found` began a second cluster | With secrets, it first listens for the old one's probes |
+| A proposal that a paused relay delayed by 50,000 entries could be applied twice, and so bring back a revoked right | It carries its sender's place in the log, and is dropped 25,000 entries later |
+| A backup's folder followed the umask | Mode 700 |
+| A backup or export behind a stuck watermark left out acknowledged rows silently | It warns |
+
+Kafka's passwords stay unencrypted. A key would have to lie beside them, or in the secrets folder that the same user reads. They were traced through
+`sys.subscriptions`, errors, logs, metrics and backups, and appear in none.
+
+### The checks themselves
+
+The planted stale live set needs a holder that is one entry behind its coordinator, which pauses and cuts produce only by luck. The new fault `lag` delays
+what the leader sends to a node while keeping the entries apart. With two such faults the bug broke 23, 22 and 26 reads in three runs of three.
+
+`SegmentTest` now fails if the vector loops never come into use, where it used to go on without them. `WholeClusterTest`'s one failure stays unexplained.
+Its test of damaged segments now picks them by table, once all are frozen on every node, which closes the race suspected in [failed reads](failed-reads.md).

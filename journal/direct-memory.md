@@ -14,11 +14,41 @@ direct memory while it built a frame, a second after three killed voters came ba
 | Its pooled allocator with two arenas | A flat 13 to 17 MB under the same seed. Chosen, with more arenas on larger nodes. |
 | A larger share for direct memory | Not tried: it would only put the end off |
 
-The crash itself was not reproduced, so the allocator is the likely cause and not a proven one. Reading the code showed a second
+The crash was not reproduced at the time, so the allocator is the likely cause and not a proven one. Reading the code showed a second
 way to the same end: each link could queue 96 MB, and answers and a link that was still connecting had no limit at all.
 
 One limit for the whole node would let a paused peer's queue refuse everybody else's frames for the 4 s until its link is
 closed. So once half of direct memory is in use, only connections with short queues take more. A frame that still cannot be
 allocated is a lost message, which every protocol here survives, instead of a broken invariant.
 
-What is received is bounded only by what senders keep in flight.
+## What a node receives
+
+That left receiving bounded only by the senders. `FloodTest` reproduces the exhaustion: 40 peers each queue four messages of 2 MiB for a
+process with the memory of a 300 MB node, which is either paused for half a second or takes 10 ms for each. In both cases 0.2.0 used up its
+32 MB of direct memory, because Netty's frame decoder gathers a part of a frame for every connection at once.
+
+It was worse than lost messages. Before the JDK refuses a direct buffer it runs a full collection and sleeps for half a second
+(`Bits.reserveMemory`), here on the threads that also carry heartbeats. The process answered nothing for over 4 s, and its peers hung up.
+Whether the leader of the 30-minute run died of receiving or of sending is not known.
+
+| Option | Verdict |
+|---|---|
+| Gather frames on the heap, with no bound | Moves the end to the heap, where decoded messages already queued without a limit. Not built. |
+| Drop frames while memory is short | Wastes the transfer, and a writer closes its extent over one lost append. Not built. |
+| Credits from receiver to sender | A second flow control on top of TCP's, with its own losses to handle. Not built. |
+| Claim room for a whole frame before reading it, and stop reading without | Chosen. Both floods arrive whole, and a call on the urgent lane is answered in the middle of one. |
+
+- The frame's lane is in its header, which made links version 3. The two lanes for data have separate room, so a slow disk does not stop queries.
+- Room is claimed for the whole frame, since frames that each got a part could all wait for each other.
+- An append keeps its room until it is answered, because the log's own queue lies behind its handler. A scan does not: a relay's answer waits
+  for other scans, and two full nodes could wait for each other.
+- A sender that stops inside a frame would keep its room, so it is hung up on once others wait.
+- A sender's pings are stuck behind its waiting frame, and it would hang up after 4 s on a receiver that is making progress. So each frame that had
+  to wait is followed by a pong.
+- A frame is gathered in direct memory only while half of that is free. Reads shrank from 512 to 128 KiB, which is what a waiting connection holds.
+
+## Still open
+
+Sending can still use up direct memory if more than 16 connections stall with full short queues within the 4 s before they are closed. That
+costs lost messages and those half-second sleeps. Answers and urgent messages are not counted on the receiving side: callers bound the first, and the
+second are small or come from few nodes.

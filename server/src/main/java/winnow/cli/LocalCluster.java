@@ -22,6 +22,7 @@ import java.util.Properties;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.host.LocalDisk;
 import winnow.node.NodeConfig;
@@ -43,6 +44,7 @@ final class LocalCluster {
 
   private final Path folder;
   private final Properties saved = new Properties();
+  private List<String> forThisStart = List.of();
 
   private LocalCluster(Path folder) throws IOException {
     this.folder = folder.toRealPath();
@@ -83,10 +85,26 @@ final class LocalCluster {
       NodeJvm.megabytes(memory);
       cluster.saved.setProperty("memory", memory);
     }
-    if (!settings.isEmpty()) {
-      cluster.saved.setProperty("settings", String.join(" ", settings));
+    cluster.forThisStart = settings.stream().filter(LocalCluster::isForOneStart).toList();
+    if (settings.size() > cluster.forThisStart.size()) {
+      cluster.saved.setProperty("settings", String.join(" ", lasting(settings.stream())));
     }
     return cluster;
+  }
+
+  /** Those that its nodes are started with. */
+  List<String> settings() {
+    List<String> all = lasting(Stream.of(saved.getProperty("settings", "").split(" ")));
+    return Stream.concat(all.stream(), forThisStart.stream()).toList();
+  }
+
+  private static List<String> lasting(Stream<String> settings) {
+    return settings.filter(setting -> !setting.isEmpty() && !isForOneStart(setting)).toList();
+  }
+
+  /** Remembering it would let every later loss of entries go unnoticed. */
+  private static boolean isForOneStart(String setting) {
+    return setting.startsWith("ledger.accept_damage=");
   }
 
   String url(int node) {
@@ -176,11 +194,7 @@ final class LocalCluster {
               .mapToObj(this::address)
               .collect(Collectors.joining(",", "--join=", "")));
     }
-    for (String setting : saved.getProperty("settings", "").split(" ")) {
-      if (!setting.isEmpty()) {
-        options.add("--set=" + setting);
-      }
-    }
+    settings().forEach(setting -> options.add("--set=" + setting));
     int cores = Runtime.getRuntime().availableProcessors();
     int share = nodes() <= NODES_SHARING_ALL_CORES ? cores : Math.max(2, 2 * cores / nodes());
     String memory = saved.getProperty("memory", NodeJvm.DEFAULT_MEMORY);

@@ -8,6 +8,7 @@ import winnow.copy.Target;
 import winnow.ledger.Catalog;
 import winnow.ledger.CatalogCommand;
 import winnow.ledger.Cluster;
+import winnow.ledger.LastCopies;
 import winnow.ledger.LedgerState;
 import winnow.ledger.Member;
 import winnow.ledger.MemberCommand;
@@ -259,8 +260,8 @@ final class Definitions {
     if (cluster.active().stream().allMatch(member -> member.id() == id)) {
       throw new WinnowException(SqlState.WRONG_STATE, "node " + id + " is the last active node");
     }
-    return new MemberCommand.SetPhase(
-        id, remove.retire() ? Member.Phase.RETIRED : Member.Phase.DRAINING);
+    Member.Phase phase = remove.retire() ? Member.Phase.RETIRED : Member.Phase.DRAINING;
+    return LastCopies.spare(state, new MemberCommand.SetPhase(id, phase));
   }
 
   private String tolerate(int nodes) {

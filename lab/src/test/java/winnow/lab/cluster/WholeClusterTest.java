@@ -313,11 +313,18 @@ class WholeClusterTest {
 
   @Test
   void aMissingExclusionSetIsRepairedOrTheReadIsRefused() throws Exception {
-    List<Path> before = segments(1);
     copy(client, rows(0, 1000, 1) + rows(0, 1000, 50));
     freeze();
     String expected = totals();
-    List<Path> ours = segments(1).stream().filter(file -> !before.contains(file)).toList();
+    String unsettled =
+        "SELECT count(*) FROM sys.extents WHERE table_name = 't' AND raw_rows > 0"
+            + " AND (state <> 'frozen' OR holders NOT LIKE '%,%,%')";
+    await("every segment on every node", () -> client.number(unsettled) == 0);
+    long table = client.number("SELECT min(table_id) FROM sys.columns WHERE table_name = 't'");
+    List<Path> ours =
+        segments(1).stream()
+            .filter(file -> file.getFileName().toString().startsWith(table + "-"))
+            .toList();
     assertThat(ours).isNotEmpty();
 
     // A segment ends with its exclusion set and its footer.
