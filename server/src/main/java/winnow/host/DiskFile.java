@@ -14,8 +14,8 @@ public interface DiskFile extends AutoCloseable {
   void write(long position, ByteBuffer from);
 
   /**
-   * As {@link #write}, for a small file that is likely to be deleted before it is synced. Its bytes
-   * are not sent to the disk early.
+   * As {@link #write}, for bytes that will be synced at once, or are likely to be deleted first.
+   * They are not sent to the disk early, and never wait for other files' turns.
    */
   default void writeLazily(long position, ByteBuffer from) {
     write(position, from);

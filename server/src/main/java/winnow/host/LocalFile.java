@@ -46,7 +46,7 @@ final class LocalFile implements DiskFile {
       mappable.close();
       throw failure;
     }
-    this.behind = new WriteBehind(path, () -> channel.force(false));
+    this.behind = new WriteBehind((from, to) -> Advice.writeOut(path, from, to));
   }
 
   static AsynchronousFileChannel channel(Path path, OpenOption... options) throws IOException {
@@ -68,11 +68,9 @@ final class LocalFile implements DiskFile {
 
   @Override
   public void write(long position, ByteBuffer from) {
-    for (long at = position; from.hasRemaining(); ) {
-      int written = advance(from, channel.write(window(from), at));
-      behind.wrote(written);
-      at += written;
-    }
+    int bytes = from.remaining();
+    writeLazily(position, from);
+    behind.wrote(position, bytes);
   }
 
   @Override
@@ -85,7 +83,7 @@ final class LocalFile implements DiskFile {
   @Override
   public void sync() {
     try {
-      behind.sync();
+      channel.force(false);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

@@ -1,89 +1,60 @@
 package winnow.host;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.ReentrantLock;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.Semaphore;
 
 /**
- * Sends one file's writes to the disk a little at a time. One fsync of tens of megabytes fills the
- * disk's queue, and every log's fsync, and so every acknowledgement, waits behind it.
+ * Sends one file's writes to the disk in small steps. All files of the process take turns, a step
+ * at a time. Every log's fsync, and so every acknowledgement, waits behind whatever is in the
+ * disk's queue, which several large files at once would fill.
  */
 final class WriteBehind {
-  private static final long BACKGROUND_BYTES = 1 << 20;
+  static final long STEP_BYTES = 1 << 20;
 
   /** A writer that is this far ahead of the disk waits for it. */
-  private static final long MAX_UNSYNCED_BYTES = 3 << 20;
+  static final int MAX_WAITING_STEPS = 3;
 
-  private static final Executor BACKGROUND =
+  private static final Executor TURNS =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("write-behind").daemon().factory());
 
-  /** An fsync. */
-  interface Sync {
-    void run() throws IOException;
+  /** Returns when a range of the file has reached the disk. */
+  interface Step {
+    void send(long from, long to);
   }
 
-  private final Path path;
-  private final Sync sync;
-  private final ReentrantLock lock = new ReentrantLock();
-  private final AtomicLong unsyncedBytes = new AtomicLong();
-  private final AtomicBoolean queued = new AtomicBoolean();
+  private final Step step;
+  private final Semaphore room = new Semaphore(MAX_WAITING_STEPS);
+  private long unsentBytes;
+  private long from = Long.MAX_VALUE;
+  private long to;
 
-  /** The system tells of a lost write only once, so an early fsync's failure is kept for good. */
-  private @Nullable IOException earlyFailure;
-
-  WriteBehind(Path path, Sync sync) {
-    this.path = path;
-    this.sync = sync;
+  WriteBehind(Step step) {
+    this.step = step;
   }
 
-  void wrote(long bytes) {
-    long unsynced = unsyncedBytes.addAndGet(bytes);
-    if (unsynced >= MAX_UNSYNCED_BYTES) {
-      syncEarly();
-    } else if (unsynced >= BACKGROUND_BYTES && queued.compareAndSet(false, true)) {
-      BACKGROUND.execute(
-          () -> {
-            syncEarly();
-            queued.set(false);
-          });
+  synchronized void wrote(long position, long bytes) {
+    from = Math.min(from, position);
+    to = Math.max(to, position + bytes);
+    unsentBytes += bytes;
+    if (unsentBytes >= STEP_BYTES) {
+      queue(from, to);
+      unsentBytes = 0;
+      from = Long.MAX_VALUE;
+      to = 0;
     }
   }
 
-  /** Makes all that was written durable, or fails. */
-  void sync() throws IOException {
-    lock.lock();
-    try {
-      if (earlyFailure != null) {
-        throw new IOException(path + ": " + earlyFailure.getMessage(), earlyFailure);
-      }
-      unsyncedBytes.set(0);
-      sync.run();
-    } finally {
-      lock.unlock();
-    }
-  }
-
-  private void syncEarly() {
-    lock.lock();
-    try {
-      if (unsyncedBytes.get() >= BACKGROUND_BYTES) {
-        unsyncedBytes.set(0);
-        // A file that has lost its name is scratch, which need never reach the disk.
-        if (Files.exists(path)) {
-          sync.run();
-        }
-      }
-    } catch (IOException failure) {
-      earlyFailure = failure;
-    } finally {
-      lock.unlock();
-    }
+  private void queue(long start, long end) {
+    room.acquireUninterruptibly();
+    TURNS.execute(
+        () -> {
+          try {
+            step.send(start, end);
+          } finally {
+            room.release();
+          }
+        });
   }
 }

@@ -8,17 +8,14 @@ import winnow.host.Disk;
 import winnow.host.DiskFile;
 
 /**
- * A file in the making, for one thread. It is synced as it grows, since one large fsync at the end
- * would hold up those that acknowledgements wait for. Closing it discards it, unless {@link
+ * A file in the making, for one thread. Closing it discards it, unless {@link
  * Shelf#install} has taken it.
  */
 public final class Draft extends ForwardingFile {
   static final String FOLDER = "drafts";
-  private static final long SYNC_BYTES = 4 << 20;
 
   private final Disk disk;
   private final String path;
-  private long unsyncedBytes;
 
   Draft(Disk disk, long number) {
     super(disk.create(pathOf(number)));
@@ -41,17 +38,12 @@ public final class Draft extends ForwardingFile {
 
   @Override
   public void write(long position, ByteBuffer from) {
-    unsyncedBytes += from.remaining();
     file.write(position, from);
-    if (unsyncedBytes >= SYNC_BYTES) {
-      sync();
-    }
   }
 
   @Override
   public void sync() {
     file.sync();
-    unsyncedBytes = 0;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package winnow.store;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import winnow.host.DiskFile;
@@ -67,7 +68,7 @@ final class ExtentLog implements Rows, AutoCloseable {
     for (byte[] bytes : blocks) {
       LogBlock block = LogBlock.checked(extent, bytes);
       if (index.continuesWith(block)) {
-        change(() -> file.write(index.size(), bytes, 0, bytes.length));
+        change(() -> file.writeLazily(index.size(), ByteBuffer.wrap(bytes)));
         index = index.plus(block);
       }
     }
