@@ -27,6 +27,7 @@ public final class Sessions {
   private final Ingest ingest;
   private final QueryEngine engine;
   private final Lag lag;
+  private final CatalogLease lease;
   private final ClientMemory memory;
   private final ScheduledThreadPoolExecutor timers;
   private final Counter statements;
@@ -38,6 +39,7 @@ public final class Sessions {
     this.lag = lag;
     this.ingest = ingest;
     this.engine = engine;
+    lease = new CatalogLease(host, ledger);
     memory = ClientMemory.of(host.settings().getLong("client.memory", host.memoryBytes() / 10));
     timers =
         new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name("timeouts").daemon().factory());
@@ -100,6 +102,10 @@ public final class Sessions {
 
   Host host() {
     return host;
+  }
+
+  CatalogLease lease() {
+    return lease;
   }
 
   Ingest ingest() {

@@ -64,15 +64,17 @@ final class Transaction {
 
   /** A linearizable read, which also brings this node's own state up to date. */
   LedgerState catchUp() {
-    LedgerState state = WinnowException.await(node.ledger().read());
+    LedgerState state = node.lease().renew();
     caughtUp = true;
     return state;
   }
 
+  /** Sees to it that this node knows the tables and roles as of the transaction's start. */
   void catchUpOnce() {
-    if (!caughtUp) {
+    if (!caughtUp && !node.lease().holds()) {
       catchUp();
     }
+    caughtUp = true;
   }
 
   /** The watermark to read at: after BEGIN, the first that was offered. */
@@ -258,6 +260,9 @@ final class Transaction {
     } catch (WinnowException failure) {
       throw rowsStored || changes.mayHaveTakenEffect() ? partlyDone(failure) : failure;
     } finally {
+      if (changes.size() > 0) {
+        CatalogLease.outlastAll();
+      }
       discard();
     }
   }

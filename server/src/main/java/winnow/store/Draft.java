@@ -8,8 +8,8 @@ import winnow.host.Disk;
 import winnow.host.DiskFile;
 
 /**
- * A file in the making, for one thread. Closing it discards it, unless {@link
- * Shelf#install} has taken it.
+ * A file in the making, for one thread. Closing it discards it, unless {@link Shelf#install} has
+ * taken it.
  */
 public final class Draft extends ForwardingFile {
   static final String FOLDER = "drafts";

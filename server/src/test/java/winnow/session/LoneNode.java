@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import winnow.host.Host;
 import winnow.host.LocalDisk;
 import winnow.host.Machine;
@@ -66,6 +67,7 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
   }
 
   public final List<Write> writes = new CopyOnWriteArrayList<>();
+  public final AtomicInteger reads = new AtomicInteger();
   public final Sessions sessions;
 
   /** The number of writes after which all fail. */
@@ -200,6 +202,7 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
 
   @Override
   public CompletableFuture<LedgerState> read() {
+    reads.incrementAndGet();
     return CompletableFuture.completedFuture(state());
   }
 
