@@ -105,15 +105,26 @@ final class BytesBlock {
     int length = starts[from + 1] - starts[from];
     int[] places = starts;
     byte[] out = data;
+    int shortest = length;
+    for (int i = from; i < to && !isConstant; i++) {
+      shortest = Math.min(shortest, places[i + 1] - places[i]);
+    }
     int[] words = locateWords(block, start, blockRows);
     for (int word = words.length - 1; word >= 0; word--) {
       WordPacking packing = WordPacking.get(block, words[word]);
       int packed = words[word] + WordPacking.BYTES;
       int width = packing.width();
       int skipped = word * Long.BYTES;
-      if (isEven && skipped < length) {
+      if (isEven && skipped < length && width > 0) {
         int bit = (offsets[from] - first) * width;
         copyEven(block, packed, bit, packing, places[from] + skipped, length, to - from);
+        continue;
+      }
+      if (width == 0 && skipped < shortest) {
+        long shared = packing.unpack(0);
+        for (int i = from; i < to; i++) {
+          BitPacking.putWord(out, places[i] + skipped, shared);
+        }
         continue;
       }
       boolean hex = packing.hex() != 0;
@@ -130,18 +141,13 @@ final class BytesBlock {
     }
   }
 
-  /** One word of consecutive rows of one length. Shared and plain words skip most of the work. */
+  /** One word of consecutive rows of one length. Plain words skip most of the work. */
   private void copyEven(
       byte[] block, int packed, int bit, WordPacking packing, int at, int length, int count) {
     byte[] out = data;
     int width = packing.width();
     long varying = packing.varying();
-    if (varying == 0) {
-      long shared = packing.unpack(0);
-      for (int i = 0; i < count; i++) {
-        BitPacking.putWord(out, at + i * length, shared);
-      }
-    } else if (packing.hex() == 0) {
+    if (packing.hex() == 0) {
       long fixed = packing.template() & ~varying;
       for (int i = 0; i < count; i++) {
         long bits = BitPacking.bitsAt(block, packed, bit + i * width);

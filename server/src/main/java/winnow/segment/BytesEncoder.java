@@ -58,8 +58,27 @@ final class BytesEncoder {
     return lengthEncoder.max();
   }
 
-  /** A shorter value is filled up from the longest, so that its missing bytes do not vary. */
   private void putWords(BytesColumn column, int position, ByteBuffer out) {
+    int rows = column.size();
+    if (position + Long.BYTES <= lengthEncoder.min()) {
+      byte[] data = column.data();
+      int[] offsets = column.offsets();
+      for (int row = 0; row < rows; row++) {
+        numbers[row] = BitPacking.word(data, offsets[row] + position);
+      }
+    } else {
+      loadEnds(column, position);
+    }
+    WordPacking packing = WordPacking.of(numbers, rows);
+    packing.put(out);
+    for (int row = 0; row < rows && packing.varying() != 0; row++) {
+      numbers[row] = packing.pack(numbers[row]);
+    }
+    BitPacking.pack(numbers, rows, packing.width(), out);
+  }
+
+  /** A shorter value is filled up from the longest, so that its missing bytes do not vary. */
+  private void loadEnds(BytesColumn column, int position) {
     int rows = column.size();
     int longest = 0;
     while (column.length(longest) < lengthEncoder.max()) {
@@ -75,11 +94,5 @@ final class BytesEncoder {
           BitPacking.leading(column.data(), offsets[row] + position, left)
               | (filler & ~BitPacking.mask(Byte.SIZE * left));
     }
-    WordPacking packing = WordPacking.of(numbers, rows);
-    packing.put(out);
-    for (int row = 0; row < rows; row++) {
-      numbers[row] = packing.pack(numbers[row]);
-    }
-    BitPacking.pack(numbers, rows, packing.width(), out);
   }
 }

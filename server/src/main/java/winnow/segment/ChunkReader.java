@@ -6,6 +6,7 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import winnow.host.Advice;
 import winnow.host.DiskFile;
+import winnow.host.MappedFaults;
 import winnow.row.Checksum;
 
 /**
@@ -86,6 +87,7 @@ final class ChunkReader {
         Advice.prefetch(mapping, position, length);
       }
       MemorySegment.copy(mapping, ValueLayout.JAVA_BYTE, position, into, 0, length);
+      MappedFaults.raisePending();
       if (System.nanoTime() - began > MISS_NANOS && isCold(position + length, READ_AHEAD_BYTES)) {
         lastMissNanos = began;
       }

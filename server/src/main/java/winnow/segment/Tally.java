@@ -80,13 +80,6 @@ final class Tally {
     return true;
   }
 
-  /** The first group's rows, and then each measure's sum and NULLs. */
-  long[] first(boolean ofLosers) {
-    long[][] numbers = new long[1 + 2 * measures.size()][1];
-    copyGroup(ofLosers ? nullGroup + 1 : 0, numbers, 0);
-    return Stream.of(numbers).mapToLong(column -> column[0]).toArray();
-  }
-
   /** The columns of a table of {@link Totals}. */
   Batch table(boolean ofLosers) {
     int first = ofLosers ? nullGroup + 1 : 0;

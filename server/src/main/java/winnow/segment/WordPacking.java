@@ -22,15 +22,17 @@ record WordPacking(long template, long varying, long hex, int gap) {
   /** The packing for {@code words[0..count)}. */
   static WordPacking of(long[] words, int count) {
     long varying = 0;
-    long notLower = 0;
-    long notUpper = 0;
     for (int i = 0; i < count; i++) {
       varying |= words[i] ^ words[0];
+    }
+    long mixed = ((varying >>> 6) & ONES) * 0xFF;
+    long notLower = 0;
+    long notUpper = 0;
+    for (int i = 0, end = mixed == 0 ? 0 : count; i < end; i++) {
       long numbers = numbers(words[i]);
       notLower |= digits(numbers, LOWER_GAP) ^ words[i];
       notUpper |= digits(numbers, UPPER_GAP) ^ words[i];
     }
-    long mixed = ((varying >>> 6) & ONES) * 0xFF;
     long lower = zeroBytes(notLower) & mixed;
     long upper = zeroBytes(notUpper) & mixed;
     boolean isLower = Long.bitCount(lower) >= Long.bitCount(upper);

@@ -5,18 +5,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import winnow.lab.cluster.Endpoints;
+import winnow.lab.cluster.Sql;
 
 /** Runs the comparison with PostgreSQL for many seeds. */
 @Command(
     name = "oracle",
     description = {
       "Compares the answers of a running cluster with those of a temporary PostgreSQL.",
-      "It drops and makes tables such as t, ledger and accounts, so give it a cluster of its own."
+      "It drops and makes tables such as t and ledger, so it refuses a cluster that is in other use."
     })
 public final class OracleCommand implements Callable<Integer> {
   @Option(names = "--url", required = true, description = "The cluster.")
@@ -47,6 +49,7 @@ public final class OracleCommand implements Callable<Integer> {
     try (Postgres reference = Postgres.start("fsync=off");
         Connection postgres = reference.endpoints().connect(0);
         Connection winnow = Endpoints.parse(url).connect(0)) {
+      requireOwnCluster(winnow);
       Oracle oracle = new Oracle(winnow, postgres, System.out::println);
       for (long each = seed; each < seed + seeds; each++) {
         compare(oracle, each);
@@ -68,5 +71,15 @@ public final class OracleCommand implements Callable<Integer> {
       oracle.compareWritten(Oracle.linesOf(Files.readString(file)));
     }
     oracle.compareGenerated(each, queries);
+  }
+
+  private static void requireOwnCluster(Connection winnow) throws SQLException {
+    // This brings the node's list of tables up to date.
+    Sql.number(winnow, "SELECT watermark()");
+    List<String> tables = Sql.rows(winnow, "SELECT name FROM sys.tables");
+    if (!tables.isEmpty() && !tables.contains("oracle_mark")) {
+      throw new IllegalArgumentException("this cluster has tables that the oracle did not make");
+    }
+    Sql.execute(winnow, "CREATE TABLE IF NOT EXISTS oracle_mark (id int PRIMARY KEY)");
   }
 }

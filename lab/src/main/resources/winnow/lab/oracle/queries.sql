@@ -173,3 +173,29 @@ select count(*) from (select row_number() over (partition by floor(random() * 3)
 select max(n) from (select dense_rank() over (order by floor(random() * 3)) n from t) x
 select count(*) = (select count(*) from t) from t where floor(random() * 2) in (select generate_series(0, 1))
 select bool_or(floor(random() * 2) not in (select generate_series(0, 1))) from t
+select count(*) from (select row_number() over (order by random()) a, rank() over (order by id) b from t) x where a is null
+select count(*) from w where exists (select 1 from t where t.k = w.k and random() < 2)
+select id, (select avg(case when random() < 0.5 then 1 end) from t where t.k = w.k) from w
+select id, (select count(*) from t where t.k > w.k and floor(random()) in (select 0)) from w
+select k, avg(case when random() < 2 then 1 end) from w group by rollup (k)
+select floor(random()), count(*) from t group by 1
+select floor(random()) r, count(*) from t group by r order by r;
+select count(*) from t group by k having avg(case when random() < 0.9 then 1 end) <> 1
+select percentile_disc(0.5) within group (order by floor(random())), mode() within group (order by floor(random()) + 1) from t
+select percentile_disc(floor(random())) within group (order by id) from t
+select first_value(floor(random())) over (order by id), lag(floor(random()), 1, 5) over (order by id) from w
+select sum(id) over (order by floor(random()) range between 1 preceding and current row) from w
+select distinct on (floor(random())) 1 from t
+select w.id, t.id from w left join t on t.id = w.id and floor(random()) in (select 0)
+select array[c, null], array[b, null], array_agg(c order by c), array_agg(b) from t where id < 60 group by c, b
+select array[''::bpchar], array['a '::char(3)]
+select null like 'a\', s like null, s like '%a%' escape null, s not like '%a%', s not ilike '%B%', s like '%%', s like '%a%%', c like '%b %', v like '%é%' from t
+select s ~~ '%a%', s !~~ '%a%', s ~~* '%A%', s !~~* '%A%', s !~ 'a', s !~* 'A', s not like '%#%%' escape '#' from t
+select s like any (array['%a%', '%b%']), s not like all (array['%a%', '%b%']), s ~~ any (select v from t) from t
+select b is unknown, b is not unknown, b is not true, b is not false, null is unknown from t
+select k is unknown from t
+select 5 < id, 5 >= id from t where 100 > id and 3 <= k
+select min(s), max(s), min(v), max(uid::text), min(bin::text) from t group by id % 7
+select id, max(s) over (order by id rows 30 preceding), min(s) over (order by id desc) from t
+select * from (select k, count(*) n from t group by k) x where n > 20 and k::text like '1%' order by 2 desc, 1 limit 3;
+select * from (select id, rank() over (partition by amount order by id) r, amount from t) x where amount::text like '%.00'

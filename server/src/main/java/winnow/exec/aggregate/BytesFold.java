@@ -13,6 +13,7 @@ import winnow.row.Type;
  */
 final class BytesFold implements Accumulator {
   private static final long UNSEEN = -1;
+  private static final int CACHED_BYTES = 1 << 20;
 
   /** 1 keeps the greatest, -1 the least and 0 the first. */
   private final int sign;
@@ -23,6 +24,9 @@ final class BytesFold implements Accumulator {
   private byte[] data = {};
   private int end;
   private long liveBytes;
+
+  /** Keeps the loads that only warm the cache from being optimised away. */
+  long touched;
 
   BytesFold(int sign) {
     this.sign = sign;
@@ -39,6 +43,9 @@ final class BytesFold implements Accumulator {
   public void add(Column[] inputs, int[] rows, int[] groups, int count) {
     BytesColumn values = Vectors.bytes(inputs[0]);
     int[] entries = Vectors.entries(inputs[0]);
+    if (data.length > CACHED_BYTES) {
+      warm(groups, count);
+    }
     for (int i = 0; i < count; i++) {
       int entry = entries[rows[i]];
       int from = values.offsets()[entry];
@@ -48,6 +55,16 @@ final class BytesFold implements Accumulator {
         hold(groups[i], values.data(), from, to - from);
       }
     }
+  }
+
+  /** With no branch, these loads overlap their cache misses, which those of comparing do not. */
+  private void warm(int[] groups, int count) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      long span = spans[groups[i]];
+      sum += data[Math.max(0, startOf(span) + (int) span / 2 - 1)];
+    }
+    touched += sum;
   }
 
   private int compare(byte[] value, int from, int to, long span) {

@@ -100,20 +100,19 @@ final class Like {
       int[] entries = Vectors.entries(subject);
       boolean[] nulls = Vectors.anyNull(rows, arguments);
       long[] out = new long[rows];
-      Like like = null;
-      int[] found = null;
-      for (int row = 0; row < rows; row++) {
-        if (nulls == null || !nulls[row]) {
-          if (like == null || !constant) {
-            like = compile(arguments, row, anyCase);
-            found = constant && subject instanceof BytesColumn ? like.search(text) : null;
-          }
-          if (found != null && found[row] < 0) {
-            continue;
-          }
+      int first = 0;
+      while (first < rows && nulls != null && nulls[first]) {
+        first++;
+      }
+      Like fixed = constant && first < rows ? compile(arguments, first, anyCase) : null;
+      int[] found = fixed != null && subject instanceof BytesColumn ? fixed.search(text) : null;
+      for (int row = first; row < rows; row++) {
+        if ((found == null || found[row] >= 0) && (nulls == null || !nulls[row])) {
+          Like like = fixed != null ? fixed : compile(arguments, row, anyCase);
+          int entry = entries[row];
           out[row] =
-              like.matches(
-                      text.data(), text.offsets()[entries[row]], text.offsets()[entries[row] + 1])
+              (found != null && like.isOnePart())
+                      || like.matches(text.data(), text.offsets()[entry], text.offsets()[entry + 1])
                   ? 1
                   : 0;
         }
@@ -133,6 +132,11 @@ final class Like {
     return longest.length == 0 || pieces.getFirst().units.length > 0
         ? null
         : Search.firstIn(text, longest);
+  }
+
+  /** Whether it is {@code %part%}, which a search alone decides. */
+  private boolean isOnePart() {
+    return pieces.size() == 3 && pieces.getLast().units.length == 0;
   }
 
   /** Each middle piece may take its first occurrence, so nothing is ever tried twice. */
@@ -157,8 +161,9 @@ final class Like {
               piece.literal, length, text, atEnd ? Math.max(from, to - length) : from, to);
       return start < 0 ? -1 : start + length;
     }
+    int first = piece.units[0];
     for (int start = from; start + length <= to; start++) {
-      if ((text[start] & 0xc0) != 0x80) {
+      if (first == ONE ? (text[start] & 0xc0) != 0x80 : first == (text[start] & 0xff)) {
         int end = match(piece, text, start, to);
         if (atEnd ? end == to : end >= 0) {
           return end;
