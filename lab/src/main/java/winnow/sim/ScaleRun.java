@@ -1,47 +1,72 @@
 package winnow.sim;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.HdrHistogram.Histogram;
 import winnow.host.Settings;
 import winnow.judge.Placement;
 import winnow.ledger.CatalogCommand;
+import winnow.ledger.Holding;
 import winnow.ledger.LedgerState;
 import winnow.row.Batch;
 import winnow.row.Field;
 import winnow.row.LongColumn;
 import winnow.row.Table;
 import winnow.row.Type;
+import winnow.store.Loads;
 
-/** Rounds in a large simulated cluster whose nodes all pause now and then. */
+/**
+ * The workload in a large simulated cluster, at a hundredth of its rows a second and of its rows an
+ * extent. A wrong answer throws AssertionError.
+ */
 final class ScaleRun {
   private static final int FEEDS = 200;
   private static final int FEED_GAP_MILLIS = 100;
-  private static final int ROWS_PER_STATEMENT = 8;
+  private static final int LARGEST_STATEMENT_ROWS = 255;
+  private static final int EXTENT_ROWS = 10_000;
+  private static final int LOOK_UP_GAP_MILLIS = 28;
+  private static final int REPORT_GAP_MILLIS = 200;
   private static final int LONGEST_PAUSE_MILLIS = 1_000;
   private static final long WARM_UP_MILLIS = 3_000;
+  private static final long LINKING_MILLIS = 16_000;
 
-  private record Acknowledged(long endSeq, long atMillis) {}
+  private record Acknowledged(long endSeq, long atMillis, long key) {}
 
   private final Map<SimHost, Services> services = new HashMap<>();
   private final ArrayDeque<Acknowledged> unreadable = new ArrayDeque<>();
   private final Histogram toAcknowledge = new Histogram(3);
   private final Histogram toReadable = new Histogram(3);
+  private final List<Long> readableKeys = new ArrayList<>();
+  final Histogram lookUps = new Histogram(3);
+  final Histogram reports = new Histogram(3);
   private final SplittableRandom random;
-  private final World world;
+  final World world;
   private final Table table;
   private long failedWrites;
+  long failedReads;
 
-  ScaleRun(long seed, int nodes) {
+  ScaleRun(long seed, int nodes, Map<String, String> settings) {
+    Map<String, String> all = new HashMap<>(settings);
+    all.put("sim.memoryBytes", String.valueOf(8 << 20));
+    all.put("extent.rows", String.valueOf(EXTENT_ROWS));
     random = new SplittableRandom(seed);
     world =
         new World(
             seed,
-            new Settings(Map.of("sim.memoryBytes", String.valueOf(8 << 20))),
+            new Settings(all),
             (host, ledger) -> services.put(host, Services.start(host, ledger)));
     world.addNodes(nodes);
     Consensus ledger = world.consensus();
@@ -53,7 +78,7 @@ final class ScaleRun {
             new CatalogCommand.CreateTable(
                 "t", List.of(new Field("k", Type.INT8, true)), List.of(0)));
     table = Objects.requireNonNull(ledger.state().catalog().table(id));
-    world.runFor(1_000);
+    world.runFor(LINKING_MILLIS);
     ledger.observe(
         (_, state) ->
             unreadable.removeIf(
@@ -61,6 +86,7 @@ final class ScaleRun {
                   boolean readable = write.endSeq <= state.watermark();
                   if (readable) {
                     toReadable.recordValue(world.nowMillis() - write.atMillis);
+                    readableKeys.add(write.key);
                   }
                   return readable;
                 }));
@@ -74,30 +100,52 @@ final class ScaleRun {
     return table;
   }
 
-  /** Each node pauses once in {@code pauseGapSeconds} on average, or never if that is 0. */
-  String run(int seconds, int pauseGapSeconds) {
+  /** Starts the feeds, whose sizes are Zipf, and the readers. */
+  void warmUp() {
     List<SimNode> nodes = world.nodes();
     for (int feed = 0; feed < FEEDS; feed++) {
-      write(feed, nodes.get(feed * nodes.size() / FEEDS));
+      write(feed, feed * nodes.size() / FEEDS);
     }
     world.runFor(WARM_UP_MILLIS);
     toAcknowledge.reset();
     toReadable.reset();
+    lookUp();
+    report();
+  }
+
+  /**
+   * Each node pauses once in {@code pauseGapSeconds} on average, or never if that is 0. Half way
+   * through, the leader and then other nodes are killed, {@code kills} in all.
+   */
+  String run(int seconds, int pauseGapSeconds, int kills) {
+    List<SimNode> nodes = world.nodes();
     if (pauseGapSeconds > 0) {
       nodes.forEach(node -> pauseLater(node, pauseGapSeconds));
     }
-    long[] before = nodes.stream().mapToLong(node -> node.host().network().messages()).toArray();
+    for (int i = 0; i < kills; i++) {
+      boolean first = i == 0;
+      world.after(
+          seconds * 500L + (first ? 0 : 2_000),
+          () -> (first ? Objects.requireNonNull(world.consensus().leader()) : anyNode()).kill());
+    }
+    long[] messagesBefore = messages();
+    long dialsBefore = dials().size();
     world.runFor(seconds * 1_000L);
+    long[] messagesAfter = messages();
     Histogram messages = new Histogram(3);
-    for (int i = 0; i < before.length; i++) {
-      messages.recordValue((nodes.get(i).host().network().messages() - before[i]) / seconds);
+    for (int i = 0; i < nodes.size(); i++) {
+      messages.recordValue((messagesAfter[i] - messagesBefore[i]) / seconds);
     }
     unreadable.forEach(write -> toReadable.recordValue(world.nowMillis() - write.atMillis));
     return """
     simulated nodes                  %d
     sent to acknowledged, ms         %s; %d of %d failed
     acknowledged to readable, ms     %s
+    look-up, ms                      %s
+    count of all rows, ms            %s; %d of %d reads failed
     messages/s a node, Raft's aside  %s
+    links opened a second, in all    %d
+    fullest node over the mean       %.1f, with %d holder sets
     """
         .formatted(
             nodes.size(),
@@ -105,24 +153,112 @@ final class ScaleRun {
             failedWrites,
             failedWrites + toAcknowledge.getTotalCount(),
             spread(toReadable),
-            spread(messages));
+            spread(lookUps),
+            spread(reports),
+            failedReads,
+            failedReads + lookUps.getTotalCount() + reports.getTotalCount(),
+            spread(messages),
+            (dials().size() - dialsBefore) / seconds,
+            fullestOverMean(),
+            holderSets());
   }
 
-  private void write(int feed, SimNode node) {
-    world.after(random.nextInt(2 * FEED_GAP_MILLIS), () -> write(feed, node));
+  Multiset<String> dials() {
+    Multiset<String> all = HashMultiset.create();
+    world.nodes().forEach(node -> all.addAll(node.host().network().dials()));
+    return all;
+  }
+
+  double fullestOverMean() {
+    Loads loads = Loads.ofAllExtents(state());
+    return (double) loads.mostHeld(List.copyOf(state().cluster().members().keySet()))
+        / loads.meanRows();
+  }
+
+  int holderSets() {
+    Set<List<Integer>> sets = new HashSet<>();
+    Holding.forEach(state(), holding -> sets.add(holding.holders()));
+    return sets.size();
+  }
+
+  private long[] messages() {
+    return world.nodes().stream().mapToLong(node -> node.host().network().messages()).toArray();
+  }
+
+  /** A feed whose node is killed goes on through the next. */
+  private void write(int feed, int position) {
+    SimNode node = world.nodes().get(position % world.nodes().size());
+    if (!node.isRunning()) {
+      write(feed, position + 1);
+      return;
+    }
+    world.after(random.nextInt(2 * FEED_GAP_MILLIS), () -> write(feed, position));
     long sentMillis = world.nowMillis();
-    Objects.requireNonNull(services.get(node.host()))
+    long[] keys = random.longs(Math.max(1, LARGEST_STATEMENT_ROWS / (feed + 1))).toArray();
+    servicesOf(node)
         .ingest()
-        .write(feed, table, Batch.of(LongColumn.of(random.longs(ROWS_PER_STATEMENT).toArray())))
+        .write(feed, table, Batch.of(LongColumn.of(keys)))
         .whenComplete(
             (endSeq, failure) -> {
               if (failure == null) {
                 toAcknowledge.recordValue(world.nowMillis() - sentMillis);
-                unreadable.add(new Acknowledged(endSeq, world.nowMillis()));
+                unreadable.add(new Acknowledged(endSeq, world.nowMillis(), keys[0]));
               } else {
                 failedWrites++;
               }
             });
+  }
+
+  private void lookUp() {
+    world.after(random.nextInt(2 * LOOK_UP_GAP_MILLIS), this::lookUp);
+    long key = anyReadableKey();
+    read(
+        lookUps,
+        (node, state) -> new ScaleReaders(table).lookUp(node, state, key),
+        _ -> Optional.of(key));
+  }
+
+  private void report() {
+    world.after(random.nextInt(2 * REPORT_GAP_MILLIS), this::report);
+    read(reports, new ScaleReaders(table)::count, LedgerState::watermark);
+  }
+
+  /** The wait leaves out the read of the ledger, which is only a model here. */
+  private <T> void read(
+      Histogram waits,
+      BiFunction<Services, LedgerState, CompletableFuture<T>> ask,
+      Function<LedgerState, T> expected) {
+    SimNode node = anyNode();
+    LedgerState state = state();
+    long startMillis = world.nowMillis();
+    ask.apply(servicesOf(node), state)
+        .whenComplete(
+            (answer, failure) -> {
+              if (failure != null) {
+                failedReads++;
+              } else if (answer.equals(expected.apply(state))) {
+                waits.recordValue(world.nowMillis() - startMillis);
+              } else {
+                world.after(
+                    0,
+                    () -> {
+                      throw new AssertionError(answer + " is not " + expected.apply(state));
+                    });
+              }
+            });
+  }
+
+  private SimNode anyNode() {
+    List<SimNode> awake = world.nodes().stream().filter(SimNode::isResponsive).toList();
+    return awake.get(random.nextInt(awake.size()));
+  }
+
+  long anyReadableKey() {
+    return readableKeys.get(random.nextInt(readableKeys.size()));
+  }
+
+  Services servicesOf(SimNode node) {
+    return Objects.requireNonNull(services.get(node.host()));
   }
 
   private void pauseLater(SimNode node, int gapSeconds) {

@@ -1,12 +1,16 @@
 package winnow.sim;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -24,6 +28,10 @@ import winnow.wire.Codec;
 public final class SimNetwork implements Network {
   private static final long PROBE_MILLIS = 250;
 
+  private static final long IDLE_LINK_MILLIS = 60_000;
+
+  private record Link(int node, Message.Lane lane) {}
+
   private final World world;
   private final SimHost host;
   private final Loop io;
@@ -33,6 +41,8 @@ public final class SimNetwork implements Network {
   /** What the callers of unanswered requests learn if this process ends. */
   private final Set<Runnable> resets = new LinkedHashSet<>();
 
+  private final Map<Link, Long> usedMillis = new HashMap<>();
+  private final Multiset<String> dials = HashMultiset.create();
   private long messages;
   private long bytes;
 
@@ -45,6 +55,11 @@ public final class SimNetwork implements Network {
   /** How many messages this process has sent and received. */
   public long messages() {
     return messages;
+  }
+
+  /** The links that a real network would have opened, by the class of their first message. */
+  public Multiset<String> dials() {
+    return dials;
   }
 
   public long bytes() {
@@ -111,6 +126,10 @@ public final class SimNetwork implements Network {
     SimNode target = world.consensus().machineOf(node);
     if (!host.isAlive() || target == null) {
       return;
+    }
+    Long used = usedMillis.put(new Link(node, message.lane()), world.nowMillis());
+    if (node != host.id() && (used == null || world.nowMillis() - used > IDLE_LINK_MILLIS)) {
+      dials.add(message.getClass().getName());
     }
     ByteBuf encoded = encode(message.getClass(), message);
     Runnable refuse =

@@ -2,6 +2,7 @@ package winnow.sim;
 
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.pcollections.TreePMap;
 import picocli.CommandLine.Command;
@@ -39,15 +40,19 @@ final class SimulateScale implements Runnable {
       description = "Mean seconds between one node's pauses of up to 1 s; 0 for none. Default: 30.")
   int pauseGapSeconds = 30;
 
+  @Option(names = "--kills", description = "Nodes to kill half way, the leader first. Default: 0.")
+  int kills;
+
   @Option(names = "--seed", description = "Default: 1.")
   long seed = 1;
 
   @Override
   public void run() {
     System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "off");
-    ScaleRun run = new ScaleRun(seed, nodes);
+    ScaleRun run = new ScaleRun(seed, nodes, Map.of());
     System.out.print(catalogue(run.state(), run.table()));
-    System.out.print(run.run(seconds, pauseGapSeconds));
+    run.warmUp();
+    System.out.print(run.run(seconds, pauseGapSeconds, kills));
   }
 
   /** The segments have no files, so they are measured beside the rounds and not under them. */

@@ -3,10 +3,11 @@ package winnow.ingest;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.random.RandomGenerator;
 import winnow.host.Host;
-import winnow.ledger.Cluster;
 import winnow.ledger.Ledger;
 import winnow.order.Pace;
+import winnow.store.Loads;
 import winnow.store.Placement;
 
 /** Where this writer puts new extents, given the ledger and its own bad experiences. */
@@ -18,6 +19,8 @@ final class HolderChoice {
   private static final long MAX_PATIENCE_MILLIS = 4_000;
   private static final int PACES_OF_PATIENCE = 6;
 
+  private static final int SPARE_EXTENTS = 2;
+
   private record Shunned(long untilMillis, long forMillis) {}
 
   private final Host host;
@@ -27,6 +30,7 @@ final class HolderChoice {
   private final Map<Integer, Shunned> shunned = new LinkedHashMap<>();
 
   private final long slowMillis;
+  private final RandomGenerator random;
   private Placement placement;
   private double usualLagMillis;
 
@@ -34,11 +38,38 @@ final class HolderChoice {
     this.slowMillis = slowMillis;
     this.host = host;
     this.ledger = ledger;
+    this.random = host.random();
     this.placement = new Placement(ledger.state().cluster());
   }
 
-  /** Holders for a new extent, or none if fewer than F + 1 nodes can take rows. */
-  List<Integer> choose() {
+  /**
+   * Holders for a new extent, or none if fewer than F + 1 nodes can take rows. They are the
+   * writer's own group until that has far more than its share, and then any group that has less. So
+   * a heavy feed's disk, freezing and scans are spread, and no new holder set arises.
+   */
+  List<Integer> choose(int extentRows) {
+    List<Integer> near = near();
+    List<List<Integer>> groups = placement.groups();
+    if (near.isEmpty() || groups.isEmpty()) {
+      return near;
+    }
+    Loads loads = Loads.ofAllExtents(ledger.state());
+    if (loads.mostHeld(near) <= loads.meanRows() * 3 / 2 + (long) SPARE_EXTENTS * extentRows) {
+      return near;
+    }
+    List<List<Integer>> light =
+        groups.stream()
+            .filter(group -> loads.mostHeld(group) <= loads.meanRows())
+            .filter(group -> group.stream().allMatch(id -> placement.takesCopies(id) && trusts(id)))
+            .toList();
+    if (light.isEmpty()) {
+      return near;
+    }
+    int anchor = light.get(random.nextInt(light.size())).getFirst();
+    return placement.fill(List.of(), anchor, placement.copies(), this::trusts);
+  }
+
+  private List<Integer> near() {
     int least = placement().leastCopies();
     List<Integer> holders = placement.forWriter(ledger.self(), this::trusts);
     for (int holder : shunned.keySet()) {
@@ -55,7 +86,7 @@ final class HolderChoice {
 
   /** Whether a new extent would get more copies than this one has, or in more zones. */
   boolean couldImprove(List<Integer> holders) {
-    List<Integer> fresh = choose();
+    List<Integer> fresh = near();
     return fresh.size() == holders.size()
         ? placement.crowding(fresh) < placement.crowding(holders)
         : fresh.size() > holders.size();
@@ -86,13 +117,16 @@ final class HolderChoice {
         Math.min(
             MAX_PATIENCE_FACTOR * slowMillis,
             slowMillis + (long) (MAX_PATIENCE_FACTOR * usualLagMillis));
-    Cluster cluster = ledger.state().cluster();
-    if (cluster.members().size() > Pace.LARGEST_SMALL_CLUSTER) {
-      patience += PACES_OF_PATIENCE * Pace.millis(cluster);
+    if (activeMembers() > Pace.LARGEST_SMALL_CLUSTER) {
+      patience += PACES_OF_PATIENCE * Pace.millis(ledger.state().cluster());
     }
     // One failure is one node's, and must not slow the answer to a second.
     long doublings = Math.clamp(shunned.keySet().stream().filter(this::shuns).count() - 1, 0, 8);
     return Math.max(patience, Math.min(MAX_PATIENCE_MILLIS, patience << doublings));
+  }
+
+  int activeMembers() {
+    return placement().size();
   }
 
   boolean shuns(int holder) {

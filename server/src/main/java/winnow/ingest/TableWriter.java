@@ -200,7 +200,7 @@ final class TableWriter {
 
   /** Rounds are longer in a large cluster, so frequent appends would gain nothing there. */
   private long lingerMillis() {
-    double size = context.ledger().state().cluster().members().size();
+    double size = context.holders().activeMembers();
     return (long) (context.limits().lingerMillis() * Math.sqrt(Math.max(1, size / SMALL_CLUSTER)));
   }
 
@@ -208,7 +208,7 @@ final class TableWriter {
     if (opening || now() < openNotBeforeMillis) {
       return;
     }
-    List<Integer> holders = context.holders().choose();
+    List<Integer> holders = context.holders().choose(context.limits().rows());
     if (holders.isEmpty()) {
       obstacle = "too few nodes can store them";
       return;

@@ -2,6 +2,7 @@ package winnow.judge;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -10,7 +11,9 @@ import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.host.Callbacks;
+import winnow.host.Hedge;
 import winnow.host.Loop;
+import winnow.host.Request;
 import winnow.index.HashRange;
 import winnow.index.KeyHash;
 import winnow.index.KeyIndex;
@@ -19,6 +22,7 @@ import winnow.index.Winner;
 import winnow.judge.Messages.FindWinners;
 import winnow.ledger.KeyMap;
 import winnow.ledger.LedgerState;
+import winnow.ledger.Routes;
 import winnow.row.BytesColumn;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
@@ -32,7 +36,12 @@ final class Lookups implements KeyLookup {
   private static final long GIVE_UP_MILLIS = 4000;
   private static final int MAX_PAUSE_MILLIS = 100;
 
+  /** Asks a node at a corner of the grid to pass a small look-up on. */
+  record Onward(int node, FindWinners request) implements Request<Winners> {}
+
   private final Context context;
+  private final Routes routes;
+  private final Hedge hedge = new Hedge();
   private final Shards shards;
   private final Loop loop;
   private final Loop bulk;
@@ -40,12 +49,20 @@ final class Lookups implements KeyLookup {
   Lookups(Context context, Shards shards) {
     this.context = context;
     this.shards = shards;
+    this.routes = new Routes(context.host(), context.ledger());
     this.loop = context.host().loop("judge-lookup");
     this.bulk = context.host().loop("judge-lookup-bulk");
   }
 
   void start() {
     context.network().serve(FindWinners.class, loop, (_, request) -> answerSoon(request));
+    context
+        .network()
+        .serve(
+            Onward.class,
+            Runnable::run,
+            (_, onward) ->
+                context.network().call(onward.node, onward.request, CALL_TIMEOUT_MILLIS));
   }
 
   @Override
@@ -134,19 +151,29 @@ final class Lookups implements KeyLookup {
     }
   }
 
-  /** Asks a range's copies in turn, the next when one fails or is slow, until one answers. */
+  /**
+   * Asks a range's copies in turn, the next when one fails or is slow, until one answers. The first
+   * pass for a few keys follows the grid. Later ones go straight, in case the fault is a corner's.
+   */
   private final class Search {
     private final FindWinners request;
     private final CompletableFuture<Winners> result = new CompletableFuture<>();
-    private final long deadlineMillis = context.now() + GIVE_UP_MILLIS;
+    private final long startMillis = context.now();
+    private final boolean small;
+
+    /** Those that were called straight, and have yet to answer. */
     private final List<Integer> asked = new ArrayList<>();
+
     private List<Integer> untried = new ArrayList<>();
     private Loop.@Nullable Timer timer;
     private int passes;
+    private int calls;
     private String reason = "no copy answered";
 
     Search(FindWinners request) {
       this.request = request;
+      this.small =
+          request.keys().size() <= KeyIndex.FEW_KEYS && request.lane() == Request.Lane.CONTROL;
     }
 
     CompletableFuture<Winners> start() {
@@ -156,7 +183,7 @@ final class Lookups implements KeyLookup {
 
     /** The newest map names the copies, since the range may have moved or split. */
     private void pass() {
-      if (context.now() >= deadlineMillis) {
+      if (context.now() - startMillis >= GIVE_UP_MILLIS) {
         result.completeExceptionally(
             new WinnowException(
                 SqlState.UNAVAILABLE, "cannot look up the key: " + reason, "Try again."));
@@ -167,7 +194,15 @@ final class Lookups implements KeyLookup {
       untried =
           context.byPromise(state, map.ranges().get(map.indexAt(request.range().from())).copies());
       untried.removeAll(asked);
+      if (followsGrid()) {
+        untried.sort(
+            Comparator.comparing(node -> !routes.seemsUp(node) || !routes.isNeighbour(node)));
+      }
       askNext();
+    }
+
+    private boolean followsGrid() {
+      return small && passes == 0 && !routes.isDirect();
     }
 
     private void askNext() {
@@ -177,26 +212,39 @@ final class Lookups implements KeyLookup {
         return;
       }
       Integer node = untried.removeFirst();
-      asked.add(node);
-      CompletableFuture<Winners> answer =
-          node == context.self()
-              ? answerSoon(request)
-              : context.network().call(node, request, CALL_TIMEOUT_MILLIS);
+      boolean straight = !followsGrid() || routes.isNeighbour(node);
+      CompletableFuture<Winners> answer;
+      if (straight) {
+        asked.add(node);
+        answer =
+            node == context.self()
+                ? answerSoon(request)
+                : context.network().call(node, request, CALL_TIMEOUT_MILLIS);
+      } else {
+        answer = routes.call(node, request, new Onward(node, request), CALL_TIMEOUT_MILLIS);
+      }
       if (answer.state() == Future.State.SUCCESS) {
         result.complete(answer.resultNow());
         return;
       }
-      timer =
-          loop.after(HEDGE_MILLIS + request.keys().size() / HEDGE_KEYS_PER_MILLI, this::askNext);
+      long waitMillis =
+          small
+              ? hedge.millisAfter(++calls)
+              : HEDGE_MILLIS + request.keys().size() / HEDGE_KEYS_PER_MILLI;
+      timer = loop.after(waitMillis, this::askNext);
       Callbacks.on(
           loop,
           answer,
           found -> {
             cancelTimer();
-            result.complete(found);
+            if (result.complete(found) && small) {
+              hedge.note(context.now() - startMillis);
+            }
           },
           failure -> {
-            asked.remove(/* element */ node);
+            if (straight) {
+              asked.remove(/* element */ node);
+            }
             if (!result.isDone()) {
               failed(failure);
             }

@@ -1,49 +1,31 @@
 package winnow.judge;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
-import org.jspecify.annotations.Nullable;
 import winnow.host.Network;
 import winnow.judge.Messages.Delivery;
 import winnow.judge.Messages.Parcel;
-import winnow.ledger.Cluster;
 import winnow.ledger.LedgerState;
-import winnow.ledger.Member;
+import winnow.ledger.Routes;
 
 /**
  * Carries deliveries between nodes: straight in a small cluster, and in two hops in a large one.
  *
- * <p>For two hops the members stand in a square grid. A delivery goes along the sender's row to the
- * column of its destination, waits there a moment for others, and goes on along that column. So a
- * node talks to about 2√N others, and sends each about one message a round.
+ * <p>A delivery goes to the corner of its {@link Routes route}, waits there a moment for others,
+ * and goes on. So a node sends each of its neighbours about one message a round.
  */
 final class Router {
   private static final long LINGER_MILLIS = 20;
   private static final long PARCEL_BYTES = 4 << 20;
 
-  /** The members that are not retired, by ascending id, read as rows of {@code side}. */
-  private record Grid(Cluster cluster, int[] nodes, int side) {
-    static Grid of(Cluster cluster) {
-      int[] nodes =
-          cluster.members().values().stream()
-              .filter(member -> member.phase() != Member.Phase.RETIRED)
-              .mapToInt(Member::id)
-              .toArray();
-      return new Grid(cluster, nodes, (int) Math.ceil(Math.sqrt(nodes.length)));
-    }
-  }
-
   private final Context context;
+  private final Routes routes;
   private final Consumer<List<Delivery>> arrivals;
-
-  /** Touched only by the thread that sends. */
-  private @Nullable Grid grid;
 
   private List<Delivery> lingering = new ArrayList<>();
   private long lingeringBytes;
@@ -52,42 +34,16 @@ final class Router {
   Router(Context context, Consumer<List<Delivery>> arrivals) {
     this.context = context;
     this.arrivals = arrivals;
+    this.routes = new Routes(context.host(), context.ledger());
   }
 
   void start() {
     context.network().listen(Parcel.class, context.loop(), (_, parcel) -> receive(parcel));
   }
 
-  /** Sends deliveries on their first hop. One thread at a time may call it. */
+  /** Sends deliveries on their first hop. */
   void send(LedgerState state, List<Delivery> deliveries) {
-    Grid now = grid(state);
-    boolean direct = isDirect(state);
-    post(state, deliveries, node -> direct ? node : relay(state, now, node));
-  }
-
-  /** Whether deliveries take one hop. Only the thread that sends may call it. */
-  boolean isDirect(LedgerState state) {
-    return grid(state).nodes.length <= context.tuning().directNodes();
-  }
-
-  private Grid grid(LedgerState state) {
-    if (grid == null || grid.cluster != state.cluster()) {
-      grid = Grid.of(state.cluster());
-    }
-    return grid;
-  }
-
-  /** The node of the destination's column in this node's row, or the next below that seems up. */
-  private int relay(LedgerState state, Grid now, int destination) {
-    int from = Arrays.binarySearch(now.nodes, context.self());
-    int to = Arrays.binarySearch(now.nodes, destination);
-    for (int down = 0; from >= 0 && to >= 0 && down < now.side; down++) {
-      int cell = (from / now.side + down) % now.side * now.side + to % now.side;
-      if (cell < now.nodes.length && context.seemsUp(state, now.nodes[cell])) {
-        return now.nodes[cell];
-      }
-    }
-    return destination;
+    post(state, deliveries, routes.isDirect() ? node -> node : routes::cornerTo);
   }
 
   private void receive(Parcel parcel) {
@@ -125,12 +81,20 @@ final class Router {
       int hop =
           hops.computeIfAbsent(
               delivery.node(),
-              node -> context.seemsUp(state, node) ? nextHop.applyAsInt(node) : Network.NOBODY);
+              node -> isWorthSending(state, node) ? nextHop.applyAsInt(node) : Network.NOBODY);
       if (hop != Network.NOBODY) {
         byHop.computeIfAbsent(hop, _ -> new ArrayList<>()).add(delivery);
       }
     }
     byHop.forEach(this::pack);
+  }
+
+  /**
+   * In a large cluster a node's share is small, while each slice that it misses costs a new link to
+   * a holder. So one that is merely slow to answer still gets its share.
+   */
+  private boolean isWorthSending(LedgerState state, int node) {
+    return context.seemsUp(state, node) || (!routes.isDirect() && state.cluster().isUp(node));
   }
 
   private void pack(int hop, List<Delivery> deliveries) {

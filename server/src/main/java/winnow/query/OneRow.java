@@ -20,7 +20,8 @@ import winnow.row.WinnowException;
 
 /** The winner of one key, which is the commonest query of all. */
 final class OneRow implements Batches {
-  private static final long PATIENCE_MILLIS = 100;
+  /** Several holders have been asked by then. A full read would open new links to them. */
+  private static final long PATIENCE_MILLIS = 1000;
 
   private final Query query;
   private final Plan.Scan scan;

@@ -37,6 +37,8 @@ final class Reads {
   private record Attempt(long upTo, List<Integer> voters, int parent) {}
 
   private static final long TICK_MILLIS = 20;
+  private static final long RARE_MILLIS = 50;
+  private static final long WHOLE_POLL_MILLIS = 80;
   private static final long MAX_RETRY_MILLIS = 320;
 
   private final Host host;
@@ -51,7 +53,10 @@ final class Reads {
   /** The batch that callers join while an attempt is under way. */
   private @Nullable Batch open;
 
-  /** The quickest majority of the last poll. Asking only them halves the messages. */
+  /**
+   * The quickest majority of the last poll. Asking only them halves the messages, but waits for a
+   * pause of any of them, so it is done only while reads are frequent.
+   */
   private List<Integer> quickest = List.of();
 
   private Feed.Route route = Feed.Route.NONE;
@@ -106,9 +111,13 @@ final class Reads {
     if (open == null || !asked.isEmpty()) {
       return null;
     }
+    if (host.nowMillis() - attemptAtMillis > RARE_MILLIS + 2 * lastPollMillis) {
+      quickest = List.of();
+    }
     // Asking every voter again only adds to whatever made the last poll slow.
+    long least = quickest.isEmpty() ? WHOLE_POLL_MILLIS : TICK_MILLIS;
     retryMillis =
-        polls() ? Math.clamp(2 * lastPollMillis, TICK_MILLIS, MAX_RETRY_MILLIS) : MAX_RETRY_MILLIS;
+        polls() ? Math.clamp(2 * lastPollMillis, least, MAX_RETRY_MILLIS) : MAX_RETRY_MILLIS;
     if (!ticking) {
       ticking = true;
       timers.after(TICK_MILLIS, this::tick);

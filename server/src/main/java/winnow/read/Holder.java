@@ -7,6 +7,7 @@ import winnow.exec.Workspace;
 import winnow.host.Host;
 import winnow.host.Loop;
 import winnow.ledger.Ledger;
+import winnow.ledger.Routes;
 import winnow.store.Store;
 
 /** Serves pages of this node's copies. Look-ups have their own threads, and wait for no scan. */
@@ -39,12 +40,13 @@ final class Holder {
 
   static RowFetch start(Host host, Ledger ledger, Store store, Workspace workspace, Loop loop) {
     Holder holder = new Holder(host, ledger, store, workspace);
+    Routes routes = new Routes(host, ledger);
     host.network().serve(ScanRequest.class, Runnable::run, (_, request) -> holder.answer(request));
     host.network()
         .serve(
             Relay.Ask.class,
             loop,
-            (_, ask) -> new Relay(holder.shared, holder.scans, ask).start(loop));
+            (_, ask) -> new Relay(holder.shared, holder.scans, routes, ask).start(loop));
     host.network()
         .serve(Probes.Ask.class, Runnable::run, (_, _) -> CompletableFuture.completedFuture(true));
     host.network()
@@ -53,7 +55,8 @@ final class Holder {
             Runnable::run,
             (_, cancel) -> holder.turns.forEach(turn -> turn.cancelIfOf(cancel.read())));
     host.meters().gauge("winnow.read.turns", holder.turns, Set::size);
-    RowFetch rows = new RowFetch(host.network(), ledger, store);
+    RowFetch rows = new RowFetch(host, loop, ledger, store);
+    host.network().serve(RowFetch.Onward.class, Runnable::run, (_, onward) -> rows.passOn(onward));
     host.network()
         .serve(
             RowFetch.Ask.class,

@@ -2,7 +2,6 @@ package winnow.read;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import winnow.host.Loop;
@@ -176,21 +176,51 @@ public final class Read implements AutoCloseable {
     enqueue(Placement.place(missing, shared.smallRows(), shared.ledger(), shared.network()));
   }
 
+  /** A relay serves its own column of the grid, so every link that a read needs is open. */
   private void useRelays() {
-    // A node is in the same group for every read, so that it needs links to few others.
-    int count = (int) Math.ceil(Math.sqrt(shared.ledger().state().cluster().members().size()));
-    Map<Integer, List<Attempt>> groups = new TreeMap<>();
-    unsent.forEach(
-        each -> groups.computeIfAbsent(each.node % count, _ -> new ArrayList<>()).add(each));
-    unsent.clear();
-    for (List<Attempt> group : groups.values()) {
-      group.sort(Comparator.comparingInt(each -> each.node));
-      // Each coordinator picks its own relay in a group, which spreads the merging.
-      int node = group.get(shared.ledger().self() % group.size()).node;
-      unsent.addLast(
-          new Attempt(node, 0, group.stream().flatMap(each -> each.needs.stream()).toList()));
-      unsent.getLast().relayed = group;
+    Map<Integer, List<Attempt>> columns = new TreeMap<>();
+    for (Attempt each : unsent) {
+      columns
+          .computeIfAbsent(shared.routes().columnOf(each.node), _ -> new ArrayList<>())
+          .add(each);
     }
+    unsent.clear();
+    for (List<Attempt> column : columns.values()) {
+      relay(shared.routes().cornerTo(column.getFirst().node), 0, column);
+    }
+  }
+
+  /**
+   * A relay knows a straggler only by comparing it with others, so a lone holder is asked straight.
+   */
+  private void relay(int node, int turn, List<Attempt> shares) {
+    if (shares.size() < 2) {
+      unsent.addAll(shares);
+    } else {
+      unsent.addLast(
+          new Attempt(node, turn, shares.stream().flatMap(each -> each.needs.stream()).toList()));
+      unsent.getLast().relayed = shares;
+    }
+  }
+
+  /**
+   * Holders that got some of their rows done go on with the rest. Those that the relay left behind
+   * are slow or gone, and waiting for them a second time would only add to their load.
+   */
+  private void afterRelay(Attempt attempt, List<Need> rest, Page page) {
+    Set<Long> touched = page.covered().stream().map(Piece::extent).collect(Collectors.toSet());
+    Set<Need> open = new HashSet<>(rest);
+    List<Attempt> next = new ArrayList<>();
+    for (Attempt share : attempt.relayed) {
+      List<Need> left = share.needs.stream().filter(open::contains).toList();
+      if (share.needs.stream().noneMatch(need -> touched.contains(need.extent))) {
+        place(left.stream().filter(need -> !need.hasHolderBesides(share.node)).toList());
+        retry(left.stream().filter(need -> need.hasHolderBesides(share.node)).toList(), share.node);
+      } else if (!left.isEmpty()) {
+        next.add(new Attempt(share.node, attempt.turn + 1, left));
+      }
+    }
+    relay(attempt.node, attempt.turn + 1, next);
   }
 
   private void enqueue(Map<Integer, List<Need>> placement) {
@@ -360,7 +390,7 @@ public final class Read implements AutoCloseable {
         }
       }
       if (!attempt.relayed.isEmpty()) {
-        place(rest);
+        afterRelay(attempt, rest, page);
       } else if (!rest.isEmpty()) {
         unsent.addLast(new Attempt(attempt.node, attempt.turn + 1, rest));
       }

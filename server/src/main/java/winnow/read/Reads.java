@@ -11,6 +11,7 @@ import winnow.host.Loop;
 import winnow.host.Network;
 import winnow.ledger.Ledger;
 import winnow.ledger.LedgerState;
+import winnow.ledger.Routes;
 import winnow.plan.Bindings;
 import winnow.plan.Plan;
 import winnow.row.Batch;
@@ -29,6 +30,7 @@ public final class Reads {
       Loop loop,
       Buffers buffers,
       Probes probes,
+      Routes routes,
       Counter retries,
       int directNodes,
       int smallRows) {
@@ -55,7 +57,15 @@ public final class Reads {
     Counter retries = host.meters().counter("winnow.read.retries");
     return new Reads(
         new Shared(
-            host, ledger, loop, buffers, new Probes(host, loop), retries, directNodes, smallRows),
+            host,
+            ledger,
+            loop,
+            buffers,
+            new Probes(host, loop),
+            new Routes(host, ledger),
+            retries,
+            directNodes,
+            smallRows),
         rowFetch);
   }
 

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.exec.Execution;
 import winnow.host.Loop;
 import winnow.host.Request;
+import winnow.ledger.Routes;
 import winnow.row.Batch;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
@@ -15,7 +16,7 @@ import winnow.row.WinnowException;
 /**
  * Asks some holders for one page each and merges them into one, so that a coordinator in a large
  * cluster hears from about the square root of its nodes. A relay never retries: what its page does
- * not cover, the coordinator asks for directly.
+ * not cover, the coordinator asks for again.
  */
 final class Relay {
   /**
@@ -37,18 +38,22 @@ final class Relay {
 
   private final Holder.Shared shared;
   private final Scheduler scheduler;
+  private final Routes routes;
   private final Ask ask;
   private final CompletableFuture<Page> result = new CompletableFuture<>();
   private final List<Page> pages = new ArrayList<>();
   private final long startMillis;
-  private int awaited;
+  private final List<Share> awaited;
+  private Loop.@Nullable Timer timer;
+  private long cutOffMillis = Long.MAX_VALUE;
 
-  Relay(Holder.Shared shared, Scheduler scheduler, Ask ask) {
+  Relay(Holder.Shared shared, Scheduler scheduler, Routes routes, Ask ask) {
+    this.routes = routes;
     this.shared = shared;
     this.scheduler = scheduler;
     this.ask = ask;
     this.startMillis = shared.host().nowMillis();
-    this.awaited = ask.shares.size();
+    this.awaited = new ArrayList<>(ask.shares);
   }
 
   /** Runs on the loop, as does all that follows apart from the merge. */
@@ -58,31 +63,48 @@ final class Relay {
           .host()
           .network()
           .call(share.node, ask.request.of(share.pieces), Read.CALL_TIMEOUT_MILLIS)
-          .whenCompleteAsync((page, error) -> answered(loop, page, error), loop);
+          .whenCompleteAsync((page, error) -> answered(share, page, error), loop);
     }
+    timer = loop.after(Probes.PAUSE_MILLIS, () -> watch(loop));
     return result;
   }
 
-  private void answered(Loop loop, @Nullable Page page, @Nullable Throwable error) {
+  private void answered(Share share, @Nullable Page page, @Nullable Throwable error) {
     if (error != null && !WinnowException.of(error).state().equals(SqlState.UNAVAILABLE)) {
       result.completeExceptionally(WinnowException.of(error));
-    } else if (awaited > 0 && page != null) {
+    }
+    if (!awaited.remove(share)) {
+      return;
+    }
+    if (page != null) {
       pages.add(page);
     }
-    if (awaited == 1) {
+    if (awaited.isEmpty()) {
       stopWaiting();
-    } else if (awaited > 1 && --awaited == ask.shares.size() / 2) {
-      long elapsed = shared.host().nowMillis() - startMillis;
-      Loop.Timer timer = loop.after(Math.max(WAIT_MILLIS, elapsed), this::stopWaiting);
-      result.whenComplete((_, _) -> timer.cancel());
+    } else if (awaited.size() == ask.shares.size() / 2) {
+      long now = shared.host().nowMillis();
+      cutOffMillis = now + Math.max(WAIT_MILLIS, now - startMillis);
+    }
+  }
+
+  /** Half of the holders may never answer, so it also stops when all that are left seem down. */
+  private void watch(Loop loop) {
+    long left = cutOffMillis - shared.host().nowMillis();
+    if (left <= 0 || awaited.stream().noneMatch(share -> routes.seemsUp(share.node))) {
+      stopWaiting();
+    } else {
+      timer = loop.after(Math.min(left, Probes.PAUSE_MILLIS), () -> watch(loop));
     }
   }
 
   private void stopWaiting() {
-    if (awaited > 0 && !result.isDone()) {
+    awaited.clear();
+    if (timer != null) {
+      timer.cancel();
+    }
+    if (!result.isDone()) {
       scheduler.submit(0, this::merge);
     }
-    awaited = 0;
   }
 
   private void merge() {

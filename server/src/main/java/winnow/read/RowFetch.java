@@ -2,12 +2,16 @@ package winnow.read;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import winnow.host.Network;
+import winnow.host.Hedge;
+import winnow.host.Host;
+import winnow.host.Loop;
 import winnow.host.Request;
 import winnow.ledger.Ledger;
 import winnow.ledger.LedgerState;
+import winnow.ledger.Routes;
 import winnow.plan.Plan;
 import winnow.row.Batch;
 import winnow.row.Column;
@@ -19,8 +23,8 @@ import winnow.store.Copy;
 import winnow.store.Store;
 
 /**
- * The short way to one winner that the key index has named: one try at one holder, with no plan. A
- * caller for whom it fails or is slow makes a {@link Read}, which also reports damage.
+ * The short way to one winner that the key index has named, with no plan. A slow holder is raced by
+ * the next. A caller for whom one fails makes a {@link Read}, which also reports damage.
  */
 public final class RowFetch {
   /** Larger rows would hold up the urgent lane. */
@@ -30,12 +34,20 @@ public final class RowFetch {
   public record Ask(long table, long extent, int offset, long seq, int[] columns)
       implements Request<Batch> {}
 
-  private final Network network;
+  /** Asks a node at a corner of the grid to pass a request on. */
+  record Onward(int node, Ask ask) implements Request<Batch> {}
+
+  private final Host host;
+  private final Loop loop;
+  private final Routes routes;
+  private final Hedge hedge = new Hedge();
   private final Ledger ledger;
   private final Store store;
 
-  RowFetch(Network network, Ledger ledger, Store store) {
-    this.network = network;
+  RowFetch(Host host, Loop loop, Ledger ledger, Store store) {
+    this.host = host;
+    this.loop = loop;
+    this.routes = new Routes(host, ledger);
     this.ledger = ledger;
     this.store = store;
   }
@@ -46,13 +58,41 @@ public final class RowFetch {
     if (holders.contains(ledger.self())) {
       return answer(ask);
     }
-    for (int i = 0; i < holders.size(); i++) {
-      int holder = holders.get((i + ask.offset) % holders.size());
-      if (state.cluster().isUp(holder) && !network.suspects(holder)) {
-        return network.call(holder, ask, Read.CALL_TIMEOUT_MILLIS);
-      }
+    List<Integer> order =
+        Homes.startingAt(ask.offset % Math.max(1, holders.size()), holders).stream()
+            .filter(routes::seemsUp)
+            .sorted(Comparator.comparing(holder -> !routes.isNeighbour(holder)))
+            .toList();
+    if (order.isEmpty()) {
+      return CompletableFuture.failedFuture(declined());
     }
-    return CompletableFuture.failedFuture(declined());
+    long startMillis = host.nowMillis();
+    CompletableFuture<Batch> row = new CompletableFuture<>();
+    race(order, 0, ask, row);
+    return row.whenComplete((_, _) -> hedge.note(host.nowMillis() - startMillis));
+  }
+
+  private void race(List<Integer> holders, int turn, Ask ask, CompletableFuture<Batch> row) {
+    int holder = holders.get(turn);
+    routes
+        .call(holder, ask, new Onward(holder, ask), Read.CALL_TIMEOUT_MILLIS)
+        .whenComplete(
+            (found, error) -> {
+              if (error == null) {
+                row.complete(found);
+              } else {
+                row.completeExceptionally(error);
+              }
+            });
+    if (turn + 1 < holders.size()) {
+      Loop.Timer next =
+          loop.after(hedge.millisAfter(turn + 1), () -> race(holders, turn + 1, ask, row));
+      row.whenComplete((_, _) -> next.cancel());
+    }
+  }
+
+  CompletableFuture<Batch> passOn(Onward onward) {
+    return host.network().call(onward.node, onward.ask, Read.CALL_TIMEOUT_MILLIS);
   }
 
   CompletableFuture<Batch> answer(Ask ask) {

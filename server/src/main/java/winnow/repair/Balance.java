@@ -11,6 +11,7 @@ import winnow.ledger.Cluster;
 import winnow.ledger.Holding;
 import winnow.ledger.LedgerState;
 import winnow.ledger.Member;
+import winnow.store.Loads;
 
 /**
  * Which segments a node that holds too few rows should take. It only adds a copy. The {@link
@@ -27,32 +28,25 @@ final class Balance {
   private static final int STRIDE = 20;
 
   private final LedgerState state;
-  private final Map<Integer, Long> rowsByNode = new HashMap<>();
+  private final Loads loads;
   private final long meanRows;
   private final List<Integer> light;
 
   /** A node that lacks fewer than {@code leastRows} of the mean is left alone. */
   Balance(LedgerState state, long leastRows) {
     this.state = state;
-    Map<List<Integer>, long[]> rowsBySet = new HashMap<>();
-    for (var table : state.extents().frozen().values()) {
-      for (var segment : table.values()) {
-        rowsBySet.computeIfAbsent(segment.holders(), _ -> new long[1])[0] += segment.rows();
-      }
-    }
-    rowsBySet.forEach((set, rows) -> set.forEach(id -> rowsByNode.merge(id, rows[0], Long::sum)));
-    List<Member> active = state.cluster().active();
-    meanRows = active.stream().mapToLong(m -> rowsHeld(m.id())).sum() / Math.max(1, active.size());
+    loads = Loads.ofSegments(state);
+    meanRows = loads.meanRows();
     long enough = meanRows - Math.max(leastRows, meanRows / SLACK);
     light =
-        active.stream()
+        state.cluster().active().stream()
             .filter(member -> member.takesCopies() && rowsHeld(member.id()) < enough)
             .map(Member::id)
             .toList();
   }
 
   long rowsHeld(int node) {
-    return rowsByNode.getOrDefault(node, 0L);
+    return loads.rowsHeld(node);
   }
 
   /** The next few segments for this node, each of which narrows the gap to its fullest holder. */

@@ -1,10 +1,14 @@
 package winnow.store;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import winnow.ledger.Cluster;
 import winnow.ledger.Member;
@@ -21,6 +25,8 @@ public final class Placement {
   private final int copies;
   private final int tolerance;
   private final List<Member> ring;
+  private final Map<Integer, Integer> positions = new HashMap<>();
+  private final Set<String> zones = new HashSet<>();
 
   public Placement(Cluster cluster) {
     this.cluster = cluster;
@@ -35,6 +41,10 @@ public final class Placement {
     ring.sort(
         Comparator.comparing((Member member) -> rankInZone.getOrDefault(member.id(), 0))
             .thenComparing(member -> member.place().zone()));
+    for (Member member : ring) {
+      positions.put(member.id(), positions.size());
+      zones.add(member.place().zone());
+    }
   }
 
   /** This placement, or a new one if the members have changed. */
@@ -47,6 +57,17 @@ public final class Placement {
 
   public int copies() {
     return copies;
+  }
+
+  /** How many members are active. */
+  public int size() {
+    return ring.size();
+  }
+
+  /** The ring's whole groups, or none if it is too small to have them. */
+  public List<List<Integer>> groups() {
+    int grouped = isGrouped() ? ring.size() - ring.size() % copies : 0;
+    return Lists.partition(ring.stream().limit(grouped).map(Member::id).toList(), copies);
   }
 
   /** F + 1. */
@@ -75,7 +96,8 @@ public final class Placement {
     while (chosen.size() < size) {
       Member best = null;
       int fewest = Integer.MAX_VALUE;
-      for (int step = 0; step < ring.size() && fewest > 0; step++) {
+      int least = fewestInAZone(chosen);
+      for (int step = 0; step < ring.size() && fewest > least; step++) {
         Member member = ring.get((start + step) % ring.size());
         if (member.takesCopies() && !chosen.contains(member.id()) && usable.test(member.id())) {
           int neighbours = inZoneOf(member.id(), chosen);
@@ -108,18 +130,25 @@ public final class Placement {
     return holders.stream().mapToInt(holder -> inZoneOf(holder, holders)).sum();
   }
 
+  private int fewestInAZone(List<Integer> holders) {
+    if (zones.size() > holders.size()) {
+      return 0;
+    }
+    List<String> taken = holders.stream().map(this::zone).toList();
+    return zones.stream().mapToInt(zone -> Collections.frequency(taken, zone)).min().orElse(0);
+  }
+
   private String zone(int id) {
     Member member = cluster.member(id);
     return member == null ? "" : member.place().zone();
   }
 
   private int groupStart(int anchor) {
-    int position = ring.isEmpty() ? 0 : anchor % ring.size();
-    for (int i = 0; i < ring.size(); i++) {
-      if (ring.get(i).id() == anchor) {
-        position = i;
-      }
-    }
-    return ring.size() >= MIN_GROUPS * copies ? position - position % copies : position;
+    int position = positions.getOrDefault(anchor, anchor % Math.max(1, ring.size()));
+    return isGrouped() ? position - position % copies : position;
+  }
+
+  private boolean isGrouped() {
+    return ring.size() >= MIN_GROUPS * copies;
   }
 }

@@ -1,0 +1,86 @@
+package winnow.sim;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import winnow.exec.Typing;
+import winnow.judge.KeyLookup;
+import winnow.ledger.LedgerState;
+import winnow.plan.AggregateCall;
+import winnow.plan.Bindings;
+import winnow.plan.Expr;
+import winnow.plan.Plan;
+import winnow.read.Fragment;
+import winnow.read.Read;
+import winnow.read.ReadPlan;
+import winnow.read.RowFetch;
+import winnow.row.Batch;
+import winnow.row.KeyEncoding;
+import winnow.row.LongColumn;
+import winnow.row.Table;
+import winnow.row.Type;
+
+/** Reads of a table of distinct numbers, made as a query makes them. */
+record ScaleReaders(Table table) {
+  private static final AggregateCall COUNT =
+      Typing.aggregate(
+          "count", List.of(new Expr.Ref(0, Type.INT8)), false, Expr.Literal.TRUE, List.of());
+
+  /** The key as its row has it, or empty if it has no winner. */
+  CompletableFuture<Optional<Long>> lookUp(Services node, LedgerState state, long key) {
+    return node.lookup()
+        .find(
+            state, state.watermark(), table.id(), KeyEncoding.encode(Batch.of(LongColumn.of(key))))
+        .thenCompose(
+            winner ->
+                winner.seqs()[0] == KeyLookup.ABSENT
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : valueOf(node, state, winner).thenApply(Optional::of));
+  }
+
+  CompletableFuture<Long> count(Services node, LedgerState state) {
+    Plan partial = new Plan.Aggregate(scan(), List.of(), List.of(COUNT), Plan.Phase.PARTIAL);
+    return sum(node, ReadPlan.of(state, 0, state.watermark(), scan()), partial);
+  }
+
+  private CompletableFuture<Long> valueOf(
+      Services node, LedgerState state, KeyLookup.Winners winner) {
+    RowFetch.Ask ask =
+        new RowFetch.Ask(
+            table.id(), winner.extents()[0], winner.offsets()[0], winner.seqs()[0], new int[1]);
+    return node.reads()
+        .rowFetch()
+        .fetch(state, ask)
+        .thenApply(row -> sum(List.of(row)))
+        .exceptionallyCompose(
+            _ -> sum(node, ReadPlan.of(state, state.watermark(), table.id(), winner), scan()));
+  }
+
+  private Plan.Scan scan() {
+    return new Plan.Scan(table, Plan.Mode.WINNERS, List.of(0), Expr.Literal.TRUE);
+  }
+
+  private static CompletableFuture<Long> sum(Services node, ReadPlan rows, Plan plan) {
+    Read read = node.reads().open(rows, Fragment.of(plan, Bindings.NONE));
+    return sum(read, 0).whenComplete((_, _) -> read.close());
+  }
+
+  private static CompletableFuture<Long> sum(Read read, long sofar) {
+    return read.next()
+        .thenCompose(
+            page ->
+                page.isEmpty()
+                    ? CompletableFuture.completedFuture(sofar)
+                    : sum(read, sofar + sum(page.get())));
+  }
+
+  private static long sum(List<Batch> batches) {
+    long sum = 0;
+    for (Batch batch : batches) {
+      for (int row = 0; row < batch.rows(); row++) {
+        sum += ((LongColumn) batch.column(0)).values()[row];
+      }
+    }
+    return sum;
+  }
+}

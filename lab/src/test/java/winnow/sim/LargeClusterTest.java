@@ -1,0 +1,73 @@
+package winnow.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Clusters that are large enough for the grid and for groups of holders. Every read is checked. */
+class LargeClusterTest {
+  private static final int NODES = 50;
+
+  @Test
+  void lookUpsOpenNoLinksAndHeavyFeedsAreSpreadOverTheGroups() {
+    ScaleRun run = new ScaleRun(1, NODES, Map.of());
+    run.warmUp();
+    run.world.runFor(25_000);
+    assertThat(run.lookUps.getTotalCount()).isGreaterThan(700);
+    assertThat(run.dials().elementSet())
+        .contains("winnow.store.Append")
+        .noneMatch(kind -> kind.matches("winnow.(judge|read.RowFetch|read.Relay).*"));
+    assertThat(run.failedReads).isZero();
+    // The first group's writers take a third of the rows, so it would hold over three times the
+    // mean.
+    assertThat(run.fullestOverMean()).isLessThan(2.4);
+    assertThat(run.holderSets()).isLessThanOrEqualTo(NODES / 5);
+  }
+
+  @Test
+  void aPausedCornerShardOrHolderHardlyDelaysAReader() {
+    ScaleRun run = new ScaleRun(2, NODES, Map.of());
+    run.warmUp();
+    for (int i = 0; i < 8; i++) {
+      run.world.after(run.world.random().nextInt(100), () -> pauseAnyButTheLeader(run));
+      run.world.runFor(2_000);
+    }
+    assertThat(run.failedReads).isZero();
+    assertThat(run.lookUps.getValueAtPercentile(99)).isLessThan(50);
+    assertThat(run.reports.getValueAtPercentile(99)).isLessThan(900);
+  }
+
+  @Test
+  void readsGoOnWhileTheLeaderAndThreeMoreAreKilled() {
+    ScaleRun run = new ScaleRun(3, NODES, Map.of());
+    run.warmUp();
+    run.run(12, 0, 4);
+    assertThat(run.failedReads).isZero();
+    assertThat(run.lookUps.getMaxValue()).isLessThan(100);
+    assertThat(run.reports.getMaxValue()).isLessThan(500);
+  }
+
+  @Test
+  void aNodeThatItsCornersCannotReachIsAskedStraight() {
+    ScaleRun run = new ScaleRun(4, NODES, Map.of());
+    run.warmUp();
+    run.world.runFor(1_000);
+    List<SimNode> nodes = run.world.nodes();
+    SimNode reader = nodes.getFirst();
+    // Its row of the grid reaches only itself and the reader.
+    for (SimNode corner : nodes.subList(1, 8)) {
+      nodes.subList(8, NODES).forEach(other -> run.world.wires().cut(corner, other));
+    }
+    for (int i = 0; i < 20; i++) {
+      long key = run.anyReadableKey();
+      var found = new ScaleReaders(run.table()).lookUp(run.servicesOf(reader), run.state(), key);
+      assertThat(run.world.await(found)).contains(key);
+    }
+  }
+
+  private static void pauseAnyButTheLeader(ScaleRun run) {
+    run.world.nodes().get(1 + run.world.random().nextInt(NODES - 1)).pause(1_500);
+  }
+}
