@@ -20,6 +20,7 @@ public record Pace(long leastMillis, long mostMillis, int openRounds) {
   private static final int LONGEST_MILLIS = 200;
   private static final int LOADED_MILLIS = 16;
   private static final int MILLIS_PER_SLICE = 2;
+  private static final int LARGE_SLICE_ROWS = 16_384;
   private static final int OPEN_ROUNDS = 2;
 
   /** The least time between two of the leader's entries, by default. */
@@ -38,13 +39,14 @@ public record Pace(long leastMillis, long mostMillis, int openRounds) {
 
   /**
    * The time to the next entry. A round has a fixed cost on every node, so many writers share
-   * longer rounds, while a lone client keeps short ones.
+   * longer rounds, while a lone client keeps short ones. A large slice repays that cost itself.
    */
   long millisAfter(List<Round> uncovered) {
     if (uncovered.isEmpty()) {
       return leastMillis;
     }
-    long extra = MILLIS_PER_SLICE * (uncovered.getLast().slices().size() - 1L);
-    return Math.min(mostMillis, leastMillis + extra);
+    long small =
+        uncovered.getLast().slices().stream().filter(one -> one.rows() < LARGE_SLICE_ROWS).count();
+    return Math.clamp(leastMillis + MILLIS_PER_SLICE * (small - 1), leastMillis, mostMillis);
   }
 }
