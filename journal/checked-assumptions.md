@@ -82,7 +82,7 @@ The extended protocol, COPY's messages, version negotiation and SCRAM were read 
 
 | Before | Now |
 |---|---|
-| The freezer compared only each table of totals' grand sums, so a builder's bug or bad bit that moved an amount between groups would have been served for good | Every group is checked, by one weighted sum over the rows for each grouping. Tallying again would have repeated the builder's own code. Blocks' ranges and filters are still only checksummed. |
+| The freezer compared only each table of totals' grand sums, so a builder's bug or bad bit that moved an amount between groups would have been served for good | Every group is checked, by one weighted sum over the rows for each grouping: about 20 ms for a million rows, where it was 7. Tallying again would have repeated the builder's own code. Blocks' ranges and filters are still only checksummed. |
 | `cluster up --set ledger.accept_damage=1` was remembered for every later start | It holds for that start only |
 | `RETIRE NODE`, or an empty folder at a member's address, could retire the last holder of some rows. An unmounted disk is enough for the second. | Refused. The proposer checks, so two that race within one commit can still pass. |
 | An emptied founder with `--found` began a second cluster | With secrets, it first listens for the old one's probes |

@@ -47,6 +47,18 @@ Whether the leader of the 30-minute run died of receiving or of sending is not k
   to wait is followed by a pong.
 - A frame is gathered in direct memory only while half of that is free. Reads shrank from 512 to 128 KiB, which is what a waiting connection holds.
 
+It costs nothing. A throwaway program sent requests over loopback, four at a time, twice for each version in turn, on a shared machine. These
+are the link threads' CPU-seconds for a GiB, at both ends together:
+
+| Request | 0.2.0 | With the bound |
+|---|---|---|
+| 16 KiB | 3.7, 4.3 | 2.7, 3.0 |
+| 400 KiB | 1.5, 1.6 | 1.1, 0.8 |
+| 2 MiB | 1.4, 1.7 | 1.1, 1.1 |
+
+`winnow bench --rows 15M --rate 0 --readers 0` on 8 busy cores showed no clear change, with the check of totals included: 12.8 and 13.0
+CPU-seconds for a million rows before, and 13.0 and 13.4 after; in the last quarter 10.6 and 10.5, then 10.6 and 10.0.
+
 ## Still open
 
 Sending can still use up direct memory if more than 16 connections stall with full short queues within the 4 s before they are closed. That
