@@ -1,12 +1,15 @@
 package winnow.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -147,6 +150,64 @@ class QueriesTest {
     Sql.execute(sql, "SET winnow.cache = off");
     assertThat(sorted(query)).as("with hints only").isEqualTo(expected);
     Sql.execute(sql, "RESET winnow.cache");
+  }
+
+  /** Written out, the first chain has 2^40 terms, and the second is 4,800 levels deep. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT sum(id) FROM %s",
+        "SELECT id, count(*) FROM %s GROUP BY 1",
+        "SELECT count(*) FROM %s WHERE id < 100",
+        "SELECT id FROM %s ORDER BY id DESC LIMIT 3",
+        "SELECT id FROM %s ORDER BY id, won LIMIT 3",
+        "SELECT id, rank() OVER (PARTITION BY id ORDER BY won) FROM %s",
+        "SELECT count(*) FROM %s JOIN accounts ON id = desk",
+        "SELECT count(*) FROM %s JOIN (SELECT 1 FROM trades) t (one) ON id = one"
+      })
+  void aLongChainOfStepsIsNotWrittenOut(String query) throws SQLException {
+    for (String source :
+        List.of(
+            "SELECT id, _seq AS won FROM trades",
+            "SELECT id, _winner_seq AS won FROM excluded.trades",
+            "SELECT count(*) AS id, min(_seq) AS won FROM trades GROUP BY account")) {
+      List<String> expected = sorted(chain(source, "id", 0) + query.formatted("step0"));
+      assertThat(sorted(chain(source, "(id + id) / 2", 40) + query.formatted("step40")))
+          .isEqualTo(expected);
+      assertThat(
+              sorted(chain(source, "id" + " + 1 - 1".repeat(40), 60) + query.formatted("step60")))
+          .isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void thousandsOfConstantsFitInMemory() throws SQLException {
+    String branches = terms(12_000, " ", "WHEN id = %1$d THEN 2 * %1$d");
+    assertThat(Sql.number(sql, "SELECT sum(CASE " + branches + " END) FROM trades"))
+        .isEqualTo(Sql.number(sql, "SELECT 2 * sum(id) FROM trades"));
+  }
+
+  @Test
+  void thousandsOfArgumentsAreRefused() throws SQLException {
+    String query = "SELECT max(greatest(%s)) FROM trades";
+    assertThatThrownBy(() -> Sql.number(sql, query.formatted(terms(12_000, ",", "id + %d"))))
+        .hasMessageContaining("more than 1664 arguments");
+    assertThat(Sql.number(sql, query.formatted(terms(1664, ",", "id - %d"))))
+        .isEqualTo((ROWS - 1) / 7);
+  }
+
+  private static String terms(int count, String separator, String term) {
+    return IntStream.range(0, count)
+        .mapToObj(term::formatted)
+        .collect(Collectors.joining(separator));
+  }
+
+  private static String chain(String source, String step, int steps) {
+    StringBuilder with = new StringBuilder("WITH step0 AS (" + source + ")");
+    for (int i = 0; i < steps; i++) {
+      with.append(", step%d AS (SELECT %s AS id, won FROM step%d)".formatted(i + 1, step, i));
+    }
+    return with + " ";
   }
 
   @Test

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +103,21 @@ public sealed interface Plan {
     @Override
     public List<Type> types() {
       return Expr.types(outputs);
+    }
+
+    /** An expression over its columns as one over its input's, or null if that is too large. */
+    public @Nullable Expr beneath(Expr expr) {
+      Expr written = expr.substitute(outputs::get);
+      return expr instanceof Expr.Ref || Inlining.isModest(expr, written) ? written : null;
+    }
+
+    /** Those of the expressions that can be stated over its input's columns, so stated. */
+    public List<Expr> beneath(List<Expr> exprs) {
+      return exprs.stream().map(this::beneath).filter(Objects::nonNull).toList();
+    }
+
+    public boolean canInline(List<Expr> exprs) {
+      return beneath(exprs).size() == exprs.size();
     }
   }
 

@@ -103,7 +103,7 @@ final class ExcludedRows implements Batches {
    * @param most how many rows are wanted at most
    */
   static @Nullable Plan sorted(Query query, Plan.Sort sort, Expr most) {
-    if (sort.input() instanceof Plan.Project project) {
+    if (sort.input() instanceof Plan.Project project && project.canInline(sort.exprs())) {
       List<SortKey> keys = SortKey.map(sort.keys(), key -> key.substitute(project.outputs()::get));
       Plan rows = sorted(query, new Plan.Sort(project.input(), keys), most);
       return rows == null ? null : new Plan.Project(rows, project.outputs());

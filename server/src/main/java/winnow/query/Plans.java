@@ -81,9 +81,7 @@ final class Plans {
                   .allMatch(at -> at >= 0 && values.contains(columns.get(at)));
       case Plan.Aggregate aggregate ->
           values.containsAll(columns.subList(0, aggregate.keys().size()));
-      case Plan.Project project ->
-          isUnique(
-              project.input(), Expr.map(values, value -> value.substitute(project.outputs()::get)));
+      case Plan.Project project -> isUnique(project.input(), project.beneath(values));
       case Plan.Filter filter -> isUnique(filter.input(), values);
       default -> false;
     };

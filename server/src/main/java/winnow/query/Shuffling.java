@@ -113,9 +113,7 @@ final class Shuffling {
         yield isSpreadBy(
             first, keys.stream().filter(key -> key.columns().length() <= width).toList());
       }
-      case Plan.Project project ->
-          isSpreadBy(
-              project.input(), Expr.map(keys, key -> key.substitute(project.outputs()::get)));
+      case Plan.Project project -> isSpreadBy(project.input(), project.beneath(keys));
       case Plan.Aggregate aggregate -> {
         List<Expr> columns = Expr.refs(Expr.types(aggregate.keys()));
         List<Expr> sources = aggregate.phase().takesStates() ? columns : aggregate.keys();

@@ -81,9 +81,12 @@ final class SmallSide {
     return switch (plan) {
       case Plan.Union _, Plan.Filter _ ->
           plan.mapChildren(input -> push(input, tested, known, broadcast));
-      case Plan.Project project ->
-          plan.mapChildren(
-              input -> push(input, tested.substitute(project.outputs()::get), known, broadcast));
+      case Plan.Project project -> {
+        Expr below = project.beneath(tested);
+        yield below == null
+            ? plan
+            : plan.mapChildren(input -> push(input, below, known, broadcast));
+      }
       case Plan.Scan scan -> {
         Expr test = test(scan, tested, known, broadcast);
         yield filtered(scan, Expr.and(List.of(scan.filter(), test)));

@@ -93,9 +93,9 @@ final class TopGroups {
     SortKey key = sort.keys().getFirst();
     Expr value = key.value();
     Plan input = sort.input();
-    while (input instanceof Plan.Project || input instanceof Plan.Filter) {
-      value =
-          input instanceof Plan.Project project ? value.substitute(project.outputs()::get) : value;
+    while ((input instanceof Plan.Project || input instanceof Plan.Filter)
+        && value instanceof Expr.Ref column) {
+      value = input instanceof Plan.Project project ? project.outputs().get(column.index()) : value;
       input = input.children().getFirst();
     }
     if (!(input instanceof Plan.Aggregate aggregate && value instanceof Expr.Ref ref)

@@ -40,8 +40,9 @@ final class Cutoff {
     SortKey key = sort.keys().getFirst();
     Expr value = key.value();
     Plan input = sort.input();
-    for (; input instanceof Plan.Project project; input = project.input()) {
-      value = value.substitute(project.outputs()::get);
+    while (input instanceof Plan.Project project && value instanceof Expr.Ref column) {
+      value = project.outputs().get(column.index());
+      input = project.input();
     }
     return input instanceof Plan.Scan
             && value instanceof Expr.Ref(int place, Type type)

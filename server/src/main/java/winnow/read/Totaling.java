@@ -73,8 +73,10 @@ final class Totaling {
       return null;
     }
     Plan.Aggregate flat = top;
-    while (flat.input() instanceof Plan.Project(Plan input, List<Expr> outputs)) {
-      flat = (Plan.Aggregate) flat.map(_ -> input, expr -> expr.substitute(outputs::get));
+    while (flat.input() instanceof Plan.Project below && below.canInline(flat.exprs())) {
+      flat =
+          (Plan.Aggregate)
+              flat.map(_ -> below.input(), expr -> expr.substitute(below.outputs()::get));
     }
     if (!(flat.input() instanceof Plan.Scan scan)) {
       return null;

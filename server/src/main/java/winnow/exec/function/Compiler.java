@@ -15,11 +15,17 @@ import winnow.plan.Expr;
 import winnow.row.Batch;
 import winnow.row.Column;
 import winnow.row.Kind;
+import winnow.row.SqlState;
 import winnow.row.Type;
+import winnow.row.WinnowException;
 
 /** Turns expressions into evaluators, which compute a column at a time. */
 public final class Compiler {
+  /** A call holds a batch of each at once, as a select list does. */
+  private static final int MAX_ARGUMENTS = 1664;
+
   private final Context context;
+  private final Repeats repeats = new Repeats();
 
   public Compiler(Context context) {
     this.context = context;
@@ -93,9 +99,9 @@ public final class Compiler {
   private Evaluator compile(Expr expr, Function<Expr, Evaluator> inner) {
     return switch (expr) {
       case Expr.Ref ref -> batch -> batch.column(ref.index());
-      case Expr.Literal literal -> new Repeated(literal);
+      case Expr.Literal literal -> repeats.of(literal);
       case Expr.Untyped _, Expr.UntypedParameter _ -> inner.apply(Coercions.typed(expr));
-      case Expr.Parameter parameter -> new Repeated(argument(parameter));
+      case Expr.Parameter parameter -> repeats.of(argument(parameter));
       case Expr.Cast cast ->
           apply(Casts.kernel(cast.operand().type(), cast.type(), context), cast.operands(), inner);
       case Expr.Case choice -> Branches.choice(choice, inner);
@@ -130,29 +136,19 @@ public final class Compiler {
 
   private static Evaluator apply(
       Kernel kernel, List<Expr> arguments, Function<Expr, Evaluator> inner) {
+    if (arguments.size() > MAX_ARGUMENTS
+        && arguments.stream().anyMatch(argument -> !argument.columns().isEmpty())) {
+      throw new WinnowException(
+          SqlState.TOO_COMPLEX,
+          "a function or an array that reads columns has more than "
+              + MAX_ARGUMENTS
+              + " arguments");
+    }
     List<Evaluator> evaluators = arguments.stream().map(inner).toList();
     return batch -> kernel.apply(evaluateAll(evaluators, batch), batch.rows());
   }
 
   public Selective selective(Expr expr) {
     return new Selective(expr, bounded(expr));
-  }
-
-  /** A constant, filled in once for the largest batch. */
-  private static final class Repeated implements Evaluator {
-    private final Expr.Literal literal;
-    private @Nullable Column filled;
-
-    Repeated(Expr.Literal literal) {
-      this.literal = literal;
-    }
-
-    @Override
-    public Column evaluate(Batch batch) {
-      if (filled == null || filled.size() < batch.rows()) {
-        filled = Vectors.constant(literal.value(), literal.type(), batch.rows());
-      }
-      return Vectors.head(filled, batch.rows());
-    }
   }
 }

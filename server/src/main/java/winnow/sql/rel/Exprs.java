@@ -15,10 +15,6 @@ import winnow.sql.rel.Rel.Def;
 
 /** Builds and inspects expressions over variables. */
 public final class Exprs {
-
-  /** How much an expression may grow by having a computed column written into it. */
-  static final int MAX_COPIED_SIZE = 200;
-
   private static final Set<String> NULL_ON_NULL =
       Set.of("=", "<>", "<", "<=", ">", ">=", "+", "-", "*", "/", "like", "ilike", "not");
 
@@ -108,18 +104,6 @@ public final class Exprs {
       values.put(variables.get(i).index(), exprs.get(i));
     }
     return values;
-  }
-
-  static boolean isLarge(Expr expr) {
-    return size(expr) > MAX_COPIED_SIZE;
-  }
-
-  static int size(Expr expr) {
-    int size = 1;
-    for (Expr operand : expr.operands()) {
-      size += size(operand);
-    }
-    return size;
   }
 
   /** Whether a condition surely fails when all these variables are NULL. */

@@ -11,6 +11,7 @@ import winnow.exec.Typing;
 import winnow.plan.AggregateCall;
 import winnow.plan.Expr;
 import winnow.plan.Expr.Ref;
+import winnow.plan.Inlining;
 import winnow.plan.Plan;
 import winnow.plan.SortKey;
 import winnow.plan.WindowCall;
@@ -160,7 +161,7 @@ public final class Lowering {
     defs.forEach(def -> values.put(def.variable().index(), input.read(def.value())));
     Lowered extended = new Lowered(input.plan(), values);
     return defs.stream()
-            .anyMatch(def -> Typing.isVolatile(def.value()) || Exprs.isLarge(def.value()))
+            .anyMatch(def -> Typing.isVolatile(def.value()) || Inlining.isLarge(def.value()))
         ? extended.computed(needed)
         : extended;
   }

@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import winnow.exec.Typing;
 import winnow.plan.Expr;
+import winnow.plan.Inlining;
 import winnow.plan.Plan.JoinKind;
 import winnow.row.Table;
 import winnow.sql.rel.Rel.Def;
@@ -94,7 +95,7 @@ public final class PushDown {
     List<Expr> inlined = new ArrayList<>();
     BitSet large = new BitSet();
     if (!conditions.isEmpty()) {
-      values.forEach((variable, value) -> large.set(variable, Exprs.isLarge(value)));
+      values.forEach((variable, value) -> large.set(variable, Inlining.isLarge(value)));
     }
     conditions.removeIf(
         term -> {
@@ -102,7 +103,7 @@ public final class PushDown {
             return false;
           }
           Expr written = Exprs.replace(term, values);
-          return Exprs.size(written) <= Exprs.size(term) + Exprs.MAX_COPIED_SIZE
+          return Inlining.isModest(term, written)
               && !Typing.isVolatile(written)
               && inlined.addAll(written.conjuncts());
         });

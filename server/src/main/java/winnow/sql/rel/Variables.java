@@ -4,6 +4,7 @@ import java.util.List;
 import winnow.plan.AggregateCall;
 import winnow.plan.Expr;
 import winnow.plan.Expr.Ref;
+import winnow.plan.Inlining;
 import winnow.row.SqlState;
 import winnow.row.Type;
 import winnow.row.WinnowException;
@@ -52,7 +53,7 @@ public final class Variables {
 
   /** Counts an expression that is about to be used once more. */
   public Expr copy(Expr expr) {
-    countNodes(Exprs.size(expr));
+    countNodes(Inlining.size(expr));
     return expr;
   }
 
