@@ -7,6 +7,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 import java.util.zip.CRC32C;
 import winnow.host.Advice;
 import winnow.host.DiskFile;
@@ -51,14 +52,17 @@ final class Blocks {
     return count;
   }
 
-  /** Whether reads like this block's are likely to wait for the disk. */
-  boolean isCold(long block) {
-    return warmth.isCold(mapped, position(block));
+  /** Whether reads of these blocks are likely to wait for the disk. */
+  boolean areCold(int reads, IntToLongFunction blocks) {
+    return warmth.isCold(mapped, reads, i -> position(blocks.applyAsLong(i)));
   }
 
-  /** A cursor that reads {@code [from, to)} in order, and any blocks after them one by one. */
+  /**
+   * A cursor that reads {@code [from, to)} in order, and perhaps a few more. It reads ahead itself:
+   * the kernel would take megabytes, which a paced merge does not reach before they are evicted.
+   */
   Cursor scan(long from, long to) {
-    return new Cursor(Math.clamp(to - from, 1, BUFFERED), true);
+    return new Cursor(Math.clamp(to - from, 1, BUFFERED), true, to);
   }
 
   /**
@@ -68,7 +72,7 @@ final class Blocks {
    * @param span how many blocks one read from the disk should take
    */
   Cursor probe(boolean cold, int span) {
-    return new Cursor(cold ? span : 1, cold);
+    return new Cursor(cold ? span : 1, cold, 0);
   }
 
   private long position(long block) {
@@ -84,6 +88,7 @@ final class Blocks {
   /** One thread's means to read blocks, each checked as it is entered. */
   final class Cursor {
     private final boolean byCalls;
+    private final long aheadUntil;
     private final byte[] window;
     private final CRC32C crc = new CRC32C();
     private long windowBlock;
@@ -93,7 +98,8 @@ final class Blocks {
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping reads that warm a cache.
     private long touched;
 
-    private Cursor(int windowBlocks, boolean byCalls) {
+    private Cursor(int windowBlocks, boolean byCalls, long aheadUntil) {
+      this.aheadUntil = aheadUntil;
       this.byCalls = byCalls;
       this.window = new byte[windowBlocks * BYTES];
     }
@@ -127,6 +133,10 @@ final class Blocks {
     private void fill(long block) {
       windowBlock = block;
       windowEnd = Math.min(count, block + window.length / BYTES);
+      if (block < aheadUntil) {
+        int windows = windowEnd < aheadUntil ? 2 : 1;
+        Advice.prefetch(mapped, position(block), (long) windows * window.length);
+      }
       if (byCalls) {
         file.read(position(block), window, 0, (int) (windowEnd - block) * BYTES);
       } else {

@@ -3,6 +3,7 @@ package winnow.index;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import winnow.host.MappedFaults;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
 
@@ -60,7 +61,11 @@ final class Guard {
       throw stopped;
     }
     try {
-      return work.get();
+      try {
+        return work.get();
+      } finally {
+        MappedFaults.raisePending();
+      }
     } catch (RuntimeException | InternalError thrown) {
       // InternalError is how the JVM reports a mapped page that cannot be read.
       stopped = failure;

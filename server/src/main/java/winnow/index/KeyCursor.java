@@ -23,6 +23,9 @@ final class KeyCursor {
   long seqBase;
   int offset;
 
+  /** Whether to read through the log's mapping. */
+  boolean cached;
+
   private final KeyLog log;
   private final CRC32C crc = new CRC32C();
 
@@ -126,7 +129,7 @@ final class KeyCursor {
    */
   boolean find(long wantedTable, byte[] keys, int from, int to) {
     int matched = 0;
-    while (at < end) {
+    while (skipSharing(matched + 1)) {
       readRow();
       int shared = (int) readNumber();
       int rest = (int) readNumber();
@@ -144,6 +147,31 @@ final class KeyCursor {
       }
     }
     return false;
+  }
+
+  /**
+   * Passes the records that share this many bytes or more with the key before, while their three
+   * numbers are a byte each. Returns whether the block has more.
+   */
+  private boolean skipSharing(int bytes) {
+    int next = at;
+    int skippedRows = 0;
+    while (next < end) {
+      int numbers = (int) LittleEndian.getLong(window, next);
+      int step = numbers & 0xFF;
+      if ((numbers & 0x808080) != 0 || step == 0 || (numbers >>> 8 & 0xFF) < bytes) {
+        break;
+      }
+      skippedRows += step;
+      next += 4;
+      // Where keys count up this branch is predicted, so the next load need not wait for this one.
+      if ((numbers & 0xFF0000) != 1 << 16) {
+        next += (numbers >>> 16 & 0xFF) - 1;
+      }
+    }
+    offset += skippedRows;
+    at = next;
+    return next < end;
   }
 
   private boolean tryLoad(int blockPage, int lastPage) {
@@ -175,7 +203,7 @@ final class KeyCursor {
   private void fill(int firstPage, int lastPage) {
     int endPage = Math.min(Math.min(lastPage + 1, firstPage + WINDOW_PAGES), log.writtenPages());
     windowEndPage = 0;
-    log.read(firstPage, endPage, window);
+    log.read(firstPage, endPage, cached, window);
     windowPage = firstPage;
     windowEndPage = endPage;
   }

@@ -1,6 +1,7 @@
 package winnow.index;
 
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -43,6 +44,10 @@ final class KeyLog implements AutoCloseable {
   private static final int MAX_BLOCK_BYTES = MAX_BLOCK_PAGES * PAGE_BYTES;
   private static final int BUFFER_BYTES = 64 * PAGE_BYTES;
   private static final int MIN_MAPPED_BYTES = 1 << 20;
+
+  /** Processors fetch cache lines in pairs. */
+  private static final int TOUCH_STRIDE = 128;
+
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final VarHandle INTS =
@@ -59,7 +64,7 @@ final class KeyLog implements AutoCloseable {
   /** Pages from {@code bufferedPage} on. The open block is {@code [blockStart, end)} of it. */
   private final byte[] buffer = new byte[BUFFER_BYTES + 2 * MAX_BLOCK_BYTES];
 
-  /** Most of the file, mapped only to give the kernel hints. */
+  /** Most of the file, mapped for hints to the kernel and for many reads at once. */
   private volatile MemorySegment mapped = MemorySegment.NULL;
 
   private final Warmth warmth = new Warmth();
@@ -168,8 +173,17 @@ final class KeyLog implements AutoCloseable {
     return bufferedPage;
   }
 
-  void read(int firstPage, int endPage, byte[] into) {
-    file.read(position(firstPage), into, 0, (endPage - firstPage) * PAGE_BYTES);
+  /**
+   * @param cached whether to spare the system call, at the risk of a page fault
+   */
+  void read(int firstPage, int endPage, boolean cached, byte[] into) {
+    MemorySegment written = mapped;
+    int bytes = (endPage - firstPage) * PAGE_BYTES;
+    if (cached && position(endPage) <= written.byteSize()) {
+      MemorySegment.copy(written, ValueLayout.JAVA_BYTE, position(firstPage), into, 0, bytes);
+    } else {
+      file.read(position(firstPage), into, 0, bytes);
+    }
   }
 
   /** Copies the block at this page, unless it has to be read from the file. */
@@ -191,9 +205,20 @@ final class KeyLog implements AutoCloseable {
     return Damage.in(name, "page " + page + " fails its checksum");
   }
 
-  /** Whether reads like this page's are likely to wait for the disk. */
-  boolean isCold(int page) {
-    return warmth.isCold(written(), position(page));
+  /** Whether reads of these blocks are likely to wait for the disk. */
+  boolean isCold(Nominations nominated, int blocks) {
+    return warmth.isCold(written(), blocks, i -> position(nominated.page(i)));
+  }
+
+  /** Reads into a cached page, so that many cache misses can overlap. */
+  long touch(int page) {
+    MemorySegment written = mapped;
+    long read = 0;
+    long end = Math.min(written.byteSize(), position(page + 1));
+    for (long at = position(page); at < end; at += TOUCH_STRIDE) {
+      read += written.get(ValueLayout.JAVA_BYTE, at);
+    }
+    return read;
   }
 
   /** Asks the disk for some pages and no others, without waiting for them. */

@@ -1,5 +1,6 @@
 package winnow.index;
 
+import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 import winnow.host.Disk;
@@ -25,6 +26,7 @@ final class Run implements AutoCloseable {
 
   private static final int SLOTS = Blocks.WORDS;
   private static final int PROBED_BLOCKS = 2;
+  private static final int SAMPLED_KEYS = 24;
   private static final double LOAD = 0.9;
 
   /** How many reads from memory are started together. */
@@ -98,7 +100,7 @@ final class Run implements AutoCloseable {
   void nominate(Wanted wanted, int[] keys, int count, Nominations into) {
     int[] passed = keys;
     int passers = count;
-    if (sieve.count() > 0) {
+    if (sieve.count() > 0 && !hasMost(wanted, keys, count)) {
       passed = new int[count];
       passers = sift(wanted, keys, count, passed);
     }
@@ -131,9 +133,19 @@ final class Run implements AutoCloseable {
     file.close();
   }
 
+  /** Judged by a sample of many keys. The sieve would then add more reads than it spares. */
+  private boolean hasMost(Wanted wanted, int[] keys, int count) {
+    if (count < SAMPLED_KEYS * 10) {
+      return false;
+    }
+    int[] sample = new int[SAMPLED_KEYS];
+    Arrays.setAll(sample, i -> keys[count / SAMPLED_KEYS * i]);
+    return sift(wanted, sample, SAMPLED_KEYS, new int[SAMPLED_KEYS]) > SAMPLED_KEYS * 2 / 3;
+  }
+
   private int sift(Wanted wanted, int[] keys, int count, int[] passed) {
     IntToLongFunction home = i -> sieveBlock(wanted.fingerprint(keys[i]));
-    boolean cold = sieve.isCold(home.applyAsLong(0));
+    boolean cold = sieve.areCold(count, home);
     Blocks.Cursor cursor = sieve.probe(cold, 1);
     int[] passers = {0};
     readingAhead(
@@ -151,7 +163,7 @@ final class Run implements AutoCloseable {
 
   private void probe(Wanted wanted, int[] keys, int count, Nominations into) {
     IntToLongFunction home = i -> homeBlock(wanted.fingerprint(keys[i]));
-    boolean cold = slots.isCold(home.applyAsLong(0));
+    boolean cold = slots.areCold(count, home);
     Probe probe = new Probe(cold);
     readingAhead(
         probe.cursor,

@@ -17,6 +17,11 @@ import java.util.concurrent.locks.ReentrantLock;
 final class Search {
   private static final int KEYS_PER_LOCK = 512;
 
+  /** A first touch of the log's mapping costs several calls, so only so many reads repay it. */
+  private static final int MAPPED_BLOCKS = 64;
+
+  private static final int TOUCHED_BLOCKS = 8;
+
   /** Blocks this near each other are read in one call. */
   private static final int NEAR_PAGES = 4;
 
@@ -56,7 +61,7 @@ final class Search {
 
   /**
    * @param neighbours whether the keys may be a replay. The block of one then has its neighbours
-   *     too, so most need no search of their own.
+   *     too, so most need no search of their own. Only the thread that judges may pass true.
    */
   void find(Wanted wanted, boolean neighbours) {
     int[] missing = new int[wanted.count()];
@@ -66,27 +71,36 @@ final class Search {
       int step = SAMPLE_STEPS[level];
       int[] sample = new int[Math.ceilDiv(count, step)];
       Arrays.setAll(sample, i -> missing[i * step]);
-      find(wanted, sample, sample.length, true);
+      find(wanted, sample, sample.length, true, true);
       int before = count;
       count = keepMissing(wanted, missing, count);
       if (before - count < WORTHWHILE_FINDS * sample.length) {
         break;
       }
     }
-    find(wanted, missing, count, false);
+    find(wanted, missing, count, false, neighbours);
   }
 
-  private void find(Wanted wanted, int[] keys, int keyCount, boolean wholeBlocks) {
+  /**
+   * @param old whether to try the newest entries last. None may leave the memtable meanwhile.
+   */
+  private void find(Wanted wanted, int[] keys, int keyCount, boolean wholeBlocks, boolean old) {
     int count = keyCount;
-    confirm(wanted, nominateRecent(wanted, keys, count), wholeBlocks);
+    if (!old) {
+      confirm(wanted, nominateRecent(wanted, keys, count), wholeBlocks);
+      count = keepMissing(wanted, keys, count);
+    }
     // Listed only now, so that entries which have left the memtable meanwhile are in one of them.
     for (Run run : guard.get(runs::list)) {
-      count = keepMissing(wanted, keys, count);
       if (count > 0) {
         Nominations nominated = new Nominations();
         run.nominate(wanted, keys, count, nominated);
         confirm(wanted, nominated, wholeBlocks);
+        count = keepMissing(wanted, keys, count);
       }
+    }
+    if (old) {
+      confirm(wanted, nominateRecent(wanted, keys, count), wholeBlocks);
     }
   }
 
@@ -122,12 +136,18 @@ final class Search {
 
   private void confirm(Wanted wanted, Nominations nominated, boolean wholeBlocks) {
     int blocks = nominated.sort();
-    boolean cold = blocks > 0 && log.isCold(nominated.page(blocks / 2));
+    boolean cold = blocks > 0 && log.isCold(nominated, blocks);
+    at.cached = !cold && blocks >= MAPPED_BLOCKS;
     for (int i = 0, started = 0, nearEnd = 0; i < blocks; i++) {
       while (cold && started < Math.min(blocks, i + FETCHED_PAGES)) {
         int end = nearEnd(nominated, started, blocks);
         log.willRead(nominated.page(started), nominated.page(end - 1));
         started = end;
+      }
+      if (at.cached && i % TOUCHED_BLOCKS == 0) {
+        for (int next = i; next < Math.min(blocks, i + TOUCHED_BLOCKS); next++) {
+          touched += log.touch(nominated.page(next));
+        }
       }
       nearEnd = i < nearEnd ? nearEnd : nearEnd(nominated, i, blocks);
       at.load(nominated.page(i), nominated.page(nearEnd - 1));

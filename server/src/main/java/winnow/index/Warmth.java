@@ -1,6 +1,7 @@
 package winnow.index;
 
 import java.lang.foreign.MemorySegment;
+import java.util.function.IntToLongFunction;
 
 /**
  * Guesses from samples whether a file is in the page cache. Asking for a page that is there costs a
@@ -10,16 +11,28 @@ import java.lang.foreign.MemorySegment;
 final class Warmth {
   private static final int COLD_SAMPLES = 256;
 
-  private int coldSamples;
+  /** A sample is a system call, which costs as much as ten searches of a cached run. */
+  private static final int READS_PER_SAMPLE = 16;
 
-  /** Samples the page that is about to be read. */
-  boolean isCold(MemorySegment mapping, long position) {
+  private static final int MAX_SAMPLES = 4;
+
+  private int coldSamples;
+  private int unsampledReads = READS_PER_SAMPLE;
+
+  /** Samples some of the positions that are about to be read. */
+  boolean isCold(MemorySegment mapping, int reads, IntToLongFunction positions) {
     if (!mapping.isMapped()) {
       return false;
     }
-    if (position < mapping.byteSize()) {
-      boolean cached = mapping.asSlice(position, 1).isLoaded();
-      coldSamples = cached ? Math.max(0, coldSamples - 1) : COLD_SAMPLES;
+    int unsampled = unsampledReads + reads;
+    unsampledReads = unsampled % READS_PER_SAMPLE;
+    int samples = Math.min(Math.min(MAX_SAMPLES, reads), unsampled / READS_PER_SAMPLE);
+    for (int i = 0; i < samples; i++) {
+      long position = positions.applyAsLong((int) ((2L * i + 1) * reads / (2L * samples)));
+      if (position < mapping.byteSize()) {
+        boolean cached = mapping.asSlice(position, 1).isLoaded();
+        coldSamples = cached ? Math.max(0, coldSamples - 1) : COLD_SAMPLES;
+      }
     }
     return coldSamples > 0;
   }

@@ -67,6 +67,27 @@ class KeyIndexTest {
     }
   }
 
+  /** A log of some megabytes, so that it is read through its mapping. */
+  @ParameterizedTest
+  @ValueSource(strings = {"%012d", "%d-a-tail-that-follows-the-count"})
+  void manyOldKeysInNoOrderFindTheirOwnWinners(String format) {
+    IndexFiles files = new IndexFiles(new LocalDisk(folder), "a");
+    try (KeyIndex index = KeyIndex.open(files, HASH, 64, 32 * MEMORY, 99)) {
+      for (int from = 0; from < 600_000; from += 20_000) {
+        judgeAndCheck(
+            index, IntStream.range(from, from + 20_000).mapToObj(format::formatted).toList());
+        index.tidy();
+      }
+      for (int piece = 0; piece < 20; piece++) {
+        List<String> keys = random.ints(1000, 0, 610_000).mapToObj(format::formatted).toList();
+        judgeAndCheck(index, keys);
+        BytesColumn asked = BytesColumn.of(keys.toArray(String[]::new));
+        assertThat(index.find(TABLE, asked, 0, keys.size()).stream().map(Winner::seq).toList())
+            .isEqualTo(keys.stream().map(winners::get).toList());
+      }
+    }
+  }
+
   @Test
   void memoryStaysWithinItsBudgetWhileKeysGrowAndWhenItShrinks() {
     try (KeyIndex index = open("a", 64)) {

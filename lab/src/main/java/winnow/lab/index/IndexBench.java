@@ -106,6 +106,8 @@ public final class IndexBench implements Callable<Integer> {
     }
     run(contender, stream, Traffic.REPLAY, rows / TENTHS, false).print("replay");
     run(contender, stream, Traffic.SCATTERED, rows / 50, false).print("scattered");
+    // So short a phase is much of it compiling, for code that new keys seldom reach.
+    run(contender, stream, Traffic.SCATTERED, rows / TENTHS, false).print("and 5x more");
     run(contender, stream, Traffic.HOT, rows / TENTHS, false).print("one hot key");
     evict(contender, folder);
     run(contender, stream, Traffic.REPLAY, rows / 50, false).print("cold replay");
