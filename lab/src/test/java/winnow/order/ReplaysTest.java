@@ -2,8 +2,11 @@ package winnow.order;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,16 +29,20 @@ import winnow.sim.SimHost;
 import winnow.sim.World;
 import winnow.store.LocalStore;
 
-/** One node whose key shard finds every row of one table to be an old key, slowly. */
+/** One node whose key shard finds rows of one table to be old keys, slowly. */
 class ReplaysTest {
   private static final int STATEMENT_ROWS = 20_000;
   private static final int COLD_KEYS_PER_MILLI = 20;
   private static final int NEW_KEYS_PER_MILLI = 500;
   private static final int MILLIS = 40_000;
+  private static final int PIECES_IN_FLIGHT = 8;
 
   private final long[] rowsByFeed = new long[2];
+  private SimHost host;
   private Ingest ingest;
   private long replayedTable;
+  private int oldPercent = 100;
+  private long travelMillis;
   private long nextRound;
   private long busyUntilMillis;
   private final World world = new World(1, new Settings(Map.of()), this::start);
@@ -58,6 +65,75 @@ class ReplaysTest {
     assertThat(rowsByFeed[0]).isGreaterThan(MILLIS * COLD_KEYS_PER_MILLI * 3 / 4);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {100, 20})
+  void aLargeTransactionWithColdResendsNeverKeepsOthersWaitingLong(int percent) {
+    Table replayed = create("replayed");
+    replayedTable = replayed.id();
+    oldPercent = percent;
+    Table fresh = create("fresh");
+    sendPieces(replayed, new SlowStart(host, ledger), new ArrayDeque<>());
+    long longestMillis = 0;
+    for (long end = host.nowMillis() + MILLIS; host.nowMillis() < end; ) {
+      long startMillis = host.nowMillis();
+      long endSeq = world.await(ingest.write(1, fresh, rows(1000)));
+      world.await(ledger.await(state -> state.watermark() >= endSeq, MILLIS));
+      longestMillis = Math.max(longestMillis, host.nowMillis() - startMillis);
+    }
+    assertThat(longestMillis).isLessThan(1000);
+    assertThat(rowsByFeed[0] * percent / 100).isGreaterThan(MILLIS * COLD_KEYS_PER_MILLI / 8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLargeTransactionAloneKeepsTheShardsBusy(boolean cold) {
+    Table table = create("large");
+    replayedTable = cold ? table.id() : 0;
+    sendPieces(table, new SlowStart(host, ledger), new ArrayDeque<>());
+    world.runFor(MILLIS / 4);
+    int keysPerMilli = cold ? COLD_KEYS_PER_MILLI : NEW_KEYS_PER_MILLI;
+    assertThat(rowsByFeed[0]).isGreaterThan(MILLIS / 4 * keysPerMilli * 3 / 4);
+  }
+
+  @Test
+  void newKeysLoseOnlyOneRoundsTimeWhereRoundsAreLong() {
+    travelMillis = 600;
+    sendPieces(create("large"), new SlowStart(host, ledger), new ArrayDeque<>());
+    world.runFor(travelMillis + MILLIS / 4);
+    long withSlowStart = rowsByFeed[0];
+
+    ReplaysTest plain = new ReplaysTest();
+    plain.travelMillis = travelMillis;
+    Table table = plain.create("large");
+    for (int i = 0; i < PIECES_IN_FLIGHT; i++) {
+      plain.feed(0, table);
+    }
+    plain.world.runFor(MILLIS / 4);
+    assertThat(withSlowStart).isGreaterThan(plain.rowsByFeed[0] * 95 / 100);
+  }
+
+  /** One endless transaction of feed 0, sent as a session does. */
+  private void sendPieces(Table table, SlowStart start, Deque<CompletableFuture<Long>> inFlight) {
+    CompletableFuture<Long> oldest =
+        inFlight.size() < PIECES_IN_FLIGHT
+            ? CompletableFuture.completedFuture(0L)
+            : inFlight.remove();
+    oldest
+        .thenCompose(_ -> start.room())
+        .thenAccept(
+            room -> {
+              int rows = (int) Math.min(room, STATEMENT_ROWS);
+              inFlight.add(ingest.write(0, table, rows(rows)));
+              start.sent(rows, inFlight.getLast());
+              inFlight.getLast().thenRun(() -> rowsByFeed[0] += rows);
+              sendPieces(table, start, inFlight);
+            });
+  }
+
+  private static Batch rows(int count) {
+    return Batch.of(LongColumn.of(new long[count]));
+  }
+
   private void replay(int inFlight) {
     Table replayed = create("replayed");
     replayedTable = replayed.id();
@@ -74,7 +150,7 @@ class ReplaysTest {
 
   private void feed(int feed, Table table) {
     ingest
-        .write(feed, table, Batch.of(LongColumn.of(new long[STATEMENT_ROWS])))
+        .write(feed, table, rows(STATEMENT_ROWS))
         .thenRun(
             () -> {
               rowsByFeed[feed] += STATEMENT_ROWS;
@@ -83,6 +159,7 @@ class ReplaysTest {
   }
 
   private void start(SimHost host, Ledger ledger) {
+    this.host = host;
     Reports reports = Sequencer.start(host, ledger);
     LocalStore.start(host, ledger);
     ingest = Writer.start(host, ledger, reports);
@@ -97,7 +174,8 @@ class ReplaysTest {
         RoaringBitmap losers = new RoaringBitmap();
         for (Round.Slice slice : round.slices()) {
           long first = slice.firstSeq() - round.firstSeq();
-          losers.add(first, first + (slice.table() == replayedTable ? slice.rows() : 0));
+          long old = slice.table() == replayedTable ? slice.rows() * oldPercent / 100 : 0;
+          losers.add(first, first + old);
         }
         busyUntilMillis =
             Math.max(now, busyUntilMillis)
@@ -105,7 +183,7 @@ class ReplaysTest {
                 + round.rows() / NEW_KEYS_PER_MILLI;
         Report verdict =
             new Report.Verdict(1, round.number(), 0, KeyMap.HASH_SPACE, round.rows(), losers);
-        loop.after(busyUntilMillis - now, () -> reports.submit(verdict));
+        loop.after(busyUntilMillis - now + travelMillis, () -> reports.submit(verdict));
       }
     }
   }

@@ -58,7 +58,7 @@ public final class Backlog {
     return endSeq;
   }
 
-  private long limitRows() {
+  long limitRows() {
     Cluster cluster = ledger.state().cluster();
     Limit known = limit;
     if (known.cluster != cluster) {

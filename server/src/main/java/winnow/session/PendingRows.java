@@ -55,6 +55,7 @@ final class PendingRows implements AutoCloseable {
       @Nullable Batch loose,
       List<byte[]> blocks,
       List<Spool.Piece> spooled,
+      int rows,
       long bytes,
       boolean continues) {}
 
@@ -99,7 +100,7 @@ final class PendingRows implements AutoCloseable {
       gather(table, part.rows);
     } else {
       storeGathered(table, true);
-      storeBlocks(table, part.blocks, part.rows.sizeBytes());
+      storeBlocks(table, part.blocks, part.rows);
       statementHasChunk = true;
     }
   }
@@ -201,9 +202,11 @@ final class PendingRows implements AutoCloseable {
   private void store(Table table, Batch rows, boolean asBlocks) {
     if (!asBlocks && hold(heapBytes(rows))) {
       chunksOf(table)
-          .add(new Chunk(rows, List.of(), List.of(), rows.sizeBytes(), statementHasChunk));
+          .add(
+              new Chunk(
+                  rows, List.of(), List.of(), rows.rows(), rows.sizeBytes(), statementHasChunk));
     } else {
-      storeBlocks(table, encode(table, rows), rows.sizeBytes());
+      storeBlocks(table, encode(table, rows), rows);
     }
   }
 
@@ -221,10 +224,11 @@ final class PendingRows implements AutoCloseable {
     return list;
   }
 
-  private void storeBlocks(Table table, List<byte[]> blocks, long bytes) {
+  private void storeBlocks(Table table, List<byte[]> blocks, Batch rows) {
+    long bytes = rows.sizeBytes();
     List<Chunk> list = chunksOf(table);
     if (hold(BYTES_PER_ARRAY + blocks.stream().mapToLong(block -> block.length).sum())) {
-      list.add(new Chunk(null, blocks, List.of(), bytes, statementHasChunk));
+      list.add(new Chunk(null, blocks, List.of(), rows.rows(), bytes, statementHasChunk));
       return;
     }
     if (spool == null) {
@@ -234,7 +238,7 @@ final class PendingRows implements AutoCloseable {
     for (byte[] block : blocks) {
       pieces.add(spool.write(block, block.length));
     }
-    list.add(new Chunk(null, List.of(), pieces, bytes, statementHasChunk));
+    list.add(new Chunk(null, List.of(), pieces, rows.rows(), bytes, statementHasChunk));
   }
 
   private boolean hold(long bytes) {

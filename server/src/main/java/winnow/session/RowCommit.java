@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import winnow.copy.MemoryPool;
+import winnow.order.SlowStart;
 import winnow.row.Batch;
 import winnow.row.Joining;
 import winnow.row.SqlState;
@@ -41,9 +42,10 @@ final class RowCommit {
   /** Starts writing a table's chunks, and takes them out of the list. */
   void write(Table table, List<Chunk> chunks) {
     try {
-      boolean whole = bytes(chunks) <= ATOMIC_BYTES;
-      while (!chunks.isEmpty()) {
-        send(table, chunks.subList(0, whole ? chunks.size() : pieceLength(chunks)));
+      if (bytes(chunks) > ATOMIC_BYTES) {
+        sendInPieces(table, chunks);
+      } else if (!chunks.isEmpty()) {
+        send(table, chunks);
       }
     } catch (RuntimeException failure) {
       throw writes == 0 ? failure : unknown(WinnowException.of(failure));
@@ -67,13 +69,30 @@ final class RowCommit {
         "It is safe to send them again.");
   }
 
+  private void sendInPieces(Table table, List<Chunk> chunks) {
+    SlowStart start = new SlowStart(node.host(), node.ledger());
+    while (!chunks.isEmpty()) {
+      awaitAllBut(PIECES_IN_FLIGHT - 1);
+      long maxRows = WinnowException.await(start.room());
+      while (!inFlight.isEmpty() && inFlight.getFirst().isDone()) {
+        awaitAllBut(inFlight.size() - 1);
+      }
+      List<Chunk> piece = chunks.subList(0, pieceLength(chunks, maxRows));
+      long rows = rows(piece);
+      send(table, piece);
+      start.sent(rows, inFlight.getLast());
+    }
+  }
+
   /** How many chunks make the next piece, which never ends inside a small statement. */
-  private static int pieceLength(List<Chunk> chunks) {
+  private static int pieceLength(List<Chunk> chunks, long maxRows) {
     int length = 0;
-    for (long bytes = 0; length < chunks.size() && bytes < PIECE_BYTES; ) {
+    for (long bytes = 0, rows = 0;
+        length < chunks.size() && bytes < PIECE_BYTES && rows < maxRows; ) {
       // A list that begins inside a statement begins inside a large one.
       int end = chunks.get(length).continues() ? length + 1 : undividedEnd(chunks, length);
       bytes += bytes(chunks.subList(length, end));
+      rows += rows(chunks.subList(length, end));
       length = end;
     }
     return length;
@@ -97,6 +116,10 @@ final class RowCommit {
       bytes += chunk.bytes();
     }
     return bytes;
+  }
+
+  private static long rows(List<Chunk> chunks) {
+    return chunks.stream().mapToLong(Chunk::rows).sum();
   }
 
   private void send(Table table, List<Chunk> piece) {

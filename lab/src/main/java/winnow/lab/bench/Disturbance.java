@@ -25,6 +25,8 @@ enum Disturbance {
   REPLAY,
   /** The same, but in no order, so that each key lies in another part of the key index. */
   SCATTER,
+  /** The same, in one COPY. */
+  SCATTER_COPY,
   /** A further feed resends one key as fast as it can. */
   HOT_KEY,
   /** One COPY of new rows goes into another table. */
@@ -48,7 +50,8 @@ enum Disturbance {
           kill(target);
           return 0;
         }
-        case REPLAY, SCATTER, HOT_KEY -> resend(client, workload, rows, acknowledged, figures);
+        case REPLAY, SCATTER, SCATTER_COPY, HOT_KEY ->
+            resend(client, workload, rows, acknowledged, figures);
         case GIANT_COPY -> {
           client.execute(workload.createTable(GIANT_TABLE));
           long stored = client.once(connection -> copy(connection, workload, rows));
@@ -81,12 +84,13 @@ enum Disturbance {
     SplittableRandom random = new SplittableRandom(rows);
     int feed = 0;
     long ordinal = 0;
-    for (long sent = 0; sent < rows; sent += STATEMENT_ROWS) {
-      long count = Math.min(STATEMENT_ROWS, rows - sent);
+    long statementRows = this == SCATTER_COPY ? rows : STATEMENT_ROWS;
+    for (long sent = 0; sent < rows; sent += statementRows) {
+      long count = Math.min(statementRows, rows - sent);
       encoded.truncate(0);
       for (int i = 0; i < count; i++) {
         // Trying again makes every row as likely, since the first feed is the largest.
-        for (boolean old = this != SCATTER; !old; ) {
+        for (boolean old = this == REPLAY || this == HOT_KEY; !old; ) {
           feed = random.nextInt(workload.shape().feeds());
           ordinal = random.nextLong(1 + acknowledged.applyAsLong(0) / 2);
           old = workload.tableOf(feed) == 0 && ordinal <= acknowledged.applyAsLong(feed) / 2;

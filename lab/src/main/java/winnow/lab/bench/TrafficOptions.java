@@ -46,13 +46,14 @@ final class TrafficOptions {
   @Option(
       names = "--disturb",
       description =
-          "In the last quarter: kill, kill_leader, burst, replay, scatter, hot_key or giant_copy.")
+          "In the last quarter: kill, kill_leader, burst, replay, scatter, scatter_copy, hot_key or"
+              + " giant_copy.")
   Disturbance disturbance = Disturbance.NONE;
 
   @Option(
       names = "--disturb-rows",
       converter = Count.class,
-      description = "The rows of a replay, scatter, hot_key or giant_copy.")
+      description = "The rows of a replay, scatter, scatter_copy, hot_key or giant_copy.")
   long disturbanceRows = 5_000_000;
 
   @Option(names = "--parts", description = "How many load machines share the run, with --url.")
