@@ -12,6 +12,7 @@ import winnow.host.Network;
 import winnow.ledger.Cluster;
 import winnow.ledger.Ledger;
 import winnow.ledger.Member;
+import winnow.ledger.Routes;
 import winnow.read.ReadPlan;
 import winnow.read.Shares;
 import winnow.row.WinnowException;
@@ -44,7 +45,7 @@ final class Partners {
         new ArrayList<>(
             cluster.active().stream()
                 .map(Member::id)
-                .filter(node -> mayUse(node) && cluster.isUp(node) && !network.suspects(node))
+                .filter(node -> mayUse(node) && Routes.seemsUp(cluster, network, node))
                 .toList());
     Collections.rotate(nodes, (int) job);
     return nodes.isEmpty()

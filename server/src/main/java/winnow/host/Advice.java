@@ -53,8 +53,8 @@ public final class Advice {
    * disk's cache alone, so it makes nothing durable. It does nothing if no file has that name, so
    * scratch files need never reach the disk.
    *
-   * <p>Linux reports a lost write once to each descriptor. This call has its own, so the writer's
-   * next fsync still fails.
+   * <p>From 4.14 on, Linux reports a lost write once to each descriptor that was open by then. This
+   * call has its own, so the next fsync through the writer's still fails.
    */
   static void writeOut(Path path, long from, long to) {
     try (Arena arena = Arena.ofConfined()) {

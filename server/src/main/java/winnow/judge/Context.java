@@ -8,6 +8,7 @@ import winnow.host.Loop;
 import winnow.host.Network;
 import winnow.ledger.Ledger;
 import winnow.ledger.LedgerState;
+import winnow.ledger.Routes;
 import winnow.order.Reports;
 
 /**
@@ -29,7 +30,7 @@ record Context(Host host, Ledger ledger, Reports reports, Tuning tuning, Loop lo
   }
 
   boolean seemsUp(LedgerState state, int node) {
-    return node == self() || (state.cluster().isUp(node) && !network().suspects(node));
+    return node == self() || Routes.seemsUp(state.cluster(), network(), node);
   }
 
   /** The nodes in the order in which to ask them: this one first, and those that seem down last. */

@@ -13,7 +13,6 @@ record Tuning(
     long overdueMillis,
     long replaceAfterMillis,
     long splitBytes,
-    int directNodes,
     int threads) {
   private static final int MIN_FINGERPRINT_BITS = 8;
   private static final int MAX_THREADS = 8;
@@ -40,7 +39,6 @@ record Tuning(
         settings.getLong("judge.overdueMillis", 150),
         settings.getLong("judge.replaceAfterMillis", 30_000),
         settings.getLong("judge.splitBytes", 32L << 30),
-        settings.getInt("judge.directNodes", 32),
         settings.getInt("judge.threads", Math.min(MAX_THREADS, host.cores())));
   }
 

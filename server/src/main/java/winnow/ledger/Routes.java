@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import winnow.host.Host;
+import winnow.host.Network;
 import winnow.host.Request;
 
 /**
@@ -49,9 +50,13 @@ public final class Routes {
   }
 
   /** A hint, from the ledger and this node's own links. */
+  public static boolean seemsUp(Cluster cluster, Network network, int node) {
+    return cluster.isUp(node) && !network.suspects(node);
+  }
+
+  /** The same hint, except that this node always seems up to itself. */
   public boolean seemsUp(int node) {
-    return node == ledger.self()
-        || (ledger.state().cluster().isUp(node) && !host.network().suspects(node));
+    return node == ledger.self() || seemsUp(ledger.state().cluster(), host.network(), node);
   }
 
   /** Negative for a node that is not in the grid. */

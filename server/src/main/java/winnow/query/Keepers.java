@@ -15,6 +15,7 @@ import winnow.host.Network;
 import winnow.host.Request;
 import winnow.ledger.Cluster;
 import winnow.ledger.Member;
+import winnow.ledger.Routes;
 import winnow.query.Versions.Question;
 import winnow.query.Versions.Version;
 import winnow.wire.Codec;
@@ -97,7 +98,7 @@ final class Keepers {
     long hash = Hashing.komihash5_0().hashBytesToLong(Codec.encode(Question.class, question));
     return cluster.active().reversed().stream()
         .map(Member::id)
-        .filter(node -> cluster.isUp(node) && !network.suspects(node))
+        .filter(node -> Routes.seemsUp(cluster, network, node))
         .limit(MAX_KEEPERS)
         .max(Comparator.comparingLong(node -> Hashing.komihash5_0().hashLongLongToLong(hash, node)))
         .orElse(self);

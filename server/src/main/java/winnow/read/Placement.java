@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import winnow.host.Network;
 import winnow.ledger.Ledger;
+import winnow.ledger.Routes;
 
 /** Chooses a holder for each extent of a read. */
 final class Placement {
@@ -93,7 +94,7 @@ final class Placement {
   private long[] loadOf(Integer node) {
     long[] load = loads.get(node);
     if (load == null) {
-      boolean healthy = ledger.state().cluster().isUp(node) && !network.suspects(node);
+      boolean healthy = Routes.seemsUp(ledger.state().cluster(), network, node);
       load = new long[] {healthy ? 0 : SUSPECT};
       loads.put(node, load);
     }

@@ -2,7 +2,6 @@ package winnow.store;
 
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
 import org.slf4j.LoggerFactory;
 import winnow.host.Disk;
 import winnow.host.DiskFile;
@@ -34,16 +33,6 @@ public final class Draft extends ForwardingFile {
 
   String path() {
     return path;
-  }
-
-  @Override
-  public void write(long position, ByteBuffer from) {
-    file.write(position, from);
-  }
-
-  @Override
-  public void sync() {
-    file.sync();
   }
 
   @Override

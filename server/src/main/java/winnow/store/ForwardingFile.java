@@ -22,6 +22,16 @@ abstract class ForwardingFile implements DiskFile {
   }
 
   @Override
+  public void write(long position, ByteBuffer from) {
+    file.write(position, from);
+  }
+
+  @Override
+  public void sync() {
+    file.sync();
+  }
+
+  @Override
   public void truncate(long size) {
     file.truncate(size);
   }

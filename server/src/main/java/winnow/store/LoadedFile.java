@@ -2,7 +2,6 @@ package winnow.store;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
 import winnow.host.DiskFile;
 
 /**
@@ -32,16 +31,6 @@ final class LoadedFile extends ForwardingFile {
     MemorySegment bytes = arena.allocate(size(), Long.BYTES);
     file.read(0, bytes.asByteBuffer());
     return bytes.asReadOnly();
-  }
-
-  @Override
-  public void write(long position, ByteBuffer from) {
-    file.write(position, from);
-  }
-
-  @Override
-  public void sync() {
-    file.sync();
   }
 
   @Override

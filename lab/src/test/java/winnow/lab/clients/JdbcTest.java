@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -107,6 +108,47 @@ class JdbcTest {
         copy(feed, "changing", "3,3,x\n");
         assertThat(rows(read.executeQuery())).containsExactly("1||", "2|2|", "3|3|x");
       }
+    }
+  }
+
+  @Test
+  void aNodeThatSleptThroughAChangeObeysItInItsNextWrite() throws Exception {
+    String url = "jdbc:postgresql://" + cluster.endpoints().hosts().get(1) + "/winnow?user=sleeper";
+    try (Connection admin = cluster.connect(0)) {
+      execute(admin, "CREATE TABLE slept (k int PRIMARY KEY); CREATE ROLE sleeper PASSWORD 'p'");
+      try (Connection feed = DriverManager.getConnection(url)) {
+        for (int round = 0; round < 5; round++) {
+          execute(admin, "GRANT feed TO sleeper");
+          writeAfter(admin, "DROP TABLE slept; CREATE TABLE slept (k int PRIMARY KEY)", feed, 1);
+          assertThatThrownBy(() -> writeAfter(admin, "REVOKE feed FROM sleeper", feed, 2))
+              .hasMessageContaining("permission denied");
+          // A connection's read waits for its own row, and so for all before it.
+          execute(admin, "INSERT INTO slept VALUES (0)");
+          assertThat(rows(admin, "SELECT k FROM slept WHERE k > 0")).containsExactly("1");
+        }
+      }
+    }
+  }
+
+  /** The feed's node is paused just after a write, and finds the next one waiting as it wakes. */
+  private static void writeAfter(Connection admin, String change, Connection feed, int key)
+      throws Exception {
+    execute(feed, "INSERT INTO slept VALUES (0)");
+    try (ExecutorService sender = Executors.newSingleThreadExecutor()) {
+      Future<?> write;
+      cluster.pause(1);
+      try {
+        execute(admin, change);
+        write =
+            sender.submit(
+                () -> {
+                  execute(feed, "INSERT INTO slept VALUES (" + key + ")");
+                  return null;
+                });
+      } finally {
+        cluster.resume(1);
+      }
+      write.get();
     }
   }
 
