@@ -51,7 +51,9 @@ Growing the small file instead of overwriting it made almost no difference to th
 | `sync_file_range` | Linux only, and the JDK does not give out a file's descriptor. |
 | **A background thread syncs any named file that has 1 MB unsynced; at 3 MB the writer does** | Chosen: `WriteBehind`. |
 
-An early fsync could swallow the one report of a lost write, so its failure is kept and fails every later `sync`.
+An early fsync could swallow the one report of a lost write, so its failure was kept and failed every later `sync`.
+Since 0.3.0 the thread calls `sync_file_range` after all, on a descriptor of its own, which spares the flush of the disk's cache.
+[That loses no error](checked-assumptions.md#the-third-check-before-030).
 
 **A mistake.** It also caught the index's newest runs, which are merged away within seconds and had never reached the disk.
 The judging thread then synced each of them under the index's lock. They are now written with `writeLazily`.
@@ -67,7 +69,7 @@ share one. In two runs back to back, with the tracing patch and a profiler:
 | Gathered for 3 ms | 5.56 | 15.7%, and 1% for the timer | 55, 98 |
 
 Two percent of the CPU was not worth most of the margin under 100 ms. Dropping the read altogether would let a revoked role
-write once more, and would fail a COPY that follows `ADD COLUMN` through another node.
+write once more, and would fail a COPY that follows `ADD COLUMN` through another node. [A short lease](catalog-lease.md) came later.
 
 ## What is left
 

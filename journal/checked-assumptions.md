@@ -100,3 +100,24 @@ what the leader sends to a node while keeping the entries apart. With two such f
 
 `SegmentTest` now fails if the vector loops never come into use, where it used to go on without them. `WholeClusterTest`'s one failure stays unexplained.
 Its test of damaged segments now picks them by table, once all are frozen on every node, which closes the race suspected in [failed reads](failed-reads.md).
+
+## The third check, before 0.3.0
+
+| Assumed | Checked against | Result |
+|---|---|---|
+| `sync_file_range` on another descriptor cannot swallow the error that the writer's fsync must report | Linux's `fs/sync.c`, `lib/errseq.c`, `file_check_and_advance_wb_err`, and the fsync of ext4 and btrfs | True. Its wait advances only its own descriptor's place in the file's sequence of errors, and fsync compares the writer's. It does clear the older flags that all descriptors share, which were all that kernels before 4.13 had, so the manual asks for 4.14. Read, not tried on a failing disk. This replaces the kept failure of the second check. |
+| Every sync goes through the descriptor that wrote | `Shelf.install`, `Run.sync`, `KeyLog`, `Disk.replace` | True. It matters, since a descriptor opened after the error was seen is not told of it. `Draft.reopen` only reads. |
+| Nothing takes writing behind for durability | The same | True. It writes no metadata and flushes no cache, and each of those files is still synced before it is named. |
+| No stored row depends on the catalog's lease | [Its entry](catalog-lease.md) | True |
+| A raced or relayed answer counts once | `Read`, `Relay`, `Lookups`, `RowFetch` | True. A relay's page passes `Tiling.claim` whole or not at all, and every copy gives a look-up the same answer. |
+| Kafka's passwords show nowhere | Two subscriptions with a marked password, one of them failing; then `sys.*`, settings, rejected rows, metrics, logs and a backup | Found only under `ledger/`, which has mode 700 |
+| The planner's limits bound what a query costs a node | Long chains of WITH entries, and wide expressions, on nodes of 600 MB | **False**, in three ways. Each stopped the node. |
+
+| The query | What went wrong | Now |
+|---|---|---|
+| `sum(v)` over 30 steps of `(v + v) % 1000`, or a top-N over 18 steps of 150 additions | The planner keeps such steps apart, but seven later rewrites wrote them into one expression again, which doubled at each step or overflowed a scan thread's stack | `Inlining` bounds the growth and the depth. A rewrite that would pass them is skipped. |
+| 15,000 constants | Each kept a batch of itself in every worker | `Repeats` shares them within a budget |
+| `greatest` of 12,000 values | A call holds a batch of each argument | At most 1,664, unless all are constants |
+
+The columns that an expression computes are still outside the query's memory budget. These limits make exhausting the heap
+unlikely, and not impossible.
