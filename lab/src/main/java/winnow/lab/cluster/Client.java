@@ -106,10 +106,15 @@ public final class Client implements AutoCloseable {
   public void close() {
     Connection old = connection;
     connection = null;
+    if (old != null) {
+      abandon(old);
+    }
+  }
+
+  /** Closes a connection without waiting for its node. */
+  public static void abandon(Connection connection) {
     try {
-      if (old != null) {
-        old.abort(Runnable::run);
-      }
+      connection.abort(Runnable::run);
     } catch (SQLException alreadyBroken) {
       // Nothing is left to release.
     }

@@ -81,12 +81,17 @@ public final class ProcessCluster implements AutoCloseable {
 
   /** Runs a {@code winnow} command and returns its output. Fails unless it exits with 0. */
   public String winnow(String... arguments) throws IOException {
+    return run(command(arguments), environment);
+  }
+
+  /** The words that start a {@code winnow} command, in a list that may be added to. */
+  public static List<String> command(String... arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), "winnow.cli.Main"));
     command.addAll(List.of(arguments));
-    return run(command, environment);
+    return command;
   }
 
   /** Runs any program and returns its output. Fails unless it exits with 0. */

@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -84,6 +85,7 @@ public final class Nemesis {
             || rig.tolerance() == 0;
     Aim aim = wanted == Aim.REPAIR && tooMuch ? Aim.LEADER : wanted;
     requireAllRunning(List.of());
+    Map<Integer, Long> brokenBefore = rig.brokenInvariants();
     long began = System.nanoTime();
     List<Integer> victims = choose(fault, aim, minority);
     if (aim == Aim.REPAIR) {
@@ -116,16 +118,27 @@ public final class Nemesis {
     log.accept("  lifted");
     lift(fault, victims);
     rig.awaitRepair();
+    long healed = System.nanoTime();
+    requireNoneBroke(brokenBefore, fault.harmsDisk() ? victims : List.of());
     return new Episode(
-        fault,
-        aim,
-        victims,
-        victims.contains(leader),
-        began,
-        struck,
-        inForce,
-        lifted,
-        System.nanoTime());
+        fault, aim, victims, victims.contains(leader), began, struck, inForce, lifted, healed);
+  }
+
+  /** A node that stops while a fault may kill it is started again, and only its log tells. */
+  private void requireNoneBroke(Map<Integer, Long> before, List<Integer> excused)
+      throws IOException {
+    Map<Integer, Long> now = rig.brokenInvariants();
+    List<Integer> broke =
+        before.keySet().stream()
+            .filter(
+                node ->
+                    now.getOrDefault(node, 0L) > before.getOrDefault(node, 0L)
+                        && !excused.contains(node))
+            .sorted()
+            .toList();
+    if (!broke.isEmpty()) {
+      throw new NodeStopped(broke);
+    }
   }
 
   public void requireAllRunning(List<Integer> excused) {

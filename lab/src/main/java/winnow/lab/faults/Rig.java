@@ -1,13 +1,18 @@
 package winnow.lab.faults;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import winnow.lab.cluster.Client;
 import winnow.lab.cluster.Crew;
 import winnow.lab.cluster.Endpoints;
@@ -23,6 +28,9 @@ public final class Rig implements AutoCloseable {
 
   private static final int MAX_TOLERANCE = 4;
   private static final long REPAIR_PATIENCE_NANOS = 120_000_000_000L;
+
+  private static final Pattern LAST_WORDS =
+      Pattern.compile("An invariant is broken|Terminating due to java.lang.OutOfMemoryError");
 
   final ProcessCluster cluster;
   final Shim shim;
@@ -65,6 +73,20 @@ public final class Rig implements AutoCloseable {
 
   List<Integer> stopped() {
     return members.stream().filter(node -> cluster.process(node).isEmpty()).toList();
+  }
+
+  /**
+   * For each member, how often its log says that it stopped on a broken invariant or a full heap.
+   */
+  Map<Integer, Long> brokenInvariants() throws IOException {
+    Map<Integer, Long> counts = new TreeMap<>();
+    for (int node : members) {
+      Path log = cluster.dir().resolve("node-" + node + ".log");
+      try (Stream<String> lines = Files.lines(log, StandardCharsets.ISO_8859_1)) {
+        counts.put(node, lines.filter(LAST_WORDS.asPredicate()).count());
+      }
+    }
+    return counts;
   }
 
   void kill(Collection<Integer> nodes) {

@@ -1,5 +1,6 @@
 package winnow.lab.promises;
 
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -72,6 +73,23 @@ final class Clients implements AutoCloseable {
     for (int station = 0; station < stations; station++) {
       start(station, random.split(), this::sum);
     }
+  }
+
+  /** Work that finds its own way into the cluster, and records its own failures. */
+  interface Turn {
+    void take(Writer writer, SplittableRandom random) throws IOException;
+  }
+
+  /** Starts one more client, which rests for up to {@code restMillis} between its turns. */
+  void add(String name, SplittableRandom random, int restMillis, Turn turn) {
+    Crew.Job job =
+        () -> {
+          while (!stopped) {
+            turn.take(writer, random);
+            Pause.millis(random.nextInt(restMillis));
+          }
+        };
+    running.add(crew.start(name, job));
   }
 
   static String error(SQLException failure) {

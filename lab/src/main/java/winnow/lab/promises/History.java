@@ -8,11 +8,17 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import winnow.lab.faults.Episode;
 
 /** What clients sent and what they got back. Times are {@link System#nanoTime}'s. */
 final class History {
+  /** The node of a call that finds its own way into the cluster, and retries by itself. */
+  static final int ANY_NODE = -1;
+
   /** One exchange with one node. */
   interface Call {
     int node();
@@ -57,12 +63,38 @@ final class History {
     }
   }
 
+  /**
+   * One statement of a {@link Tenant}.
+   *
+   * @param outcome its answer, or its SQLSTATE
+   * @param allowed the outcomes that the changes before it and beside it explain
+   */
+  record Probe(
+      String sql,
+      int node,
+      long sent,
+      long ended,
+      String error,
+      String outcome,
+      Set<String> allowed)
+      implements Call {
+    boolean isAllowed() {
+      return allowed.contains(outcome);
+    }
+  }
+
   final Ids ids;
   final long start = System.nanoTime();
   final List<Write> writes = Collections.synchronizedList(new ArrayList<>());
   final List<Attempt> attempts = Collections.synchronizedList(new ArrayList<>());
   final List<Read> reads = Collections.synchronizedList(new ArrayList<>());
+  final List<Probe> probes = Collections.synchronizedList(new ArrayList<>());
   final List<Episode> episodes = new CopyOnWriteArrayList<>();
+
+  /** Rows that the tenants' tables acknowledged, and those that they may also have stored. */
+  final AtomicLong otherRows = new AtomicLong();
+
+  final AtomicLong otherRowsInDoubt = new AtomicLong();
 
   History(Ids ids) {
     this.ids = ids;
@@ -86,7 +118,9 @@ final class History {
                 + " at "
                 + read.watermark()
                 + (read.pinned() < 0 ? "" : " pinned to " + read.pinned())
-            : "write " + ((Attempt) call).write();
+            : call instanceof Probe probe
+                ? probe.sql() + " gave " + probe.outcome()
+                : "write " + ((Attempt) call).write();
     return "[%s on node %d, %s to %s%s]"
         .formatted(
             what,
@@ -115,7 +149,7 @@ final class History {
                 + ", healed "
                 + when(episode.healed()));
       }
-      calls().stream()
+      Stream.concat(calls().stream(), probes.stream())
           .sorted(Comparator.comparingLong(Call::sent))
           .map(this::describe)
           .forEach(out::println);

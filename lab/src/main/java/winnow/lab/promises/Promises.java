@@ -14,6 +14,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
@@ -46,6 +47,7 @@ import winnow.lab.promises.Findings.Promise;
 public final class Promises implements Callable<Integer> {
   private static final int FINAL_TIMEOUT_SECONDS = 120;
   private static final int SETTLE_MILLIS = 6000;
+  private static final int TENANTS = 2;
 
   /** How many nodes a fault strikes. */
   enum Victims {
@@ -86,6 +88,19 @@ public final class Promises implements Callable<Integer> {
   @Option(names = "--ids", description = "The key's second column: ${COMPLETION-CANDIDATES}.")
   Ids ids = Ids.NUMBER;
 
+  @Option(
+      names = "--catalog",
+      description = "Also changes tables and roles, while they are written to.")
+  boolean catalog;
+
+  @Option(
+      names = "--files",
+      description = "Also runs load, export and backup, and at last verify and restore.")
+  boolean files;
+
+  @Option(names = "--kafka", description = "Also writes through a new topic on these brokers.")
+  @Nullable String brokers;
+
   @Option(names = "--seed", description = "Decides the faults and the rows, but not the timing.")
   long seed = ThreadLocalRandom.current().nextLong(1_000_000_000);
 
@@ -107,6 +122,9 @@ public final class Promises implements Callable<Integer> {
   boolean keep;
 
   private History history = new History(ids);
+  private @Nullable FileCommands commands;
+  private @Nullable KafkaFeed kafka;
+  private @Nullable Truth truth;
   private final Findings findings = new Findings();
   private final String table = "promises_" + ThreadLocalRandom.current().nextInt(1_000_000_000);
 
@@ -119,7 +137,10 @@ public final class Promises implements Callable<Integer> {
     if (url == null) {
       underOwnFaults(dir, random);
     } else {
-      underOutsideFaults(Endpoints.parse(url), random);
+      underOutsideFaults(Endpoints.parse(url), dir, random);
+    }
+    if (commands != null && truth != null) {
+      commands.checkRestore(truth, port == 0 ? ProcessCluster.freePort(1) : port, findings);
     }
     System.out.print(findings);
     if (findings.broken().isEmpty() && !keep) {
@@ -140,17 +161,43 @@ public final class Promises implements Callable<Integer> {
             + message);
   }
 
-  private Clients startClients(Endpoints endpoints, int liveNodes, SplittableRandom random)
-      throws SQLException {
+  private Clients startClients(
+      Endpoints endpoints, int liveNodes, Path dir, SplittableRandom random) throws SQLException {
     try (Client client = new Client(endpoints, 0, FINAL_TIMEOUT_SECONDS)) {
       client.execute(Write.createTable(table, ids));
+      kafka = brokers == null ? null : new KafkaFeed(history, client, table, brokers);
     }
-    return new Clients(history, endpoints, liveNodes, table, rate, random.split());
+    Clients clients = new Clients(history, endpoints, liveNodes, table, rate, random.split());
+    // Drawn apart, so that a seed gives the same faults with these clients as without them.
+    SplittableRandom more = new SplittableRandom(~seed);
+    AtomicInteger tenants = new AtomicInteger();
+    for (int i = 0; catalog && i < TENANTS; i++) {
+      clients.add(
+          "tenant",
+          more.split(),
+          100,
+          (_, own) ->
+              new Tenant(history, endpoints, table + "_" + tenants.incrementAndGet(), own).live());
+    }
+    if (files) {
+      commands = new FileCommands(history, endpoints, table, dir);
+      clients.add("file commands", more.split(), 4000, commands::takeTurn);
+    }
+    KafkaFeed topic = kafka;
+    if (topic != null) {
+      clients.add(
+          "Kafka",
+          more.split(),
+          100,
+          (writer, own) ->
+              topic.send(writer.draw(own, Write.Form.KAFKA, 1 + own.nextInt(KafkaFeed.MAX_ROWS))));
+    }
+    return clients;
   }
 
-  private void underOutsideFaults(Endpoints endpoints, SplittableRandom random)
+  private void underOutsideFaults(Endpoints endpoints, Path dir, SplittableRandom random)
       throws SQLException {
-    try (Clients _ = startClients(endpoints, endpoints.size(), random)) {
+    try (Clients _ = startClients(endpoints, endpoints.size(), dir, random)) {
       log("Recording into " + table);
       Pause.millis(1000L * (seconds == 0 ? 60 : seconds));
     }
@@ -162,7 +209,7 @@ public final class Promises implements Callable<Integer> {
     log("Settings " + String.join(" ", all));
     try (Rig rig =
         new Rig(dir, nodes, port == 0 ? ProcessCluster.freePort(nodes) : port, memory, all)) {
-      try (Clients clients = startClients(rig.endpoints(), nodes, random)) {
+      try (Clients clients = startClients(rig.endpoints(), nodes, dir, random)) {
         torment(
             new Nemesis(rig, random.split(), holdSeconds * 1000L, clients::servedSince, this::log),
             random);
@@ -211,6 +258,11 @@ public final class Promises implements Callable<Integer> {
     System.out.print(
         service.figures(history.attempts.stream().mapToLong(History.Call::sent).max().orElse(end)));
     try (Client client = new Client(endpoints, 0, FINAL_TIMEOUT_SECONDS)) {
+      if (kafka != null) {
+        try (KafkaFeed topic = kafka) {
+          topic.drain(client);
+        }
+      }
       // A connection reads its own writes, so this watermark is past all that were acknowledged.
       long watermark =
           client.retrying(
@@ -225,6 +277,10 @@ public final class Promises implements Callable<Integer> {
       safety.check(watermark, own);
       service.check(safety::lastSeq, own, findings);
       log("Checked %,d stored rows".formatted(stored.truth().size()));
+      truth = stored.truth();
+      if (commands != null) {
+        commands.finish(findings);
+      }
     } catch (SQLException failure) {
       findings.broke(Promise.THE_TABLE_CAN_BE_READ, Clients.error(failure));
     }

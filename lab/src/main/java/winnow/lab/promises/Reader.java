@@ -41,6 +41,11 @@ record Reader(History history, String table, Connection connection, int node) {
     HTTP
   }
 
+  /** Gives an answer's rows, in a list that may be changed. */
+  interface Fetch {
+    List<String> rows() throws SQLException;
+  }
+
   long watermark() throws SQLException {
     return ask(new Query.Watermark(), Way.SELECT, 0, -1, -1);
   }
@@ -116,16 +121,25 @@ record Reader(History history, String table, Connection connection, int node) {
    * @param atLeast a watermark that this connection has seen, to stand in when there are no rows
    */
   long ask(Query query, Way way, long atLeast, long pinned, int ownWrite) throws SQLException {
+    Fetch fetch =
+        () ->
+            switch (way) {
+              case SELECT -> select(query);
+              case COPY -> copyOut(query.sql(table));
+              case CURSOR -> fetch(query.sql(table));
+              case HTTP -> post(query.sql(table), pinned);
+            };
+    return record(history, node, query, fetch, atLeast, pinned, ownWrite);
+  }
+
+  /** As {@link #ask}, for an answer that is fetched in any way. */
+  static long record(
+      History history, int node, Query query, Fetch fetch, long atLeast, long pinned, int ownWrite)
+      throws SQLException {
     long sent = System.nanoTime();
     List<String> rows;
     try {
-      rows =
-          switch (way) {
-            case SELECT -> select(query);
-            case COPY -> copyOut(query.sql(table));
-            case CURSOR -> fetch(query.sql(table));
-            case HTTP -> post(query.sql(table), pinned);
-          };
+      rows = fetch.rows();
     } catch (SQLException failure) {
       history.reads.add(
           new Read(
@@ -205,7 +219,7 @@ record Reader(History history, String table, Connection connection, int node) {
     return rows;
   }
 
-  private static List<String> fromCsv(String csv) {
+  static List<String> fromCsv(String csv) {
     return new ArrayList<>(csv.replace(',', '|').lines().toList());
   }
 

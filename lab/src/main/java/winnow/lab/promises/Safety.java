@@ -50,11 +50,13 @@ final class Safety {
     return lastSeq[write];
   }
 
-  /** {@code alone} says that the cluster has never held any other table. */
+  /** {@code alone} says that the cluster has never held any table but the check's own. */
   void check(long finalWatermark, boolean alone) {
-    if (alone && truth.size() != finalWatermark) {
+    long unexplained = finalWatermark - truth.size() - history.otherRows.get();
+    if (alone && (unexplained < 0 || unexplained > history.otherRowsInDoubt.get())) {
       findings.broke(
-          Promise.SEQUENCE_HAS_NO_GAPS, truth.size() + " rows lie below " + finalWatermark);
+          Promise.SEQUENCE_HAS_NO_GAPS,
+          (finalWatermark - unexplained) + " rows lie below " + finalWatermark);
     }
     checkCopies();
     checkAtomicity();
@@ -87,11 +89,11 @@ final class Safety {
         }
       } else if (least < acknowledged[id]) {
         findings.broke(Promise.ACKNOWLEDGED_ROWS_SURVIVE, story);
-      } else if (most > sent[id]) {
+      } else if (most > sent[id] && !write.form().resendsItself()) {
         findings.broke(Promise.NO_INVENTED_ROWS, story);
       } else if (least < most && write.form() != Write.Form.BULK) {
         findings.broke(Promise.STATEMENTS_ARE_ATOMIC, story);
-      } else if (most > sent[id] - refused[id]) {
+      } else if (most > sent[id] - refused[id] && !write.form().resendsItself()) {
         findings.broke(
             Promise.REFUSED_WRITES_STORE_NOTHING,
             story + ", though " + refused[id] + " attempts got " + REFUSED);
@@ -124,7 +126,10 @@ final class Safety {
       first[attempt.write()] = known == null || attempt.sent() < known.sent() ? attempt : known;
     }
     afterHighest(
-        history.attempts.stream().filter(Call::succeeded).toList(),
+        history.attempts.stream()
+            .filter(Call::succeeded)
+            .filter(attempt -> history.writes.get(attempt.write()).form() != Write.Form.KAFKA)
+            .toList(),
         attempt -> lastSeq[attempt.write()],
         history.attempts.stream().filter(attempt -> first[attempt.write()] == attempt).toList(),
         (earlier, later) -> {

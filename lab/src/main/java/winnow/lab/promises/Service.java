@@ -12,6 +12,7 @@ import winnow.lab.faults.Fault;
 import winnow.lab.promises.Findings.Promise;
 import winnow.lab.promises.History.Attempt;
 import winnow.lab.promises.History.Call;
+import winnow.lab.promises.History.Probe;
 import winnow.lab.promises.History.Read;
 
 /** Checks a history against the promises about time and availability, and measures each fault. */
@@ -39,18 +40,22 @@ final class Service {
         history.attempts.stream()
             .filter(
                 attempt ->
-                    attempt.succeeded() && history.writes.get(attempt.write()).form().stores())
+                    attempt.succeeded()
+                        && history.writes.get(attempt.write()).form().isAcknowledged())
             .toList();
   }
 
   /** {@code knowsFaults} is false when faults come from outside, at times that nobody recorded. */
   void check(IntToLongFunction lastSeq, boolean knowsFaults, Findings findings) {
     for (Call call : calls) {
-      String state = call.succeeded() ? "" : call.error().split(" ")[0];
-      boolean damage =
-          state.equals(DAMAGED) && (!knowsFaults || !isCalm(call.sent(), call.ended()));
-      if (!call.succeeded() && !Client.isRetryable(state) && !damage) {
+      if (!call.succeeded() && !mayFail(call, knowsFaults)) {
         findings.broke(Promise.ERRORS_SAY_WHETHER_TO_RETRY, history.describe(call));
+      }
+    }
+    for (Probe probe : history.probes) {
+      if (!probe.isAllowed() && (probe.succeeded() || !mayFail(probe, knowsFaults))) {
+        findings.broke(
+            Promise.CHANGES_ARE_OBEYED, history.describe(probe) + ", not " + probe.allowed());
       }
     }
     if (acknowledged.isEmpty() || live.isEmpty()) {
@@ -77,6 +82,12 @@ final class Service {
         checkRefusal(episode, findings);
       }
     }
+  }
+
+  private boolean mayFail(Call call, boolean knowsFaults) {
+    String state = call.error().split(" ")[0];
+    return Client.isRetryable(state)
+        || (state.equals(DAMAGED) && (!knowsFaults || !isCalm(call.sent(), call.ended())));
   }
 
   private boolean isCalm(long from, long to) {
@@ -118,9 +129,10 @@ final class Service {
       boolean needsMajority =
           call instanceof Read read
               ? read.pinned() < 0
-              : history.writes.get(((Attempt) call).write()).form().stores();
+              : history.writes.get(((Attempt) call).write()).form().isAcknowledged();
       boolean hung =
-          call.sent() < episode.lifted() - REFUSAL_NANOS
+          call.node() != History.ANY_NODE
+              && call.sent() < episode.lifted() - REFUSAL_NANOS
               && call.ended() > Math.max(call.sent(), episode.inForce()) + REFUSAL_NANOS;
       if (hung || (needsMajority && call.succeeded() && isWithin(call, episode))) {
         findings.broke(Promise.A_MINORITY_REFUSES, history.describe(call) + " during " + episode);
@@ -160,6 +172,19 @@ final class Service {
                 Collectors.groupingBy(
                     call -> call.error().split(" ")[0], TreeMap::new, Collectors.counting()));
     long first = live.isEmpty() ? end : live.getFirst().ended();
+    Map<Write.Form, Long> indirect =
+        history.attempts.stream()
+            .filter(attempt -> attempt.node() == History.ANY_NODE && attempt.succeeded())
+            .collect(
+                Collectors.groupingBy(
+                    attempt -> history.writes.get(attempt.write()).form(),
+                    TreeMap::new,
+                    Collectors.counting()));
+    if (!indirect.isEmpty() || !history.probes.isEmpty()) {
+      text.append(
+          "%,d statements of tenants; other writes %s%n"
+              .formatted(history.probes.size(), indirect));
+    }
     return text
         + "%,d acknowledged writes, %,d reads, errors %s, %d of them with no fault; longest stall %.2f s%n"
             .formatted(
@@ -175,6 +200,7 @@ final class Service {
   private String figures(Episode episode) {
     List<Call> spared =
         calls.stream()
+            .filter(call -> call.node() != History.ANY_NODE)
             .filter(call -> !episode.victims().contains(call.node()))
             .filter(call -> call.ended() > episode.struck() && call.sent() < episode.healed())
             .toList();

@@ -34,6 +34,10 @@ record Write(int id, Form form, Ids ids, int[] keys) {
     HTTP_JSON,
     /** A COPY too large to become readable all at once. */
     BULK,
+    /** A file given to {@code winnow load}. */
+    LOAD,
+    /** A message that a broker acknowledges, and that the cluster fetches when it can. */
+    KAFKA,
     /** Must store nothing. */
     ROLLBACK,
     /** A COPY that ends in a bad row, and must store nothing. */
@@ -41,6 +45,16 @@ record Write(int id, Form form, Ids ids, int[] keys) {
 
     boolean isHttp() {
       return this == HTTP || this == HTTP_JSON;
+    }
+
+    /** Whether one attempt may store its rows several times. */
+    boolean resendsItself() {
+      return this == LOAD || this == KAFKA;
+    }
+
+    /** Whether a success means that the cluster has numbered the rows. */
+    boolean isAcknowledged() {
+      return stores() && this != KAFKA;
     }
 
     boolean stores() {

@@ -86,6 +86,15 @@ final class Writer {
       form = Form.BULK;
       rows = BULK_ROWS;
     }
+    Write write = draw(random, form, rows);
+    if (random.nextInt(50) == 0) {
+      toResend.add(write);
+    }
+    return write;
+  }
+
+  /** A new write, which is never sent again. */
+  Write draw(RandomGenerator random, Form form, int rows) {
     int[] chosen = new int[rows];
     for (int line = 0; line < chosen.length; line++) {
       chosen[line] =
@@ -96,11 +105,7 @@ final class Writer {
             default -> keys.getAndIncrement();
           };
     }
-    Write write = history.newWrite(form, chosen);
-    if (random.nextInt(50) == 0) {
-      toResend.add(write);
-    }
-    return write;
+    return history.newWrite(form, chosen);
   }
 
   /** A failure is recorded and thrown on, and another feed will send the write again. */
@@ -145,6 +150,7 @@ final class Writer {
               Map.of("Content-Type", "application/x-ndjson", "Content-Encoding", "gzip"),
               Formats.gzippedJsonLines(write));
       case MALFORMED -> Sql.copy(connection, table, Formats.csv(write) + "V0,1,1,1,,much\n");
+      case LOAD, KAFKA -> throw new IllegalArgumentException(write.form() + " has no connection");
       case INSERT -> insert(connection, write, 0, rows);
       case TRANSACTION, ROLLBACK -> {
         Sql.execute(connection, "BEGIN");

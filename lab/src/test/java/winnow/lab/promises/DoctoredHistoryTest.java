@@ -270,6 +270,59 @@ class DoctoredHistoryTest {
   }
 
   @Test
+  void aWriteThatIgnoresARevokedRightIsCaught() {
+    Set<String> refused = Set.of("42501");
+    history.probes.add(new History.Probe("INSERT", 0, 1, 2, "42501 denied", "42501", refused));
+    history.probes.add(new History.Probe("INSERT", 0, 3, 4, TIMED_OUT, "08006", refused));
+    assertThat(broken()).isEmpty();
+
+    history.probes.add(new History.Probe("INSERT", 0, 5, 6, "", "done", refused));
+    assertThat(broken()).containsExactly(Promise.CHANGES_ARE_OBEYED);
+  }
+
+  @Test
+  void otherTablesExplainOnlyTheirOwnNumbers() {
+    history.otherRows.set(2);
+    history.otherRowsInDoubt.set(1);
+    assertThat(broken(5)).containsExactly(Promise.SEQUENCE_HAS_NO_GAPS);
+    assertThat(broken(6)).isEmpty();
+    assertThat(broken(7)).isEmpty();
+    assertThat(broken(8)).containsExactly(Promise.SEQUENCE_HAS_NO_GAPS);
+  }
+
+  @Test
+  void aMessageMayArriveTwiceButMustArrive() {
+    Write twice = write(Form.KAFKA, 6, "", 3);
+    store(twice, 0, false);
+    store(twice, 0, true);
+    assertThat(broken()).isEmpty();
+
+    write(Form.KAFKA, 8, "", 4);
+    assertThat(broken()).containsExactly(Promise.ACKNOWLEDGED_ROWS_SURVIVE);
+  }
+
+  @Test
+  void aRestoreThatLosesOrReordersRowsIsCaught() {
+    assertThat(brokenByRestoring(first, second)).isEmpty();
+    assertThat(brokenByRestoring(first)).containsExactly(Promise.BACKUPS_RESTORE);
+    assertThat(brokenByRestoring(second, first)).containsExactly(Promise.BACKUPS_RESTORE);
+  }
+
+  private Set<Promise> brokenByRestoring(Write... writes) {
+    Findings findings = new Findings();
+    Stored stored = new Stored(history.writes, findings);
+    stored.add(raw);
+    Truth restored = new Truth(history.writes);
+    for (Write write : writes) {
+      for (int line = 0; line < write.keys().length; line++) {
+        restored.add(restored.size(), write.id(), line);
+      }
+    }
+    FileCommands.compare(stored.truth(), restored, findings);
+    return findings.broken();
+  }
+
+  @Test
   void anInternalErrorIsCaught() {
     write(Form.COPY, 6, "XX000 null pointer", 3);
     assertThat(broken()).containsExactly(Promise.ERRORS_SAY_WHETHER_TO_RETRY);

@@ -1,0 +1,44 @@
+package winnow.lab.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+import winnow.lab.cluster.ProcessCluster;
+import winnow.lab.promises.Promises;
+import winnow.net.Secrets;
+
+@EnabledOnOs(OS.LINUX)
+class EveryWayPromiseTest {
+  @Test
+  void noPromiseBreaksForKafkaFilesAndChangingTables(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
+    Secrets secrets = new Secrets(dir.resolve("secrets"));
+    secrets.create();
+    int port = ProcessCluster.freePort(3);
+    try (Broker broker =
+        new Broker(dir.resolve("kafka"), port, secrets.issue(List.of("127.0.0.1")))) {
+      int exitCode =
+          new CommandLine(new Promises())
+              .execute(
+                  "--nodes=3",
+                  "--rate=1000",
+                  "--hold=3",
+                  "--seed=2",
+                  "--aim=LEADER",
+                  "--faults=POWER_LOSS",
+                  "--catalog",
+                  "--files",
+                  "--kafka=" + broker.plain,
+                  "--dir=" + dir);
+
+      assertThat(exitCode).isZero();
+    }
+  }
+}
