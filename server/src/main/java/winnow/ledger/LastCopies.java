@@ -8,15 +8,11 @@ import winnow.row.WinnowException;
  * Keeps a member from being retired while rows exist nowhere else. Its disk may only be unmounted,
  * and a retired member's folder is never read again.
  */
-public final class LastCopies {
+final class LastCopies {
   private LastCopies() {}
 
-  /**
-   * Returns the command, unless it would retire an extent's last holder. The proposer asks, and not
-   * the command itself, since entries that older versions accepted must replay alike.
-   */
-  public static <C extends Command> C spare(LedgerState state, C command) {
-    Cluster after = command.apply(state).cluster();
+  /** Throws if an extent has a holder in this state, and none among those members. */
+  static void require(LedgerState state, Cluster after) {
     Holding.forEach(
         state,
         holding -> {
@@ -29,7 +25,6 @@ public final class LastCopies {
                 "Start that node with its own folder. If that is lost, drop the extent's table first.");
           }
         });
-    return command;
   }
 
   private static boolean anyLeft(Cluster cluster, List<Integer> holders) {

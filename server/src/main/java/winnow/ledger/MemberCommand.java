@@ -77,6 +77,19 @@ public sealed interface MemberCommand extends Command {
     }
   }
 
+  /**
+   * A change that is rejected if it would retire an extent's last holder. Several may be proposed
+   * at once, so only the ledger can tell. Stored entries without this check must replay without it.
+   */
+  record SparingLastCopies(MemberCommand change) implements MemberCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      LedgerState next = change.apply(state);
+      LastCopies.require(state, next.cluster());
+      return next;
+    }
+  }
+
   /** Ends a drain, provided that nothing has been put on the member since the proposer looked. */
   record RetireDrained(int member) implements MemberCommand {
     @Override

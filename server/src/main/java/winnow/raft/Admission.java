@@ -114,8 +114,9 @@ final class Admission {
     Optional<Member> known = find(roster, hello);
     if (!hello.joined() && known.isEmpty()) {
       roster.noteNewcomer(hello.place().link(), hello.identity());
+      MemberCommand join = new MemberCommand.Join(hello.identity(), hello.place());
       return propose
-          .apply(new MemberCommand.Join(hello.identity(), hello.place()))
+          .apply(new MemberCommand.SparingLastCopies(join))
           .thenApply(_ -> roster.welcome(find(roster, hello).orElseThrow().id()));
     }
     if (known.isEmpty()) {

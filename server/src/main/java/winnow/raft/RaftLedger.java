@@ -14,7 +14,6 @@ import winnow.host.Host;
 import winnow.host.Loop;
 import winnow.host.Network;
 import winnow.ledger.Command;
-import winnow.ledger.LastCopies;
 import winnow.ledger.Ledger;
 import winnow.ledger.LedgerState;
 import winnow.ledger.Member;
@@ -173,7 +172,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
   }
 
   private void admitOthers() {
-    Admission.serve(host, loop, roster, join -> core.propose(LastCopies.spare(state(), join)));
+    Admission.serve(host, loop, roster, core::propose);
   }
 
   private boolean hasMoved() {

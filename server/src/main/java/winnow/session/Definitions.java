@@ -8,7 +8,6 @@ import winnow.copy.Target;
 import winnow.ledger.Catalog;
 import winnow.ledger.CatalogCommand;
 import winnow.ledger.Cluster;
-import winnow.ledger.LastCopies;
 import winnow.ledger.LedgerState;
 import winnow.ledger.Member;
 import winnow.ledger.MemberCommand;
@@ -44,6 +43,16 @@ final class Definitions {
     if (!ownPassword) {
       session.requireWriter(Right.ADMIN, "change tables, roles or the cluster");
     }
+    int changesBefore = changes.size();
+    String tag = apply(statement);
+    if (changes.size() == changesBefore) {
+      // It may have found its work done by another connection that is not acknowledged yet.
+      CatalogLease.outlastAll();
+    }
+    return tag;
+  }
+
+  private String apply(Statement.Definition statement) {
     return switch (statement) {
       case Statement.CreateTable create -> createTable(create);
       case Statement.DropTables drop -> dropTables(drop);
@@ -261,7 +270,7 @@ final class Definitions {
       throw new WinnowException(SqlState.WRONG_STATE, "node " + id + " is the last active node");
     }
     Member.Phase phase = remove.retire() ? Member.Phase.RETIRED : Member.Phase.DRAINING;
-    return LastCopies.spare(state, new MemberCommand.SetPhase(id, phase));
+    return new MemberCommand.SparingLastCopies(new MemberCommand.SetPhase(id, phase));
   }
 
   private String tolerate(int nodes) {

@@ -9,10 +9,11 @@ import org.pcollections.TreePMap;
 import winnow.ledger.Command;
 import winnow.ledger.Extents;
 import winnow.ledger.Frozen;
-import winnow.ledger.LastCopies;
 import winnow.ledger.LedgerState;
 import winnow.ledger.Member;
 import winnow.ledger.MemberCommand;
+import winnow.ledger.MemberCommand.SparingLastCopies;
+import winnow.wire.Codec;
 
 class LastCopiesTest {
   @Test
@@ -23,17 +24,24 @@ class LastCopiesTest {
             .with(
                 new Extents(
                     TreePMap.empty(), TreePMap.singleton(7L, TreePMap.singleton(40L, segment))));
-    LedgerState oneLeft = LastCopies.spare(state, retire(2)).apply(state);
-    Command emptied = new MemberCommand.Join(99, oneLeft.cluster().member(3).place());
+    LedgerState oneLeft = commitSparing(retire(2), state);
+    MemberCommand emptied = new MemberCommand.Join(99, oneLeft.cluster().member(3).place());
 
-    for (Command last : List.of(retire(3), emptied)) {
-      assertThatThrownBy(() -> LastCopies.spare(oneLeft, last)).hasMessageContaining("extent 40");
+    for (MemberCommand last : List.of(retire(3), emptied)) {
+      assertThatThrownBy(() -> commitSparing(last, oneLeft)).hasMessageContaining("extent 40");
     }
-    assertThat(LastCopies.spare(oneLeft, retire(4))).isEqualTo(retire(4));
-    assertThat(LastCopies.spare(retire(3).apply(oneLeft), retire(4))).isEqualTo(retire(4));
+    assertThat(commitSparing(retire(4), oneLeft).cluster().isRetired(4)).isTrue();
+    LedgerState noneLeft = retire(3).apply(oneLeft);
+    assertThat(commitSparing(retire(4), noneLeft).cluster().isRetired(4)).isTrue();
   }
 
-  private static Command retire(int member) {
+  /** The check travels in the entry, so it sees the entries that were committed just before. */
+  private static LedgerState commitSparing(MemberCommand change, LedgerState state) {
+    byte[] entry = Codec.encode(Command.class, new SparingLastCopies(change));
+    return Codec.decode(Command.class, entry).apply(state);
+  }
+
+  private static MemberCommand retire(int member) {
     return new MemberCommand.SetPhase(member, Member.Phase.RETIRED);
   }
 }

@@ -52,6 +52,14 @@ class CatalogLeaseTest {
   }
 
   @Test
+  void norThatOfAChangeWhichWasFoundDoneAlready() throws SQLException {
+    for (int i = 0; i < 10; i++) {
+      run(db, "INSERT INTO t VALUES (1)", "DROP TABLE IF EXISTS gone");
+      assertThat(node.sessions.lease().holds()).isFalse();
+    }
+  }
+
+  @Test
   void everyQueryReadsTheLedgerItself() throws SQLException {
     for (int i = 0; i < STATEMENTS; i++) {
       firstColumn(db, "SELECT watermark()");
