@@ -20,11 +20,13 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import winnow.row.Table;
 import winnow.row.WinnowException;
+import winnow.value.ByteSink;
 
 /** Delimited text, as programs write it and as spreadsheets save it. */
 final class CsvRecords implements Records {
   private static final int FIRST_LINES = 30;
   private static final int MAX_CELLS = 4096;
+  private static final int PAUSE_LINES = 256;
   private static final Pattern TOTAL =
       Pattern.compile("(?i)\\s*(?:(?:grand |sub-?)?totals?|sum):?\\s*");
 
@@ -35,6 +37,13 @@ final class CsvRecords implements Records {
   private final @Nullable Line header;
   private final int width;
   private final boolean spaced;
+  private final @Nullable String nullText;
+  private final LineFeed feed;
+  private final ByteSink scratch = new ByteSink(0);
+  private @Nullable PlainLines plain;
+
+  /** How many lines in a row have not been plain. */
+  private long declined;
 
   CsvRecords(TextFile file, Reading reading, @Nullable Table table) throws IOException {
     this.file = file;
@@ -44,7 +53,9 @@ final class CsvRecords implements Records {
         reading.delimiter != null
             ? reading.delimiter
             : declared ? beginning.charAt(4) : delimiter(beginning);
-    this.lines = parse(file.reader(), delimiter, reading.nullText);
+    this.nullText = reading.nullText;
+    this.feed = new LineFeed(file.reader());
+    this.lines = parse(feed, delimiter, nullText);
     for (Line line = read(); line != null; line = ahead.size() < FIRST_LINES ? read() : null) {
       if (!declared || line.line() > 1) {
         ahead.add(line);
@@ -149,13 +160,33 @@ final class CsvRecords implements Records {
     return line == null ? null : checked(line);
   }
 
+  /** In a file whose lines all need restating, few are tried as plain ones. */
+  @Override
+  public @Nullable Rows next(RowEncoder encoder) throws IOException {
+    if (!spaced && ahead.isEmpty() && (declined < FIRST_LINES || declined % PAUSE_LINES == 0)) {
+      if (plain == null) {
+        String firstName = header == null ? null : names().getFirst();
+        plain = new PlainLines(encoder, width, delimiter, nullText, firstName);
+      }
+      Encoded rows = feed.takePlain(plain, scratch);
+      if (rows != null) {
+        declined = 0;
+        return rows;
+      }
+    }
+    declined++;
+    return next();
+  }
+
+  static boolean mayNameTotals(CharSequence first) {
+    return first.length() < 16 && !first.isEmpty() && "tTgGsS".indexOf(first.charAt(0)) >= 0;
+  }
+
   private Line checked(Line line) {
     @Nullable String[] cells = line.cells();
     String first = cells[0];
     if (first != null
-        && first.length() < 16
-        && !first.isEmpty()
-        && "tTgGsS".indexOf(first.charAt(0)) >= 0
+        && mayNameTotals(first)
         && TOTAL.matcher(first).matches()
         && Arrays.stream(cells).anyMatch(cell -> cell == null || cell.isEmpty())) {
       throw Problems.of(

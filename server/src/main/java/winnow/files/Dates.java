@@ -26,6 +26,11 @@ final class Dates {
 
   private Dates() {}
 
+  /** Whether {@link #clean} is sure to leave it as it is. */
+  static boolean isPlain(CharSequence value, Kind kind, Reading reading) {
+    return isPlainIso(value, kind) && (reading.round || !hasNanoseconds(value));
+  }
+
   static String clean(String value, Kind kind, Reading reading) {
     if (!reading.round && hasNanoseconds(value)) {
       throw Problems.of(
@@ -57,22 +62,29 @@ final class Dates {
   }
 
   /** As part of a key, rounded times would make different rows the same. */
-  private static boolean hasNanoseconds(String value) {
-    int seventh = value.lastIndexOf('.') + 7;
+  private static boolean hasNanoseconds(CharSequence value) {
+    int point = value.length() - 1;
+    while (point >= 0 && value.charAt(point) != '.') {
+      point--;
+    }
+    int seventh = point + 7;
     return seventh > 6
         && seventh < value.length()
         && Character.isDigit(value.charAt(seventh))
         && NANOSECONDS.matcher(value).find();
   }
 
-  private static boolean isPlainIso(String value, Kind kind) {
+  private static boolean isPlainIso(CharSequence value, Kind kind) {
     if (value.length() < DATE_LENGTH
         || value.charAt(4) != '-'
         || value.charAt(7) != '-'
         || value.charAt(2) == '-') {
       return false;
     }
-    int end = kind == Kind.TIMESTAMPTZ ? 0 : value.length() - (value.endsWith("Z") ? 1 : 0);
+    int end =
+        kind == Kind.TIMESTAMPTZ
+            ? 0
+            : value.length() - (value.charAt(value.length() - 1) == 'Z' ? 1 : 0);
     for (int i = DATE_LENGTH + 1; i < end; i++) {
       char c = value.charAt(i);
       if (kind == Kind.DATE || c < '.' || c > ':') {

@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import winnow.files.Records.Encoded;
 import winnow.files.Records.Line;
+import winnow.files.Records.Rows;
 import winnow.row.SqlState;
 import winnow.row.Table;
 import winnow.row.WinnowException;
@@ -24,6 +26,10 @@ public final class Loader {
   private static final int MAX_CHARS_AT_ONCE = 16 << 20;
 
   private record Counts(long winners, long excluded) {}
+
+  private interface Source<T extends Rows> {
+    @Nullable T next() throws IOException;
+  }
 
   private final Client client;
   private final Reading reading;
@@ -76,7 +82,7 @@ public final class Loader {
   private Table load(Path file, String name, @Nullable Table known, List<String> key)
       throws SQLException, IOException {
     try (Records records = TextFile.records(file, reading, known)) {
-      List<Line> first = take(records, FIRST_ROWS);
+      List<Line> first = take(records::next, FIRST_ROWS);
       Table table = known != null ? known : create(Proposal.of(name, records, first, key));
       requireKey(table, key);
       before = before == null ? counts(table) : before;
@@ -87,18 +93,28 @@ public final class Loader {
     }
   }
 
-  private static List<Line> take(Records records, int most) throws IOException {
-    List<Line> lines = new ArrayList<>();
+  private static <T extends Rows> List<T> take(Source<T> source, int most) throws IOException {
+    List<T> taken = new ArrayList<>();
+    long rows = 0;
     long chars = 0;
-    for (Line line = records.next();
-        line != null;
-        line = lines.size() < most && chars < MAX_CHARS_AT_ONCE ? records.next() : null) {
-      lines.add(line);
-      for (String cell : line.cells()) {
-        chars += cell == null ? 1 : cell.length();
+    for (T next = source.next();
+        next != null;
+        next = rows < most && chars < MAX_CHARS_AT_ONCE ? source.next() : null) {
+      taken.add(next);
+      switch (next) {
+        case Line line -> {
+          rows++;
+          for (String cell : line.cells()) {
+            chars += cell == null ? 1 : cell.length();
+          }
+        }
+        case Encoded encoded -> {
+          rows += encoded.rows();
+          chars += encoded.text().length;
+        }
       }
     }
-    return lines;
+    return taken;
   }
 
   private static void requireKey(Table table, List<String> key) {
@@ -129,8 +145,9 @@ public final class Loader {
       throws IOException, SQLException {
     RowEncoder encoder = new RowEncoder(table, records, first, reading);
     Sender sender = new Sender(client, Schema.target(table, encoder.fields()), encoder);
-    try (ReadAhead<List<Line>> more = new ReadAhead<>(() -> take(records, ROWS_AT_ONCE))) {
-      for (List<Line> lines = first; !lines.isEmpty(); lines = more.next()) {
+    try (ReadAhead<List<Rows>> more =
+        new ReadAhead<>(() -> take(() -> records.next(encoder), ROWS_AT_ONCE))) {
+      for (List<? extends Rows> lines = first; !lines.isEmpty(); lines = more.next()) {
         lines.forEach(sender::add);
         progress.show(file.toString(), records.progress(), sent + sender.stored());
       }

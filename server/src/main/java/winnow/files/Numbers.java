@@ -21,7 +21,9 @@ final class Numbers {
 
   private final boolean round;
   private final boolean commaLikely;
-  private char mark;
+
+  /** Never changes once it is known. */
+  private volatile char mark;
 
   Numbers(Reading reading, char formatsMark) {
     this.round = reading.round;
@@ -44,6 +46,18 @@ final class Numbers {
     }
   }
 
+  /** Whether {@link #clean} leaves it as it is, now and later. Safe from any thread. */
+  boolean isPlain(CharSequence value, Type type) {
+    int decimals = plainDecimals(value);
+    int scale = scale(type);
+    return decimals == 0
+        || (decimals > 0 && mark == '.' && (scale == Type.ANY || decimals <= scale));
+  }
+
+  private static int scale(Type type) {
+    return type.kind().isInteger() ? 0 : type.kind() == Kind.NUMERIC ? type.scale() : Type.ANY;
+  }
+
   String clean(String value, Type type) {
     int decimals = plainDecimals(value);
     String plain = value;
@@ -51,14 +65,14 @@ final class Numbers {
       plain = withoutSeparators(value, type);
       decimals = plainDecimals(plain);
     }
-    int scale = type.kind().isInteger() ? 0 : type.kind() == Kind.NUMERIC ? type.scale() : Type.ANY;
+    int scale = scale(type);
     return scale == Type.ANY || (decimals >= 0 && decimals <= scale)
         ? plain
         : fitted(plain, value, scale);
   }
 
   /** The digits after the point, if it has only a sign, digits and one point; else -1. */
-  private static int plainDecimals(String value) {
+  private static int plainDecimals(CharSequence value) {
     int point = -1;
     for (int i = 0; i < value.length(); i++) {
       char c = value.charAt(i);
@@ -121,11 +135,14 @@ final class Numbers {
    * become one.
    */
   static void refuseIfShortened(String value) {
-    int plus = value.length() - 3;
-    if (plus > 0 && value.charAt(plus) == '+' && SHORTENED.matcher(value).matches()) {
+    if (mayBeShortened(value) && SHORTENED.matcher(value).matches()) {
       throw Problems.of(
           "\"" + value + "\" looks like a number that a spreadsheet has shortened",
           "Its digits are lost. Save the column as text.");
     }
+  }
+
+  static boolean mayBeShortened(CharSequence value) {
+    return value.length() > 3 && value.charAt(value.length() - 3) == '+';
   }
 }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.files.Records.Line;
 import winnow.row.Field;
 import winnow.row.Table;
+import winnow.row.Type;
 import winnow.row.WinnowException;
 import winnow.value.ByteSink;
 
@@ -16,7 +17,7 @@ final class RowEncoder {
   private static final String ESCAPED = "\\\t\n\r";
   private static final String ESCAPES = "\\tnr";
 
-  private record Source(int cell, Field field, boolean key) {}
+  record Source(int cell, Field field, boolean key) {}
 
   private final List<Source> sources = new ArrayList<>();
   private final List<Integer> nameless = new ArrayList<>();
@@ -80,6 +81,40 @@ final class RowEncoder {
 
   List<Field> fields() {
     return sources.stream().map(Source::field).toList();
+  }
+
+  /** Where a cell goes, if anywhere. */
+  @Nullable Source source(int cell) {
+    return sources.stream().filter(source -> source.cell() == cell).findAny().orElse(null);
+  }
+
+  boolean skipsUnknown() {
+    return reading.skipUnknownColumns;
+  }
+
+  /**
+   * Whether a value is sure to be written as it stands, escapes apart. Safe from any thread.
+   *
+   * @param value a character for each byte of its UTF-8
+   */
+  boolean isPlain(Source source, CharSequence value) {
+    Type type = source.field().type();
+    if (type.kind().isText()) {
+      return !source.key() || !Numbers.mayBeShortened(value);
+    }
+    if (value.isEmpty()
+        || !isVisible(value.charAt(0))
+        || !isVisible(value.charAt(value.length() - 1))) {
+      return false;
+    }
+    return switch (type.kind()) {
+      case DATE, TIMESTAMP, TIMESTAMPTZ -> Dates.isPlain(value, type.kind(), reading);
+      default -> !type.kind().isNumber() || numbers.isPlain(value, type);
+    };
+  }
+
+  private static boolean isVisible(char c) {
+    return c > ' ' && c < 0x80;
   }
 
   void write(Line line, ByteSink out) {

@@ -12,7 +12,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
+import winnow.files.Records.Encoded;
 import winnow.files.Records.Line;
+import winnow.files.Records.Rows;
 import winnow.row.SqlState;
 import winnow.row.WinnowException;
 import winnow.value.ByteSink;
@@ -52,12 +54,26 @@ final class Sender implements AutoCloseable {
     return stored;
   }
 
-  void add(Line line) {
-    encoder.write(line, rows);
-    lines = count < lines.length ? lines : Arrays.copyOf(lines, 2 * count);
-    lines[count++] = line.line();
+  void add(Rows more) {
+    switch (more) {
+      case Line line -> {
+        encoder.write(line, rows);
+        number(line.line(), 1);
+      }
+      case Encoded encoded -> {
+        rows.put(encoded.text());
+        number(encoded.firstLine(), encoded.rows());
+      }
+    }
     if (rows.size() >= STATEMENT_BYTES) {
       flush();
+    }
+  }
+
+  private void number(long firstLine, int added) {
+    lines = count + added <= lines.length ? lines : Arrays.copyOf(lines, 2 * (count + added));
+    for (int row = 0; row < added; row++) {
+      lines[count++] = firstLine + row;
     }
   }
 
