@@ -3,13 +3,15 @@ package winnow.segment;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import winnow.row.BytesColumn;
+import winnow.row.ColumnDecoder;
 
 /**
  * Reads blocks of byte strings into one column.
  *
  * <pre>
- * block = lengths:{@link LongBlock} (RAW bytes | WORDS count:byte words*)
+ * block = lengths:{@link LongBlock} (RAW bytes | WORDS count:byte words* | PACKED column)
  * words = {@link WordPacking} packed
+ * column = values too long for words, as {@link winnow.row.ColumnEncoder} packs them
  * </pre>
  *
  * <p>The n-th {@code words} holds the n-th 8 bytes of every row, each at the same width, so one row
@@ -18,6 +20,7 @@ import winnow.row.BytesColumn;
 final class BytesBlock {
   static final byte RAW = 0;
   static final byte WORDS = 1;
+  static final byte PACKED = 2;
 
   private final Selection rows;
   private final int[] starts;
@@ -46,6 +49,8 @@ final class BytesBlock {
     if (raw) {
       copyRaw(
           block, header.end() + 1 + skipped * lengths[skipped], lengths, skipped, first, from, to);
+    } else if (block[header.end()] == PACKED) {
+      copyPacked(block, header.end() + 1, first, blockRows, from, to);
     } else {
       copyWords(block, header.end() + 1, first, blockRows, header.isConstant(), from, to);
     }
@@ -95,6 +100,18 @@ final class BytesBlock {
       System.arraycopy(block, at, data, starts[i], starts[end] - starts[i]);
       i = end;
     }
+  }
+
+  private void copyPacked(byte[] block, int start, int first, int blockRows, int from, int to) {
+    int[] offsets = rows.offsets();
+    ColumnDecoder decoder = new ColumnDecoder(to - from);
+    if (offsets[to - 1] - offsets[from] == to - 1 - from) {
+      decoder.add(block, start, blockRows, offsets[from] - first, offsets[to - 1] - first + 1);
+    } else {
+      decoder.pick(block, start, blockRows, offsets, from, to, first);
+    }
+    byte[] values = ((BytesColumn) decoder.build()).data();
+    System.arraycopy(values, 0, data, starts[from], starts[to] - starts[from]);
   }
 
   /** Last words first: what one spills into the next rows is then overwritten by their first. */
@@ -169,7 +186,7 @@ final class BytesBlock {
   static Selection candidates(
       byte[] block, int first, int blockRows, byte[] value, Selection rows, int[] found) {
     int start = new LongBlock(block, blockRows).end();
-    if (block[start] == RAW) {
+    if (block[start] != WORDS) {
       return rows;
     }
     int[] words = locateWords(block, start + 1, blockRows);

@@ -1,7 +1,9 @@
 package winnow.segment;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import winnow.row.BytesColumn;
+import winnow.row.ColumnEncoder;
 import winnow.row.LongColumn;
 
 /** Writes the blocks that {@link BytesBlock} reads. A NULL must have no bytes. */
@@ -36,9 +38,26 @@ final class BytesEncoder {
         putWords(column, word * Long.BYTES, out);
       }
     }
-    if (words > MAX_WORDS || out.position() >= limit) {
+    if (words > MAX_WORDS ? !putPacked(column, limit, out) : out.position() >= limit) {
       putRaw(column, out.position(start));
     }
+  }
+
+  /** Packs long values as a log does, if they then end before the limit. */
+  private static boolean putPacked(BytesColumn column, long limit, ByteBuffer out) {
+    // A packing may store bytes from past the last value, which must not differ for equal rows.
+    int[] offsets = new int[column.size() + 1];
+    Arrays.setAll(offsets, row -> column.offsets()[row] - column.offsets()[0]);
+    byte[] data =
+        Arrays.copyOfRange(column.data(), column.offsets()[0], column.offsets()[column.size()]);
+    ColumnEncoder packed =
+        ColumnEncoder.tight(new BytesColumn(data, offsets, null, column.size()), 0, column.size());
+    if (out.position() + 1L + packed.sizeBytes() >= limit) {
+      return false;
+    }
+    out.put(BytesBlock.PACKED);
+    out.position(packed.write(out.array(), out.position()));
+    return true;
   }
 
   private static int payloadBytes(BytesColumn column) {

@@ -102,6 +102,30 @@ class SegmentTest {
   }
 
   @Test
+  void longValuesThatFollowAPatternOrRepeatThemselvesArePacked() {
+    int rows = 3000;
+    String json = "{\"venue\": \"XNAS\", \"order\": \"%s\", \"size\": %d}";
+    Column digits = texts(rows, _ -> longHex(1000));
+    Column prose =
+        texts(
+            rows,
+            row ->
+                IntStream.range(0, 20)
+                    .mapToObj(i -> json.formatted(hex(4 + i % 3), row))
+                    .toList()
+                    .toString());
+    for (Column values : List.of(digits, prose)) {
+      Batch batch = Batch.of(longs(rows, row -> (long) row), longs(rows, _ -> 1L), values);
+      try (Segment segment = write(batch, new RoaringBitmap())) {
+        assertSame(segment.read(new int[] {0, 1, 2}, 0, rows), batch);
+        checkConditions(segment, batch);
+      }
+      assertThat((long) disk.readAll("segment").length).isLessThan(values.sizeBytes() * 53 / 100);
+      disk.delete("segment");
+    }
+  }
+
+  @Test
   void conditionsSelectWhatATestOfEachRowWould() {
     Batch batch = shapes(13_000);
     try (Segment segment = write(batch, new RoaringBitmap())) {
@@ -386,6 +410,7 @@ class SegmentTest {
     columns.add(texts(rows, _ -> "A" + random.nextInt(3000)));
     columns.add(texts(rows, row -> row % 5 == 0 ? null : hex(8 + random.nextInt(9))));
     columns.add(texts(rows, row -> "é" + row + "z".repeat(random.nextInt(400))));
+    columns.add(texts(rows, row -> row % 9 == 0 ? null : longHex(297 + row % 5)));
     ColumnBuilder binary = new ColumnBuilder(Type.Form.BYTES, rows);
     byte[] value = new byte[16];
     for (int row = 0; row < rows; row++) {
@@ -395,6 +420,10 @@ class SegmentTest {
     }
     columns.add(binary.build());
     return new Batch(rows, columns);
+  }
+
+  private String longHex(int digits) {
+    return digits <= 32 ? hex(digits) : hex(32) + longHex(digits - 32);
   }
 
   private String hex(int digits) {
