@@ -84,7 +84,7 @@ final class Sender implements AutoCloseable {
     }
     ByteSink full = rows;
     long[] numbers = Arrays.copyOf(lines, count);
-    rows = new ByteSink(full.array().length);
+    rows = new ByteSink(Math.min(full.array().length, STATEMENT_BYTES + STATEMENT_BYTES / 16));
     count = 0;
     Client free = statements++ % 2 == 0 ? client : twin;
     CompletableFuture<Long> before = acknowledged;

@@ -10,6 +10,9 @@ import winnow.row.LongColumn;
 final class BytesEncoder {
   private static final int MAX_WORDS = 32;
 
+  /** Packing takes two more copies, which one huge value must not cost. */
+  private static final int MAX_PACKED_BYTES = 1 << 20;
+
   private final LongEncoder lengthEncoder;
   private final long[] numbers = new long[Segment.WINDOW_ROWS];
 
@@ -45,6 +48,9 @@ final class BytesEncoder {
 
   /** Packs long values as a log does, if they then end before the limit. */
   private static boolean putPacked(BytesColumn column, long limit, ByteBuffer out) {
+    if (payloadBytes(column) > MAX_PACKED_BYTES) {
+      return false;
+    }
     // A packing may store bytes from past the last value, which must not differ for equal rows.
     int[] offsets = new int[column.size() + 1];
     Arrays.setAll(offsets, row -> column.offsets()[row] - column.offsets()[0]);
@@ -56,7 +62,7 @@ final class BytesEncoder {
       return false;
     }
     out.put(BytesBlock.PACKED);
-    out.position(packed.write(out.array(), out.position()));
+    out.position(packed.write(out.array(), out.arrayOffset() + out.position()) - out.arrayOffset());
     return true;
   }
 

@@ -104,14 +104,16 @@ class SegmentTest {
   @Test
   void longValuesThatFollowAPatternOrRepeatThemselvesArePacked() {
     int rows = 3000;
-    String json = "{\"venue\": \"XNAS\", \"order\": \"%s\", \"size\": %d}";
     Column digits = texts(rows, _ -> longHex(1000));
     Column prose =
         texts(
             rows,
             row ->
                 IntStream.range(0, 20)
-                    .mapToObj(i -> json.formatted(hex(4 + i % 3), row))
+                    .mapToObj(
+                        i ->
+                            "{\"venue\": \"XNAS\", \"order\": \"%s\", \"size\": %d}"
+                                .formatted(hex(4 + i % 3), row))
                     .toList()
                     .toString());
     for (Column values : List.of(digits, prose)) {
