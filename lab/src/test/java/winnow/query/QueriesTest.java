@@ -196,6 +196,13 @@ class QueriesTest {
         .isEqualTo((ROWS - 1) / 7);
   }
 
+  @Test
+  void manyColumnsOfLongTextAreRefused() {
+    String columns = terms(400, ",", "repeat(id::text, 200 + %d)");
+    assertThatThrownBy(() -> Sql.rows(sql, "SELECT DISTINCT " + columns + " FROM trades"))
+        .hasMessageContaining("MB of text for one batch");
+  }
+
   private static String terms(int count, String separator, String term) {
     return IntStream.range(0, count)
         .mapToObj(term::formatted)

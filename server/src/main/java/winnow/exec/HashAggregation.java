@@ -60,8 +60,10 @@ final class HashAggregation implements Aggregation {
         groups = new int[count];
       }
       List<Column> values = new ArrayList<>(keys.size());
+      long textBytes = 0;
       for (Selective key : keys) {
         values.add(key.evaluate(batch, rows, count));
+        textBytes = Vectors.addText(textBytes, values.getLast(), batch);
       }
       table.add(new Batch(batch.rows(), values), rows, count, groups);
       calculator.ensure(table.size());

@@ -59,8 +59,10 @@ public final class Compiler {
 
   private static Column[] evaluateAll(List<Evaluator> evaluators, Batch batch) {
     Column[] columns = new Column[evaluators.size()];
+    long textBytes = 0;
     for (int i = 0; i < columns.length; i++) {
       columns[i] = evaluators.get(i).evaluate(batch);
+      textBytes = Vectors.addText(textBytes, columns[i], batch);
     }
     return columns;
   }

@@ -291,10 +291,22 @@ public final class Vectors {
     if (bytes > MAX_COLUMN_BYTES) {
       throw new WinnowException(
           SqlState.LIMIT_EXCEEDED,
-          "an expression makes more than %d MB of text for one batch of rows"
+          "expressions make more than %d MB of text for one batch of rows"
               .formatted(MAX_COLUMN_BYTES >> 20));
     }
     return (int) bytes;
+  }
+
+  /**
+   * Adds a column's text to that of others which were computed from the same batch, and refuses a
+   * total that exceeds the batch by more than one column may take.
+   */
+  public static long addText(long bytes, Column computed, Batch input) {
+    long total = bytes + (computed instanceof BytesColumn text ? text.sizeBytes() : 0);
+    if (total > MAX_COLUMN_BYTES) {
+      checkColumnBytes(total - input.sizeBytes());
+    }
+    return total;
   }
 
   /** How many rows of a size go in a batch, for operators that can repeat a row. */
