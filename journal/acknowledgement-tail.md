@@ -58,6 +58,18 @@ Since 0.3.0 the thread calls `sync_file_range` after all, on a descriptor of its
 **A mistake.** It also caught the index's newest runs, which are merged away within seconds and had never reached the disk.
 The judging thread then synced each of them under the index's lock. They are now written with `writeLazily`.
 
+## Writing behind in turns
+
+`long` keys at 1.5 M rows/s write 660 to 730 MB/s. For each row and copy that is 56 bytes of log, 46 of segment, 30 of key log and
+10 to 25 of runs. Packing logs further would save about 7, and was not built. The disk saw 1,250 to 1,950 cache flushes a second.
+
+| Option | Result |
+|---|---|
+| Each writer calls `sync_file_range` itself, without taking turns | No gain |
+| **One thread writes 1 MB of one file at a time, in turns** | With the disk capped at 420 MB/s and 750,000 rows/s, p99 fell from 2,365 to 884 ms, in one run each |
+
+On a quiet disk, both the old and the new way held 90 million such rows. With other jobs reading the disk, neither did.
+
 ## Fewer reads of the catalog: built and removed
 
 Each statement begins with a linearizable read, of four messages. Commit 87c8bdb let writers on a busy node wait 3 ms and

@@ -6,7 +6,16 @@ A write needs the tables and roles as they were when it arrived, which took one 
 
 ## What it gains
 
-Three nodes and `pgbench` on 4 cores of a busy machine, in a memory-backed folder. Forty connections insert single rows
+It was built on a run of five nodes with 200 feeds at 300,000 rows a second, on a shared machine, once for each option:
+
+| Option | Cores in use |
+|---|---|
+| A read for each write | 9.68, of which links took 2.76; 82,000 wake-ups a second |
+| Fewer threads for links and SQL | 8.85 |
+| Longer rounds, and appends that linger for 14 ms | 7.14, but 8 ms more latency |
+| **The lease** | 7.36, of which links took 1.30; 67,000 wake-ups a second |
+
+A later check used three nodes and `pgbench` on 4 cores of a busy machine, in a memory-backed folder. Forty connections inserted single rows
 through one node, after 20 s of warming up. The two builds ran alternately, the lease first.
 
 | | With the lease | A read for each write |
@@ -34,7 +43,7 @@ The lease runs on the monotonic clock from the read's start, so a paused process
 
 - A suspended machine's monotonic clock stops. It wakes with the rest of its 20 ms, in which a revoked role can write. That role
   could as well have kept a COPY open, since rights are checked when a statement begins.
-- A change can be seen before it is acknowledged, by a query or by another connection's `IF NOT EXISTS`. A write through a
-  lagging node within those 20 ms can then fail, as in the first two rows above.
+- A change can be seen before it is acknowledged, by a query. A write through a lagging node within those 20 ms can
+  then fail, as in the first two rows above. A statement that `IF [NOT] EXISTS` skips waits as a change does.
 
 Neither loses an acknowledged row or changes an answer, so the lease stays.

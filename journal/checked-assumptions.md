@@ -84,7 +84,7 @@ The extended protocol, COPY's messages, version negotiation and SCRAM were read 
 |---|---|
 | The freezer compared only each table of totals' grand sums, so a builder's bug or bad bit that moved an amount between groups would have been served for good | Every group is checked, by one weighted sum over the rows for each grouping: about 20 ms for a million rows, where it was 7. Tallying again would have repeated the builder's own code. Blocks' ranges and filters are still only checksummed. |
 | `cluster up --set ledger.accept_damage=1` was remembered for every later start | It holds for that start only |
-| `RETIRE NODE`, or an empty folder at a member's address, could retire the last holder of some rows. An unmounted disk is enough for the second. | Refused. The proposer checks, so two that race within one commit can still pass. |
+| `RETIRE NODE`, or an empty folder at a member's address, could retire the last holder of some rows. An unmounted disk is enough for the second. | Refused. At first the proposer checked, and racing joins passed. The check now travels in the ledger's entry. |
 | An emptied founder with `--found` began a second cluster | With secrets, it first listens for the old one's probes |
 | A proposal that a paused relay delayed by 50,000 entries could be applied twice, and so bring back a revoked right | It carries its sender's place in the log, and is dropped 25,000 entries later |
 | A backup's folder followed the umask | Mode 700 |
@@ -111,13 +111,14 @@ Its test of damaged segments now picks them by table, once all are frozen on eve
 | No stored row depends on the catalog's lease | [Its entry](catalog-lease.md) | True |
 | A raced or relayed answer counts once | `Read`, `Relay`, `Lookups`, `RowFetch` | True. A relay's page passes `Tiling.claim` whole or not at all, and every copy gives a look-up the same answer. |
 | Kafka's passwords show nowhere | Two subscriptions with a marked password, one of them failing; then `sys.*`, settings, rejected rows, metrics, logs and a backup | Found only under `ledger/`, which has mode 700 |
-| The planner's limits bound what a query costs a node | Long chains of WITH entries, and wide expressions, on nodes of 600 MB | **False**, in three ways. Each stopped the node. |
+| The planner's limits bound what a query costs a node | Long chains of WITH entries, and wide expressions, on nodes of 600 MB | **False**, in four ways. Each stopped the node. |
 
 | The query | What went wrong | Now |
 |---|---|---|
 | `sum(v)` over 30 steps of `(v + v) % 1000`, or a top-N over 18 steps of 150 additions | The planner keeps such steps apart, but seven later rewrites wrote them into one expression again, which doubled at each step or overflowed a scan thread's stack | `Inlining` bounds the growth and the depth. A rewrite that would pass them is skipped. |
 | 15,000 constants | Each kept a batch of itself in every worker | `Repeats` shares them within a budget |
 | `greatest` of 12,000 values | A call holds a batch of each argument | At most 1,664, unless all are constants |
+| `DISTINCT` of six computed texts of 1 KB | The limit on a batch's text held for each column alone | It holds for a select list or a `GROUP BY` together. Cutting such batches shorter would answer instead of refusing, and was not built. |
 
 The columns that an expression computes are still outside the query's memory budget. These limits make exhausting the heap
 unlikely, and not impossible.
