@@ -26,12 +26,53 @@ nearly all of the shards' time. Holding acknowledgements kept the 5 s promise, b
 Two faults of the first version were fixed in 956e917. The pieces of one large COPY rested side by side, so it was hardly
 slowed, and the other feeds' last rows came at about 25,000 a second. And it slowed a replay on an idle cluster too.
 
-## What is still weak
+## One large COPY
 
 The brake acts only once a statement has its verdicts, and a COPY has up to eight pieces under way before that. One COPY
 of a million cold keys in no order, beside 300,000 rows/s at 38 M rows, kept the promise: 1,266 ms at worst from
 acknowledged to readable. But other feeds waited up to 11 s for acknowledgements, and 94.6% of their rows were readable
-within 5 s of due. Admitting a feed's pieces two at a time should halve that, at some cost to a large COPY of new rows.
+within 5 s of due.
+
+| Option | Verdict |
+|---|---|
+| Two pieces at a time | Not built. It bounds bytes and not keys, and slows new rows all the way through. |
+| Start with few rows, and open fully if under a quarter lost | Dropped. A fifth of 16 MiB of narrow rows is still many seconds of cold keys. |
+| Limit the expected old keys, by the last piece's share | Dropped. Old keys come in clumps, and in `ReplaysTest` one clean piece let others wait 2.4 s. |
+| The same, with a share that fades by a fifth for each piece | Chosen (e73c5cb). |
+
+The brake had a third fault. A feed with four statements under way blocked the others fully, so they won no rows, seemed
+idle, and the brake let go. Others now count as writing for 10 s after they were last seen to.
+
+```sh
+winnow bench --rate 200k --keys venue --history 30M --rows 35M --feeds 50 --memory 1g --readers 0 \
+  --disturb scatter_copy --disturb-rows 1M
+```
+
+Five nodes ran on 8 cores with one disk, before and after in turn. In place of a cgroup, a script dropped the nodes' key files from the
+page cache again and again (`MADV_PAGEOUT`, then `POSIX_FADV_DONTNEED`). The ordinary feeds ran for 25 s, so the longer COPYs outlasted them.
+
+| Dropped every | Old keys | | Others' latest acknowledgement, s after due | Then readable, worst s | The COPY, s |
+|---|---|---|---|---|---|
+| 2 s | 1,000,000 | Before | 1.2, 1.8, 1.7 | 0.2, 0.9, 0.2 | 12, 16, 9 |
+| | | After | 0.5, 0.7, 0.6 | 0.5, 0.7, 0.8 | 26, 30, 37 |
+| 0.2 s | 400,000 | Before | 6.2, 6.8, 11.8 | 3.3, 1.9, 2.3 | 26, 40, 27 |
+| | | After | 1.1, 1.7, 1.2 | 1.3, 1.4, 1.4 | 50, 49, 46 |
+
+The rate was held in every run after, and in none of the last three before. While a test suite also used the machine, a million keys
+at 0.2 s made others wait 41 s before, and 8.9 s with the first version, which opened fully and lacked the brake's fix.
+
+New keys pay one wait for verdicts in each statement over 16 MiB. Thousands of rows a second, in turn:
+
+| `winnow bench ...` | Before | After |
+|---|---|---|
+| `peers --systems winnow --batch 500000` | 3,130, 2,894, 2,881 | 2,960, 3,053, 2,817 |
+| `ways --alone --ways CSV --batch 10000000 --sessions 1 --scale 2 --warm-ups 3`, narrow and events | 3,560 and 2,060 | 3,980 and 1,972 |
+| The first, with `--nodes 3 --memory 2g --rows 5M --sessions 2 --set order.paceMillis=200` | 545, 551 | 476, 464 |
+
+The last row is a real cost of 14%: 0.3 s for each COPY of 500,000 rows, on a small cluster with long rounds. A large cluster starts with more, 167,000 rows
+on 100 nodes. Starting open because the session's last COPY was new would remove the cost, but sending that COPY again is the very case to guard against.
+
+A statement of up to 16 MiB is still judged whole, since it becomes readable all at once.
 
 ## Other keys
 
