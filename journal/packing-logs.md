@@ -49,10 +49,42 @@ Five nodes on 12 shared cores, without readers, one short run each, with other c
 | `--rate 1.5M --keys long` | 975,706 rows/s (250 M rows, with readers) | held, but only 33 M rows were run |
 | `--rate 300k --pad 1000` | 48,536 rows/s, 127 CPU-s per M rows | not held: 149,382 and 118,086 in the last quarter, 30 and 34 CPU-s |
 
-**Wide rows are still limited by the one disk.** The padding is random hex, which packs to half and no further. Three logs and
-three segments of 540 bytes at 300,000 rows a second are about 970 MB/s. Sampled every 2 s, the disk wrote 1.1 to 1.7 GB/s for
+**Wide rows are still limited by the one disk.** The padding is random hex, which packs to half and no further. Three logs of
+540 bytes and three segments of 1,040 (see below) at 300,000 rows a second are about 1.4 GB/s. Sampled every 2 s, the disk wrote 1.1 to 1.7 GB/s for
 six seconds, and then 540 to 660 MB/s while 100% busy. The rate was held until then. An offer of 150,000 a second was held on
 8 cores. Putting off freezing would halve the writes for a while, and only hide the limit.
 
 Logs were not taken out of the page cache. They are overwritten in place, every one is read again within seconds, and packing
 halved them. While freezing lagged in the wide run they still grew to 6.8 GB over the five nodes.
+
+## Long values in segments
+
+We had assumed that segments packed the padding as logs do. They did not: a value of over 256 bytes was stored as it came.
+
+| Option | Verdict |
+|---|---|
+| More words in a segment's own packing | Does nothing for JSON or prose, which most long values are. Not built. |
+| **The log's planes or LZ4, inside the segment's block** | Chosen, as version 3 of segments. The code exists, and covers both. |
+
+One node, 600,000 frozen values of 1 kB, one run each, with the median of 15 queries:
+
+| Before, after | Random hex | JSON-like text |
+|---|---|---|
+| Bytes a row | 1,003, **507** | 988, **219** |
+| `LIKE '%...%'` over all rows, ms | 138, **273** | 142, 167 |
+| One row by key, ms | 3.1, 3.8 | 3.1, 4.6 |
+
+So cached scans pay for it. It was kept because wide tables outgrow the page cache first, and segments are kept for good.
+
+`winnow bench --rate 300k --pad 1000 --keys venue --readers 0`, with 3.3 to 3.5 million rows, five nodes on 8 shared cores, in turn:
+
+| Whole run | Thousand rows/s, before | After | CPU-s per M rows, before | After | Disk, bytes per row and copy, before | After |
+|---|---|---|---|---|---|---|
+| tmpfs | 200 | 233 | 38.0 | 32.2 | 1,354 | 1,022 |
+| Disk | 183, 196 | 186, 191 | 41.0, 38.1 | 40.4, 39.1 | 1,383, 1,380 | 960, 963 |
+| Disk, `--batch 2000` | 157 | 170 | 45.2 | 41.8 | 1,335 | 922 |
+
+**The rate was not held, and did not clearly rise.** These runs were bound by their 8 cores, on tmpfs too. In a profile the compiler
+took between a fifth and a third of the CPU, packing about 8%, and no other method over 3%. The largest feed falls behind first, and
+finishes alone, so the last quarter shows only 96,000 to 154,000 rows a second. With no other feed, one reached 250,000. Whether a
+third fewer bytes lets a machine with cores to spare hold the rate was not measured.

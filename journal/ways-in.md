@@ -35,9 +35,20 @@ the quotes, and errors need line numbers, so it was not built.
 | `\copy` in psql, second of two | 3.5 | 2.6 |
 | `winnow load`, into the new node | 4.4 | 3.9 and 4.2 |
 
-`load` now sends a statement on a second connection while the last is being stored. The gain is small, because the command itself
-is the limit: one thread makes strings of the cells (2.0 s) and another checks and restates them (2.2 s). It remains about
-1.5 times as slow as COPY.
+`load` now sends a statement on a second connection while the last is being stored. The gain was small, because the command itself
+was the limit: one thread made strings of the cells (2.0 s) and another checked and restated them (2.2 s).
+
+So a line in which nothing needs restating is now copied straight into the statement. Any other line goes to the full parser, and
+`PlainLinesTest` compares the two on odd files. Sending the file as it is would be faster, but would lose the checks of money and dates.
+
+| 6 million trades (642 MB), tmpfs, one node, 8 shared cores, in turn | `\copy` | `load` before | `load` after |
+|---|---|---|---|
+| Seconds; the first `\copy` meets a new node | 3.4, 2.1, 2.1 | 4.6, 4.2, 3.7 | 3.5, 3.7, 3.3 |
+| Seconds, with the machine busier | 4.1, 2.9, 2.9 | 5.8, 6.3, 5.5 | 4.6, 4.9, 4.5 |
+| The command's CPU-seconds, in the first three | 0.7, 0.6, 0.7 | 8.4, 7.7, 7.1 | 5.6, 5.8, 5.0 |
+
+That is a sixth faster, for 30% less CPU, and **still 1.6 times as slow as COPY** into a warm node. One thread needs 1.6 s to read
+and check the lines, a JVM has to start, and 80 statements commit one after another. Checking on several threads was not built.
 
 One COPY of a whole table (`--batch 100000000 --sessions 1`) ran at 3,898, 1,949 and 233 thousand rows a second on the narrow,
 UUID and JSON tables, against PostgreSQL's 861, 300 and 86.
