@@ -306,3 +306,77 @@ is. A longer run should do better, and was not tried.
 `docs/promises.md` now maps the five promises to the rules, and says where the rules are narrower than it had claimed. Healing gets two
 minutes for each of three steps. Refusals are judged only when a majority is killed. A retryable error breaks nothing, even without
 a fault.
+
+## The check after 0.2.0
+
+Since 0.2.0 came a bound on received messages, write-behind, a lease on the catalog, sieves, a shared cache and reads along the grid.
+The lease promises something that no rule checked, and Kafka and the commands for files had never run in a recorded history. So the check gained
+`--catalog`, `--files` and `--kafka`, and now reads the nodes' logs for stops during a fault.
+
+For the catalog, a general history of concurrent definitions would need a search for a legal order, and a statement that timed out may take effect
+at any later time. Instead one client makes all changes to a name, and gives the name up at its first failure. Each outcome is then known
+exactly. Two bugs were planted by hand, each run once with `--nodes 5 --rate 1000 --seed 11 --hold 8 --catalog --faults lag,pause,lag --aim follower`:
+
+| Planted bug | `CHANGES_ARE_OBEYED` broke |
+|---|---|
+| A change is acknowledged without waiting | Once in 1,223 statements: an INSERT after REVOKE |
+| The lease lasts 1 s | Once in 1,044: an INSERT into the table that had been replaced |
+
+One catch each is thin, so neither is in `scripts/planted.sh`. Nodes usually apply a change before the next write arrives.
+
+### Runs
+
+The server is that of 28f001a unless another is named. The machine's load average was 35 to 135 on 32 cores, and runs at times shared their cores, so the
+times are not benchmarks. Data was in memory, except in run 39. No run was repeated. The stall is the longest with a majority left, and then the longest of all.
+
+| Run | Nodes, cores | Options | Faults | Rows | Reads | Result | Stall, s |
+|---|---|---|---|---|---|---|---|
+| 32 | 5, 3 | `--rate 10000 --seed 3201`, 18-bit fingerprints, a 1 MB index | All 26 | 7.8 M | 38,747 | Passed | 2.7 (16.5) |
+| 33 | 14, 5 | `--memory 500m --rate 5000 --seed 3302 --ids hex`, `judge.directNodes=4`, `read.directNodes=3` | 17 kinds | 2.9 M | 32,067 | Passed; one `MISSED TARGET` | 5.1 (44.3) |
+| 34 | 3, 8 | `--rate 2000 --seed 3403 --catalog --files --kafka` | Pause, kill, lag | 0.6 M | 4,751 | Passed | 0.64 |
+| 35 | 5, 4 | `--url --seconds 130 --rate 60000 --seed 3504 --ids hex` | The upgrade | 4.7 M | 10,567 | Passed | (7.6) |
+| 36 | 5, 4 | `--rate 3000 --seed 3605 --seconds 480 --ids long --catalog --files --kafka` | 30 of 13 kinds | 4.4 M | 25,392 | Passed | 5.4 (14.9) |
+| 37 | 4, 4 | `--url --seconds 150 --rate 3000 --seed 3707 --catalog`, with secrets and zones | 224 pauses of 15 ms to 1.2 s | 1.3 M | 8,619 | Passed | 0.80 |
+| 38 | 3, 4 | `--rate 3000 --seed 3808 --seconds 360 --hold 6 --catalog`, 14-bit fingerprints, a 1 MB index | 21 of 9 kinds | 2.7 M | 13,247 | Passed | 0.82 (13.3) |
+| 39 | 3, 4 | `--rate 60000 --seed 3909 --seconds 330 --ids hex`, `extent.rows=300000`, a 1 MB index, on the disk | 17 of 8 kinds, all of disks | 9.7 M | 11,945 | Passed | 1.4 (11.8) |
+| 40 | 5, 4 | `--rate 3000 --seed 3605 --seconds 150 --ids long --faults pause --victims minority --aim follower` | 20 | 0.8 M | 8,843 | Passed | 1.14 |
+| 41 | 5, 4 | The same, on 0.2.0 | 20 | 0.8 M | 8,834 | Passed | 1.03 |
+| 42 | 20, 8 | `--memory 450m --rate 4000 --seed 4212 --catalog`, routed as run 33 | 11 kinds | 1.1 M | 74,122 | Passed | 0.94 (12.0) |
+| 43 | 7, 4 | ad84d85: `--memory 700m --rate 4000 --seed 4310 --seconds 330 --catalog --files --kafka` | 7 kinds | 2.9 M | 20,917 | **Broken** (I) | 2.1 (20.9) |
+| 44 | 5, 4 | ad84d85: `--url --seconds 130 --rate 60000 --seed 4411 --ids long`, 24-bit fingerprints | The upgrade | 3.8 M | 7,795 | Passed | (12.5) |
+
+Run 42 has 20 nodes because fewer, with five copies, have no fixed groups of holders to choose among.
+
+In the upgrade, 0.2.0 took the first minute of the history and a backup. All nodes were then killed under load, and started with the new version. In runs 35 and 44, the 2.8 and 2.7 million raw
+rows below an old watermark had the same SHA-256 before and after, verdicts included, and no node logged a damaged file. The new version extended the old backup, and restored it.
+
+### Findings
+
+G and H came from scripts beside the history. No finding breaks one of the five promises.
+
+**G. Nodes that joined at once retired every holder of some rows. Fixed in ad84d85.** In run 33 two starting nodes logged a `NoSuchElementException`, which
+showed that the guard for last holders ran on the proposer's own state. So six nodes with `--tolerate 1` were stopped, and the three holders of an extent
+came back with empty folders before the voters did. Each join passed the guard, and all were committed. The intact folders were then refused as retired, and the rows were
+gone for good. A first try had missed, as voters held its extent. With the fix, the same script left one holder, whose folder brought the rows back.
+`LastCopiesTest` keeps its cases, and now applies each command after encoding it. It is as strict.
+
+**H. A change that IF EXISTS skipped did not outlast the lease. Fixed in ad84d85.** Two connections dropped one role a few milliseconds apart, while the
+role's own node was paused. Its next INSERT was sent when the second was answered:
+
+| The DROP that was waited for | INSERTs accepted before | After the fix |
+|---|---|---|
+| Dropped the role | 0 of 185 | 0 of 170 |
+| Was skipped | 32 of 115 | 0 of 130 |
+
+**I. The commands for files fail at once if no node answers when they start.** In run 43, three loads and three exports ended with a refused connection
+while all seven nodes were without power. That broke `ERRORS_SAY_WHETHER_TO_RETRY`, and no other rule. The code means to do it, so that a wrong URL
+is told at once, but the manual spoke only of 60 s of retries. One load had run for 6 s, as long as whole loads took on those cores. It too can only have been making its first
+connection, since every later one retries. The new rule was wrong, and now excuses a failure to connect, only during faults that may take every node down.
+It cannot tell the first connection from a later one then. Run 43 was not repeated.
+
+### Late, but not wrong
+
+- In run 36, two paused followers stalled the watermark and writes for 4.4 s. Runs 40 and 41 tried to bring that back, and could not. A guess that was not
+  tested: a shard's 64 requests for overdue slices were all waiting for the paused holders.
+- In run 36 too, with the leader and one more node muted, the election took 4.3 s, and six reads failed on the other nodes. The cause is unknown.
+- In run 33, 14 cold nodes on 5 cores stalled for 2.13 s when the leader was killed. After four were wiped, leaders changed several times, and healing took 76 s.

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import winnow.lab.cluster.Client;
 import winnow.lab.cluster.Endpoints;
@@ -21,6 +22,11 @@ import winnow.lab.promises.Query.View;
  * Runs {@code load}, {@code export} and {@code backup} while faults strike, and restores at last.
  */
 final class FileCommands {
+  /** In place of a SQLSTATE, for a command that could not connect. */
+  static final String NO_NODE_ANSWERED = "unanswered";
+
+  private static final Pattern NO_CONNECTION =
+      Pattern.compile("Connection to \\S+ refused|The connection attempt failed");
   private static final int MAX_LOADED_ROWS = 20_000;
   private static final int EXPORTED_ROWS = 50_000;
 
@@ -154,7 +160,10 @@ final class FileCommands {
       return ProcessCluster.run(command, Map.of("PGPASSWORD", endpoints.password()));
     } catch (IOException failure) {
       boolean persisted = System.nanoTime() - began >= PERSISTENCE_NANOS;
-      throw new SQLException(failure.getMessage(), persisted ? "08006" : "none");
+      String said = String.valueOf(failure.getMessage());
+      throw new SQLException(
+          said,
+          persisted ? "08006" : NO_CONNECTION.matcher(said).find() ? NO_NODE_ANSWERED : "none");
     }
   }
 }

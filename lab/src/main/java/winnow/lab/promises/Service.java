@@ -87,7 +87,17 @@ final class Service {
   private boolean mayFail(Call call, boolean knowsFaults) {
     String state = call.error().split(" ")[0];
     return Client.isRetryable(state)
+        || (state.equals(FileCommands.NO_NODE_ANSWERED) && (!knowsFaults || mayAllBeDown(call)))
         || (state.equals(DAMAGED) && (!knowsFaults || !isCalm(call.sent(), call.ended())));
+  }
+
+  private boolean mayAllBeDown(Call call) {
+    return history.episodes.stream()
+        .filter(
+            episode ->
+                List.of(Fault.KILL_ALL, Fault.POWER_LOSS_ALL, Fault.CHAOS)
+                    .contains(episode.fault()))
+        .anyMatch(episode -> episode.struck() < call.ended() && call.sent() < episode.healed());
   }
 
   private boolean isCalm(long from, long to) {

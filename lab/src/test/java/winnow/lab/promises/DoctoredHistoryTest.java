@@ -323,6 +323,16 @@ class DoctoredHistoryTest {
   }
 
   @Test
+  void aLoadThatFindsNoNodeIsCaughtUnlessAllWereDown() {
+    write(Form.LOAD, 7, FileCommands.NO_NODE_ANSWERED + " refused", 3);
+    fault(Fault.NO_MAJORITY, 6, 12);
+    assertThat(broken()).containsExactly(Promise.ERRORS_SAY_WHETHER_TO_RETRY);
+
+    fault(Fault.KILL_ALL, 6, 12);
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
   void anInternalErrorIsCaught() {
     write(Form.COPY, 6, "XX000 null pointer", 3);
     assertThat(broken()).containsExactly(Promise.ERRORS_SAY_WHETHER_TO_RETRY);
