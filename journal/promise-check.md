@@ -344,6 +344,8 @@ times are not benchmarks. Data was in memory, except in run 39. No run was repea
 | 42 | 20, 8 | `--memory 450m --rate 4000 --seed 4212 --catalog`, routed as run 33 | 11 kinds | 1.1 M | 74,122 | Passed | 0.94 (12.0) |
 | 43 | 7, 4 | ad84d85: `--memory 700m --rate 4000 --seed 4310 --seconds 330 --catalog --files --kafka` | 7 kinds | 2.9 M | 20,917 | **Broken** (I) | 2.1 (20.9) |
 | 44 | 5, 4 | ad84d85: `--url --seconds 130 --rate 60000 --seed 4411 --ids long`, 24-bit fingerprints | The upgrade | 3.8 M | 7,795 | Passed | (12.5) |
+| 45 | 3, 4 | ad84d85: `--rate 1000 --seed 4513 --hold 12 --catalog --files --kafka`, with the rule as changed after run 43 | Power loss of all | 0.06 M | 305 | Passed | (17.8) |
+| 46 | 5, 8 | d53d252: `--rate 10000 --seed 4614 --ids long --catalog --files --kafka` | 5 kinds | 0.9 M | 12,227 | Passed | 0.85 |
 
 Run 42 has 20 nodes because fewer, with five copies, have no fixed groups of holders to choose among.
 
