@@ -373,8 +373,22 @@ role's own node was paused. Its next INSERT was sent when the second was answere
 **I. The commands for files fail at once if no node answers when they start.** In run 43, three loads and three exports ended with a refused connection
 while all seven nodes were without power. That broke `ERRORS_SAY_WHETHER_TO_RETRY`, and no other rule. The code means to do it, so that a wrong URL
 is told at once, but the manual spoke only of 60 s of retries. One load had run for 6 s, as long as whole loads took on those cores. It too can only have been making its first
-connection, since every later one retries. The new rule was wrong, and now excuses a failure to connect, only during faults that may take every node down.
-It cannot tell the first connection from a later one then. Run 43 was not repeated.
+connection, since every later one retries. The new rule was wrong, and run 43 was not repeated.
+
+The first correction excused any failure to connect while every node may be down. That was too loose, as it also excused a command that gave up halfway.
+The second excused only a command to which no node had sent a byte, and run 47 broke it with a load that ended within about 0.1 s of a power loss. By the code,
+it was in its first login. The check now counts the driver's tries to connect, and excuses only
+a refused connection that was the command's one try. These runs have the options
+`--nodes 3 --rate 1000 --seed 4715 --aim leader --faults kill_all,power_loss_all,kill_all,power_loss_all --files`, and each ran beside a copy whose commands give up after 1 s.
+
+| Run | The rule | Result | With the planted bug |
+|---|---|---|---|
+| 47 | No byte received | **Broken** once; 20 failures excused | Broken once |
+| 48 | None excused, by a mistake in editing the check | **Broken** 21 times | Broken 26 times |
+| 49 | One try to connect | Passed; 14 failures excused | Broken twice, by loads that gave up halfway; 22 excused |
+
+**J. A command does not retry if its node dies just after its first login. Open.** One load of run 48 ended with an I/O error at the moment of a kill. By the code, its first
+`SET TIME ZONE` is outside the retries, so this can happen with other nodes up too. No row has been sent by then. The check does not excuse it.
 
 ### Late, but not wrong
 

@@ -22,7 +22,7 @@ import winnow.lab.promises.Query.View;
  * Runs {@code load}, {@code export} and {@code backup} while faults strike, and restores at last.
  */
 final class FileCommands {
-  /** In place of a SQLSTATE, for a command that could not connect. */
+  /** In place of a SQLSTATE, for a command whose very first connection failed. */
   static final String NO_NODE_ANSWERED = "unanswered";
 
   private static final Pattern NO_CONNECTION =
@@ -38,6 +38,7 @@ final class FileCommands {
   private final String table;
   private final Path dir;
   private long watermark;
+  private int runs;
 
   FileCommands(History history, Endpoints endpoints, String table, Path dir) {
     this.history = history;
@@ -148,22 +149,29 @@ final class FileCommands {
   }
 
   private String run(List<String> hosts, String... words) throws SQLException {
+    Path tally = dir.resolve("connections-" + runs++);
     String url =
         new Endpoints(hosts, endpoints.user(), "", endpoints.database(), "").url()
             + "?socketTimeout="
             + Clients.TIMEOUT_SECONDS
+            + "&"
+            + Witness.options(tally)
             + (endpoints.options().isEmpty() ? "" : "&" + endpoints.options());
     List<String> command = ProcessCluster.command(words);
     command.add("--url=" + url);
     long began = System.nanoTime();
+    String said;
     try {
-      return ProcessCluster.run(command, Map.of("PGPASSWORD", endpoints.password()));
+      said = ProcessCluster.run(command, Map.of("PGPASSWORD", endpoints.password()));
     } catch (IOException failure) {
+      said = String.valueOf(failure.getMessage());
       boolean persisted = System.nanoTime() - began >= PERSISTENCE_NANOS;
-      String said = String.valueOf(failure.getMessage());
-      throw new SQLException(
-          said,
-          persisted ? "08006" : NO_CONNECTION.matcher(said).find() ? NO_NODE_ANSWERED : "none");
+      boolean neverIn = Witness.takeCount(tally) == 1 && NO_CONNECTION.matcher(said).find();
+      throw new SQLException(said, persisted ? "08006" : neverIn ? NO_NODE_ANSWERED : "none");
     }
+    if (Witness.takeCount(tally) == 0) {
+      throw new IllegalStateException("the witness missed the connections of " + words[0]);
+    }
+    return said;
   }
 }
