@@ -45,7 +45,15 @@ public final class Client implements AutoCloseable {
   public Client(Connector connector, String zone) throws SQLException {
     this.connector = connector;
     this.zone = zone;
-    connection();
+    try {
+      connection();
+    } catch (SQLException failure) {
+      if (!isLost()) {
+        throw failure;
+      }
+      // A node answered and then failed, which is left to the retries.
+      close();
+    }
   }
 
   private Client(Client model) {
@@ -59,6 +67,10 @@ public final class Client implements AutoCloseable {
       execute(connection, "SET TIME ZONE " + literal(zone));
     }
     return connection;
+  }
+
+  private boolean isLost() throws SQLException {
+    return connection != null && connection.isClosed();
   }
 
   /** Another client like this one, which connects when it is first used. */
@@ -77,9 +89,8 @@ public final class Client implements AutoCloseable {
         return once(work);
       } catch (SQLException failure) {
         String state = String.valueOf(failure.getSQLState());
-        boolean lost = connection != null && connection.isClosed();
         firstFailureNanos = firstFailureNanos == null ? System.nanoTime() : firstFailureNanos;
-        if (!(lost || WORTH_RETRYING.stream().anyMatch(state::startsWith))
+        if (!(isLost() || WORTH_RETRYING.stream().anyMatch(state::startsWith))
             || System.nanoTime() - firstFailureNanos > PATIENCE.toNanos()) {
           throw failure;
         }
