@@ -159,7 +159,7 @@ public final class Sequencer {
     if (sized != latest.cluster()) {
       sized = latest.cluster();
       pace = Pace.of(sized, host.settings());
-      window.resize(sized);
+      window.resize(sized, pace);
     } else if (latest.order() == state.order()) {
       state = latest;
       return;
@@ -254,7 +254,8 @@ public final class Sequencer {
     long windowRows = window.rows(watermark, now);
     long second = progress.secondFastest(state, watermark - 4 * windowRows, now, pace.mostMillis());
     long base = second < watermark ? Math.min(watermark, second + windowRows) : watermark;
-    return base + windowRows - order.numbered();
+    // A round that filled the window would be shuffled, judged and covered with nothing behind it.
+    return Math.min(windowRows / 2, base + windowRows - order.numbered());
   }
 
   private String holdup() {

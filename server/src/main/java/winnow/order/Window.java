@@ -6,7 +6,7 @@ import winnow.ledger.Cluster;
 /**
  * How many rows may await their verdicts. A few large statements would fill a fixed window and
  * leave fast shards idle, so it widens to what they have just shown that they judge in a fifth of a
- * second.
+ * second, plus two rounds, which on a large cluster take longer than that.
  */
 final class Window {
   /** At a bit a row, the losers of a whole window fill half of the largest ledger entry. */
@@ -20,18 +20,20 @@ final class Window {
   private final long keysPerNode;
   private final ArrayDeque<Mark> recent = new ArrayDeque<>();
   private long leastRows;
+  private long recentMillis;
 
   Window(long keysPerNode) {
     this.keysPerNode = keysPerNode;
   }
 
-  void resize(Cluster cluster) {
+  void resize(Cluster cluster, Pace pace) {
+    recentMillis = RECENT_MILLIS + 2 * pace.mostMillis();
     leastRows = Backlog.rowsFor(cluster, keysPerNode);
   }
 
   long rows(long watermark, long nowMillis) {
     recent.add(new Mark(watermark, nowMillis));
-    while (nowMillis - recent.getFirst().atMillis > RECENT_MILLIS) {
+    while (nowMillis - recent.getFirst().atMillis > recentMillis) {
       recent.remove();
     }
     long judged = watermark - recent.getFirst().watermark;

@@ -5,11 +5,11 @@ import winnow.ledger.LedgerState;
 import winnow.ledger.MemberCommand;
 
 /** Memberships for tests. */
-final class Clusters {
+public final class Clusters {
   private Clusters() {}
 
   /** Members 1, 2, ..., each in the zone named by one letter. */
-  static LedgerState inZones(String zones) {
+  public static LedgerState inZones(String zones) {
     LedgerState state = LedgerState.EMPTY.at(0);
     for (int i = 0; i < zones.length(); i++) {
       var place = TestNode.place("link-" + i, zones.substring(i, i + 1));
