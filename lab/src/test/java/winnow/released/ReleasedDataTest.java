@@ -3,18 +3,25 @@ package winnow.released;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import winnow.index.StoredRuns;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.cluster.Sql;
+import winnow.ledger.MemberCommand;
+import winnow.wire.Codec;
 
 /** Opens the folders that {@code scripts/keep-data.sh} wrote with each released version. */
 class ReleasedDataTest {
@@ -27,10 +34,25 @@ class ReleasedDataTest {
         AND note IS NOT DISTINCT FROM nullif(md5((id % 50)::text), md5('0'))
       """;
 
+  private static final String LONG_VALUES_AS_SENT =
+      """
+      SELECT count(*), count(DISTINCT id) FROM long_values
+      WHERE patterned = repeat(md5('a'), 9) || lpad(id::text, 4, '0')
+        AND wordy IS NOT DISTINCT FROM
+          CASE WHEN id % 10 > 0 THEN repeat(md5((id % 7)::text), 9 + id % 5) || id END
+      """;
+
+  /** The text of the shorter column of {@code long_values}. */
+  private static final int PATTERNED_BYTES = 1000 * 292;
+
+  private static final Path RELEASED = Path.of("src/test/released");
+  private static final Set<Path> WITH_ONE_TABLE =
+      Set.of(RELEASED.resolve("0.1.0.tar.gz"), RELEASED.resolve("0.2.0.tar.gz"));
+
   @TempDir Path dir;
 
   static List<Path> releases() throws IOException {
-    try (Stream<Path> archives = Files.list(Path.of("src/test/released"))) {
+    try (Stream<Path> archives = Files.list(RELEASED)) {
       return archives.sorted().toList();
     }
   }
@@ -39,13 +61,19 @@ class ReleasedDataTest {
   @MethodSource("releases")
   @Timeout(300)
   void aReleasedFolderOpensWithTheSameWinners(Path archive) throws Exception {
-    ProcessCluster.run(List.of("tar", "-xzf", archive.toString(), "-C", dir.toString()), Map.of());
+    unpack(archive);
     try (ProcessCluster cluster = ProcessCluster.start(dir, 3);
         Connection connection = cluster.connect(1)) {
       assertThat(Sql.rows(connection, WINNERS_AS_SENT)).containsExactly("2500|2500|2500");
       assertThat(Sql.rows(connection, "SELECT count(*), min(copy) FROM excluded.kept"))
           .containsExactly("200|2");
-      assertThat(Sql.rows(connection, "SELECT name FROM sys.tables")).containsExactly("kept");
+      List<String> tables = Sql.rows(connection, "SELECT name FROM sys.tables");
+      if (WITH_ONE_TABLE.contains(archive)) {
+        assertThat(tables).containsExactly("kept");
+      } else {
+        assertThat(tables).containsExactlyInAnyOrder("kept", "long_values", "many_keys");
+        checkLaterAdditions(connection);
+      }
       assertThat(Sql.rows(connection, "SELECT name, rights FROM sys.roles"))
           .contains("auditor|reader");
 
@@ -55,7 +83,69 @@ class ReleasedDataTest {
           .containsExactly("2501|1");
       assertThat(Sql.rows(connection, "SELECT _seq FROM kept WHERE venue = 'v0' AND id = 1200"))
           .containsExactly("1200");
+      checkNoShardWasRebuilt(cluster);
       assertThat(cluster.winnow("cluster", "down", "--dir=" + dir)).contains("Stopped 3 nodes");
     }
+  }
+
+  @Test
+  void theFolderOf030HoldsTheFormatsThatWereNewInIt() throws IOException {
+    unpack(RELEASED.resolve("0.3.0.tar.gz"));
+    assertThat(files("*-33-*.seg"))
+        .as("the segment of long_values, which is this small only with both columns packed")
+        .hasSize(3)
+        .allSatisfy(segment -> assertThat(Files.size(segment)).isLessThan(PATTERNED_BYTES));
+    assertThat(files("*.manifest")).hasSize(12).allMatch(StoredRuns::haveSieve);
+
+    int tag = Codec.tag(MemberCommand.SparingLastCopies.class);
+    byte[] sparing = ByteBuffer.allocate(Integer.BYTES).putInt(tag).array();
+    int snapshot =
+        files("snapshot.*[0-9][0-9]").stream()
+            .mapToInt(ReleasedDataTest::index)
+            .max()
+            .orElseThrow();
+    assertThat(files("log_inprogress_*"))
+        .as("the ledger's entries after its last snapshot")
+        .hasSize(3)
+        .allMatch(log -> index(log) > snapshot)
+        .allSatisfy(log -> assertThat(Files.readAllBytes(log)).containsSequence(sparing));
+  }
+
+  private static void checkLaterAdditions(Connection connection) throws SQLException {
+    assertThat(Sql.rows(connection, LONG_VALUES_AS_SENT)).containsExactly("1000|1000");
+    assertThat(Sql.rows(connection, "SELECT count(*) FROM sys.nodes WHERE id = 4 AND voter"))
+        .containsExactly("1");
+
+    Sql.execute(connection, "INSERT INTO many_keys SELECT generate_series(1, 10001)");
+    assertThat(Sql.rows(connection, "SELECT count(*), count(DISTINCT id) FROM many_keys"))
+        .containsExactly("10001|10001");
+    assertThat(Sql.rows(connection, "SELECT count(*) FROM excluded.many_keys"))
+        .containsExactly("10010");
+  }
+
+  /** An index that cannot be read is rebuilt from the rows, so no answer would show it. */
+  private static void checkNoShardWasRebuilt(ProcessCluster cluster) throws SQLException {
+    String damaged = "SELECT value FROM sys.meters WHERE name = 'winnow.judge.shards.damaged'";
+    for (int node = 0; node < cluster.nodes(); node++) {
+      try (Connection connection = cluster.connect(node)) {
+        assertThat(Sql.rows(connection, damaged + " AND value > 0")).isEmpty();
+      }
+    }
+  }
+
+  private void unpack(Path archive) throws IOException {
+    ProcessCluster.run(List.of("tar", "-xzf", archive.toString(), "-C", dir.toString()), Map.of());
+  }
+
+  private List<Path> files(String name) throws IOException {
+    try (Stream<Path> all = Files.walk(dir)) {
+      return all.filter(dir.getFileSystem().getPathMatcher("glob:**/" + name)::matches).toList();
+    }
+  }
+
+  /** The ledger index at the end of the name of a snapshot, or of a log that begins there. */
+  private static int index(Path file) {
+    String name = file.toString();
+    return Integer.parseInt(name.substring(name.lastIndexOf('_') + 1));
   }
 }
