@@ -8,8 +8,8 @@ name=winnow-$(sed -n 's/^version=//p' server/target/maven-archiver/pom.propertie
 out=target/$name
 rm -rf "$out"
 mkdir -p "$out"/{lib,lab,scripts,examples}
-cp -r winnow README.md CHANGELOG.md docs "$out"
-cp examples/*.py "$out/examples"
+cp -r winnow README.md CHANGELOG.md docs journal "$out"
+cp examples/{*.py,*.js,package.json} "$out/examples"
 cp scripts/jdk.sh "$out/scripts"
 cp server/target/winnow-server.jar server/target/lib/*.jar "$out/lib"
 for jar in lab/target/winnow-lab.jar lab/target/lib/*.jar; do
