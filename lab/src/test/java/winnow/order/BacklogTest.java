@@ -38,9 +38,7 @@ class BacklogTest {
   void aBurstOfColdResendsIsReadableWithinFiveSecondsOfItsAcknowledgement() {
     World world = new World(1, new Settings(Map.of()), this::start);
     Ledger ledger = world.addNodes(1).getFirst().ledger();
-    List<Field> fields = List.of(new Field("id", Type.INT8, true));
-    long id = world.await(ledger.propose(new CatalogCommand.CreateTable("t", fields, List.of(0))));
-    Table table = ledger.state().catalog().table(id);
+    Table table = createTable(world, ledger);
     List<CompletableFuture<Long>> delays = new ArrayList<>();
     for (int feed = 0; feed < 15; feed++) {
       delays.add(
@@ -56,6 +54,21 @@ class BacklogTest {
     }
     world.runFor(20_000);
     assertThat(delays.stream().map(CompletableFuture::resultNow)).allMatch(millis -> millis < 5000);
+  }
+
+  @Test
+  void theSmallestWindowStillNumbersRows() {
+    World world = new World(1, new Settings(Map.of("order.windowRows", "1")), this::start);
+    Ledger ledger = world.addNodes(1).getFirst().ledger();
+    var written = ingest.write(0, createTable(world, ledger), Batch.of(LongColumn.of(new long[3])));
+    world.runFor(1000);
+    assertThat(written).isCompletedWithValue(3L);
+  }
+
+  private static Table createTable(World world, Ledger ledger) {
+    List<Field> fields = List.of(new Field("id", Type.INT8, true));
+    long id = world.await(ledger.propose(new CatalogCommand.CreateTable("t", fields, List.of(0))));
+    return ledger.state().catalog().table(id);
   }
 
   private void start(SimHost host, Ledger ledger) {

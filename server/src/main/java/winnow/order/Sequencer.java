@@ -255,7 +255,7 @@ public final class Sequencer {
     long second = progress.secondFastest(state, watermark - 4 * windowRows, now, pace.mostMillis());
     long base = second < watermark ? Math.min(watermark, second + windowRows) : watermark;
     // A round that filled the window would be shuffled, judged and covered with nothing behind it.
-    return Math.min(windowRows / 2, base + windowRows - order.numbered());
+    return Math.min(Math.ceilDiv(windowRows, 2), base + windowRows - order.numbered());
   }
 
   private String holdup() {
