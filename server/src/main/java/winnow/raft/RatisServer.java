@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.LeaderInfoProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
@@ -199,8 +200,15 @@ final class RatisServer {
     if (voters().hasMajority(id -> id == self || !rpc.isSilentFor(id, millis))) {
       return false;
     }
+    LeaderInfoProto leader;
+    try {
+      leader = division.getInfo().getRoleInfoProto().getLeaderInfo();
+    } catch (IllegalStateException _) {
+      // Ratis has learnt of a later term and is stepping down by itself.
+      return false;
+    }
     List<Integer> reached =
-        division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+        leader.getFollowerInfoList().stream()
             .filter(follower -> follower.getLastRpcElapsedTimeMs() < millis)
             .map(follower -> Peers.member(RaftPeerId.valueOf(follower.getId().getId())))
             .toList();
