@@ -45,6 +45,17 @@ with 42% of the CPU in the compilers.
 **Lower priority for scans was wrong.** With the scan threads at nice 10, alone or with the optimising compiler, the poll for
 new rows starved: it saw them 15 to 26 s late at the median, against 2 s.
 
+## Less inlining
+
+The optimising compiler's CPU on one node of five, in the first 68 s of the main job, one run each on a shared machine:
+
+| Options | CPU-seconds |
+|---|---|
+| The JVM's defaults | 33.8 |
+| `MaxInlineLevel=5` | 31.8 |
+| **`FreqInlineSize=100`, `InlineSmallCode=1000`** | 20.6 |
+| Lower limits still, or a list of methods not to inline | 17.8 to 19.8, with slower queries |
+
 ## The ahead-of-time cache: measured, and not used
 
 JDK 25 can store loaded classes and method profiles from a training run. 8 nodes of 1 GB on 4 cores, CPU-seconds a node,

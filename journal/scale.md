@@ -1,7 +1,7 @@
 # Scale: what broke on the way to 600 nodes
 
 For 0.1.0 only 17 machines of 4 cores could be had, so 600 nodes ran only in the simulator. For 0.2.0 there were 75 of 8
-cores. The current figures are in `docs/sizing.md`.
+cores, and for 0.3.0 there were 50. The current figures are in `docs/sizing.md`.
 
 ## The pace of rounds
 
@@ -82,6 +82,35 @@ started and settled within 20 s, and after the same warm-up it took 1.42 to 1.60
 my own time limit on the benchmark ended it while it printed, the waits and the verdict on its answers were lost, and the run
 with 3 copies never began. In that cluster's warm-up, the poll saw rows up to 5.7 s after their acknowledgement.
 
+## 600 nodes again, for 0.3.0
+
+Three changes answered the three misses above, and were tried only in the simulator (`simulate scale --kills 4`) before this run.
+
+| The miss | The change |
+|---|---|
+| Look-ups paid for handshakes | They travel along the shuffle's grid, whose links are kept open. A hop costs less than a handshake, and a node keeps 144 links instead of up to 1,800. |
+| Reports were slow after kills | A relay serves its own column, does not wait for holders that seem down, and what it leaves out goes to other holders and not to the same slow ones. |
+| The largest feeds filled their holders | A writer whose holders have half as many rows again as the mean takes another existing group. No new holder set arises. |
+
+Commit b481221, on 50 machines, so two thirds of a core a node where the last run had one. All 600 had joined 10 s after the first
+query. Then four runs on the one cluster; `docs/sizing.md` has the last three. The first, cold at 600,000 rows/s with 150 active
+readers, had its latest row readable 1.5 s after the acknowledgement, where 0.2.0's had 5.1 and 5.7 s.
+
+| | 0.2.0 | 0.3.0 |
+|---|---|---|
+| Healthy look-up, p50 and p99 ms | 45, 133, at a third of the rate | 12, 41 |
+| With kills: look-up p99 ms | 107 | 149 |
+| With kills: R2 and R3 p99 ms | 4,500 and 6,500 | 331 and 837 |
+| With kills: the latest row after due | 10 s | 2.2 s |
+| Median node's cores, with kills | 0.19 | 0.13 |
+
+The runs are not alike: the new ones hold 84 and 150 million rows, against 900, and the kills fall in a quarter of 25 s, not 150 s.
+That shorter quarter is the likely reason why the look-ups' p99 is worse: 0.8 s without a leader is 3% of it, and no read gets a watermark then. The
+budget did not allow ten minutes again, so that the largest feed's disks stay even over such a run is shown only in the simulator.
+
+The plan was to put the cost of five copies in CPU. Both runs kept 94 cores busy. The second had two thirds more copying, and the first
+more compiling, and a third run with three copies would have been needed to tell.
+
 ## Does the rate grow with the machines?
 
 Commit 4cac4cf, one node on each machine of 8 cores, 3 copies, 25 million rows and 8 feeds a node, unpaced, no readers.
@@ -95,7 +124,15 @@ Commit 4cac4cf, one node on each machine of 8 cores, 3 copies, 25 million rows a
 Against the median of 5, that is 83% of linear at 20 (the mean of two) and 60% at 60. The 60 ran at 25 to 30 M rows/s from 20 s on,
 which is about 75%; a run ends with its slowest feed, which costs the larger clusters more. No node was short of CPU. Each sent
 about 130 MB/s through its tunnel, on 5 machines as on 60, while the share of copies and keys that stay on the writer's own node
-falls from a fifth to a sixtieth. The network is the suspect, and was not measured.
+falls from a fifth to a sixtieth. The network was the suspect.
+
+Commit b481221, on machines of 2 cores, gave 2.1, 5.8 and 10.6 M rows/s on 5, 20 and 60. This time the machines' own CPU was sampled.
+
+| Machines | Idle: least, median, most | What limits it |
+|---|---|---|
+| 5 | 4%, 21%, 23% | The slowest machine, which lost a fifth of its time to its host. The tunnel takes about as much CPU as the node. |
+| 20 | 12%, 32%, 59% | Not clear. Every node has the same feeds and shards, whatever its speed. |
+| 60 | 2%, 45%, 58% | The window: see [pipelined-rounds.md](pipelined-rounds.md). |
 
 ## On one machine
 
