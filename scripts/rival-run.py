@@ -2,10 +2,11 @@
 """Runs `winnow bench` on one design of the shards, and adds up what the nodes' traces say.
 
 usage: rival-run.py WINNOW DIR DESIGN FAULT ROWS [BENCH OPTIONS]
-FAULT is none, pause@W or kill@W. At watermark W, a node that does not lead is stopped for 3 s, or
-killed. The costs are those of the last quarter of the rows, up to the kill if there is one.
+FAULT is none, pause@W, kill@W or cold@W. At watermark W, a node that does not lead is stopped for
+3 s, or killed; or from W on, the nodes' key indexes and segments leave the page cache once a second.
+The costs are those of the last quarter of the rows, up to the kill if there is one.
 """
-import glob, json, os, re, shutil, signal, subprocess, sys, tempfile, threading, time
+import ctypes, glob, json, os, re, shutil, signal, subprocess, sys, tempfile, threading, time
 
 winnow, parent, design, fault, rows, *options = sys.argv[1:]
 rows = int(float(rows))
@@ -42,13 +43,41 @@ def size(name):
         return 0
 
 
+def page_out(pid):
+    """Mapped pages ignore fadvise, so this takes process_madvise(MADV_PAGEOUT)."""
+    handle = os.pidfd_open(pid)
+    for line in open(f"/proc/{pid}/maps").read().splitlines():
+        if folder in line and re.search(COLD_FILES, line):
+            first, end = (int(word, 16) for word in line.split()[0].split("-"))
+            ctypes.CDLL(None).syscall(440, handle, (ctypes.c_size_t * 2)(first, end - first), 1, 21, 0)
+    os.close(handle)
+
+
+def keep_cold():
+    while bench.poll() is None:
+        for name in glob.glob(folder + "/**", recursive=True):
+            try:
+                if name.endswith(".pid"):
+                    page_out(int(open(name).read()))
+                elif re.search(COLD_FILES, name):
+                    with open(name) as file:
+                        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            except OSError:
+                pass  # A merge has removed the file, or the node has ended.
+        time.sleep(1)
+
+
+COLD_FILES = r"/keys/|\.seg"
+cooling = threading.Thread(target=keep_cold, daemon=True)
 while bench.poll() is None:
     time.sleep(0.25)
     follow()
     mark = max([trace[-1][WATERMARK] for trace in traces.values()], default=0)
     if 0.75 * rows <= mark < rows:
         index_bytes.append(sum(map(size, glob.glob(folder + "/*/node-*/keys/*"))) / mark / 3)
-    if fault != "none" and paused is None and mark >= float(fault_mark):
+    if fault == "cold" and cooling.ident is None and mark >= float(fault_mark):
+        cooling.start()
+    if fault in ("pause", "kill") and paused is None and mark >= float(fault_mark):
         victim = [name for name in sorted(traces)[1:] if not traces[name][-1][LEADS]][0]
         pid = int(open(victim[:-3] + "pid").read())
         paused = time.time() * 1000
