@@ -396,3 +396,55 @@ a refused connection that was the command's one try. These runs have the options
   tested: a shard's 64 requests for overdue slices were all waiting for the paused holders.
 - In run 36 too, with the leader and one more node muted, the election took 4.3 s, and six reads failed on the other nodes. The cause is unknown.
 - In run 33, 14 cold nodes on 5 cores stalled for 2.13 s when the leader was killed. After four were wiped, leaders changed several times, and healing took 76 s.
+
+## The check of 0.3.0
+
+The checker wrote none of the code. Runs are of e6a75d1 unless another commit is named, and none was repeated. Data was in memory, except in run 52.
+Runs 51 and 52 shared their cores with scripts, and the machine's load average reached 70. Run 50 has the command of runs 20 and 26.
+
+| Run | Nodes, cores | Options | Faults | Rows | Reads | Result | Stall, s | Longest healing, s |
+|---|---|---|---|---|---|---|---|---|
+| 50 | 4 to 7, 8 | `--rate 50000 --seconds 1800 --seed 1 --set balance.leastRows=1000` | 67 random; ended at 29 minutes | 30.8 M | 285,599 | **Broken** (K) | 6.9 (16.1) | 62.8, and K |
+| 51 | 5 to 7, 4 | `--rate 3000 --seed 5101 --ids long --catalog --files --kafka` | All 26 | 6.6 M | 38,544 | Passed | 1.44 (22.2) | 56.6 |
+| 52 | 3, 4 | `--rate 60000 --seed 5102 --seconds 300 --ids hex`, `extent.rows=300000`, on the disk | 11 of 9 kinds, all of disks | 7.4 M | 8,931 | Passed | 2.4 (19.1) | 21.6 |
+| 53 | 14, 8 | `--memory 500m --rate 5000 --seed 5103 --seconds 420 --ids hex`, `judge.directNodes=4`, `read.directNodes=3` | 18 kinds | 2.8 M | 119,367 | Passed | 1.7 (15.7) | 13.1 |
+| 54 | 5, 4 | `--rate 3000 --seed 5104 --hold 20 --aim leader --files` | No majority, kill of all, power loss of all | 0.2 M | 880 | Passed; 32 first connections excused | (34.9) | 16.1 |
+| 55 | 5 to 7, 8 | 1760239: `--rate 3000 --seed 5105 --ids long --catalog --files --kafka` | All 26 | 4.8 M | 94,894 | Passed | 0.97 (14.2) | 15.8 |
+
+No run printed `MISSED TARGET`, and no call failed outside a fault. The simulator passed seeds 7,300,000 to 7,303,499.
+Run 52 is weaker than it looks: its one `flip_bits` came before any segment existed and harmed nothing, and four aims at a freeze saw none.
+
+**K. A leader that woke from a pause stopped itself. Open.** The last fault of run 50 paused the leader for 5 s. On waking, it asked Ratis which followers it still reached
+(`RatisServer.hasLostMajority`) at the moment that Ratis had taken the new term and not yet dropped its leader's state. Ratis asserts that the two terms are
+equal (`currentTerm: expected == 44 but computed == 45`), and the node took that for a broken invariant. The other six served on, and every row and read was right.
+The same call is in 0.2.0. The check named it `THE_CLUSTER_RECOVERS`, because the node stopped after the pause was lifted.
+
+### Late, but not wrong
+
+- In run 50, three of seven nodes had bits flipped and were killed, a second after a power loss of all had healed. The watermark stood for 6.9 s, until
+  0.7 s after the first of them served again. The ledger went on committing. A guess that was not tested: some range's one surviving copy was still catching up.
+- With a majority left, four reads failed on spared nodes in run 50. Each was still in flight when the next fault struck.
+- In run 51, a read of an old watermark took 19 s while four of six nodes were starting again on 4 cores.
+
+### Beside the history
+
+The check's values have at most 120 bytes, so throwaway scripts tried the newest code. None found a wrong row or answer.
+
+| What | How | Size |
+|---|---|---|
+| Packed long values | Text and bytea of 0 bytes to 1 MiB + 1, in seven styles, with NULLs, under keys of 320 to 620 bytes. All rows were compared with what was sent, and by look-ups, filters and sparse scans: after kills under load, with two of each segment's three copies damaged, after each node was wiped, after a kill of all, and after a restore. Mended copies were byte for byte alike. | 122,496 rows, 278 MB, 402 queries |
+| The same after an upgrade | The first 45,117 rows and a backup came from 0.2.0, whose nodes were then killed. | 134,297 rows, 469 queries |
+| The slow start | Transactions of 16 to 38 MB, of one to eight statements with new, old and clumped keys, under seven kills and two pauses aimed at a commit. Each stored a prefix in order, and no statement within 16 MiB was cut. Two of four broken ones were partly stored. A connection waited at most 1.2 s to read its own rows. | 59 transactions, 22.1 M rows, 2,174 reads |
+| Last holders | On seven nodes with `--tolerate 1`, an extent's three holders were retired at once, or came back empty at once. One was spared each time. Reads were refused until its folder was back, and then whole. A first try proved less, as the cache answered its reads. | 21,100 winners |
+| A command's first connection | A proxy cut it at each of its first messages. From `SET TIME ZONE` on, `load`, `export` and `backup` went on, so J is closed. A cut within the driver's login goes to the next host, and fails at once if there is none. | 23 commands |
+
+### The rule for first connections, read again
+
+8c9b8f4 is as strict as 4ba5146, apart from the documented case. Through the proxy, the witness counted one try for a failed first connection, with
+one host or three, and 2 to 12 for a command that had got in. So a command that gives up halfway is not excused. Three edges remain:
+
+- The excuse lasts until the fault has healed, and through all of `chaos`, although some nodes answer for part of that time. With `--url` it always holds.
+- A first login that is cut is excused like a refused one.
+- A cut at the driver's own `SET application_name`, with no other host left, gives an I/O error that is not excused. That errs on the strict side, and could fail a sound run.
+
+In both commits, any failure after 60 s from a command's start counts as retryable. `docs/promises.md` now says so.
