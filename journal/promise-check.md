@@ -260,6 +260,8 @@ These were run apart from the check above, with `--url`, and their figures are a
 |---|---|---|---|---|---|
 | d72ddbc | 5 machines of 4 cores, TLS; 250 s at 40,000 rows/s, seed 736532391, `extent.rows=40000` | Power loss of the founder, of two nodes, and four times of all five (once 9 s after a restart); a 2 to 3 partition; a wiped disk | 7,252,225 | Passed, and `winnow verify` agrees | 7.74 |
 | 4cac4cf | 600 nodes, beside 1.5 M rows/s | The leader killed, then three more | 4.9 M | Passed | 1.07 |
+| b481221 | 600 nodes, beside 1.5 M rows/s; run by the authors | The leader killed, then three more | 586,793 | Passed | 0.78 |
+| 1760239 | 5 machines of 2 cores, TLS; 200 s at 40,000 rows/s, seed 121095853, `extent.rows=40000`; run by the authors | Power loss of the founder, and four times of all five (once 12 s after a restart); a 2 to 3 partition; a wiped disk | 4,800,127 | Passed, and `winnow verify` agrees | 10.11 |
 
 ### Past 35 million rows
 
@@ -410,11 +412,12 @@ Runs 51 and 52 shared their cores with scripts, and the machine's load average r
 | 53 | 14, 8 | `--memory 500m --rate 5000 --seed 5103 --seconds 420 --ids hex`, `judge.directNodes=4`, `read.directNodes=3` | 18 kinds | 2.8 M | 119,367 | Passed | 1.7 (15.7) | 13.1 |
 | 54 | 5, 4 | `--rate 3000 --seed 5104 --hold 20 --aim leader --files` | No majority, kill of all, power loss of all | 0.2 M | 880 | Passed; 32 first connections excused | (34.9) | 16.1 |
 | 55 | 5 to 7, 8 | 1760239: `--rate 3000 --seed 5105 --ids long --catalog --files --kafka` | All 26 | 4.8 M | 94,894 | Passed | 0.97 (14.2) | 15.8 |
+| 56 | 5 to 7, 8 | 1760239: as run 50, with `--seed 2`; moved to 8 other cores after 23 minutes | 66 random in 30 minutes | 31.8 M | 286,757 | Passed | 2.8 (17.7) | 42.5 |
 
 No run printed `MISSED TARGET`, and no call failed outside a fault. The simulator passed seeds 7,300,000 to 7,303,499.
 Run 52 is weaker than it looks: its one `flip_bits` came before any segment existed and harmed nothing, and four aims at a freeze saw none.
 
-**K. A leader that woke from a pause stopped itself. Open.** The last fault of run 50 paused the leader for 5 s. On waking, it asked Ratis which followers it still reached
+**K. A leader that woke from a pause stopped itself. Fixed in 6e472f4.** The last fault of run 50 paused the leader for 5 s. On waking, it asked Ratis which followers it still reached
 (`RatisServer.hasLostMajority`) at the moment that Ratis had taken the new term and not yet dropped its leader's state. Ratis asserts that the two terms are
 equal (`currentTerm: expected == 44 but computed == 45`), and the node took that for a broken invariant. The other six served on, and every row and read was right.
 The same call is in 0.2.0. The check named it `THE_CLUSTER_RECOVERS`, because the node stopped after the pause was lifted.
