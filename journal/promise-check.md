@@ -413,6 +413,10 @@ Runs 51 and 52 shared their cores with scripts, and the machine's load average r
 | 54 | 5, 4 | `--rate 3000 --seed 5104 --hold 20 --aim leader --files` | No majority, kill of all, power loss of all | 0.2 M | 880 | Passed; 32 first connections excused | (34.9) | 16.1 |
 | 55 | 5 to 7, 8 | 1760239: `--rate 3000 --seed 5105 --ids long --catalog --files --kafka` | All 26 | 4.8 M | 94,894 | Passed | 0.97 (14.2) | 15.8 |
 | 56 | 5 to 7, 8 | 1760239: as run 50, with `--seed 2`; moved to 8 other cores after 23 minutes | 66 random in 30 minutes | 31.8 M | 286,757 | Passed | 2.8 (17.7) | 42.5 |
+| 57 | 5, 4 | 6e472f4: `--rate 5000 --seed 5106 --seconds 420 --hold 2 --faults pause --aim leader --victims one` | 87 | 3.5 M | 29,198 | Passed | 1.57 | 1.0 |
+| 58 | 5, 4 | The same on 1760239, which lacks the fix of K | 87 | 3.5 M | 29,170 | Passed | 1.18 | 1.1 |
+| 59 | 5 to 7, 8 | 6e472f4: `--rate 3000 --seed 5107 --ids long --catalog --files --kafka` | All 26 | 4.1 M | 79,174 | Passed | 1.36 (15.2) | 18.0 |
+| 60 | 4 to 7, 8 | 6e472f4: as run 50 | 64 random in 30 minutes | 27.9 M | 268,024 | Passed | 2.3 (25.6) | 121.2 |
 
 No run printed `MISSED TARGET`, and no call failed outside a fault. The simulator passed seeds 7,300,000 to 7,303,499.
 Run 52 is weaker than it looks: its one `flip_bits` came before any segment existed and harmed nothing, and four aims at a freeze saw none.
@@ -422,11 +426,17 @@ Run 52 is weaker than it looks: its one `flip_bits` came before any segment exis
 equal (`currentTerm: expected == 44 but computed == 45`), and the node took that for a broken invariant. The other six served on, and every row and read was right.
 The same call is in 0.2.0. The check named it `THE_CLUSTER_RECOVERS`, because the node stopped after the pause was lifted.
 
+The fix catches that exception. No run shows that it works: 87 pauses did not meet the race without it either (run 58), and run 60's
+30 minutes ended three faults before the one that broke run 50. It rests on the stack trace and on reading the change.
+
 ### Late, but not wrong
 
 - In run 50, three of seven nodes had bits flipped and were killed, a second after a power loss of all had healed. The watermark stood for 6.9 s, until
   0.7 s after the first of them served again. The ledger went on committing. A guess that was not tested: some range's one surviving copy was still catching up.
 - With a majority left, four reads failed on spared nodes in run 50. Each was still in flight when the next fault struck.
+- In run 60, a power loss of all seven nodes during a repair took 121 s to heal, and the watermark stood for 25.6 s of that. The same fault took 47 s in run 50.
+  Each of the three steps of healing has two minutes, so the run passed. The cause is unknown.
+- In run 60, a follower's power loss stalled the watermark for 1.01 s, and the slowest call on a spared node took 24 s. Four reads and one write failed on spared nodes in that run, and two reads in run 56.
 - In run 51, a read of an old watermark took 19 s while four of six nodes were starting again on 4 cores.
 
 ### Beside the history
