@@ -24,7 +24,7 @@ merges and sieves, writing behind in turns, the catalog lease and less inlining.
 | Miss | What limits it |
 |---|---|
 | `long` keys, in one run of three | They write 660 to 730 MB/s to one disk. The largest feed has one statement of 50,000 rows in flight, so it falls behind whenever that takes over 196 ms. Traced while it was catching up, on a shared machine: 33 ms to parse, 30 to be durable, 80 to 110 to be numbered and as long to be judged. |
-| 5 M rows/s | The disk. With the folders in memory, unpaced and without readers, the same five nodes took 9.6 M rows/s in the last quarter of 160 million, at 2.8 CPU-seconds a million. The paced run was not repeated for 0.3. |
+| 5 M rows/s | The disk. With the folders in memory, unpaced and without readers, the same five nodes took 9.6 M rows/s in the last quarter of 160 million, at 2.8 CPU-seconds a million. The one paced run of 0.3, on the disk, passed my limit of 85 s and left no figures. |
 | CPU under ClickHouse's | Fixed costs. At the paced rate 200 feeds send about 3,000 small statements a second, each of which wakes some 22 threads, and the nodes took 7 cores even at a fifth of the rate. [The profile](acknowledgement-tail.md#what-is-left) has no part over a fifth. |
 | Acknowledgements in 100 ms | The feeds' own linger takes half. The rest is fsync behind other writes, and the ledger's commit. |
 
@@ -38,5 +38,15 @@ Commit 1760239, on 16 cores, while two fault runs loaded the other 16. So these 
 | 787791447 | 6.49, 1.97 | 2.01, 6.74 | 25.4, 33.5, 87.2, 2.0, 12.2 | 70.1, 65.7, 247.0, 15.6, 186.0 |
 | 783295833 | 5.48, 1.90 | 2.18, 7.01 | 21.0, 30.7, 104.1, 2.8, 11.5 | 78.1, 66.6, 220.9, 14.5, 105.0 |
 
-Against 0.2.0's published runs, loading is 17% slower where ClickHouse's is 4% slower, and R1 takes twice as long. The two versions have not run
-side by side, so a regression is not ruled out.
+Against 0.2.0's published runs, loading is 17% slower where ClickHouse's is 4% slower, and R1 takes twice as long. So the two versions then ran in
+turn on those shared cores, as `bench peers --rows 60M --systems winnow`:
+
+| | 0.2.0 | 6e472f4 |
+|---|---|---|
+| M rows/s, four runs | 4.62, 5.06, 4.94, 4.49 | 5.36, 4.95, 6.28, 4.34 |
+| R1 in ms, median of the first 5 repeats | 14.4, 9.7, 10.2 | 21.9, 19.7, 24.4 |
+| The same with the JVM's default inlining | | 33.8, 42.3 |
+| R1 in ms, median of 60 repeats | 7.8 | 7.2 |
+
+Loading is no slower. R1's first few runs on a node are twice as slow as in 0.2.0, and later ones are not. I blamed less inlining, wrongly.
+The cause is not known.
