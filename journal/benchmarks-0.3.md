@@ -24,7 +24,7 @@ merges and sieves, writing behind in turns, the catalog lease and less inlining.
 | Miss | What limits it |
 |---|---|
 | `long` keys, in one run of three | They write 660 to 730 MB/s to one disk. The largest feed has one statement of 50,000 rows in flight, so it falls behind whenever that takes over 196 ms. Traced while it was catching up, on a shared machine: 33 ms to parse, 30 to be durable, 80 to 110 to be numbered and as long to be judged. |
-| 5 M rows/s | The disk. With the folders in memory, unpaced and without readers, the same five nodes took 9.6 M rows/s in the last quarter of 160 million, at 2.8 CPU-seconds a million. The one paced run of 0.3, on the disk, passed my limit of 85 s and left no figures. |
+| 5 M rows/s | The disk. With the folders in memory, unpaced and without readers, five nodes on another such machine took 9.6 M rows/s in the last quarter of 160 million, at 2.8 CPU-seconds a million. The one paced run of 0.3, on the disk, passed my limit of 85 s and left no figures. |
 | CPU under ClickHouse's | Fixed costs. At the paced rate 200 feeds send about 3,000 small statements a second, each of which wakes some 22 threads, and the nodes took 7 cores even at a fifth of the rate. [The profile](acknowledgement-tail.md#what-is-left) has no part over a fifth. |
 | Acknowledgements in 100 ms | The feeds' own linger takes half. The rest is fsync behind other writes, and the ledger's commit. |
 

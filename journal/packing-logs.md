@@ -86,5 +86,5 @@ So cached scans pay for it. It was kept because wide tables outgrow the page cac
 
 **The rate was not held, and did not clearly rise.** These runs were bound by their 8 cores, on tmpfs too. In a profile the compiler
 took between a fifth and a third of the CPU, packing about 8%, and no other method over 3%. The largest feed falls behind first, and
-finishes alone, so the last quarter shows only 96,000 to 154,000 rows a second. With no other feed, one reached 250,000. Whether a
-third fewer bytes lets a machine with cores to spare hold the rate was not measured.
+finishes alone, so the last quarter shows only 96,000 to 154,000 rows a second. With no other feed, one reached 250,000. On 16
+shared cores, one run of 9 million rows at 6e472f4 held the rate. The code before this change was not run there.
