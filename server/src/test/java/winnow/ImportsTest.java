@@ -2,6 +2,7 @@ package winnow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -16,35 +17,35 @@ class ImportsTest {
   /** A package may use only those before it. */
   private static final List<String> PACKAGES =
       List.of(
-          "row",
-          "wire",
-          "host",
-          "value",
-          "net",
-          "ledger",
-          "raft",
-          "order",
-          "segment",
-          "store",
-          "ingest",
-          "freeze",
-          "repair",
-          "index",
-          "judge",
-          "plan",
-          "exec",
-          "sql",
-          "read",
-          "exchange",
-          "query",
-          "copy",
-          "session",
-          "pgwire",
-          "http",
-          "kafka",
+          "base.row",
+          "base.wire",
+          "base.host",
+          "base.value",
+          "base.net",
+          "cluster.ledger",
+          "cluster.raft",
+          "verdict.round",
+          "rows.segment",
+          "rows.store",
+          "rows.ingest",
+          "rows.freeze",
+          "rows.repair",
+          "verdict.index",
+          "verdict.shard",
+          "query.plan",
+          "query.exec",
+          "query.sql",
+          "query.read",
+          "query.exchange",
+          "query.engine",
+          "door.copy",
+          "door.session",
+          "door.pgwire",
+          "door.http",
+          "door.kafka",
           "node",
-          "files",
-          "cli");
+          "tools.files",
+          "tools.cli");
 
   private static final JavaClasses SERVER =
       new ClassFileImporter()
@@ -53,7 +54,9 @@ class ImportsTest {
 
   @Test
   void importsGoOneWay() {
-    assertThat(SERVER).allMatch(type -> rank(type) >= 0, "in a listed package");
+    assertThat(SERVER)
+        .filteredOn(type -> !type.getSimpleName().equals("package-info"))
+        .allMatch(type -> rank(type) >= 0, "in a listed package");
     assertThat(
             SERVER.stream()
                 .flatMap(type -> type.getDirectDependenciesFromSelf().stream())
@@ -62,18 +65,28 @@ class ImportsTest {
   }
 
   @Test
+  void aClassNameIsUsedOnce() {
+    assertThat(
+            SERVER.stream()
+                .filter(JavaClass::isTopLevelClass)
+                .map(JavaClass::getSimpleName)
+                .filter(name -> !name.equals("package-info")))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
   void protocolLogicTakesItsMachineFromTheHost() {
     ArchRuleDefinition.noClasses()
         .that()
         .resideInAnyPackage(
-            "winnow.ledger..",
-            "winnow.order..",
-            "winnow.store..",
-            "winnow.ingest..",
-            "winnow.freeze..",
-            "winnow.repair..",
-            "winnow.index..",
-            "winnow.judge..")
+            "winnow.cluster.ledger..",
+            "winnow.verdict.round..",
+            "winnow.rows.store..",
+            "winnow.rows.ingest..",
+            "winnow.rows.freeze..",
+            "winnow.rows.repair..",
+            "winnow.verdict.index..",
+            "winnow.verdict.shard..")
         .should()
         .dependOnClassesThat()
         .belongToAnyOf(Thread.class, Executors.class, ThreadLocalRandom.class)
@@ -88,7 +101,7 @@ class ImportsTest {
   }
 
   private static int rank(JavaClass type) {
-    String[] names = type.getPackageName().split("\\.");
-    return names[0].equals("winnow") ? PACKAGES.indexOf(names[1]) : -1;
+    String name = type.getPackageName() + ".";
+    return Iterables.indexOf(PACKAGES, listed -> name.startsWith("winnow." + listed + "."));
   }
 }

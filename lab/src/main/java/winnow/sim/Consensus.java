@@ -7,12 +7,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import winnow.ledger.Cluster;
-import winnow.ledger.Command;
-import winnow.ledger.LedgerState;
-import winnow.ledger.Member;
-import winnow.ledger.MemberCommand;
-import winnow.wire.Codec;
+import winnow.base.wire.Codec;
+import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.Command;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.MemberCommand;
 
 /**
  * Stands in for Raft: one sequence of committed commands, applied by the real state machine. It

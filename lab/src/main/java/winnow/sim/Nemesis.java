@@ -9,8 +9,8 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import winnow.ledger.Member;
-import winnow.ledger.MemberCommand;
+import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.MemberCommand;
 
 /**
  * Breaks things at random. Any node may crash, pause or be cut off, all at once too. Data is

@@ -3,22 +3,22 @@ package winnow.sim;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import winnow.exec.Typing;
-import winnow.judge.KeyLookup;
-import winnow.ledger.LedgerState;
-import winnow.plan.AggregateCall;
-import winnow.plan.Bindings;
-import winnow.plan.Expr;
-import winnow.plan.Plan;
-import winnow.read.Fragment;
-import winnow.read.Read;
-import winnow.read.ReadPlan;
-import winnow.read.RowFetch;
-import winnow.row.Batch;
-import winnow.row.KeyEncoding;
-import winnow.row.LongColumn;
-import winnow.row.Table;
-import winnow.row.Type;
+import winnow.base.row.Batch;
+import winnow.base.row.KeyEncoding;
+import winnow.base.row.LongColumn;
+import winnow.base.row.Table;
+import winnow.base.row.Type;
+import winnow.cluster.ledger.LedgerState;
+import winnow.query.exec.Typing;
+import winnow.query.plan.AggregateCall;
+import winnow.query.plan.Bindings;
+import winnow.query.plan.Expr;
+import winnow.query.plan.Plan;
+import winnow.query.read.Fragment;
+import winnow.query.read.Read;
+import winnow.query.read.ReadPlan;
+import winnow.query.read.RowFetch;
+import winnow.verdict.shard.KeyLookup;
 
 /** Reads of a table of distinct numbers, made as a query makes them. */
 record ScaleReaders(Table table) {

@@ -16,17 +16,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.HdrHistogram.Histogram;
-import winnow.host.Settings;
-import winnow.judge.Placement;
-import winnow.ledger.CatalogCommand;
-import winnow.ledger.Holding;
-import winnow.ledger.LedgerState;
-import winnow.row.Batch;
-import winnow.row.Field;
-import winnow.row.LongColumn;
-import winnow.row.Table;
-import winnow.row.Type;
-import winnow.store.Loads;
+import winnow.base.host.Settings;
+import winnow.base.row.Batch;
+import winnow.base.row.Field;
+import winnow.base.row.LongColumn;
+import winnow.base.row.Table;
+import winnow.base.row.Type;
+import winnow.cluster.ledger.CatalogCommand;
+import winnow.cluster.ledger.Holding;
+import winnow.cluster.ledger.LedgerState;
+import winnow.rows.store.Loads;
+import winnow.verdict.shard.RangePlacement;
 
 /**
  * The workload in a large simulated cluster, at a hundredth of its rows a second and of its rows an
@@ -72,7 +72,7 @@ final class ScaleRun {
     Consensus ledger = world.consensus();
     do {
       world.runFor(1_000);
-    } while (!Placement.isSettled(ledger.state()));
+    } while (!RangePlacement.isSettled(ledger.state()));
     long id =
         ledger.commit(
             new CatalogCommand.CreateTable(

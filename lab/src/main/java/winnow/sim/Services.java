@@ -1,12 +1,12 @@
 package winnow.sim;
 
-import winnow.exec.Workspace;
-import winnow.host.Host;
-import winnow.ingest.Ingest;
-import winnow.judge.KeyLookup;
-import winnow.ledger.Ledger;
+import winnow.base.host.Host;
+import winnow.cluster.ledger.Ledger;
 import winnow.node.DataPath;
-import winnow.read.Reads;
+import winnow.query.exec.Workspace;
+import winnow.query.read.Reads;
+import winnow.rows.ingest.Ingest;
+import winnow.verdict.shard.KeyLookup;
 
 /** A simulated node: the real data path and the real reads, without SQL or front doors. */
 record Services(Ingest ingest, KeyLookup lookup, Reads reads) {

@@ -13,8 +13,8 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
-import winnow.host.Disk;
-import winnow.host.DiskFile;
+import winnow.base.host.Disk;
+import winnow.base.host.DiskFile;
 
 /** A disk in memory that keeps only what {@link Disk} promises when the power goes. */
 public final class SimDisk {

@@ -5,10 +5,10 @@ import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.util.ArrayDeque;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
-import winnow.host.Disk;
-import winnow.host.Host;
-import winnow.host.Loop;
-import winnow.host.Settings;
+import winnow.base.host.Disk;
+import winnow.base.host.Host;
+import winnow.base.host.Loop;
+import winnow.base.host.Settings;
 
 /** One simulated process. Once it has ended, nothing it does has any effect. */
 public final class SimHost implements Host {

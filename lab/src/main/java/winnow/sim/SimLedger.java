@@ -2,14 +2,14 @@ package winnow.sim;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
-import winnow.host.Loop;
-import winnow.host.Network;
-import winnow.ledger.Command;
-import winnow.ledger.Ledger;
-import winnow.ledger.LedgerState;
-import winnow.ledger.Replica;
-import winnow.row.SqlState;
-import winnow.row.WinnowException;
+import winnow.base.host.Loop;
+import winnow.base.host.Network;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Command;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Replica;
 
 /** A simulated process's view of the {@link Consensus}: late, and stuck while it is cut off. */
 final class SimLedger implements Ledger {

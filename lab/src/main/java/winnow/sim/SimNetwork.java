@@ -15,14 +15,14 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
-import winnow.host.Loop;
-import winnow.host.Message;
-import winnow.host.Network;
-import winnow.host.Request;
-import winnow.net.Handlers;
-import winnow.row.SqlState;
-import winnow.row.WinnowException;
-import winnow.wire.Codec;
+import winnow.base.host.Loop;
+import winnow.base.host.Message;
+import winnow.base.host.Network;
+import winnow.base.host.Request;
+import winnow.base.net.Handlers;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.base.wire.Codec;
 
 /** One simulated process's links. Everything it sends goes through the real codec. */
 public final class SimNetwork implements Network {

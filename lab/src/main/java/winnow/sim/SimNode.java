@@ -3,8 +3,8 @@ package winnow.sim;
 import java.io.UncheckedIOException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import winnow.ledger.Ledger;
-import winnow.ledger.Member;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.Member;
 
 /** A simulated machine: an address and a disk, which outlive the processes that run on it. */
 public final class SimNode {

@@ -7,15 +7,15 @@ import java.util.TreeMap;
 import org.pcollections.TreePMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import winnow.ledger.Extents;
-import winnow.ledger.Frozen;
-import winnow.ledger.LedgerState;
-import winnow.ledger.Order;
-import winnow.plan.Expr;
-import winnow.plan.Plan;
-import winnow.read.ReadPlan;
-import winnow.row.Table;
-import winnow.wire.Codec;
+import winnow.base.row.Table;
+import winnow.base.wire.Codec;
+import winnow.cluster.ledger.Extents;
+import winnow.cluster.ledger.Frozen;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Order;
+import winnow.query.plan.Expr;
+import winnow.query.plan.Plan;
+import winnow.query.read.ReadPlan;
 
 /** {@code winnow simulate scale}. */
 @Command(

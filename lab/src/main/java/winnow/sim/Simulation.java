@@ -7,13 +7,13 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import winnow.host.Settings;
-import winnow.judge.Placement;
-import winnow.ledger.Extent;
-import winnow.ledger.LedgerState;
-import winnow.plan.Plan;
-import winnow.repair.Redundancy;
-import winnow.row.Type;
+import winnow.base.host.Settings;
+import winnow.base.row.Type;
+import winnow.cluster.ledger.Extent;
+import winnow.cluster.ledger.LedgerState;
+import winnow.query.plan.Plan;
+import winnow.rows.repair.Redundancy;
+import winnow.verdict.shard.RangePlacement;
 
 /** One seed's run: clients and faults for a while, then calm, in which the cluster must recover. */
 final class Simulation {
@@ -88,7 +88,7 @@ final class Simulation {
       return "the watermark is stuck at " + state.order().uncovered().getFirst();
     } else if (copies.underReplicated() + copies.repairing() > 0) {
       return "rows lack copies: " + copies;
-    } else if (!Placement.isSettled(state)) {
+    } else if (!RangePlacement.isSettled(state)) {
       return "key shards are out of place: " + state.keyMap();
     } else if (state.cluster().active().stream().anyMatch(member -> !member.takesCopies())) {
       return "a node takes no copies: " + state.cluster().active();

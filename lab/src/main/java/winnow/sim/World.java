@@ -7,9 +7,9 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import winnow.host.Settings;
-import winnow.ledger.Ledger;
-import winnow.row.WinnowException;
+import winnow.base.host.Settings;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Ledger;
 
 /**
  * A whole cluster on one thread, in simulated time. All chance comes from the seed, so a run

@@ -17,11 +17,11 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import winnow.index.StoredRuns;
+import winnow.base.wire.Codec;
+import winnow.cluster.ledger.MemberCommand;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.cluster.Sql;
-import winnow.ledger.MemberCommand;
-import winnow.wire.Codec;
+import winnow.verdict.index.StoredRuns;
 
 /** Opens the folders that {@code scripts/keep-data.sh} wrote with each released version. */
 class ReleasedDataTest {

@@ -10,14 +10,14 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import winnow.ledger.Holding;
-import winnow.ledger.Member;
-import winnow.ledger.MemberCommand;
-import winnow.repair.Redundancy;
-import winnow.row.WinnowException;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Holding;
+import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.MemberCommand;
+import winnow.rows.repair.Redundancy;
+import winnow.rows.store.FileId;
 import winnow.sim.SimDisk;
 import winnow.sim.SimNode;
-import winnow.store.FileId;
 
 class RepairTest {
   private static final Map<String, String> BRISK =

@@ -10,13 +10,13 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import winnow.ledger.CatalogCommand;
-import winnow.ledger.Holding;
-import winnow.row.Field;
-import winnow.row.LongColumn;
-import winnow.row.Type;
+import winnow.base.row.Field;
+import winnow.base.row.LongColumn;
+import winnow.base.row.Type;
+import winnow.cluster.ledger.CatalogCommand;
+import winnow.cluster.ledger.Holding;
+import winnow.rows.store.FileId;
 import winnow.sim.SimNode;
-import winnow.store.FileId;
 
 class WritingTest {
   private static final Map<String, String> TINY_EXTENTS = Map.of("extent.rows", "200");

@@ -17,7 +17,7 @@ class LargeClusterTest {
     run.world.runFor(25_000);
     assertThat(run.lookUps.getTotalCount()).isGreaterThan(700);
     assertThat(run.dials().elementSet())
-        .contains("winnow.store.Append")
+        .contains("winnow.rows.store.Append")
         .noneMatch(kind -> kind.matches("winnow.(judge|read.RowFetch|read.Relay).*"));
     assertThat(run.failedReads).isZero();
     // The first group's writers take a third of the rows, so it would hold over three times the

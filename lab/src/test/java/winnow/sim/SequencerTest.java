@@ -9,19 +9,19 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.roaringbitmap.RoaringBitmap;
-import winnow.host.Settings;
-import winnow.ledger.CatalogCommand;
-import winnow.ledger.Extent;
-import winnow.ledger.ExtentCommand;
-import winnow.ledger.KeyMap;
-import winnow.ledger.LedgerState;
-import winnow.ledger.ShardCommand;
-import winnow.order.Outvoted;
-import winnow.order.Report;
-import winnow.order.Reports;
-import winnow.order.Sequencer;
-import winnow.row.Field;
-import winnow.row.Type;
+import winnow.base.host.Settings;
+import winnow.base.row.Field;
+import winnow.base.row.Type;
+import winnow.cluster.ledger.CatalogCommand;
+import winnow.cluster.ledger.Extent;
+import winnow.cluster.ledger.ExtentCommand;
+import winnow.cluster.ledger.KeyMap;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.ShardCommand;
+import winnow.verdict.round.Outvoted;
+import winnow.verdict.round.Report;
+import winnow.verdict.round.Reports;
+import winnow.verdict.round.Sequencer;
 
 /** The leader's side of rounds, with the reports of writers and key shards written out. */
 class SequencerTest {

@@ -1,18 +1,18 @@
 package winnow.node;
 
-import winnow.freeze.Freezer;
-import winnow.host.Host;
-import winnow.ingest.Ingest;
-import winnow.ingest.Writer;
-import winnow.judge.Judging;
-import winnow.judge.KeyLookup;
-import winnow.ledger.Ledger;
-import winnow.ledger.LinkKeeper;
-import winnow.order.Reports;
-import winnow.order.Sequencer;
-import winnow.repair.Repair;
-import winnow.store.LocalStore;
-import winnow.store.Store;
+import winnow.base.host.Host;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LinkKeeper;
+import winnow.rows.freeze.Freezer;
+import winnow.rows.ingest.Ingest;
+import winnow.rows.ingest.Writer;
+import winnow.rows.repair.Repair;
+import winnow.rows.store.LocalStore;
+import winnow.rows.store.Store;
+import winnow.verdict.round.Reports;
+import winnow.verdict.round.Sequencer;
+import winnow.verdict.shard.Judging;
+import winnow.verdict.shard.KeyLookup;
 
 /** The parts of a node that a row passes through, wired alike on a machine and in the simulator. */
 public record DataPath(Ingest ingest, Store store, KeyLookup lookup) {

@@ -5,18 +5,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import winnow.host.Host;
-import winnow.host.Network;
-import winnow.judge.Placement;
-import winnow.ledger.Cluster;
-import winnow.ledger.KeyMap;
-import winnow.ledger.Ledger;
-import winnow.ledger.LedgerState;
-import winnow.order.Lag;
-import winnow.order.Sequencer;
-import winnow.repair.Redundancy;
-import winnow.row.Table;
-import winnow.row.WinnowException;
+import winnow.base.host.Host;
+import winnow.base.host.Network;
+import winnow.base.row.Table;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.KeyMap;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
+import winnow.rows.repair.Redundancy;
+import winnow.verdict.round.Lag;
+import winnow.verdict.round.Sequencer;
+import winnow.verdict.shard.RangePlacement;
 
 /** What an operator wants to know about the cluster, for the sys tables and the metrics. */
 final class Health {
@@ -90,7 +90,7 @@ final class Health {
 
   /** Whether voters and key shards are where they belong, so that F nodes may fail. */
   static boolean isSettled(LedgerState state) {
-    return state.cluster().hasItsVoters() && Placement.isSettled(state);
+    return state.cluster().hasItsVoters() && RangePlacement.isSettled(state);
   }
 
   String alarms(LedgerState state) {

@@ -5,14 +5,14 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import winnow.ledger.LedgerState;
-import winnow.query.QueryEngine.SystemTable;
-import winnow.row.Batch;
-import winnow.row.BytesColumn;
-import winnow.row.Column;
-import winnow.row.Field;
-import winnow.row.LongColumn;
-import winnow.row.Type;
+import winnow.base.row.Batch;
+import winnow.base.row.BytesColumn;
+import winnow.base.row.Column;
+import winnow.base.row.Field;
+import winnow.base.row.LongColumn;
+import winnow.base.row.Type;
+import winnow.cluster.ledger.LedgerState;
+import winnow.query.engine.QueryEngine.SystemTable;
 
 /** A table of the sys schema, declared column by column, with one row for each item. */
 final class Listing<T> implements SystemTable {

@@ -8,8 +8,8 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
 import java.time.Duration;
 import java.util.List;
-import winnow.host.Host;
-import winnow.query.QueryEngine.SystemTable;
+import winnow.base.host.Host;
+import winnow.query.engine.QueryEngine.SystemTable;
 
 /** {@code sys.meters}: this node's counters and gauges, rounded to whole numbers. */
 final class Meters {

@@ -5,12 +5,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
-import winnow.host.Settings;
-import winnow.ledger.Member;
-import winnow.net.Addresses;
-import winnow.net.Secrets;
-import winnow.row.SqlState;
-import winnow.row.WinnowException;
+import winnow.base.host.Settings;
+import winnow.base.net.Addresses;
+import winnow.base.net.Secrets;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Member;
 
 /**
  * How a node was told to run. Its other ports lie at fixed distances from its SQL port.

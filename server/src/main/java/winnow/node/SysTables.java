@@ -8,17 +8,17 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.IntStream;
-import winnow.ledger.Extent;
-import winnow.ledger.Frozen;
-import winnow.ledger.KeyMap;
-import winnow.ledger.Ledger;
-import winnow.ledger.LedgerState;
-import winnow.ledger.Member;
-import winnow.query.QueryEngine.SystemTable;
-import winnow.row.Field;
-import winnow.row.Table;
-import winnow.session.Roles;
-import winnow.value.Identifiers;
+import winnow.base.row.Field;
+import winnow.base.row.Table;
+import winnow.base.value.Identifiers;
+import winnow.cluster.ledger.Extent;
+import winnow.cluster.ledger.Frozen;
+import winnow.cluster.ledger.KeyMap;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Member;
+import winnow.door.session.Roles;
+import winnow.query.engine.QueryEngine.SystemTable;
 
 /** The sys schema: the ledger's state as this node has it, which needs no majority. */
 final class SysTables {

@@ -14,10 +14,10 @@ import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.host.Message;
-import winnow.host.Settings;
-import winnow.net.NettyNetwork;
-import winnow.net.Secrets;
+import winnow.base.host.Message;
+import winnow.base.host.Settings;
+import winnow.base.net.NettyNetwork;
+import winnow.base.net.Secrets;
 
 @Timeout(60)
 class FoundingTest {

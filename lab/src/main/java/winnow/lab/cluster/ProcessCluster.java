@@ -89,7 +89,7 @@ public final class ProcessCluster implements AutoCloseable {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), "winnow.cli.Main"));
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), "winnow.tools.cli.Main"));
     command.addAll(List.of(arguments));
     return command;
   }

@@ -1,11 +1,11 @@
 package winnow.lab.index;
 
 import java.util.function.LongConsumer;
-import winnow.index.Piece;
+import winnow.verdict.index.KeyPiece;
 
 /** A store that tells which rows repeat a key. */
 interface Contender extends AutoCloseable {
-  void judge(Piece piece, LongConsumer losers) throws Exception;
+  void judge(KeyPiece piece, LongConsumer losers) throws Exception;
 
   /** Finishes the work that it has put off, so that its CPU is counted. */
   void settle() throws Exception;

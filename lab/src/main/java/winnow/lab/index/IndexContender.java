@@ -7,14 +7,14 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
-import winnow.host.LocalDisk;
-import winnow.index.HashRange;
-import winnow.index.IndexFiles;
-import winnow.index.KeyHash;
-import winnow.index.KeyIndex;
-import winnow.index.PackedKeys;
-import winnow.index.Piece;
-import winnow.index.Stretch;
+import winnow.base.host.LocalDisk;
+import winnow.verdict.index.HashRange;
+import winnow.verdict.index.IndexFiles;
+import winnow.verdict.index.KeyHash;
+import winnow.verdict.index.KeyIndex;
+import winnow.verdict.index.KeyPiece;
+import winnow.verdict.index.PackedKeys;
+import winnow.verdict.index.Stretch;
 
 /** Winnow's key index, with its upkeep on a second thread as in a node. */
 final class IndexContender implements Contender {
@@ -39,9 +39,9 @@ final class IndexContender implements Contender {
   }
 
   @Override
-  public void judge(Piece piece, LongConsumer losers) {
+  public void judge(KeyPiece piece, LongConsumer losers) {
     index.judge(
-        new Piece(
+        new KeyPiece(
             piece.table(),
             piece.extent(),
             piece.seqBase(),

@@ -5,9 +5,9 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Arrays;
 import java.util.SplittableRandom;
-import winnow.index.Piece;
+import winnow.base.row.BytesColumn;
 import winnow.lab.larchmere.Shape;
-import winnow.row.BytesColumn;
+import winnow.verdict.index.KeyPiece;
 
 /** Pieces of keys, as a shard would get them, with the rows that have to lose. */
 final class KeyStream {
@@ -36,7 +36,7 @@ final class KeyStream {
   }
 
   /** A piece, and the sum of the numbers, each plus one, of the rows that lose. */
-  record Batch(Piece piece, long loserSum) {}
+  record Batch(KeyPiece piece, long loserSum) {}
 
   private final Shape.Keys shape;
   private final long seed;
@@ -73,7 +73,7 @@ final class KeyStream {
     }
     BytesColumn column =
         new BytesColumn(Arrays.copyOf(data, starts[PIECE_ROWS]), starts, null, PIECE_ROWS);
-    return new Batch(new Piece(TABLE, extent, extent * EXTENT_ROWS, offsets, column), loserSum);
+    return new Batch(new KeyPiece(TABLE, extent, extent * EXTENT_ROWS, offsets, column), loserSum);
   }
 
   private long ordinal(Traffic traffic) {

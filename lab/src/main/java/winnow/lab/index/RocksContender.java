@@ -19,8 +19,8 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
-import winnow.index.Piece;
 import winnow.lab.cluster.Pause;
+import winnow.verdict.index.KeyPiece;
 
 /**
  * RocksDB as a key index: a batched read and a batched write for each piece, and no write-ahead
@@ -64,7 +64,7 @@ final class RocksContender implements Contender {
   }
 
   @Override
-  public void judge(Piece piece, LongConsumer losers) throws RocksDBException {
+  public void judge(KeyPiece piece, LongConsumer losers) throws RocksDBException {
     List<byte[]> keys = new ArrayList<>(piece.rows());
     for (int row = 0; row < piece.rows(); row++) {
       keys.add(piece.keys().copy(row));

@@ -24,7 +24,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.utils.Time;
-import winnow.net.Credentials;
+import winnow.base.net.Credentials;
 
 /** A real Kafka broker in this process, with a plain port and one that needs TLS and a password. */
 final class Broker implements AutoCloseable {

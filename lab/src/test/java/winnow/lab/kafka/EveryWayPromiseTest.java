@@ -10,9 +10,9 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
+import winnow.base.net.Secrets;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.promises.Promises;
-import winnow.net.Secrets;
 
 @EnabledOnOs(OS.LINUX)
 class EveryWayPromiseTest {

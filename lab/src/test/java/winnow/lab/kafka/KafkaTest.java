@@ -17,9 +17,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.base.net.Credentials;
+import winnow.base.net.Secrets;
 import winnow.lab.cluster.ProcessCluster;
-import winnow.net.Credentials;
-import winnow.net.Secrets;
 
 class KafkaTest {
   private static final Duration PATIENCE = Duration.ofMinutes(2);

@@ -1,0 +1,94 @@
+package winnow.verdict.round;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
+import winnow.base.host.Loop;
+import winnow.base.host.Settings;
+import winnow.base.row.Batch;
+import winnow.base.row.Field;
+import winnow.base.row.LongColumn;
+import winnow.base.row.Table;
+import winnow.base.row.Type;
+import winnow.cluster.ledger.CatalogCommand;
+import winnow.cluster.ledger.KeyMap;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Round;
+import winnow.rows.ingest.Ingest;
+import winnow.rows.ingest.Writer;
+import winnow.rows.store.LocalStore;
+import winnow.sim.SimHost;
+import winnow.sim.World;
+
+/** One node whose key shard is as slow as one that reads every key from a cold disk. */
+class BacklogTest {
+  private static final int COLD_KEYS_PER_MILLI = 16;
+
+  private Ingest ingest;
+  private long nextRound;
+  private long busyUntilMillis;
+
+  @Test
+  void aBurstOfColdResendsIsReadableWithinFiveSecondsOfItsAcknowledgement() {
+    World world = new World(1, new Settings(Map.of()), this::start);
+    Ledger ledger = world.addNodes(1).getFirst().ledger();
+    Table table = createTable(world, ledger);
+    List<CompletableFuture<Long>> delays = new ArrayList<>();
+    for (int feed = 0; feed < 15; feed++) {
+      delays.add(
+          ingest
+              .write(feed, table, Batch.of(LongColumn.of(new long[10_000])))
+              .thenCompose(
+                  seq -> {
+                    long acknowledged = world.nowMillis();
+                    return ledger
+                        .await(state -> state.watermark() >= seq, 60_000)
+                        .thenApply(_ -> world.nowMillis() - acknowledged);
+                  }));
+    }
+    world.runFor(20_000);
+    assertThat(delays.stream().map(CompletableFuture::resultNow)).allMatch(millis -> millis < 5000);
+  }
+
+  @Test
+  void theSmallestWindowStillNumbersRows() {
+    World world = new World(1, new Settings(Map.of("order.windowRows", "1")), this::start);
+    Ledger ledger = world.addNodes(1).getFirst().ledger();
+    var written = ingest.write(0, createTable(world, ledger), Batch.of(LongColumn.of(new long[3])));
+    world.runFor(1000);
+    assertThat(written).isCompletedWithValue(3L);
+  }
+
+  private static Table createTable(World world, Ledger ledger) {
+    List<Field> fields = List.of(new Field("id", Type.INT8, true));
+    long id = world.await(ledger.propose(new CatalogCommand.CreateTable("t", fields, List.of(0))));
+    return ledger.state().catalog().table(id);
+  }
+
+  private void start(SimHost host, Ledger ledger) {
+    Reports reports = Sequencer.start(host, ledger);
+    LocalStore.start(host, ledger);
+    ingest = Writer.start(host, ledger, reports);
+    Loop loop = host.loop("verdicts");
+    ledger.subscribe(loop, state -> judgeSlowly(state, host.nowMillis(), loop, reports));
+  }
+
+  private void judgeSlowly(LedgerState state, long now, Loop loop, Reports reports) {
+    for (Round round : state.order().uncovered()) {
+      if (round.number() == nextRound) {
+        nextRound++;
+        busyUntilMillis = Math.max(now, busyUntilMillis) + round.rows() / COLD_KEYS_PER_MILLI;
+        Report verdict =
+            new Report.Verdict(
+                1, round.number(), 0, KeyMap.HASH_SPACE, round.rows(), new RoaringBitmap());
+        loop.after(busyUntilMillis - now, () -> reports.submit(verdict));
+      }
+    }
+  }
+}

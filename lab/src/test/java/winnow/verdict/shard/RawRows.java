@@ -1,0 +1,93 @@
+package winnow.verdict.shard;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.roaringbitmap.RoaringBitmap;
+import winnow.base.row.Batch;
+import winnow.base.row.BytesColumn;
+import winnow.base.row.SeqMap;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Extent;
+import winnow.cluster.ledger.Frozen;
+import winnow.cluster.ledger.LedgerState;
+import winnow.rows.segment.Rows;
+import winnow.rows.store.Copy;
+import winnow.rows.store.Store;
+
+/**
+ * Extents of one text column, in memory, which each node can read if the ledger says it holds them.
+ */
+final class RawRows {
+  private final Map<Long, List<String>> keys = new HashMap<>();
+  private final Map<Long, SeqMap> frozenSeqs = new HashMap<>();
+
+  List<String> of(long extent) {
+    return keys.computeIfAbsent(extent, _ -> new ArrayList<>());
+  }
+
+  void freeze(Extent extent) {
+    frozenSeqs.put(extent.id(), extent.seqs());
+  }
+
+  Store storeOf(int node) {
+    return new Store() {
+      @Override
+      public Copy open(LedgerState state, long table, long extent) {
+        Extent log = state.extents().unfrozen().get(extent);
+        Frozen segment = state.extents().frozenOf(table).get(extent);
+        if (log != null && log.holders().contains(node)) {
+          return new Held(of(extent), log.seqs());
+        }
+        if (segment != null && segment.holders().contains(node)) {
+          return new Held(of(extent), frozenSeqs.get(extent));
+        }
+        throw new WinnowException(SqlState.UNAVAILABLE, "no copy of extent " + extent);
+      }
+
+      @Override
+      public void reportDamage(long table, long extent) {
+        throw new AssertionError("these rows are never damaged");
+      }
+    };
+  }
+
+  private record Held(List<String> keys, SeqMap seqs) implements Copy {
+    @Override
+    public Rows rows() {
+      return new Keys(keys);
+    }
+
+    @Override
+    public RoaringBitmap losers() {
+      throw new AssertionError("a verdict must come from the keys alone");
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  private record Keys(List<String> keys) implements Rows {
+    @Override
+    public int rows() {
+      return keys.size();
+    }
+
+    @Override
+    public int columnCount() {
+      return 1;
+    }
+
+    @Override
+    public Batch read(int[] columns, int from, int to) {
+      return Batch.of(BytesColumn.of(keys.subList(from, to).toArray(String[]::new)));
+    }
+
+    @Override
+    public Batch fetch(int[] columns, int[] offsets, int count) {
+      return read(columns, 0, rows()).gather(offsets, count);
+    }
+  }
+}

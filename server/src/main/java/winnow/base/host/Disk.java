@@ -1,0 +1,51 @@
+package winnow.base.host;
+
+import java.util.List;
+
+/**
+ * A node's data folder. Names are relative, with '/' between folders, which are made as needed.
+ * Every method blocks, is safe from any thread, and throws UncheckedIOException on failure.
+ *
+ * <p>After a power loss, a file's bytes are safe only up to its last {@link DiskFile#sync}, and a
+ * creation, rename or deletion only once {@link #syncFolder} has followed it.
+ */
+public interface Disk {
+  /** Creates an empty file, replacing any of that name. */
+  DiskFile create(String name);
+
+  DiskFile open(String name);
+
+  boolean exists(String name);
+
+  /** The sorted names of a folder's entries, without the folder; none if it does not exist. */
+  List<String> list(String folder);
+
+  /** Atomically replaces {@code to}. */
+  void rename(String from, String to);
+
+  /** Deletes a file if it exists. Whoever has it open can still read it. */
+  void delete(String name);
+
+  void syncFolder(String folder);
+
+  long freeBytes();
+
+  default byte[] readAll(String name) {
+    try (DiskFile file = open(name)) {
+      byte[] bytes = new byte[Math.toIntExact(file.size())];
+      file.read(0, bytes, 0, bytes.length);
+      return bytes;
+    }
+  }
+
+  /** Durably replaces a small file, so that a crash leaves the old content or the new. */
+  default void replace(String name, byte[] bytes) {
+    String draft = name + ".tmp";
+    try (DiskFile file = create(draft)) {
+      file.write(0, bytes, 0, bytes.length);
+      file.sync();
+    }
+    rename(draft, name);
+    syncFolder(name.substring(0, Math.max(0, name.lastIndexOf('/'))));
+  }
+}

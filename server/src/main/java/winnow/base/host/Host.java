@@ -1,0 +1,35 @@
+package winnow.base.host;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.random.RandomGenerator;
+
+/**
+ * All that protocol logic knows of its machine. Code that takes its threads, time, chance, disk and
+ * network only from here runs unchanged, and repeatably, in the simulator.
+ */
+public interface Host {
+  /** A new loop with its own thread. */
+  Loop loop(String name);
+
+  /** Monotonic time, from an arbitrary start. */
+  long nowMillis();
+
+  /** The time of day. It may jump, so it is for display only. */
+  long wallMillis();
+
+  /** A new generator, for one loop's use. */
+  RandomGenerator random();
+
+  Disk disk();
+
+  Network network();
+
+  Settings settings();
+
+  MeterRegistry meters();
+
+  /** The heap that the node's parts share out between them. */
+  long memoryBytes();
+
+  int cores();
+}

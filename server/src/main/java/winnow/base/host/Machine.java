@@ -1,0 +1,93 @@
+package winnow.base.host;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** The real host: threads, the system's clocks, and the disk and network it is given. */
+public final class Machine implements Host, AutoCloseable {
+  private final Disk disk;
+  private final Network network;
+  private final Settings settings;
+  private final MeterRegistry meters;
+  private final Consumer<Throwable> onBrokenInvariant;
+  private final SecureRandom seeds = new SecureRandom();
+  private final List<ThreadLoop> loops = new CopyOnWriteArrayList<>();
+  private final long startNanos = System.nanoTime();
+
+  /** The last argument is told of anything that a loop's task throws. */
+  public Machine(
+      Disk disk,
+      Network network,
+      Settings settings,
+      MeterRegistry meters,
+      Consumer<Throwable> onBrokenInvariant) {
+    this.disk = disk;
+    this.network = network;
+    this.settings = settings;
+    this.meters = meters;
+    this.onBrokenInvariant = onBrokenInvariant;
+  }
+
+  @Override
+  public Loop loop(String name) {
+    ThreadLoop loop = new ThreadLoop(name, onBrokenInvariant);
+    loops.add(loop);
+    return loop;
+  }
+
+  @Override
+  public long nowMillis() {
+    return (System.nanoTime() - startNanos) / 1_000_000;
+  }
+
+  @Override
+  public long wallMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return new SplittableRandom(seeds.nextLong());
+  }
+
+  @Override
+  public Disk disk() {
+    return disk;
+  }
+
+  @Override
+  public Network network() {
+    return network;
+  }
+
+  @Override
+  public Settings settings() {
+    return settings;
+  }
+
+  @Override
+  public MeterRegistry meters() {
+    return meters;
+  }
+
+  @Override
+  public long memoryBytes() {
+    return Runtime.getRuntime().maxMemory();
+  }
+
+  @Override
+  public int cores() {
+    return Runtime.getRuntime().availableProcessors();
+  }
+
+  /** Stops the loops. */
+  @Override
+  public void close() {
+    loops.forEach(ThreadLoop::stop);
+  }
+}

@@ -1,0 +1,57 @@
+package winnow.base.host;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * Links to the other nodes, named by member id. Messages usually arrive once and in order, but may
+ * be lost, late or repeated. A node may send to itself. Senders bound what they have in flight.
+ *
+ * <p>Futures complete on any thread: hop to a loop with {@code whenCompleteAsync(..., loop)}. They
+ * fail with the handler's WinnowException, or with UNAVAILABLE on a timeout or a broken link.
+ */
+public interface Network {
+  /** The id of a node that has not joined yet. */
+  int NOBODY = 0;
+
+  int MAX_MESSAGE_BYTES = 128 << 20;
+
+  /** Takes one kind of message. */
+  interface Listener<M> {
+    void receive(int from, M message);
+  }
+
+  /** Answers one kind of request. What it throws goes to the caller. */
+  interface Handler<Q, R> {
+    CompletableFuture<R> answer(int from, Q request);
+  }
+
+  /** Finds a member's address. */
+  interface Directory {
+    Optional<String> addressOf(int node);
+  }
+
+  void send(int node, Message message);
+
+  <R> CompletableFuture<R> call(int node, Request<R> request, long timeoutMillis);
+
+  /** Calls whichever node is at HOST:PORT, for joining and for finding the ledger. */
+  <R> CompletableFuture<R> call(String address, Request<R> request, long timeoutMillis);
+
+  <M extends Message> void listen(Class<M> type, Executor on, Listener<M> listener);
+
+  <R, Q extends Request<R>> void serve(Class<Q> type, Executor on, Handler<Q, R> handler);
+
+  /**
+   * A hint for choosing among copies: true from a broken link or a timeout until the node is next
+   * heard from. Suspects are probed, so the hint clears by itself.
+   */
+  boolean suspects(int node);
+
+  /**
+   * Tells the network who this node is. From then on it drops what is meant for another member or
+   * another cluster, such as the node that had this address before.
+   */
+  void identify(long clusterId, int self, Directory directory);
+}

@@ -1,0 +1,153 @@
+package winnow.base.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import winnow.base.host.Message.Lane;
+
+/**
+ * Cuts a connection's bytes into frames. It reads a frame only once its lane's {@link LinkIntake}
+ * has room for all of it, and until then leaves it to TCP to hold the sender back.
+ */
+final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
+  /** A sender that stops inside a frame must not keep its room from the others for long. */
+  private static final int EVICT_AT_TICK = 3;
+
+  /**
+   * What the next handler gets. The body is valid only during that call.
+   *
+   * @param room for that handler to release
+   */
+  record Arrival(Frame frame, Lane lane, ByteBuf body, LinkIntake.Claim room) {}
+
+  /** A frame whose prefix has been read. */
+  private record Begun(Frame.Prefix prefix, LinkIntake.Claim room) {}
+
+  private final Function<Lane, LinkIntake> intakes;
+  private final ByteBuf prefix = Unpooled.wrappedBuffer(new byte[Frame.Prefix.BYTES]).clear();
+  private @Nullable Begun begun;
+  private @Nullable ByteBuf partial;
+
+  /** Null unless it waits for room: what had been read by then. */
+  private @Nullable ByteBuf unread;
+
+  private boolean ticking;
+  private int stuckTicks;
+
+  FrameReader(Function<Lane, LinkIntake> intakes) {
+    this.intakes = intakes;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
+    stuckTicks = 0;
+    while (in.isReadable() && context.channel().isOpen()) {
+      if (unread != null) {
+        unread.writeBytes(in);
+      } else if (begun == null) {
+        readPrefix(context, in);
+      } else {
+        readRest(context, begun, in);
+      }
+    }
+    if (begun != null && !ticking) {
+      tickLater(context);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (begun != null) {
+      begun.room.release();
+    }
+    forgetFrame();
+    unread = null;
+    context.fireChannelInactive();
+  }
+
+  private void readPrefix(ChannelHandlerContext context, ByteBuf in) {
+    prefix.writeBytes(in, Math.min(prefix.writableBytes(), in.readableBytes()));
+    if (prefix.isWritable()) {
+      return;
+    }
+    Frame.Prefix read = Frame.Prefix.read(prefix);
+    prefix.clear();
+    Runnable resume = () -> context.executor().execute(() -> resume(context));
+    begun = new Begun(read, intakes.apply(read.lane()).claim(read.restBytes(), resume));
+    if (begun.room.waited()) {
+      unread = Unpooled.buffer(in.readableBytes());
+      context.channel().config().setAutoRead(false);
+    }
+  }
+
+  private void readRest(ChannelHandlerContext context, Begun frame, ByteBuf in) {
+    int bytes = frame.prefix.restBytes();
+    if (partial == null && in.readableBytes() >= bytes) {
+      pass(context, frame, in.readSlice(bytes));
+      return;
+    }
+    if (partial == null) {
+      partial =
+          Queues.OF_PROCESS.canSpare(bytes)
+              ? context.alloc().directBuffer(bytes, bytes)
+              : Unpooled.buffer(bytes, bytes);
+    }
+    partial.writeBytes(in, Math.min(partial.writableBytes(), in.readableBytes()));
+    if (!partial.isWritable()) {
+      pass(context, frame, partial);
+    }
+  }
+
+  private void pass(ChannelHandlerContext context, Begun frame, ByteBuf rest) {
+    Arrival arrival = new Arrival(Frame.read(rest), frame.prefix.lane(), rest, frame.room);
+    begun = null;
+    context.fireChannelRead(arrival);
+    forgetFrame();
+  }
+
+  private void forgetFrame() {
+    begun = null;
+    if (partial != null) {
+      partial.release();
+      partial = null;
+    }
+  }
+
+  private void resume(ChannelHandlerContext context) {
+    ByteBuf held = unread;
+    if (held == null) {
+      return;
+    }
+    unread = null;
+    try {
+      channelRead0(context, held);
+      context.channel().config().setAutoRead(unread == null);
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      context.fireExceptionCaught(failure);
+    } finally {
+      held.release();
+    }
+  }
+
+  private void tickLater(ChannelHandlerContext context) {
+    ticking = true;
+    context.executor().schedule(() -> tick(context), Link.TICK_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private void tick(ChannelHandlerContext context) {
+    ticking = false;
+    if (begun == null) {
+      return;
+    }
+    boolean inTheWay = unread == null && begun.room.holdsUpOthers();
+    if (++stuckTicks >= (inTheWay ? EVICT_AT_TICK : Link.CLOSE_AT_TICK)) {
+      context.close();
+    } else {
+      tickLater(context);
+    }
+  }
+}

@@ -1,0 +1,214 @@
+package winnow.base.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.base.wire.Codec;
+
+/**
+ * One outgoing connection, and the calls that await an answer on it. A peer that has been written
+ * to must show signs of life: otherwise it is pinged, then suspected, then hung up on, since TCP
+ * alone would take minutes to notice a partition or its end. Silence is counted in ticks, so that a
+ * pause of this node is not blamed on its peers.
+ *
+ * <p>All but {@link #send} and {@link #call} runs on the channel's thread.
+ */
+final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
+  static final long TICK_MILLIS = 250;
+  private static final int PING_AT_TICK = 2;
+  private static final int SUSPECT_AT_TICK = 4;
+  static final int CLOSE_AT_TICK = 16;
+  private static final int IDLE_TICKS = 240;
+
+  /** Learns how the peer is doing. */
+  interface Watcher {
+    void heard();
+
+    void silent();
+
+    void closed(Link link);
+  }
+
+  private record Call(Type answerType, CompletableFuture<Object> answer, Future<?> timeout) {}
+
+  private final Channel channel;
+  private final String address;
+  private final Frame ping;
+  private final Queues queues;
+  private final Watcher watcher;
+  private final Map<Long, Call> calls = new HashMap<>();
+  private final List<ByteBuf> early = new ArrayList<>();
+  private long earlyBytes;
+  private boolean connected;
+  private boolean closed;
+  private boolean owesAnswer;
+  private int silentTicks;
+  private int idleTicks;
+
+  Link(Channel channel, String address, Frame ping, Queues queues, Watcher watcher) {
+    this.channel = channel;
+    this.address = address;
+    this.ping = ping;
+    this.queues = queues;
+    this.watcher = watcher;
+  }
+
+  void begin(ChannelFuture connecting) {
+    connecting.addListener(
+        result -> {
+          connected = result.isSuccess();
+          if (connected) {
+            // A write that fails closes the channel at once, which frees whatever is still early.
+            List<ByteBuf> frames = List.copyOf(early);
+            early.clear();
+            frames.forEach(channel::writeAndFlush);
+          } else {
+            channel.close();
+          }
+        });
+    channel.closeFuture().addListener(_ -> onClose());
+  }
+
+  void send(ByteBuf frame) {
+    channel.eventLoop().execute(() -> write(frame));
+  }
+
+  void ping() {
+    send(ping.with(Boolean.class, true));
+  }
+
+  CompletableFuture<Object> call(long id, ByteBuf frame, Type answerType, long timeoutMillis) {
+    CompletableFuture<Object> answer = new CompletableFuture<>();
+    channel
+        .eventLoop()
+        .execute(
+            () -> {
+              if (!write(frame)) {
+                answer.completeExceptionally(unavailable("cannot be reached"));
+                return;
+              }
+              Future<?> timeout =
+                  channel
+                      .eventLoop()
+                      .schedule(() -> expire(id), timeoutMillis, TimeUnit.MILLISECONDS);
+              calls.put(id, new Call(answerType, answer, timeout));
+            });
+    return answer;
+  }
+
+  void tick() {
+    if (owesAnswer || !calls.isEmpty()) {
+      silentTicks++;
+      if (silentTicks == PING_AT_TICK) {
+        ping();
+      } else if (silentTicks == SUSPECT_AT_TICK) {
+        watcher.silent();
+      } else if (silentTicks >= CLOSE_AT_TICK) {
+        channel.close();
+      }
+    } else if (++idleTicks >= IDLE_TICKS) {
+      channel.close();
+    }
+  }
+
+  Channel channel() {
+    return channel;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, FrameReader.Arrival arrival) {
+    arrival.room().release();
+    Frame frame = arrival.frame();
+    ByteBuf in = arrival.body();
+    owesAnswer = false;
+    silentTicks = 0;
+    if (frame.kind() != Frame.Kind.FAILURE) {
+      watcher.heard();
+    }
+    Call call = take(frame.call());
+    if (call == null) {
+      return;
+    }
+    try {
+      if (frame.kind() == Frame.Kind.FAILURE) {
+        throw ((Frame.Failure) Codec.read(in, Frame.Failure.class)).toException();
+      }
+      call.answer.complete(Codec.read(in, call.answerType));
+    } catch (WinnowException failure) {
+      call.answer.completeExceptionally(failure);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    Complaints.warn("The link to " + address + " broke: " + cause);
+    context.close();
+  }
+
+  private boolean write(ByteBuf frame) {
+    if (closed || !queues.admits(connected ? channel.bytesBeforeWritable() : earlyBytes)) {
+      frame.release();
+      return false;
+    }
+    owesAnswer = true;
+    idleTicks = 0;
+    if (connected) {
+      channel.writeAndFlush(frame);
+    } else {
+      early.add(frame);
+      earlyBytes += frame.readableBytes();
+    }
+    return true;
+  }
+
+  private void expire(long id) {
+    Call call = take(id);
+    if (call != null) {
+      if (silentTicks > 0) {
+        watcher.silent();
+      }
+      call.answer.completeExceptionally(unavailable("did not answer in time"));
+    }
+  }
+
+  private @Nullable Call take(long id) {
+    Call call = calls.remove(id);
+    if (call != null) {
+      call.timeout.cancel(false);
+    }
+    return call;
+  }
+
+  private void onClose() {
+    closed = true;
+    early.forEach(ByteBuf::release);
+    early.clear();
+    watcher.closed(this);
+    if (idleTicks < IDLE_TICKS) {
+      watcher.silent();
+    }
+    List<Call> lost = new ArrayList<>(calls.values());
+    calls.clear();
+    for (Call call : lost) {
+      call.timeout.cancel(false);
+      call.answer.completeExceptionally(unavailable("cannot be reached"));
+    }
+  }
+
+  private WinnowException unavailable(String what) {
+    return new WinnowException(SqlState.UNAVAILABLE, "the node at " + address + " " + what);
+  }
+}

@@ -1,0 +1,380 @@
+package winnow.base.net;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.base.host.Message;
+import winnow.base.host.Network;
+import winnow.base.host.Request;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.base.wire.Codec;
+
+/** The real network: TCP connections made on first use, under mutual TLS given credentials. */
+public final class NettyNetwork implements Network, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
+  private static final int CONNECT_TIMEOUT_MILLIS = 1500;
+  private static final int LANES_IN_HEAP = 16;
+
+  /** Also the most that a connection holds while it waits for room. */
+  private static final int MAX_READ_BYTES = 128 << 10;
+
+  private record Identity(long cluster, int self, Directory directory) {}
+
+  private record Route(int node, String address, Message.Lane lane) {}
+
+  private final Handlers handlers = new Handlers();
+  private final Map<Route, Link> links = new ConcurrentHashMap<>();
+  private final Set<Integer> suspects = ConcurrentHashMap.newKeySet();
+  private final AtomicLong calls = new AtomicLong();
+  private final LinkIntake ingest =
+      new LinkIntake(Runtime.getRuntime().maxMemory() / LANES_IN_HEAP);
+  private final LinkIntake bulk = new LinkIntake(Runtime.getRuntime().maxMemory() / LANES_IN_HEAP);
+
+  /** For what is urgent, and for answers, whose callers bound what they ask for. */
+  private final LinkIntake unbounded = new LinkIntake(Long.MAX_VALUE);
+
+  private final CompletableFuture<Boolean> sought = new CompletableFuture<>();
+  private final EventLoopGroup threads;
+  private final Bootstrap dialer;
+  private final Traffic traffic;
+  private volatile Identity identity = new Identity(0, NOBODY, _ -> Optional.empty());
+
+  /** Starts listening at HOST:PORT. */
+  public NettyNetwork(String address, @Nullable Credentials credentials, MeterRegistry meters) {
+    int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 3);
+    threads =
+        new MultiThreadIoEventLoopGroup(
+            count, new DefaultThreadFactory("link", true), NioIoHandler.newFactory());
+    traffic = new Traffic(meters);
+    meters.gauge("winnow.link.connections", links, Map::size);
+    SslContext dialingTls = credentials == null ? null : credentials.forDialingNodes();
+    SslContext acceptingTls = credentials == null ? null : credentials.forAcceptingNodes();
+    dialer =
+        new Bootstrap()
+            .group(threads)
+            .channel(NioSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .handler(pipeline(dialingTls, false));
+    new ServerBootstrap()
+        .group(threads)
+        .channel(NioServerSocketChannel.class)
+        .childOption(ChannelOption.SO_KEEPALIVE, true)
+        .childHandler(pipeline(acceptingTls, true))
+        .bind(Addresses.resolve(address))
+        .syncUninterruptibly();
+    threads.scheduleWithFixedDelay(
+        this::tick, Link.TICK_MILLIS, Link.TICK_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void send(int node, Message message) {
+    Identity me = identity;
+    if (node == me.self) {
+      handlers.deliver(node, message);
+    } else {
+      me.directory.addressOf(node).ifPresent(address -> send(node, address, message));
+    }
+  }
+
+  private void send(int node, String address, Message message) {
+    try {
+      link(node, address, message.lane()).send(frame(Frame.Kind.MESSAGE, 0, node, message));
+    } catch (WinnowException refused) {
+      if (!refused.state().equals(SqlState.UNAVAILABLE)) {
+        throw refused;
+      }
+      Complaints.warn("Dropped a message to node " + node + ": " + refused.getMessage());
+    }
+  }
+
+  @Override
+  public <R> CompletableFuture<R> call(int node, Request<R> request, long timeoutMillis) {
+    Identity me = identity;
+    if (node == me.self && node != NOBODY) {
+      return callSelf(node, request, timeoutMillis);
+    }
+    return me.directory
+        .addressOf(node)
+        .map(address -> call(node, address, request, timeoutMillis))
+        .orElseGet(() -> CompletableFuture.failedFuture(unavailable(node, "is not a member")));
+  }
+
+  @Override
+  public <R> CompletableFuture<R> call(String address, Request<R> request, long timeoutMillis) {
+    return call(NOBODY, address, request, timeoutMillis);
+  }
+
+  private <R> CompletableFuture<R> call(
+      int node, String address, Request<R> request, long timeoutMillis) {
+    long id = calls.incrementAndGet();
+    try {
+      Link link = link(node, address, request.lane());
+      ByteBuf frame = frame(Frame.Kind.REQUEST, id, node, request);
+      return typed(link.call(id, frame, Handlers.answerType(request.getClass()), timeoutMillis));
+    } catch (WinnowException unsent) {
+      return CompletableFuture.failedFuture(unsent);
+    }
+  }
+
+  @Override
+  public <M extends Message> void listen(Class<M> type, Executor on, Listener<M> listener) {
+    handlers.listen(type, on, listener);
+  }
+
+  @Override
+  public <R, Q extends Request<R>> void serve(Class<Q> type, Executor on, Handler<Q, R> handler) {
+    handlers.serve(type, on, handler);
+  }
+
+  @Override
+  public boolean suspects(int node) {
+    return suspects.contains(node);
+  }
+
+  @Override
+  public void identify(long clusterId, int self, Directory directory) {
+    identity = new Identity(clusterId, self, directory);
+  }
+
+  /**
+   * Listens for so long, and says whether some node takes this address for that of a member which
+   * this node is not. A cluster keeps probing the members that it misses.
+   */
+  public boolean isSought(long millis) {
+    return sought.copy().completeOnTimeout(false, millis, TimeUnit.MILLISECONDS).join();
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  private <R> CompletableFuture<R> callSelf(int self, Request<R> request, long timeoutMillis) {
+    CompletableFuture<R> answer = typed(handlers.deliver(self, request));
+    if (!answer.isDone()) {
+      var timeout =
+          threads.schedule(
+              () -> answer.completeExceptionally(unavailable(self, "did not answer in time")),
+              timeoutMillis,
+              TimeUnit.MILLISECONDS);
+      answer.whenComplete((_, _) -> timeout.cancel(false));
+    }
+    return answer;
+  }
+
+  @SuppressWarnings("unchecked") // The request's class fixes the answer's.
+  private static <R> CompletableFuture<R> typed(CompletableFuture<?> answer) {
+    return (CompletableFuture<R>) answer;
+  }
+
+  private ByteBuf frame(Frame.Kind kind, long call, int to, Message body) {
+    Identity me = identity;
+    Frame header = new Frame(kind, call, Codec.tag(body.getClass()), me.cluster, me.self, to);
+    return traffic.sent(body.getClass(), header.with(body.getClass(), body));
+  }
+
+  private Link link(int node, String address, Message.Lane lane) {
+    Route route = new Route(node, address, lane);
+    Link known = links.get(route);
+    return known != null ? known : links.computeIfAbsent(route, this::dial);
+  }
+
+  private Link dial(Route route) {
+    Identity me = identity;
+    traffic.dialed();
+    var registering = dialer.register();
+    Channel channel = registering.channel();
+    Frame ping = new Frame(Frame.Kind.PING, 0, 0, me.cluster, me.self, route.node);
+    Link link = new Link(channel, route.address, ping, Queues.OF_PROCESS, watcher(route));
+    channel
+        .eventLoop()
+        .execute(
+            () -> {
+              channel.pipeline().addLast(link);
+              link.begin(channel.connect(Addresses.resolve(route.address)));
+            });
+    return link;
+  }
+
+  private Link.Watcher watcher(Route route) {
+    return new Link.Watcher() {
+      @Override
+      public void heard() {
+        traffic.received();
+        suspects.remove(route.node);
+      }
+
+      @Override
+      public void silent() {
+        if (route.node != NOBODY) {
+          suspects.add(route.node);
+        }
+      }
+
+      @Override
+      public void closed(Link link) {
+        // Through compute, which waits for a dial that has not returned yet.
+        links.compute(route, (_, known) -> known == link ? null : known);
+      }
+    };
+  }
+
+  private void tick() {
+    links.values().forEach(link -> link.channel().eventLoop().execute(link::tick));
+    for (int node : suspects) {
+      identity
+          .directory
+          .addressOf(node)
+          .ifPresent(address -> link(node, address, Message.Lane.CONTROL).ping());
+    }
+  }
+
+  private ChannelHandler pipeline(@Nullable SslContext tls, boolean accepted) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        channel
+            .config()
+            .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(256, 4096, MAX_READ_BYTES));
+        if (tls != null) {
+          channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+        }
+        channel
+            .pipeline()
+            .addLast(new FlushConsolidationHandler(64, true))
+            .addLast(new FrameReader(lane -> accepted ? intakeOf(lane) : unbounded));
+        if (accepted) {
+          channel.pipeline().addLast(new Accepted());
+        }
+      }
+    };
+  }
+
+  private LinkIntake intakeOf(Message.Lane lane) {
+    return switch (lane) {
+      case CONTROL -> unbounded;
+      case INGEST -> ingest;
+      case BULK -> bulk;
+    };
+  }
+
+  private static WinnowException unavailable(int node, String what) {
+    return new WinnowException(SqlState.UNAVAILABLE, "node " + node + " " + what);
+  }
+
+  /** The receiving end of another node's link. */
+  private final class Accepted extends SimpleChannelInboundHandler<FrameReader.Arrival> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FrameReader.Arrival arrival) {
+      Frame frame = arrival.frame();
+      traffic.received();
+      CompletableFuture<?> outcome = null;
+      Class<?> type = Boolean.class;
+      try {
+        checkAddressee(frame);
+        // The sender's own pings are stuck behind a frame that had to wait.
+        if (frame.kind() == Frame.Kind.PING || arrival.room().waited()) {
+          Frame pong = new Frame(Frame.Kind.PONG, 0, 0, frame.cluster(), frame.to(), frame.from());
+          context.writeAndFlush(traffic.sent(Link.class, pong.with(type, true)));
+        }
+        if (frame.kind() != Frame.Kind.PING) {
+          type = handlers.typeOf(frame.tag());
+          outcome = deliver(arrival, Codec.read(arrival.body(), type));
+        }
+      } catch (WinnowException refused) {
+        arrival.room().release();
+        outcome = CompletableFuture.failedFuture(refused);
+      } finally {
+        if (outcome == null) {
+          arrival.room().release();
+        }
+      }
+      if (outcome != null && frame.kind() == Frame.Kind.REQUEST) {
+        reply(context.channel(), frame, type, outcome);
+      }
+    }
+
+    /**
+     * Rows keep their room until they are on disk. All else gives it back once it is taken up,
+     * since its answer may wait for other frames of its lane.
+     */
+    private CompletableFuture<?> deliver(FrameReader.Arrival arrival, Object message) {
+      LinkIntake.Claim room = arrival.room();
+      int from = arrival.frame().from();
+      return arrival.lane() == Message.Lane.INGEST && arrival.frame().kind() == Frame.Kind.REQUEST
+          ? handlers.deliver(from, message).whenComplete((_, _) -> room.release())
+          : handlers.deliver(from, message, room::release);
+    }
+
+    private void checkAddressee(Frame frame) {
+      Identity me = identity;
+      if (frame.cluster() != 0 && me.cluster != 0 && frame.cluster() != me.cluster) {
+        throw new WinnowException(SqlState.UNAVAILABLE, "that node belongs to another cluster");
+      }
+      if (frame.to() != NOBODY && frame.to() != me.self) {
+        sought.complete(true);
+        throw unavailable(frame.to(), "is not at its address");
+      }
+    }
+
+    private void reply(Channel channel, Frame request, Class<?> type, CompletableFuture<?> answer) {
+      answer
+          .thenApply(
+              value -> {
+                if (!Queues.OF_PROCESS.admits(channel.bytesBeforeWritable())) {
+                  throw unavailable(identity.self, "has too many answers waiting to be read");
+                }
+                return request.reply(Frame.Kind.ANSWER).with(Handlers.answerType(type), value);
+              })
+          .exceptionally(
+              failure -> {
+                if (WinnowException.of(failure).state().equals(SqlState.INTERNAL)) {
+                  LOG.error("Answering {} failed", type.getSimpleName(), failure);
+                }
+                return request
+                    .reply(Frame.Kind.FAILURE)
+                    .with(Frame.Failure.class, Frame.Failure.of(failure));
+              })
+          .thenAccept(frame -> channel.writeAndFlush(traffic.sent(type, frame)));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      if (!(cause instanceof IOException)) {
+        InetSocketAddress peer = (InetSocketAddress) context.channel().remoteAddress();
+        Complaints.warn("Dropped a link from " + peer.getHostString() + ": " + cause);
+      }
+      context.close();
+    }
+  }
+}

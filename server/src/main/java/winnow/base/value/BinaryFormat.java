@@ -1,0 +1,129 @@
+package winnow.base.value;
+
+import static winnow.base.value.ValueWriter.longAt;
+
+import java.time.LocalDate;
+import winnow.base.row.Interval;
+import winnow.base.row.Kind;
+import winnow.base.row.ObjectColumn;
+import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
+
+/** PostgreSQL's binary format of every type. Its dates and timestamps count from 2000. */
+final class BinaryFormat {
+  private static final long EPOCH_DAY = LocalDate.of(2000, 1, 1).toEpochDay();
+  private static final long EPOCH_MICROS = EPOCH_DAY * Times.MICROS_PER_DAY;
+  private static final int INTERVAL_BYTES = 16;
+
+  private interface LongReader {
+    long read(byte[] bytes, int at);
+  }
+
+  private BinaryFormat() {}
+
+  static ValueReader reader(Type type) {
+    Kind kind = type.kind();
+    return switch (kind) {
+      case BOOL -> fixed(kind, 1, (bytes, at) -> bytes[at] == 0 ? 0 : 1);
+      case INT2 -> fixed(kind, Short.BYTES, Bytes::getShort);
+      case INT4 -> fixed(kind, Integer.BYTES, Bytes::getInt);
+      case INT8, FLOAT8 -> fixed(kind, Long.BYTES, Bytes::getLong);
+      case FLOAT4 ->
+          fixed(
+              kind,
+              Float.BYTES,
+              (bytes, at) ->
+                  Double.doubleToLongBits(Float.intBitsToFloat(Bytes.getInt(bytes, at))));
+      case DATE -> fixed(kind, Integer.BYTES, (bytes, at) -> readDate(Bytes.getInt(bytes, at)));
+      case TIMESTAMP, TIMESTAMPTZ ->
+          fixed(kind, Long.BYTES, (bytes, at) -> readTimestamp(Bytes.getLong(bytes, at)));
+      case NUMERIC -> (bytes, from, to, into) -> BinaryNumerics.read(type, bytes, from, to, into);
+      case TEXT, VARCHAR, CHAR -> Texts.reader(type);
+      case BYTEA -> (bytes, from, to, into) -> into.addBytes(bytes, from, to - from);
+      case UUID ->
+          (bytes, from, to, into) -> {
+            checkLength(kind, to - from, Blobs.UUID_BYTES);
+            into.addBytes(bytes, from, Blobs.UUID_BYTES);
+          };
+      case INTERVAL ->
+          (bytes, from, to, into) -> {
+            checkLength(kind, to - from, INTERVAL_BYTES);
+            into.addObject(
+                new Interval(
+                    Bytes.getInt(bytes, from + 12),
+                    Bytes.getInt(bytes, from + 8),
+                    Bytes.getLong(bytes, from)));
+          };
+    };
+  }
+
+  static ValueWriter writer(Type type) {
+    return switch (type.kind()) {
+      case BOOL -> (column, row, out) -> out.put((int) longAt(column, row));
+      case INT2 -> (column, row, out) -> out.putShort((int) longAt(column, row));
+      case INT4 -> (column, row, out) -> out.putInt((int) longAt(column, row));
+      case INT8, FLOAT8 -> (column, row, out) -> out.putLong(longAt(column, row));
+      case FLOAT4 ->
+          (column, row, out) ->
+              out.putInt(
+                  Float.floatToIntBits((float) Double.longBitsToDouble(longAt(column, row))));
+      case DATE ->
+          (column, row, out) -> {
+            long days = longAt(column, row);
+            out.putInt(
+                Math.clamp(
+                    Times.isInfinite(days) ? days : days - EPOCH_DAY,
+                    Integer.MIN_VALUE,
+                    Integer.MAX_VALUE));
+          };
+      case TIMESTAMP, TIMESTAMPTZ ->
+          (column, row, out) -> {
+            long micros = longAt(column, row);
+            out.putLong(Times.isInfinite(micros) ? micros : micros - EPOCH_MICROS);
+          };
+      case NUMERIC -> (column, row, out) -> BinaryNumerics.write(type, column, row, out);
+      case TEXT, VARCHAR, CHAR, UUID, BYTEA ->
+          ValueWriter.ofBytes((bytes, from, to, out) -> out.put(bytes, from, to - from));
+      case INTERVAL ->
+          (column, row, out) -> {
+            Interval interval = (Interval) ValueWriter.objectAt((ObjectColumn) column, row);
+            out.putLong(interval.micros());
+            out.putInt(interval.days());
+            out.putInt(interval.months());
+          };
+    };
+  }
+
+  private static ValueReader fixed(Kind kind, int length, LongReader reader) {
+    return (bytes, from, to, into) -> {
+      checkLength(kind, to - from, length);
+      into.addLong(reader.read(bytes, from));
+    };
+  }
+
+  private static void checkLength(Kind kind, int length, int expected) {
+    if (length != expected) {
+      throw ValueErrors.binary(kind);
+    }
+  }
+
+  private static long readDate(int days) {
+    if (days == Integer.MAX_VALUE || days == Integer.MIN_VALUE) {
+      return days > 0 ? Long.MAX_VALUE : Long.MIN_VALUE;
+    }
+    if (days < Times.MIN_DAY - EPOCH_DAY || days > Times.MAX_DAY - EPOCH_DAY) {
+      throw new WinnowException(ValueErrors.DATETIME_OVERFLOW, "date out of range");
+    }
+    return days + EPOCH_DAY;
+  }
+
+  private static long readTimestamp(long micros) {
+    if (Times.isInfinite(micros)) {
+      return micros;
+    }
+    if (micros < Times.MIN_MICROS - EPOCH_MICROS || micros >= Times.MAX_MICROS - EPOCH_MICROS) {
+      throw new WinnowException(ValueErrors.DATETIME_OVERFLOW, "timestamp out of range");
+    }
+    return micros + EPOCH_MICROS;
+  }
+}

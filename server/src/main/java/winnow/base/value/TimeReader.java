@@ -1,0 +1,271 @@
+package winnow.base.value;
+
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.Month;
+import java.time.Year;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.ColumnBuilder;
+import winnow.base.row.Kind;
+import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
+
+/**
+ * Dates and timestamps from text. It takes only forms with one reading: the year comes first, or
+ * the month is a name. The ISO form is read without making an object.
+ */
+final class TimeReader implements ValueReader {
+  private static final long UNUSUAL = Long.MIN_VALUE;
+  private static final int DATE_LENGTH = 10;
+  private static final int SECONDS_END = 19;
+  private static final int MAX_LENGTH = 128;
+  private static final int MAX_OFFSET_HOURS = 15;
+  private static final String WEEKDAY = "(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? +)?";
+  private static final String REST =
+      "(?<era1> +(?:bc|ad))?"
+          + "(?:(?:,? +|t)(?<hour>\\d{1,2})(?<colon>:?)(?<minute>\\d{2})"
+          + "(?:\\k<colon>(?<second>\\d{2})(?<fraction>\\.\\d*)?)?(?: *(?<half>am|pm))?)?"
+          + "(?: *(?<sign>[+-])(?<zh>\\d{1,2})(?::?(?<zm>\\d{2})(?::(?<zs>\\d{2}))?)?"
+          + "| *(?<zone>(?!bc$|ad$)[a-z][a-z0-9_/+-]*))?"
+          + "(?<era2> +(?:bc|ad))?";
+  private static final List<Pattern> FORMS =
+      List.of(
+          form("(?<year>\\d{4,7})(?<by>[-/.])(?<month>\\d{1,2}|[a-z]{3,9})\\k<by>(?<day>\\d{1,2})"),
+          form("(?<year>\\d{4})(?<month>\\d{2})(?<day>\\d{2})"),
+          form(WEEKDAY + "(?<day>\\d{1,2})[- ](?<month>[a-z]{3,9})[- ](?<year>\\d{4})"),
+          form(WEEKDAY + "(?<month>[a-z]{3,9})[- ]+(?<day>\\d{1,2}),?[- ]+(?<year>\\d{4})"));
+
+  private final Kind kind;
+  private final ZoneId zone;
+
+  TimeReader(Type type, ZoneId zone) {
+    this.kind = type.kind();
+    this.zone = zone;
+  }
+
+  private static Pattern form(String date) {
+    return Pattern.compile(date + REST);
+  }
+
+  @Override
+  public void read(byte[] bytes, int from, int to, ColumnBuilder into) {
+    long value = iso(bytes, from, to);
+    into.addLong(value == UNUSUAL ? anyForm(bytes, from, to) : value);
+  }
+
+  private long iso(byte[] bytes, int from, int to) {
+    if (to - from < DATE_LENGTH || bytes[from + 4] != '-' || bytes[from + 7] != '-') {
+      return UNUSUAL;
+    }
+    int century = pair(bytes, from);
+    int yearOfCentury = pair(bytes, from + 2);
+    int year = century * 100 + yearOfCentury;
+    int month = pair(bytes, from + 5);
+    int day = pair(bytes, from + 8);
+    if ((century | yearOfCentury) < 0 || year == 0 || month < 1 || month > 12 || day < 1) {
+      return UNUSUAL;
+    }
+    if (day > 28 && day > Month.of(month).length(Year.isLeap(year))) {
+      return UNUSUAL;
+    }
+    long days = epochDay(year, month, day);
+    if (kind == Kind.DATE) {
+      return to - from == DATE_LENGTH ? days : UNUSUAL;
+    }
+    if (to - from == DATE_LENGTH) {
+      return inZone(days * Times.MICROS_PER_DAY, zone);
+    }
+    return to - from < SECONDS_END ? UNUSUAL : isoTime(days, bytes, from + DATE_LENGTH, to);
+  }
+
+  private long isoTime(long days, byte[] bytes, int from, int to) {
+    int hour = pair(bytes, from + 1);
+    int minute = pair(bytes, from + 4);
+    int second = pair(bytes, from + 7);
+    if ((bytes[from] != ' ' && bytes[from] != 'T')
+        || bytes[from + 3] != ':'
+        || bytes[from + 6] != ':'
+        || (hour | minute | second | (23 - hour) | (59 - minute) | (59 - second)) < 0) {
+      return UNUSUAL;
+    }
+    long micros = (days * 86_400 + hour * 3600L + minute * 60L + second) * Times.MICROS_PER_SECOND;
+    int at = from + 9;
+    if (at < to && bytes[at] == '.') {
+      int first = ++at;
+      long fraction = to - at == 6 ? Digits.parse(bytes, at, to) : Digits.INVALID;
+      if (fraction >= 0) {
+        return inZone(micros + fraction, zone);
+      }
+      for (fraction = 0; at < to && at - first < 6 && bytes[at] >= '0' && bytes[at] <= '9'; at++) {
+        fraction = fraction * 10 + bytes[at] - '0';
+      }
+      micros += fraction * Numerics.powerOfTen(6 - (at - first));
+    }
+    return at == to ? inZone(micros, zone) : isoOffset(micros, bytes, at, to);
+  }
+
+  private long isoOffset(long micros, byte[] bytes, int at, int to) {
+    int length = to - at;
+    if (length == 1 && bytes[at] == 'Z') {
+      return micros;
+    }
+    if ((bytes[at] != '+' && bytes[at] != '-')
+        || (length != 3 && (length != 6 || bytes[at + 3] != ':'))) {
+      return UNUSUAL;
+    }
+    int hours = pair(bytes, at + 1);
+    int minutes = length == 6 ? pair(bytes, at + 4) : 0;
+    if ((hours | minutes | (MAX_OFFSET_HOURS - hours) | (59 - minutes)) < 0) {
+      return UNUSUAL;
+    }
+    long ahead = (hours * 3600L + minutes * 60L) * Times.MICROS_PER_SECOND;
+    return kind == Kind.TIMESTAMP ? micros : bytes[at] == '+' ? micros - ahead : micros + ahead;
+  }
+
+  private long inZone(long localMicros, ZoneId where) {
+    return kind == Kind.TIMESTAMP ? localMicros : Times.toUtc(localMicros, where);
+  }
+
+  /** Two digits as a number, or -1. */
+  private static int pair(byte[] bytes, int at) {
+    int tens = bytes[at] - '0';
+    int ones = bytes[at + 1] - '0';
+    return (tens | ones | (9 - tens) | (9 - ones)) < 0 ? -1 : tens * 10 + ones;
+  }
+
+  /** For years from 1. Counting years from March puts the leap day last. */
+  private static long epochDay(int year, int month, int day) {
+    int years = month > 2 ? year : year - 1;
+    int months = month > 2 ? month - 3 : month + 9;
+    return years * 365L
+        + years / 4
+        - years / 100
+        + years / 400
+        + (153 * months + 2) / 5
+        + day
+        - 719_469;
+  }
+
+  private long anyForm(byte[] bytes, int from, int to) {
+    String text =
+        to - from > MAX_LENGTH ? "" : Bytes.trimmed(bytes, from, to).toLowerCase(Locale.ROOT);
+    switch (text) {
+      case "infinity", "+infinity" -> {
+        return Long.MAX_VALUE;
+      }
+      case "-infinity" -> {
+        return Long.MIN_VALUE;
+      }
+      case "epoch" -> {
+        return 0;
+      }
+      default -> {}
+    }
+    for (Pattern form : FORMS) {
+      Matcher parts = form.matcher(text);
+      if (parts.matches() && month(parts.group("month")) >= 0) {
+        ZoneId where;
+        try {
+          where = zoneOf(parts);
+          if (where != null) {
+            return value(parts, where);
+          }
+        } catch (DateTimeException | ArithmeticException outOfRange) {
+          throw new WinnowException(
+              ValueErrors.DATETIME_OVERFLOW,
+              "date/time field value out of range: " + Bytes.quoted(bytes, from, to));
+        }
+        throw ValueErrors.syntax(
+            kind, bytes, from, to, "Give the time zone as an offset, or a name like Europe/Paris.");
+      }
+    }
+    throw ValueErrors.syntax(
+        kind,
+        bytes,
+        from,
+        to,
+        "Write the year first, as in 2026-01-31 or 2026-01-31 14:30:00. The order of day and month"
+            + " is never guessed.");
+  }
+
+  private long value(Matcher parts, ZoneId where) {
+    int year = number(parts, "year");
+    boolean beforeChrist = (parts.group("era1") + "" + parts.group("era2")).contains("bc");
+    long days =
+        LocalDate.of(
+                beforeChrist ? 1 - year : year, month(parts.group("month")), number(parts, "day"))
+            .toEpochDay();
+    check(year != 0 && days >= Times.MIN_DAY && days <= Times.MAX_DAY);
+    long time = timeOfDay(parts);
+    if (kind == Kind.DATE) {
+      return days;
+    }
+    long local = Math.addExact(Math.multiplyExact(days, Times.MICROS_PER_DAY), time);
+    check(local >= Times.MIN_MICROS && local < Times.MAX_MICROS);
+    return inZone(local, where);
+  }
+
+  private static long timeOfDay(Matcher parts) {
+    int hour = number(parts, "hour");
+    int minute = number(parts, "minute");
+    int second = number(parts, "second");
+    String half = parts.group("half");
+    if (half != null) {
+      check(hour <= 12);
+      hour = hour % 12 + (half.equals("pm") ? 12 : 0);
+    }
+    String fraction = parts.group("fraction");
+    long micros =
+        (hour * 3600L + minute * 60L + second) * Times.MICROS_PER_SECOND
+            + (fraction == null ? 0 : (long) Math.rint(Double.parseDouble("0" + fraction) * 1e6));
+    check(minute <= 59 && second <= 60 && micros <= Times.MICROS_PER_DAY);
+    return micros;
+  }
+
+  private @Nullable ZoneId zoneOf(Matcher parts) {
+    String name = parts.group("zone");
+    if (name != null) {
+      ZoneOffset fixed = Times.abbreviation(name);
+      return fixed != null ? fixed : Times.zone(name);
+    }
+    if (parts.group("sign") == null) {
+      return zone;
+    }
+    int sign = parts.group("sign").equals("-") ? -1 : 1;
+    check(number(parts, "zh") <= MAX_OFFSET_HOURS);
+    return ZoneOffset.ofHoursMinutesSeconds(
+        sign * number(parts, "zh"), sign * number(parts, "zm"), sign * number(parts, "zs"));
+  }
+
+  /** The number of a month given by digits or name, or -1 for any other word. */
+  private static int month(String text) {
+    if (Character.isDigit(text.charAt(0))) {
+      return Integer.parseInt(text);
+    }
+    for (Month month : Month.values()) {
+      String name = month.name().toLowerCase(Locale.ROOT);
+      if (name.startsWith(text)
+          && (text.length() == 3 || text.equals(name) || text.equals("sept"))) {
+        return month.getValue();
+      }
+    }
+    return -1;
+  }
+
+  private static int number(Matcher parts, String group) {
+    String digits = parts.group(group);
+    return digits == null ? 0 : Integer.parseInt(digits);
+  }
+
+  private static void check(boolean inRange) {
+    if (!inRange) {
+      throw new DateTimeException("out of range");
+    }
+  }
+}

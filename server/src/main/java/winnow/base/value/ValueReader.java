@@ -1,0 +1,53 @@
+package winnow.base.value;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.ZoneId;
+import winnow.base.row.Column;
+import winnow.base.row.ColumnBuilder;
+import winnow.base.row.Type;
+
+/**
+ * PostgreSQL's input function for one type: it checks, rounds and pads as an assignment to a column
+ * does. A reader may keep scratch space, so it belongs to one thread.
+ */
+public interface ValueReader {
+  /**
+   * Adds the value in {@code bytes[from..to)} to a builder of the type's form.
+   *
+   * @throws winnow.row.WinnowException with PostgreSQL's code, having added nothing
+   */
+  void read(byte[] bytes, int from, int to, ColumnBuilder into);
+
+  default void read(String text, ColumnBuilder into) {
+    byte[] bytes = text.getBytes(UTF_8);
+    read(bytes, 0, bytes.length, into);
+  }
+
+  /** Reads the text format. A timestamptz that names no zone is in {@code zone}. */
+  static ValueReader text(Type type, ZoneId zone) {
+    return switch (type.kind()) {
+      case BOOL -> (bytes, from, to, into) -> into.addLong(Integers.parseBoolean(bytes, from, to));
+      case INT2, INT4, INT8 -> Integers.reader(type);
+      case NUMERIC -> new NumericReader(type);
+      case FLOAT4, FLOAT8 -> Floats.reader(type);
+      case TEXT, VARCHAR, CHAR -> Texts.reader(type);
+      case UUID -> Blobs.uuidReader();
+      case BYTEA -> Blobs.byteaReader();
+      case DATE, TIMESTAMP, TIMESTAMPTZ -> new TimeReader(type, zone);
+      case INTERVAL -> (bytes, from, to, into) -> into.addObject(Intervals.parse(bytes, from, to));
+    };
+  }
+
+  /** Reads the binary format. */
+  static ValueReader binary(Type type) {
+    return BinaryFormat.reader(type);
+  }
+
+  /** A column of one value, read from text. */
+  static Column parse(Type type, ZoneId zone, String text) {
+    ColumnBuilder builder = new ColumnBuilder(type.form(), 1);
+    text(type, zone).read(text, builder);
+    return builder.build();
+  }
+}

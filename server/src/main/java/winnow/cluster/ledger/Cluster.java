@@ -1,0 +1,67 @@
+package winnow.cluster.ledger;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
+
+/**
+ * The members, and how many of them may be lost.
+ *
+ * @param chosenTolerance F as set by {@code --tolerate}, or {@link #AUTOMATIC}
+ * @param members retired ones too
+ */
+public record Cluster(
+    long id, long hashSeed, int chosenTolerance, TreePMap<Integer, Member> members) {
+  public static final int AUTOMATIC = -1;
+  static final Cluster UNFOUNDED = new Cluster(0, 0, AUTOMATIC, TreePMap.empty());
+  private static final int MAX_AUTOMATIC_TOLERANCE = 4;
+  private static final int USUAL_COPIES = 3;
+
+  public @Nullable Member member(int memberId) {
+    return members.get(memberId);
+  }
+
+  public boolean isRetired(int id) {
+    Member member = member(id);
+    return member != null && member.phase() == Member.Phase.RETIRED;
+  }
+
+  public boolean isUp(int memberId) {
+    Member member = members.get(memberId);
+    return member != null && member.up() && member.phase() != Member.Phase.RETIRED;
+  }
+
+  public List<Member> active() {
+    return members.values().stream().filter(m -> m.phase() == Member.Phase.ACTIVE).toList();
+  }
+
+  /** F: how many nodes may be lost for good. */
+  public int tolerance() {
+    int minority = Math.max(0, (active().size() - 1) / 2);
+    return Math.min(
+        minority, chosenTolerance == AUTOMATIC ? MAX_AUTOMATIC_TOLERANCE : chosenTolerance);
+  }
+
+  /** How many copies rows and key shards get when enough nodes are up. F + 1 is the least. */
+  public int copies() {
+    return Math.max(tolerance() + 1, Math.min(USUAL_COPIES, active().size()));
+  }
+
+  /** The ids of the members that vote, in order. */
+  public List<Integer> voters() {
+    return members.values().stream().filter(Member::voter).map(Member::id).toList();
+  }
+
+  public int wantedVoters() {
+    return 2 * tolerance() + 1;
+  }
+
+  /** Whether enough active members vote for the ledger to outlive any F of them. */
+  public boolean hasItsVoters() {
+    return active().stream().filter(Member::voter).count() >= wantedVoters();
+  }
+
+  public Cluster with(Member member) {
+    return new Cluster(id, hashSeed, chosenTolerance, members.plus(member.id(), member));
+  }
+}

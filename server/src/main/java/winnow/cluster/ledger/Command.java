@@ -1,0 +1,16 @@
+package winnow.cluster.ledger;
+
+/**
+ * A ledger entry. Applying one is a pure function of the state. A proposal may be committed more
+ * than once, and long after it timed out, so each command checks what it assumed.
+ */
+public sealed interface Command
+    permits MemberCommand, CatalogCommand, ExtentCommand, OrderCommand, ShardCommand {
+  /**
+   * The next state.
+   *
+   * @param state the state before this entry, but already carrying this entry's index
+   * @throws winnow.row.WinnowException to reject the command, which then changes nothing
+   */
+  LedgerState apply(LedgerState state);
+}

@@ -1,0 +1,51 @@
+package winnow.cluster.ledger;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import winnow.base.host.Loop;
+
+/**
+ * A node's access to the ledger. Safe from any thread; futures complete on any thread. Without a
+ * majority they fail with UNAVAILABLE within seconds.
+ */
+public interface Ledger {
+  /** This node's member id. */
+  int self();
+
+  /** The member believed to lead, or {@code Network.NOBODY}. Two may believe it of themselves. */
+  int leader();
+
+  /** This node's copy of the state. */
+  Replica replica();
+
+  /** A linearizable read: a state with every entry that was committed before this call. */
+  CompletableFuture<LedgerState> read();
+
+  /**
+   * Commits a command, retrying across leader changes.
+   *
+   * @return the entry's index, once this node has applied it. Fails with the command's own error if
+   *     it was rejected. After UNAVAILABLE it may still be committed.
+   */
+  CompletableFuture<Long> propose(Command command);
+
+  /** The newest state this node has applied. It never goes back while the process lives. */
+  default LedgerState state() {
+    return replica().state();
+  }
+
+  default boolean leads() {
+    return leader() == self();
+  }
+
+  /** See {@link Replica#subscribe}. */
+  default void subscribe(Loop loop, Consumer<LedgerState> subscriber) {
+    replica().subscribe(loop, subscriber);
+  }
+
+  /** See {@link Replica#await}. */
+  default CompletableFuture<LedgerState> await(Predicate<LedgerState> test, long timeoutMillis) {
+    return replica().await(test, timeoutMillis);
+  }
+}

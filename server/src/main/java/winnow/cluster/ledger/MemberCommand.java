@@ -1,0 +1,169 @@
+package winnow.cluster.ledger;
+
+import java.util.List;
+import org.pcollections.TreePMap;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.base.wire.StoredAs;
+
+/** Changes to the membership. */
+@StoredAs("winnow.ledger.MemberCommand")
+public sealed interface MemberCommand extends Command {
+  /** The first entry. The founder becomes member 1. */
+  record Found(long clusterId, long hashSeed, int tolerance, long identity, Member.Place place)
+      implements MemberCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      if (!state.cluster().members().isEmpty()) {
+        return state;
+      }
+      Member founder = new Member(1, identity, place, Member.Phase.ACTIVE, true, true, true);
+      return state
+          .with(new Cluster(clusterId, hashSeed, tolerance, TreePMap.empty()).with(founder))
+          .with(KeyMap.allOn(founder.id(), state.index()));
+    }
+  }
+
+  /** Adds a member, and retires the one that had its address. */
+  record Join(long identity, Member.Place place) implements MemberCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      Cluster cluster = state.cluster();
+      if (cluster.members().values().stream().anyMatch(m -> m.identity() == identity)) {
+        return state;
+      }
+      for (Member old : cluster.members().values()) {
+        if (old.place().link().equals(place.link())) {
+          cluster = cluster.with(old.in(Member.Phase.RETIRED));
+        }
+      }
+      int id = cluster.members().lastKey() + 1;
+      return state.with(
+          cluster.with(new Member(id, identity, place, Member.Phase.ACTIVE, true, true, false)));
+    }
+  }
+
+  /** A member has come back, with its disk, at other addresses or in another zone. */
+  record Move(int member, Member.Place place) implements MemberCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      return put(state, find(state, member).at(place));
+    }
+  }
+
+  record SetUp(int member, boolean up) implements MemberCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      return put(state, find(state, member).withUp(up));
+    }
+  }
+
+  record SetWritable(int member, boolean writable) implements MemberCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      return put(state, find(state, member).withWritable(writable));
+    }
+  }
+
+  record SetPhase(int member, Member.Phase phase) implements MemberCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      LedgerState next = put(state, find(state, member).in(phase));
+      if (next.cluster().active().isEmpty()) {
+        throw new WinnowException(
+            SqlState.WRONG_STATE,
+            "node " + member + " is the last active node",
+            "Add another node first.");
+      }
+      return next;
+    }
+  }
+
+  /**
+   * A change that is rejected if it would retire an extent's last holder. Several may be proposed
+   * at once, so only the ledger can tell. Stored entries without this check must replay without it.
+   */
+  record SparingLastCopies(MemberCommand change) implements MemberCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      LedgerState next = change.apply(state);
+      LastCopies.require(state, next.cluster());
+      return next;
+    }
+  }
+
+  /** Ends a drain, provided that nothing has been put on the member since the proposer looked. */
+  record RetireDrained(int member) implements MemberCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      if (!isDue(state)) {
+        throw new WinnowException(SqlState.WRONG_STATE, "node " + member + " is not drained");
+      }
+      return put(state, find(state, member).in(Member.Phase.RETIRED));
+    }
+
+    /**
+     * Whether the member is draining, and holds no vote, key range or rows. Extents that it only
+     * writes do not count, since its clients would keep opening more.
+     */
+    public boolean isDue(LedgerState state) {
+      Member drained = find(state, member);
+      return drained.phase() == Member.Phase.DRAINING
+          && !drained.voter()
+          && !judges(state.keyMap())
+          && state.order().uncovered().stream().noneMatch(round -> judges(round.keyMap()))
+          && state.extents().unfrozen().values().stream()
+              .noneMatch(e -> e.holders().contains(member))
+          && state.extents().frozen().values().stream()
+              .flatMap(table -> table.values().stream())
+              .noneMatch(segment -> segment.holders().contains(member));
+    }
+
+    private boolean judges(KeyMap map) {
+      return map.ranges().stream().anyMatch(range -> range.copies().contains(member));
+    }
+  }
+
+  /** Records who votes. Raft's own configuration decides that, and this follows it. */
+  record SetVoters(List<Integer> voters) implements MemberCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      Cluster cluster = state.cluster();
+      for (Member member : cluster.members().values()) {
+        if (member.voter() != voters.contains(member.id())) {
+          cluster = cluster.with(member.withVote(!member.voter()));
+        }
+      }
+      return state.with(cluster);
+    }
+  }
+
+  /**
+   * Chooses F.
+   *
+   * @param tolerance from 0 up, or {@link Cluster#AUTOMATIC}
+   */
+  record SetTolerance(int tolerance) implements MemberCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      if (tolerance < 0 && tolerance != Cluster.AUTOMATIC) {
+        throw new WinnowException(
+            SqlState.INVALID_PARAMETER, "the number of nodes to tolerate cannot be negative");
+      }
+      Cluster old = state.cluster();
+      return state.with(new Cluster(old.id(), old.hashSeed(), tolerance, old.members()));
+    }
+  }
+
+  private static Member find(LedgerState state, int id) {
+    Member member = state.cluster().member(id);
+    if (member == null || member.phase() == Member.Phase.RETIRED) {
+      throw new WinnowException(SqlState.UNDEFINED_OBJECT, "node " + id + " is not a member");
+    }
+    return member;
+  }
+
+  private static LedgerState put(LedgerState state, Member member) {
+    return state.with(state.cluster().with(member));
+  }
+}

@@ -1,0 +1,259 @@
+package winnow.cluster.raft;
+
+import io.micrometer.core.instrument.Counter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.base.host.Host;
+import winnow.base.host.Loop;
+import winnow.base.host.Network;
+import winnow.cluster.ledger.Command;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Replica;
+import winnow.cluster.raft.ReadPoll.Answer;
+import winnow.cluster.raft.ReadPoll.Claim;
+import winnow.cluster.raft.ReadPoll.Mark;
+
+/**
+ * The ledger's loop, which joins the history to the voter, the feed, the proposer and the reads.
+ */
+final class Core implements Voter.Sink {
+  private record Read(CompletableFuture<Mark> mark, CompletableFuture<LedgerState> state) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Core.class);
+  private static final long MAX_RECENT_BYTES = 16 << 20;
+
+  private final Host host;
+  private final Loop loop;
+  private final Roster roster;
+  private final String link;
+  private final RandomGenerator random;
+  private final Counter entries;
+  private final Replica replica;
+  private final History history;
+  private final Voter voter;
+  private final Proposer proposer;
+  private final LedgerReads reads;
+  private final EntryRelay feed;
+  private volatile @Nullable Steward steward;
+  private volatile EntryRelay.Route route = EntryRelay.Route.NONE;
+  private volatile @Nullable Read latestRead;
+  private int lastLeader = Network.NOBODY;
+
+  /** The term of the last of Raft's own entries. A leader's first entry is one of those. */
+  private long termBegun = -1;
+
+  private boolean closed;
+
+  /** Call it on the loop, so that no message is taken before all the parts exist. */
+  Core(Host host, Loop loop, Loop chores, Roster roster, RaftFolder folder, String link) {
+    this.host = host;
+    this.loop = loop;
+    this.roster = roster;
+    this.link = link;
+    random = host.random();
+    entries = host.meters().counter("winnow.ledger.entries");
+    replica = new Replica(loop);
+    history = new History(Math.min(MAX_RECENT_BYTES, host.memoryBytes() / 100), this::advanced);
+    voter = new Voter(host, chores, roster, folder, this);
+    proposer = new Proposer(host, loop, roster.self(), this::append);
+    ImageTransfer images = new ImageTransfer(host, loop, chores, history);
+    feed = new EntryRelay(host, loop, roster, history, images, this::heard, this::reroute);
+    reads = new LedgerReads(host, loop, roster, this::answerRead);
+    host.network().serve(Steward.Ping.class, loop, this::pinged);
+  }
+
+  void start(boolean founder) {
+    voter.start(founder);
+    loop.execute(this::beat);
+    loop.every(Pulse.BEAT_MILLIS, this::beat);
+  }
+
+  CompletableFuture<?> close() {
+    loop.execute(() -> closed = true);
+    return voter.close();
+  }
+
+  Replica replica() {
+    return replica;
+  }
+
+  History history() {
+    return history;
+  }
+
+  int leader() {
+    return route.leader();
+  }
+
+  /** The members whose alarm stands, so far as this node knows. */
+  List<Integer> witnesses() {
+    return history.isContradicted() ? List.of(roster.self()) : history.image().standingWitnesses();
+  }
+
+  CompletableFuture<Long> propose(Command command) {
+    return proposer.propose(command);
+  }
+
+  /** Callers share the result. */
+  @Override
+  public CompletableFuture<LedgerState> read() {
+    CompletableFuture<Mark> mark = reads.next();
+    Read read = latestRead;
+    if (read == null || read.mark() != mark) {
+      read = new Read(mark, mark.thenCompose(this::reach));
+      latestRead = read;
+    }
+    return read.state();
+  }
+
+  private CompletableFuture<LedgerState> reach(Mark mark) {
+    return replica
+        .await(state -> state.index() >= mark.index(), Refusals.PATIENCE_MILLIS)
+        .thenApply(
+            state -> {
+              history.require(mark.tip());
+              List<Integer> witnesses = witnesses();
+              if (!witnesses.isEmpty()) {
+                throw Refusals.lostEntries(witnesses);
+              }
+              return state;
+            });
+  }
+
+  /** Safe from any thread. */
+  private Answer answerRead() {
+    RatisServer server = voter.server();
+    if (server == null || server.trouble() != null) {
+      return Answer.ABSTAIN;
+    }
+    Steward office = steward;
+    Lineage.Tip tip = history.image().lineage().tip();
+    if (office != null && tip.reign() == office.reign().id()) {
+      Mark mark = new Mark(Math.max(server.commitIndex(), tip.index()), tip);
+      Claim claim = new Claim(mark, server.voters());
+      if (server.leadsIn(office.reign().term())) {
+        return new Answer(office.reign().term(), claim);
+      }
+    }
+    return new Answer(server.term(), null);
+  }
+
+  @Override
+  public void commit(LedgerEntry entry) {
+    loop.execute(
+        () -> {
+          history.offer(entry);
+          if (entry.bytes().length == 0 && entry.term() != termBegun) {
+            termBegun = entry.term();
+            beat();
+          } else if (route.leader() != roster.self() && reigns()) {
+            beat();
+          }
+          feed.flush();
+        });
+  }
+
+  @Override
+  public void install(Image snapshot) {
+    loop.execute(() -> history.install(snapshot));
+  }
+
+  @Override
+  public CompletableFuture<Image> image() {
+    return loop.submit(
+        () -> {
+          if (history.isContradicted()) {
+            throw Refusals.lostEntries(witnesses());
+          }
+          return history.image();
+        });
+  }
+
+  @Override
+  public void deposed() {
+    loop.execute(this::beat);
+  }
+
+  /** Not before the term's first entry has arrived, so that the history has all earlier terms. */
+  private void takeOffice() {
+    long term = termBegun;
+    RatisServer server = voter.server();
+    if (server == null || !server.leadsIn(term) || steward != null) {
+      return;
+    }
+    LOG.info("This node leads the ledger, in term {}", term);
+    Reign reign = new Reign(random.nextLong(), term, history.image().lineage().tip());
+    steward = new Steward(host, loop, server, reign, lastLeader, new Steward.Ping(link));
+  }
+
+  /** Whether this node leads, and has applied its reign's first entry. */
+  private boolean reigns() {
+    Steward office = steward;
+    return office != null && history.image().lineage().tip().reign() == office.reign().id();
+  }
+
+  private void beat() {
+    if (closed) {
+      return;
+    }
+    if (steward != null && !steward.isInOffice()) {
+      LOG.info("This node no longer leads the ledger");
+      steward = null;
+    }
+    takeOffice();
+    Steward office = steward;
+    if (office != null && reigns()) {
+      feed.lead(office.reign().term());
+      office.beat(replica.state());
+    } else {
+      append(new Proposal.Begin().encode());
+      feed.follow();
+    }
+    reroute();
+    proposer.beat();
+    if (history.isContradicted()) {
+      proposer.suggest(new Proposal.Dispute(roster.self()));
+    }
+  }
+
+  private void reroute() {
+    EntryRelay.Route now = feed.route();
+    if (!now.equals(route)) {
+      route = now;
+      lastLeader = now.leader() == Network.NOBODY ? lastLeader : now.leader();
+      proposer.reroute(now);
+      reads.reroute(now);
+    }
+  }
+
+  private void advanced(Image image) {
+    entries.increment();
+    roster.learn(image.index(), image.state().cluster());
+    replica.install(image.state());
+    proposer.settle(image);
+  }
+
+  private void append(byte[] proposal) {
+    Steward office = steward;
+    if (office != null) {
+      office.append(proposal);
+    }
+  }
+
+  private void heard(int member) {
+    Steward office = steward;
+    if (office != null) {
+      office.heard(member);
+    }
+  }
+
+  private CompletableFuture<Boolean> pinged(int from, Steward.Ping ping) {
+    roster.announce(from, ping.link());
+    feed.foundBy(from);
+    return CompletableFuture.completedFuture(true);
+  }
+}

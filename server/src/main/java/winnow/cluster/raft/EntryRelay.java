@@ -1,0 +1,245 @@
+package winnow.cluster.raft;
+
+import io.micrometer.core.instrument.Counter;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.IntConsumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import winnow.base.host.Host;
+import winnow.base.host.Loop;
+import winnow.base.host.Message;
+import winnow.base.host.Network;
+
+/**
+ * Passes committed entries down the relay tree, and signs of life up it. A committed entry is the
+ * same whoever brings it, so the tree's shape affects only speed. Runs on the ledger's loop.
+ */
+final class EntryRelay {
+  /**
+   * Sent on every beat, to go on getting entries.
+   *
+   * @param rewind whether entries after {@code applied} went missing
+   * @param alive the sender and those below it that were heard of since its last beat, so far as
+   *     they hear the leader. Only a parent that brings pulses is told of others, so that word of a
+   *     dead node cannot go round a cycle.
+   */
+  record Follow(long applied, boolean rewind, int[] alive) implements Message {}
+
+  /**
+   * @param pulse none if the sender does not hear the leader
+   * @param after the index before the first of the entries
+   * @param reach the earliest index from which the sender could continue
+   */
+  record Push(
+      @Nullable Pulse pulse, List<Integer> path, long after, long reach, List<LedgerEntry> entries)
+      implements Message {}
+
+  /** Where proposals and reads go next. */
+  record Route(long term, int leader, int parent) {
+    static final Route NONE = new Route(-1, Network.NOBODY, Network.NOBODY);
+  }
+
+  private static final class Child {
+    long sent;
+    long heardAtMillis;
+    Pulse told = Pulse.NONE;
+  }
+
+  private static final long CHILD_MILLIS = 6 * Pulse.BEAT_MILLIS;
+
+  private final Host host;
+  private final int self;
+  private final Roster roster;
+  private final History history;
+  private final ImageTransfer images;
+  private final IntConsumer onAlive;
+  private final Upstream upstream;
+  private final RandomGenerator random;
+  private final Counter pushes;
+  private final SortedMap<Integer, Child> children = new TreeMap<>();
+  private final TreeSet<Integer> alive = new TreeSet<>();
+  private RelayTree tree;
+
+  /** When the preferred parent last said that it, too, hears no leader. */
+  private long relayHeardAtMillis = Long.MIN_VALUE / 2;
+
+  private boolean rewound;
+
+  EntryRelay(
+      Host host,
+      Loop loop,
+      Roster roster,
+      History history,
+      ImageTransfer images,
+      IntConsumer onAlive,
+      Runnable afterPush) {
+    this.host = host;
+    this.self = roster.self();
+    this.roster = roster;
+    this.history = history;
+    this.images = images;
+    this.onAlive = onAlive;
+    upstream = new Upstream(self, host.network()::suspects);
+    random = host.random();
+    pushes = host.meters().counter("winnow.ledger.pushes");
+    tree = new RelayTree(roster.cluster());
+    host.network().listen(Follow.class, loop, this::onFollow);
+    host.network()
+        .listen(
+            Push.class,
+            loop,
+            (from, push) -> {
+              onPush(from, push);
+              afterPush.run();
+            });
+  }
+
+  Route route() {
+    return new Route(upstream.pulse().term(), upstream.leader(host.nowMillis()), upstream.parent());
+  }
+
+  /** The leader's beat. A new leader does not wait for its children to find it. */
+  void lead(long term) {
+    if (upstream.parent() != self || upstream.pulse().term() != term) {
+      tree().childrenOfLeader(self).forEach(node -> child(node, history.index()));
+    }
+    upstream.lead(term, host.nowMillis());
+    dropSilentChildren();
+    flush();
+  }
+
+  /** Every other node's beat. */
+  void follow() {
+    if (upstream.parent() == self) {
+      upstream.resign();
+    }
+    dropSilentChildren();
+    boolean fed = upstream.isFed(host.nowMillis());
+    alive.add(self);
+    int[] below = alive.stream().mapToInt(Integer::intValue).toArray();
+    alive.clear();
+    rewound = false;
+    int preferred = preferredParent();
+    // While a new leader is chosen, hundreds of nodes must not all dial the voters.
+    boolean patient =
+        upstream.leader(host.nowMillis()) != Network.NOBODY
+            && preferred != upstream.pulse().leader()
+            && host.nowMillis() - relayHeardAtMillis <= Upstream.FRESH_MILLIS;
+    int other = fed ? upstream.parent() : patient ? Network.NOBODY : anyOther();
+    send(other, new Follow(history.index(), false, fed ? below : new int[0]));
+    if (preferred != other) {
+      send(preferred, new Follow(history.index(), false, fed ? new int[] {self} : new int[0]));
+    }
+  }
+
+  /** The leader has asked after this node, and so shown where entries can be had. */
+  void foundBy(int leader) {
+    if (!upstream.isFed(host.nowMillis())) {
+      rewind(leader);
+    }
+  }
+
+  /** Sends each child what it has not been sent. */
+  void flush() {
+    children.forEach((node, child) -> flush(node, child, false));
+  }
+
+  /** A child that has just asked is answered even if there is no leader to tell of. */
+  private void flush(int node, Child child, boolean asked) {
+    boolean useful = upstream.isFed(host.nowMillis()) && !history.isContradicted();
+    Pulse pulse = useful ? upstream.pulse() : null;
+    if (child.sent >= history.index() && (pulse == null ? !asked : pulse.equals(child.told))) {
+      return;
+    }
+    boolean inReach = child.sent >= history.reach() && child.sent <= history.index();
+    long after = inReach ? child.sent : history.index();
+    pushes.increment();
+    send(node, new Push(pulse, upstream.path(), after, history.reach(), history.after(after)));
+    child.sent = Math.max(child.sent, history.index());
+    child.told = pulse == null ? child.told : pulse;
+  }
+
+  private void onFollow(int from, Follow follow) {
+    Child child = child(from, follow.applied());
+    if (follow.rewind()) {
+      child.sent = follow.applied();
+    }
+    for (int node : follow.alive()) {
+      onAlive.accept(node);
+      if (upstream.parent() != self) {
+        alive.add(node);
+      }
+    }
+    flush(from, child, true);
+  }
+
+  private void onPush(int from, Push push) {
+    Pulse pulse = push.pulse();
+    if (pulse != null) {
+      int preferred = tree().parentOf(self, pulse.leader());
+      upstream.hear(pulse, push.path(), preferred, host.nowMillis());
+    } else if (from == preferredParent()) {
+      relayHeardAtMillis = host.nowMillis();
+    }
+    if (history.isContradicted()) {
+      return;
+    }
+    if (push.after() <= history.index()) {
+      push.entries().forEach(history::offer);
+    } else if (push.reach() > history.index()) {
+      images.fetch(from, () -> rewind(from));
+    } else if (!rewound) {
+      rewound = true;
+      rewind(from);
+    }
+    flush();
+  }
+
+  private void rewind(int parent) {
+    send(parent, new Follow(history.index(), true, new int[0]));
+  }
+
+  private Child child(int node, long applied) {
+    Child child = children.get(node);
+    if (child == null) {
+      child = new Child();
+      child.sent = applied;
+      children.put(node, child);
+    }
+    child.heardAtMillis = host.nowMillis();
+    return child;
+  }
+
+  private void dropSilentChildren() {
+    children.values().removeIf(child -> host.nowMillis() - child.heardAtMillis > CHILD_MILLIS);
+  }
+
+  private int preferredParent() {
+    return tree().parentOf(self, upstream.pulse().leader());
+  }
+
+  /** Mostly a voter, but not always: the ones that this node knows may all be out of reach. */
+  private int anyOther() {
+    List<Integer> others =
+        random.nextInt(4) == 0
+            ? List.copyOf(roster.others())
+            : roster.cluster().voters().stream().filter(id -> id != self).toList();
+    return others.isEmpty() ? Network.NOBODY : others.get(random.nextInt(others.size()));
+  }
+
+  private RelayTree tree() {
+    if (tree.cluster() != roster.cluster()) {
+      tree = new RelayTree(roster.cluster());
+    }
+    return tree;
+  }
+
+  private void send(int node, Message message) {
+    if (node != Network.NOBODY && node != self) {
+      host.network().send(node, message);
+    }
+  }
+}

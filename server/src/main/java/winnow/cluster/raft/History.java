@@ -1,0 +1,112 @@
+package winnow.cluster.raft;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The committed entries that this node has applied, whether its own Raft server or a relay brought
+ * them first. It takes nothing more once it meets a history that contradicts its own.
+ *
+ * <p>One loop changes it. {@link #image} and {@link #isContradicted} are safe from any thread.
+ */
+final class History {
+  private static final int MAX_RECENT_ENTRIES = 8192;
+
+  private final long maxRecentBytes;
+  private final Consumer<Image> onAdvance;
+  private final Deque<LedgerEntry> recent = new ArrayDeque<>();
+  private long recentBytes;
+  private volatile Image image = Image.EMPTY;
+  private volatile boolean contradicted;
+
+  History(long maxRecentBytes, Consumer<Image> onAdvance) {
+    this.maxRecentBytes = maxRecentBytes;
+    this.onAdvance = onAdvance;
+  }
+
+  Image image() {
+    return image;
+  }
+
+  long index() {
+    return image.index();
+  }
+
+  boolean isContradicted() {
+    return contradicted;
+  }
+
+  /** Applies the next entry, checks an earlier one against this history, and ignores a later. */
+  void offer(LedgerEntry entry) {
+    if (contradicted || entry.index() > index() + 1) {
+      return;
+    }
+    LedgerEntry.Content content = entry.content();
+    if (entry.index() <= index()) {
+      if (content != null) {
+        require(new Lineage.Tip(content.reign().id(), entry.index()));
+      }
+    } else if (content == null) {
+      advance(entry, image.at(entry.index()));
+    } else if (continuesHere(content.reign())) {
+      advance(entry, image.apply(entry.index(), content));
+    } else {
+      contradicted = true;
+    }
+  }
+
+  private boolean continuesHere(Reign reign) {
+    Lineage.Tip tip = image.lineage().tip();
+    return reign.id() == tip.reign() || reign.follows().equals(tip);
+  }
+
+  /** Skips ahead to a snapshot, or checks an earlier one against this history. */
+  void install(Image other) {
+    if (other.index() <= index()) {
+      require(other.lineage().tip());
+    } else if (!other.lineage().contains(image.lineage().tip())) {
+      contradicted = true;
+    } else if (!contradicted) {
+      recent.clear();
+      recentBytes = 0;
+      image = other;
+      onAdvance.accept(other);
+    }
+  }
+
+  /** Checks an entry that is known to be committed, and not to lie ahead. Safe from any thread. */
+  void require(Lineage.Tip tip) {
+    if (!image.lineage().contains(tip)) {
+      contradicted = true;
+    }
+  }
+
+  /** The earliest index from which {@link #after} can continue. */
+  long reach() {
+    return index() - recent.size();
+  }
+
+  List<LedgerEntry> after(long index) {
+    List<LedgerEntry> newestFirst = new ArrayList<>();
+    Iterator<LedgerEntry> entries = recent.descendingIterator();
+    for (long next = index(); next > index; next--) {
+      newestFirst.add(entries.next());
+    }
+    return newestFirst.reversed();
+  }
+
+  private void advance(LedgerEntry entry, Image next) {
+    recent.addLast(entry);
+    recentBytes += entry.bytes().length;
+    while (recent.size() > MAX_RECENT_ENTRIES
+        || (recentBytes > maxRecentBytes && recent.size() > 1)) {
+      recentBytes -= recent.removeFirst().bytes().length;
+    }
+    image = next;
+    onAdvance.accept(next);
+  }
+}

@@ -1,0 +1,150 @@
+package winnow.cluster.raft;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import winnow.base.host.Network;
+
+/**
+ * Sends Ratis's calls over the node's own links, which bring encryption, addresses that can change,
+ * and the certainty of reaching the member that was meant.
+ */
+final class LinkRpc implements RaftServerRpc, ServerFactory {
+  private static final long CALL_MILLIS = 1000;
+  private static final long SNAPSHOT_MILLIS = 20_000;
+
+  private final Network network;
+  private final Ballots ballots;
+  private final LogMachine machine;
+  private final Map<Integer, Long> answeredAtNanos = new ConcurrentHashMap<>();
+
+  LinkRpc(Network network, Ballots ballots, LogMachine machine) {
+    this.network = network;
+    this.ballots = ballots;
+    this.machine = machine;
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    ballots.beforeAsking(request);
+    return RequestVoteReplyProto.parseFrom(
+        await(send(RaftCall.Kind.VOTE, request.getServerRequest(), request)));
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    return appendEntries(request, Waiting.IDLY);
+  }
+
+  AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request, Waiting waiting)
+      throws IOException {
+    CompletableFuture<byte[]> answer =
+        send(RaftCall.Kind.APPEND, request.getServerRequest(), request);
+    return AppendEntriesReplyProto.parseFrom(Waiting.await(answer, waiting));
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    return InstallSnapshotReplyProto.parseFrom(
+        await(send(RaftCall.Kind.SNAPSHOT, request.getServerRequest(), request)));
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    return StartLeaderElectionReplyProto.parseFrom(
+        await(send(RaftCall.Kind.TAKE_OVER, request.getServerRequest(), request)));
+  }
+
+  /** Asks a voter for its term, which it tells without waiting for its disk. */
+  CompletableFuture<Long> termOf(RaftPeerId voter) {
+    return network
+        .call(Peers.member(voter), new LedgerReads.AskVoter(), CALL_MILLIS)
+        .thenApply(ReadPoll.Answer::term);
+  }
+
+  private CompletableFuture<byte[]> send(
+      RaftCall.Kind kind, RaftRpcRequestProto header, MessageLite request) {
+    return network.call(
+        Peers.member(RaftPeerId.valueOf(header.getReplyId())),
+        new RaftCall(kind, request.toByteArray()),
+        kind == RaftCall.Kind.SNAPSHOT ? SNAPSHOT_MILLIS : CALL_MILLIS);
+  }
+
+  private static byte[] await(CompletableFuture<byte[]> answer) throws IOException {
+    return Waiting.await(answer, Waiting.IDLY);
+  }
+
+  /** A follower has taken a call to its end, or has only now been given an appender. */
+  void noteAnswer(RaftPeerId follower) {
+    answeredAtNanos.put(Peers.member(follower), System.nanoTime());
+  }
+
+  boolean isSilentFor(int follower, long millis) {
+    Long answeredAt = answeredAtNanos.get(follower);
+    return answeredAt == null
+        || System.nanoTime() - answeredAt >= TimeUnit.MILLISECONDS.toNanos(millis);
+  }
+
+  @Override
+  public LogAppender newLogAppender(
+      RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
+    return new RaftAppender(server, leader, follower, this, machine);
+  }
+
+  @Override
+  public RaftServerRpc newRaftServerRpc(RaftServer server) {
+    return this;
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new LinkRpcType();
+  }
+
+  /** Ratis only prints it. Nothing listens there. */
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+  }
+
+  // The network makes, mends and closes its own connections, so the rest has nothing to do.
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+  @Override
+  public void handleException(RaftPeerId peer, Exception failure, boolean reconnect) {}
+
+  @Override
+  public void close() {}
+}

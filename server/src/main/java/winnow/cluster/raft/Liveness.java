@@ -1,0 +1,136 @@
+package winnow.cluster.raft;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.MemberCommand.SetUp;
+
+/**
+ * One leader's view of who is up. Silence alone never marks a member down, since its relay may be
+ * the one that failed: it must also miss a direct ping.
+ */
+final class Liveness {
+  private static final class Watch {
+    long heardAtMillis;
+    long pingedAtMillis = Long.MIN_VALUE / 2;
+    boolean pinging;
+
+    /** What the last evidence says, which the ledger should show. */
+    boolean up;
+  }
+
+  static final long PING_MILLIS = 500;
+  private static final long SILENCE_MILLIS = 3 * Pulse.BEAT_MILLIS;
+  private static final long STALL_MILLIS = 3 * Pulse.BEAT_MILLIS;
+
+  /** The silence it takes while more than F members have fallen silent at once. */
+  private static final long SWAMPED_MILLIS = 4000;
+
+  private final int self;
+  private final Map<Integer, Watch> watches = new HashMap<>();
+  private long beatAtMillis;
+  private long awakeSinceMillis;
+
+  Liveness(int self, long nowMillis) {
+    this.self = self;
+    beatAtMillis = nowMillis;
+    awakeSinceMillis = nowMillis;
+  }
+
+  void heard(int member, long nowMillis) {
+    Watch watch = watches.get(member);
+    if (watch != null) {
+      watch.heardAtMillis = nowMillis;
+      watch.up = true;
+    }
+  }
+
+  /** Returns the members to ping now. Each ping must end in {@link #pinged}. */
+  List<Integer> beat(Cluster cluster, int formerLeader, long nowMillis) {
+    noteStall(nowMillis);
+    beatAtMillis = nowMillis;
+    // Word of a member behind a relay takes two beats to arrive.
+    long silenceMillis = SILENCE_MILLIS * (watches.size() > RelayTree.FLAT_MEMBERS ? 2 : 1);
+    List<Integer> silent = new ArrayList<>();
+    for (Member member : cluster.members().values()) {
+      if (member.phase() == Member.Phase.RETIRED) {
+        watches.remove(member.id());
+        continue;
+      }
+      Watch watch = watches.get(member.id());
+      if (watch == null) {
+        watch = new Watch();
+        watch.up = member.up();
+        long assumedSilence =
+            !member.up() ? SWAMPED_MILLIS : member.id() == formerLeader ? 2 * SILENCE_MILLIS : 0;
+        watch.heardAtMillis = nowMillis - assumedSilence;
+        watches.put(member.id(), watch);
+      }
+      if (member.id() == self) {
+        heard(self, nowMillis);
+      } else if (!watch.pinging
+          && nowMillis - Math.max(watch.heardAtMillis, watch.pingedAtMillis) >= silenceMillis) {
+        watch.pinging = true;
+        watch.pingedAtMillis = nowMillis;
+        silent.add(member.id());
+      }
+    }
+    return silent;
+  }
+
+  void pinged(int member, boolean answered, long nowMillis) {
+    noteStall(nowMillis);
+    Watch watch = watches.get(member);
+    if (watch == null) {
+      return;
+    }
+    watch.pinging = false;
+    if (answered) {
+      heard(member, nowMillis);
+    } else if (watch.heardAtMillis < watch.pingedAtMillis
+        && awakeSinceMillis <= watch.pingedAtMillis) {
+      watch.up = false;
+    }
+  }
+
+  /**
+   * What the ledger should change. A leader that hears no majority may itself be the absent one.
+   */
+  List<SetUp> corrections(Cluster cluster, Voters voters, long nowMillis) {
+    boolean inTouch =
+        voters.hasMajority(
+            voter -> {
+              Watch watch = watches.get(voter);
+              return watch != null && nowMillis - watch.heardAtMillis < SILENCE_MILLIS / 3 * 2;
+            });
+    // Marking nodes down sets off repairs, which is the last thing that an overloaded cluster
+    // needs.
+    boolean swamped =
+        watches.values().stream().filter(watch -> isNewlyMissed(watch, nowMillis)).count()
+            > Math.max(1, cluster.tolerance());
+    List<SetUp> changes = new ArrayList<>();
+    for (Member member : cluster.members().values()) {
+      Watch watch = watches.get(member.id());
+      if (watch != null
+          && watch.up != member.up()
+          && (watch.up || (inTouch && !(swamped && isNewlyMissed(watch, nowMillis))))) {
+        changes.add(new SetUp(member.id(), watch.up));
+      }
+    }
+    return changes;
+  }
+
+  private static boolean isNewlyMissed(Watch watch, long nowMillis) {
+    return !watch.up && nowMillis - watch.heardAtMillis < SWAMPED_MILLIS;
+  }
+
+  /** A ping that timed out while this node itself stood still proves nothing. */
+  private void noteStall(long nowMillis) {
+    if (nowMillis - beatAtMillis > STALL_MILLIS) {
+      awakeSinceMillis = nowMillis;
+    }
+  }
+}

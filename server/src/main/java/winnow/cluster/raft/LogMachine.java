@@ -1,0 +1,182 @@
+package winnow.cluster.raft;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Ratis's state machine. It keeps no state of its own, and hands what is committed to a sink. */
+final class LogMachine extends BaseStateMachine {
+  private static final Logger LOG = LoggerFactory.getLogger(LogMachine.class);
+  private static final CompletableFuture<Message> DONE =
+      CompletableFuture.completedFuture(Message.EMPTY);
+
+  private final RaftFolder folder;
+  private final Snapshots snapshots;
+  private final Voter.Sink sink;
+  private final Executor chores;
+  private volatile boolean paused;
+  private volatile @Nullable Throwable failure;
+
+  // Used by the thread that applies entries.
+  private byte[] configuration = new byte[0];
+  private long reportedSnapshot = RaftLog.INVALID_LOG_INDEX;
+  private CompletableFuture<?> writing = DONE;
+
+  // Used by the thread that writes the log.
+  private List<String> syncedLogFiles = List.of();
+
+  LogMachine(RaftFolder folder, Voter.Sink sink, Executor chores) {
+    this.folder = folder;
+    this.snapshots = new Snapshots(folder);
+    this.sink = sink;
+    this.chores = chores;
+  }
+
+  Snapshots snapshots() {
+    return snapshots;
+  }
+
+  /** Why the files can no longer be used as they are. */
+  @Nullable Throwable failure() {
+    return failure;
+  }
+
+  void fail(Throwable cause) {
+    failure = cause;
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage)
+      throws IOException {
+    super.initialize(server, group, storage);
+    reinitialize();
+  }
+
+  /** Ratis has received a snapshot, and is about to put it in the place of its log. */
+  @Override
+  public void pause() {
+    folder.syncTree(RaftFolder.INCOMING);
+    paused = true;
+  }
+
+  @Override
+  public void reinitialize() throws IOException {
+    paused = false;
+    snapshots.refresh();
+    LogEnd end = snapshots.latestEnd();
+    if (end.equals(LogEnd.EMPTY)) {
+      return;
+    }
+    Snapshots.Content content = snapshots.readIfWhole(end);
+    if (content == null) {
+      throw new IOException("the snapshot is damaged");
+    }
+    configuration = content.configuration();
+    reportedSnapshot = end.index();
+    sink.install(content.image());
+    setLastAppliedTermIndex(TermIndex.valueOf(end.term(), end.index()));
+  }
+
+  @Override
+  public LifeCycle.State getLifeCycleState() {
+    return paused ? LifeCycle.State.PAUSED : LifeCycle.State.RUNNING;
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return snapshots;
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
+    sink.commit(new LedgerEntry(entry.getTerm(), entry.getIndex(), bytes));
+    updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    return DONE;
+  }
+
+  @Override
+  public void notifyTermIndexUpdated(long term, long index) {
+    try {
+      LogEntryProto entry = getServer().join().getDivision(getGroupId()).getRaftLog().get(index);
+      if (entry != null && entry.hasConfigurationEntry()) {
+        configuration = entry.toByteArray();
+      }
+    } catch (IOException unreadable) {
+      throw new UncheckedIOException(unreadable);
+    }
+    sink.commit(new LedgerEntry(term, index, new byte[0]));
+    super.notifyTermIndexUpdated(term, index);
+  }
+
+  /**
+   * Ratis applies nothing during this call, so it only starts the writing. Ratis calls again after
+   * every entry, until a call reports the snapshot.
+   */
+  @Override
+  public long takeSnapshot() {
+    long written = snapshots.latestEnd().index();
+    if (written > reportedSnapshot && written <= getLastAppliedTermIndex().getIndex()) {
+      reportedSnapshot = written;
+      return written;
+    }
+    if (writing.isDone() && snapshots.latestEnd().index() == reportedSnapshot) {
+      TermIndex applied = getLastAppliedTermIndex();
+      LogEnd end = new LogEnd(applied.getTerm(), applied.getIndex());
+      byte[] configurationThen = configuration;
+      writing =
+          sink.image()
+              .thenAcceptAsync(
+                  image -> write(end, new Snapshots.Content(configurationThen, image)), chores);
+    }
+    return RaftLog.INVALID_LOG_INDEX;
+  }
+
+  private void write(LogEnd end, Snapshots.Content content) {
+    try {
+      snapshots.write(end, content);
+    } catch (UncheckedIOException failed) {
+      LOG.warn("Could not write a snapshot of the ledger: {}", failed.getMessage());
+      fail(failed);
+    }
+  }
+
+  /** Called before each sync of the log. A new log file's name must be durable by then. */
+  @Override
+  public CompletableFuture<Void> flush(long index) {
+    List<String> files = folder.logFiles();
+    if (!files.equals(syncedLogFiles)) {
+      folder.syncLogFolder();
+      syncedLogFiles = files;
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+    fail(cause);
+  }
+
+  @Override
+  public void notifyNotLeader(Collection<TransactionContext> pending) {
+    sink.deposed();
+  }
+}

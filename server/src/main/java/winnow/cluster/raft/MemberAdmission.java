@@ -1,0 +1,134 @@
+package winnow.cluster.raft;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.base.host.Host;
+import winnow.base.host.Request;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.Command;
+import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.MemberCommand;
+
+/** How a node gets its member id, and how one that has moved or lost touch finds the others. */
+final class MemberAdmission {
+  record Hello(boolean joined, long identity, Member.Place place) implements Request<Welcome> {}
+
+  /** The caller's member id, and the answering node's {@link Roster}. */
+  record Welcome(int member, long index, Cluster cluster, Map<Integer, String> announced) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(MemberAdmission.class);
+  private static final long HELLO_MILLIS = Refusals.PATIENCE_MILLIS + 1000;
+  private static final long RETRY_MILLIS = 150;
+  private static final long COMPLAINT_MILLIS = 10_000;
+
+  private MemberAdmission() {}
+
+  /**
+   * Asks the seeds in turn until one admits this node. It does not wait for each answer, since
+   * every restarted voter should soon hear that the member at this address is gone.
+   */
+  static NodeIdentity join(Host host, NodeIdentity blank, Member.Place place, List<String> seeds) {
+    Hello hello = new Hello(false, blank.identity(), place);
+    long complainAt = host.nowMillis() + COMPLAINT_MILLIS;
+    CompletableFuture<Welcome> welcomed = new CompletableFuture<>();
+    Set<String> asking = ConcurrentHashMap.newKeySet();
+    AtomicReference<String> trouble = new AtomicReference<>("no answer");
+    for (int attempt = 0; !welcomed.isDone(); attempt++) {
+      String seed = seeds.get(attempt % seeds.size());
+      if (asking.add(seed)) {
+        host.network()
+            .call(seed, hello, HELLO_MILLIS)
+            .whenComplete(
+                (welcome, failure) -> {
+                  if (failure == null) {
+                    welcomed.complete(welcome);
+                  } else {
+                    trouble.set(seed + ": " + WinnowException.of(failure).getMessage());
+                    asking.remove(seed);
+                  }
+                });
+      }
+      if (host.nowMillis() >= complainAt) {
+        complainAt = host.nowMillis() + COMPLAINT_MILLIS;
+        LOG.warn("Still trying to join. {}", trouble.get());
+      }
+      pause(RETRY_MILLIS);
+    }
+    Welcome welcome = welcomed.join();
+    return new NodeIdentity(
+        blank.identity(), welcome.member(), welcome.index(), welcome.cluster(), blank.tip());
+  }
+
+  /** For the thread that starts the node. An interrupt cancels the start. */
+  static void pause(long millis) {
+    WinnowException.await(
+        new CompletableFuture<>().completeOnTimeout(true, millis, TimeUnit.MILLISECONDS));
+  }
+
+  /** Tells the seeds and voters where this member is, and learns where the others are. */
+  static void greet(Host host, Roster roster, Hello hello, List<String> seeds) {
+    Stream<String> voters =
+        roster.cluster().voters().stream().flatMap(id -> roster.addressOf(id).stream());
+    Stream.concat(seeds.stream(), voters)
+        .distinct()
+        .filter(address -> !address.equals(hello.place().link()))
+        .forEach(
+            address ->
+                host.network()
+                    .call(address, hello, HELLO_MILLIS)
+                    .thenAccept(welcome -> learn(roster, welcome)));
+  }
+
+  private static void learn(Roster roster, Welcome welcome) {
+    roster.learn(welcome.index(), welcome.cluster());
+    welcome
+        .announced()
+        .forEach(
+            (member, link) -> {
+              if (member != roster.self()) {
+                roster.announce(member, link);
+              }
+            });
+  }
+
+  static void serve(
+      Host host, Executor on, Roster roster, Function<Command, CompletableFuture<Long>> propose) {
+    host.network().serve(Hello.class, on, (_, hello) -> answer(roster, hello, propose));
+  }
+
+  private static CompletableFuture<Welcome> answer(
+      Roster roster, Hello hello, Function<Command, CompletableFuture<Long>> propose) {
+    Optional<Member> known = find(roster, hello);
+    if (!hello.joined() && known.isEmpty()) {
+      roster.noteNewcomer(hello.place().link(), hello.identity());
+      MemberCommand join = new MemberCommand.Join(hello.identity(), hello.place());
+      return propose
+          .apply(new MemberCommand.SparingLastCopies(join))
+          .thenApply(_ -> roster.welcome(find(roster, hello).orElseThrow().id()));
+    }
+    if (known.isEmpty()) {
+      throw new WinnowException(SqlState.UNAVAILABLE, "that node does not know this one");
+    }
+    roster.announce(known.get().id(), hello.place().link());
+    return CompletableFuture.completedFuture(roster.welcome(known.get().id()));
+  }
+
+  private static Optional<Member> find(Roster roster, Hello hello) {
+    return roster.cluster().members().values().stream()
+        .filter(member -> member.identity() == hello.identity())
+        .findAny();
+  }
+}

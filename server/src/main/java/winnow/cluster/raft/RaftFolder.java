@@ -1,0 +1,118 @@
+package winnow.cluster.raft;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import winnow.base.host.Disk;
+import winnow.base.host.DiskFile;
+
+/**
+ * Where Ratis keeps its files. Ratis syncs the content of its log and metadata but never a folder,
+ * nor a snapshot that it receives, so that is done here.
+ */
+record RaftFolder(Disk disk, Path nodeFolder) {
+  /** The network keeps clusters apart, so all use one group id. */
+  static final UUID GROUP = new UUID(0, 1);
+
+  static final String ROOT = "ledger/raft";
+  static final String LOG = ROOT + "/" + GROUP + "/current";
+  static final String SNAPSHOTS = ROOT + "/" + GROUP + "/sm";
+  static final String INCOMING = ROOT + "/" + GROUP + "/tmp";
+  static final String CONFIGURATION = LOG + "/raft-meta.conf";
+  private static final String METADATA = LOG + "/raft-meta";
+  private static final String INCOMPLETE = "ledger/raft.incomplete";
+  private static final Pattern TERM = Pattern.compile("^term=(\\d{1,12})$", Pattern.MULTILINE);
+
+  boolean exists() {
+    return disk.exists(ROOT);
+  }
+
+  Path path(String name) {
+    return nodeFolder.resolve(name);
+  }
+
+  /** Whether the log is known to lack something that it once had. This outlives a restart. */
+  boolean isIncomplete() {
+    return disk.exists(INCOMPLETE);
+  }
+
+  void markIncomplete() {
+    disk.replace(INCOMPLETE, new byte[0]);
+  }
+
+  void markComplete() {
+    if (isIncomplete()) {
+      disk.delete(INCOMPLETE);
+      disk.syncFolder("ledger");
+    }
+  }
+
+  /** None if the metadata is missing or unreadable. */
+  OptionalLong term() {
+    if (!disk.exists(METADATA)) {
+      return OptionalLong.empty();
+    }
+    Matcher term = TERM.matcher(new String(disk.readAll(METADATA), StandardCharsets.ISO_8859_1));
+    return term.find() ? OptionalLong.of(Long.parseLong(term.group(1))) : OptionalLong.empty();
+  }
+
+  /** Makes Ratis start in this term with its vote already given, to itself. */
+  void spendVote(long term, int self) {
+    String properties = "term=" + term + "\nvotedFor=" + self + "\n";
+    disk.replace(METADATA, properties.getBytes(StandardCharsets.US_ASCII));
+  }
+
+  List<String> logFiles() {
+    return disk.list(LOG);
+  }
+
+  void syncLogFolder() {
+    disk.syncFolder(LOG);
+  }
+
+  /** Syncs a file, or a folder and all that is in it. */
+  void syncTree(String name) {
+    if (Files.isDirectory(path(name))) {
+      disk.list(name).forEach(child -> syncTree(name + "/" + child));
+      disk.syncFolder(name);
+    } else if (disk.exists(name)) {
+      try (DiskFile file = disk.open(name)) {
+        file.sync();
+      }
+    }
+  }
+
+  void syncSnapshotFolder() {
+    disk.syncFolder(SNAPSHOTS);
+    disk.syncFolder(ROOT + "/" + GROUP);
+  }
+
+  void makeSnapshotFolder() {
+    try {
+      Files.createDirectories(path(SNAPSHOTS));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    syncSnapshotFolder();
+  }
+
+  void discard() {
+    markIncomplete();
+    deleteTree(ROOT);
+    disk.syncFolder("ledger");
+  }
+
+  void deleteTree(String name) {
+    if (Files.isDirectory(path(name))) {
+      disk.list(name).forEach(child -> deleteTree(name + "/" + child));
+    }
+    disk.delete(name);
+  }
+}

@@ -1,0 +1,294 @@
+package winnow.cluster.raft;
+
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.base.host.Disk;
+import winnow.base.host.Host;
+import winnow.base.host.Loop;
+import winnow.base.host.Network;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Command;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.MemberCommand;
+import winnow.cluster.ledger.Replica;
+
+/** The ledger of a real node: a Raft group among the voters, which all other nodes follow. */
+public final class RaftLedger implements Ledger, AutoCloseable {
+  /**
+   * Permission to found a cluster, if the disk is empty.
+   *
+   * @param tolerance F, or {@code Cluster.AUTOMATIC}
+   */
+  public record Founding(int tolerance) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(RaftLedger.class);
+  private static final int FOUNDER = 1;
+  private static final long SAVE_MILLIS = 5000;
+  private static final long GREET_MILLIS = 1000;
+  private static final long RETRY_MILLIS = 200;
+
+  private final Host host;
+  private final Member.Place place;
+  private final Roster roster;
+  private final Loop loop;
+  private final Loop chores;
+  private final Core core;
+  private final CompletableFuture<String> stopped = new CompletableFuture<>();
+
+  /** Once the node has started, only the loop for chores uses it. */
+  private NodeIdentity papers;
+
+  private RaftLedger(
+      Host host, Path nodeFolder, Member.Place place, NodeIdentity papers, long clusterId) {
+    this.host = host;
+    this.place = place;
+    this.papers = papers;
+    roster = new Roster(papers, place.link());
+    host.network().identify(clusterId, papers.member(), roster);
+    loop = host.loop("ledger");
+    chores = host.loop("ledger-chores");
+    RaftFolder folder = new RaftFolder(host.disk(), nodeFolder.toAbsolutePath());
+    core =
+        WinnowException.await(
+            loop.submit(() -> new Core(host, loop, chores, roster, folder, place.link())));
+    core.replica().subscribe(loop, this::watchForRetirement);
+  }
+
+  /**
+   * Resumes the member on this disk, or else founds a cluster or joins one. Returns once a
+   * linearizable read has succeeded, so it waits for a majority. An interrupt ends the wait.
+   *
+   * @param nodeFolder the folder of {@code host.disk()}
+   * @param seeds link addresses of any other nodes; needed only to join, or if all have moved
+   */
+  public static RaftLedger start(
+      Host host,
+      Path nodeFolder,
+      Member.Place place,
+      List<String> seeds,
+      @Nullable Founding founding) {
+    NodeIdentity papers = NodeIdentity.load(host.disk());
+    if (papers == null && founding != null) {
+      return found(host, nodeFolder, place, founding);
+    }
+    if (papers == null || !papers.hasJoined()) {
+      papers = join(host, nodeFolder, place, seeds, papers);
+    }
+    if (Voter.acceptsDamage(host)) {
+      LOG.warn(
+          "ledger.accept_damage is set, so lost entries go unnoticed. Start without it next time");
+      papers = papers.forgetting();
+    }
+    RaftLedger ledger = new RaftLedger(host, nodeFolder, place, papers, papers.cluster().id());
+    return ledger.finish(() -> ledger.resume(seeds));
+  }
+
+  /** Whether the disk has never been a member's, as far as it knows. */
+  public static boolean isBlank(Disk disk) {
+    return NodeIdentity.load(disk) == null;
+  }
+
+  /** The papers are written last, so a founding that is cut short leaves no cluster behind. */
+  private static RaftLedger found(
+      Host host, Path nodeFolder, Member.Place place, Founding founding) {
+    RandomGenerator random = host.random();
+    NodeIdentity blank = NodeIdentity.blank(random.nextLong());
+    NodeIdentity papers =
+        new NodeIdentity(blank.identity(), FOUNDER, blank.index(), blank.cluster(), blank.tip());
+    long clusterId = random.nextLong(1, Long.MAX_VALUE);
+    Command found =
+        new MemberCommand.Found(
+            clusterId, random.nextLong(), founding.tolerance(), papers.identity(), place);
+    RaftLedger ledger = new RaftLedger(host, nodeFolder, place, papers, clusterId);
+    return ledger.finish(
+        () -> {
+          ledger.core.start(true);
+          ledger.persist(() -> ledger.propose(found));
+          ledger.savePapersWithSpare();
+          ledger.admitOthers();
+        });
+  }
+
+  private static NodeIdentity join(
+      Host host,
+      Path nodeFolder,
+      Member.Place place,
+      List<String> seeds,
+      @Nullable NodeIdentity saved) {
+    List<String> others = seeds.stream().filter(seed -> !seed.equals(place.link())).toList();
+    if (others.isEmpty()) {
+      throw new WinnowException(
+          SqlState.WRONG_STATE,
+          "this folder belongs to no cluster",
+          "Use --join to add it to one, or --found to begin a new one.");
+    }
+    NodeIdentity blank = saved != null ? saved : NodeIdentity.blank(host.random().nextLong());
+    RaftFolder folder = new RaftFolder(host.disk(), nodeFolder);
+    if (folder.exists()) {
+      folder.discard();
+    }
+    blank.save(host.disk());
+    NodeIdentity papers = MemberAdmission.join(host, blank, place, others);
+    papers.saveWithSpare(host.disk());
+    return papers;
+  }
+
+  private RaftLedger finish(Runnable starting) {
+    try {
+      starting.run();
+    } catch (RuntimeException failure) {
+      core.close().join();
+      throw failure;
+    }
+    chores.every(SAVE_MILLIS, this::savePapers);
+    return this;
+  }
+
+  private void resume(List<String> seeds) {
+    MemberAdmission.Hello hello = new MemberAdmission.Hello(true, papers.identity(), place);
+    admitOthers();
+    core.start(false);
+    loop.after(hasMoved() ? 0 : GREET_MILLIS, () -> greetUntilLed(hello, seeds));
+    persist(core::read);
+    core.history().require(papers.tip());
+    persist(this::read);
+    if (hasMoved()) {
+      persist(() -> propose(new MemberCommand.Move(self(), place)));
+    }
+    savePapersWithSpare();
+  }
+
+  private void greetUntilLed(MemberAdmission.Hello hello, List<String> seeds) {
+    if (leader() == Network.NOBODY || hasMoved()) {
+      MemberAdmission.greet(host, roster, hello, seeds);
+      loop.after(GREET_MILLIS, () -> greetUntilLed(hello, seeds));
+    }
+  }
+
+  private void admitOthers() {
+    MemberAdmission.serve(host, loop, roster, core::propose);
+  }
+
+  private boolean hasMoved() {
+    Member member = roster.cluster().member(self());
+    return member != null && !member.place().equals(place);
+  }
+
+  /** Tries until it works. Under the alarm that is never, so no service acts on a wrong state. */
+  private void persist(Supplier<CompletableFuture<?>> step) {
+    long complainAt = 0;
+    while (true) {
+      try {
+        WinnowException.await(CompletableFuture.anyOf(step.get(), stopped));
+        break;
+      } catch (WinnowException failure) {
+        if (failure.state().equals(SqlState.CANCELED)) {
+          throw failure;
+        }
+        if (host.nowMillis() >= complainAt) {
+          complainAt = host.nowMillis() + 10_000;
+          LOG.warn("Waiting to start: {}. {}", failure.getMessage(), failure.hint());
+        }
+
+        MemberAdmission.pause(RETRY_MILLIS);
+      }
+    }
+    if (isRetired(state())) {
+      throw new WinnowException(SqlState.WRONG_STATE, retirement());
+    }
+  }
+
+  private void watchForRetirement(LedgerState state) {
+    if (!stopped.isDone() && isRetired(state)) {
+      stopped.complete(retirement());
+    }
+  }
+
+  /** A retired voter stays until it has been replaced, as its vote may be needed for that. */
+  private boolean isRetired(LedgerState state) {
+    Member member = state.cluster().member(self());
+    return member != null && member.phase() == Member.Phase.RETIRED && !member.voter();
+  }
+
+  private String retirement() {
+    return "member "
+        + self()
+        + " has been retired from its cluster, which no longer needs this folder."
+        + " Empty the folder to join as a new member.";
+  }
+
+  private void savePapersWithSpare() {
+    papers = papers.knowing(core.history().image());
+    papers.saveWithSpare(host.disk());
+  }
+
+  private void savePapers() {
+    Image image = core.history().image();
+    if (image.index() > papers.index()) {
+      try {
+        NodeIdentity newer = papers.knowing(image);
+        newer.save(host.disk());
+        papers = newer;
+      } catch (UncheckedIOException failure) {
+        LOG.warn("Could not update this node's papers: {}", failure.getMessage());
+      }
+    }
+  }
+
+  /** Completes, with the reason, when this node is no longer a member and should exit. */
+  public CompletableFuture<String> stopped() {
+    return stopped;
+  }
+
+  @Override
+  public int self() {
+    return roster.self();
+  }
+
+  @Override
+  public int leader() {
+    return core.leader();
+  }
+
+  @Override
+  public Replica replica() {
+    return core.replica();
+  }
+
+  @Override
+  public CompletableFuture<LedgerState> read() {
+    return unlessUnfit(() -> core.read().copy());
+  }
+
+  @Override
+  public CompletableFuture<Long> propose(Command command) {
+    return unlessUnfit(() -> core.propose(command));
+  }
+
+  /** A retired voter that nobody can replace goes on voting, but serves no client. */
+  private <T> CompletableFuture<T> unlessUnfit(Supplier<CompletableFuture<T>> call) {
+    if (state().cluster().isRetired(self())) {
+      return CompletableFuture.failedFuture(Refusals.retired(self()));
+    }
+    List<Integer> witnesses = core.witnesses();
+    return witnesses.isEmpty()
+        ? call.get()
+        : CompletableFuture.failedFuture(Refusals.lostEntries(witnesses));
+  }
+
+  /** Stops Ratis. Call it before closing the host. */
+  @Override
+  public void close() {
+    core.close().thenRunAsync(this::savePapers, chores).join();
+  }
+}

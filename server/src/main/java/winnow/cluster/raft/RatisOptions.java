@@ -1,0 +1,76 @@
+package winnow.cluster.raft;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.LeaderElection;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.server.RaftServerConfigKeys.Snapshot;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+import winnow.base.host.Settings;
+
+/** Where and why Ratis runs differently from its defaults. */
+final class RatisOptions {
+  private static final long MAX_ENTRY_BYTES = Proposer.MAX_COMMAND_BYTES + 4096;
+
+  private RatisOptions() {}
+
+  /** How long a leader may be silent. Ratis's own timers are longer, as the fallback. */
+  static long silenceMillis(Settings settings) {
+    return settings.getLong("ledger.election_ms", 500);
+  }
+
+  static RaftProperties of(Settings settings, RaftFolder folder, boolean alone) {
+    RaftProperties options = new RaftProperties();
+    RaftConfigKeys.Rpc.setType(options, new LinkRpcType());
+    RaftServerConfigKeys.setStorageDir(options, List.of(folder.path(RaftFolder.ROOT).toFile()));
+    elections(options, silenceMillis(settings) * 3 / 2, alone);
+    log(options, settings.getLong("ledger.snapshot_entries", 2_000));
+    RaftServerConfigKeys.setStagingCatchupGap(options, 100);
+    RaftServerConfigKeys.setStagingTimeout(options, millis(6 * silenceMillis(settings)));
+    LeaderElection.setMemberMajorityAdd(options, true);
+    // Sessions catch repeated proposals, so Ratis need not keep a minute of replies.
+    RaftServerConfigKeys.RetryCache.setExpiryTime(options, millis(1000));
+    return options;
+  }
+
+  private static void elections(RaftProperties options, long timeoutMillis, boolean alone) {
+    Rpc.setTimeoutMin(options, millis(timeoutMillis));
+    Rpc.setTimeoutMax(options, millis(timeoutMillis * 4 / 3));
+    Rpc.setFirstElectionTimeoutMin(options, millis(alone ? 10 : timeoutMillis / 5));
+    Rpc.setFirstElectionTimeoutMax(options, millis(alone ? 20 : timeoutMillis * 2 / 3));
+    // A leader that lost its majority may have the only log that can win the next election.
+    LeaderElection.setLeaderStepDownWaitTime(options, millis(2 * timeoutMillis));
+    // By default a server shuts itself down after a pause of a minute.
+    RaftServerConfigKeys.setCloseThreshold(options, TimeDuration.valueOf(3650, TimeUnit.DAYS));
+  }
+
+  private static void log(RaftProperties options, long snapshotEntries) {
+    // By default each commit is followed by a second entry, and a second sync, that records it.
+    Log.setLogMetadataEnabled(options, false);
+    Log.setAppendEntriesComposeEnabled(options, false);
+    // The last two segments stay on the heap, at several times their size.
+    Log.setSegmentSizeMax(options, SizeInBytes.valueOf("1MB"));
+    Log.setPreallocatedSize(options, SizeInBytes.valueOf("1MB"));
+    Log.setSegmentCacheNumMax(options, 1);
+    Log.setWriteBufferSize(options, SizeInBytes.valueOf(MAX_ENTRY_BYTES + 16));
+    Log.Appender.setBufferByteLimit(options, SizeInBytes.valueOf(MAX_ENTRY_BYTES));
+    Log.Appender.setBufferElementLimit(options, 1024);
+    Log.Appender.setSnapshotChunkSizeMax(options, SizeInBytes.valueOf("2MB"));
+    // An absent voter must not keep the log from being cut.
+    Log.setPurgeUptoSnapshotIndex(options, true);
+    Log.setPurgeGap(options, 1);
+    Log.setPurgePreservationLogNum(options, snapshotEntries * 3 / 2);
+    Snapshot.setAutoTriggerEnabled(options, true);
+    Snapshot.setAutoTriggerThreshold(options, snapshotEntries);
+    Snapshot.setTriggerWhenStopEnabled(options, false);
+  }
+
+  private static TimeDuration millis(long millis) {
+    return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+  }
+}

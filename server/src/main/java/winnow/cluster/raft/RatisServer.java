@@ -1,0 +1,285 @@
+package winnow.cluster.raft;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.LeaderInfoProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.ProtoUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.base.host.Host;
+
+/**
+ * A running Ratis server, in this project's terms. Safe from any thread: whatever can wait for
+ * Ratis's lock is passed to the voter's loop.
+ */
+final class RatisServer {
+  private record Configuration(RaftConfiguration source, Voters voters) {}
+
+  private interface Order {
+    CompletableFuture<RaftClientReply> give() throws IOException;
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(RatisServer.class);
+  private static final RaftGroupId GROUP = RaftGroupId.valueOf(RaftFolder.GROUP);
+  private static final long HAND_OVER_MILLIS = 1000;
+
+  private final int self;
+  private final Executor loop;
+  private final LogMachine machine;
+  private final LinkRpc rpc;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final RaftCalls calls;
+  private final ClientId client = ClientId.randomId();
+  private volatile @Nullable Configuration configuration;
+
+  /** Starts the server. A founder is its own first configuration; others have theirs in the log. */
+  RatisServer(
+      Host host,
+      Executor loop,
+      int self,
+      Ballots ballots,
+      LogMachine machine,
+      Voters known,
+      boolean founder)
+      throws IOException {
+    this.self = self;
+    this.loop = loop;
+    this.machine = machine;
+    Parameters transport = new Parameters();
+    rpc = new LinkRpc(host.network(), ballots, machine);
+    transport.put(LinkRpcType.PARAMETER, rpc, LinkRpc.class);
+    boolean alone = founder || known.all().equals(List.of(self));
+    server =
+        RaftServer.newBuilder()
+            .setServerId(Peers.id(self))
+            .setGroup(RaftGroup.valueOf(GROUP, founder ? List.of(Peers.peer(self)) : List.of()))
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setStateMachine(machine)
+            .setProperties(RatisOptions.of(host.settings(), ballots.folder(), alone))
+            .setParameters(transport)
+            .build();
+    try {
+      server.start();
+      division = server.getDivision(GROUP);
+    } catch (IOException | RuntimeException failure) {
+      server.close();
+      throw failure;
+    }
+    calls =
+        new RaftCalls(
+            division, ballots.folder(), new VoteRequests(division, ballots, this::end), machine);
+  }
+
+  int self() {
+    return self;
+  }
+
+  /** On the voter's loop only. */
+  byte[] answer(RaftCall call) throws IOException {
+    return calls.answer(call);
+  }
+
+  /** Starts an election now, as if the leader had handed over. On the voter's loop only. */
+  void stand() {
+    LOG.info("A majority hears no leader, so this node stands for election");
+    RaftPeerId leader =
+        Objects.requireNonNullElse(division.getInfo().getLeaderId(), division.getId());
+    LogEnd end = end();
+    StartLeaderElectionRequestProto request =
+        StartLeaderElectionRequestProto.newBuilder()
+            .setServerRequest(
+                RaftRpcRequestProto.newBuilder()
+                    .setRequestorId(leader.toByteString())
+                    .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(GROUP)))
+            .setLeaderLastEntry(TermIndex.valueOf(end.term(), end.index()).toProto())
+            .build();
+    try {
+      answer(new RaftCall(RaftCall.Kind.TAKE_OVER, request.toByteArray()));
+    } catch (IOException | RuntimeException refused) {
+      LOG.info("Could not stand: {}", refused.toString());
+    }
+  }
+
+  /** Why it must be restarted, or null. */
+  @Nullable String trouble() {
+    Throwable failure = machine.failure();
+    if (failure != null) {
+      return failure.toString();
+    }
+    return division.getInfo().isAlive() ? null : "it has shut itself down";
+  }
+
+  long term() {
+    return division.getInfo().getCurrentTerm();
+  }
+
+  boolean leads() {
+    return division.getInfo().isLeader();
+  }
+
+  boolean follows(int member) {
+    return Peers.id(member).equals(division.getInfo().getLeaderId());
+  }
+
+  boolean leadsIn(long term) {
+    DivisionInfo info = division.getInfo();
+    return info.isLeaderReady() && info.isAlive() && info.getCurrentTerm() == term;
+  }
+
+  long commitIndex() {
+    return division.getRaftLog().getLastCommittedIndex();
+  }
+
+  LogEnd end() {
+    TermIndex last = division.getRaftLog().getLastEntryTermIndex();
+    LogEnd snapshot = machine.snapshots().latestEnd();
+    return last == null || last.getIndex() < snapshot.index()
+        ? snapshot
+        : new LogEnd(last.getTerm(), last.getIndex());
+  }
+
+  Voters voters() {
+    RaftConfiguration now = division.getRaftConf();
+    Configuration known = configuration;
+    if (known == null || known.source() != now) {
+      known = new Configuration(now, Peers.voters(now));
+      configuration = known;
+    }
+    return known.voters();
+  }
+
+  boolean isConfigurationSettled() {
+    RaftConfiguration now = division.getRaftConf();
+    return now.getPreviousPeers().isEmpty() && now.getLogEntryIndex() <= commitIndex();
+  }
+
+  /** The entry that this leader's own disk holds up although most voters have it, or else -1. */
+  long heldUpEntry() {
+    long[] followers = division.getInfo().getFollowerMatchIndices();
+    long next = division.getRaftLog().getFlushIndex() + 1;
+    long ahead = followers == null ? 0 : Arrays.stream(followers).filter(i -> i >= next).count();
+    return 2 * ahead > voters().current().size() ? next : -1;
+  }
+
+  /** The followers that have not answered this leader for so long. */
+  List<Integer> silentFor(long millis) {
+    return voters().all().stream().filter(id -> id != self && rpc.isSilentFor(id, millis)).toList();
+  }
+
+  /**
+   * Whether most followers have been out of reach for so long; waiting for a disk does not count.
+   * Ratis checks that only while idle.
+   */
+  boolean hasLostMajority(long millis) {
+    if (voters().hasMajority(id -> id == self || !rpc.isSilentFor(id, millis))) {
+      return false;
+    }
+    LeaderInfoProto leader;
+    try {
+      leader = division.getInfo().getRoleInfoProto().getLeaderInfo();
+    } catch (IllegalStateException _) {
+      // Ratis has learnt of a later term and is stepping down by itself.
+      return false;
+    }
+    List<Integer> reached =
+        leader.getFollowerInfoList().stream()
+            .filter(follower -> follower.getLastRpcElapsedTimeMs() < millis)
+            .map(follower -> Peers.member(RaftPeerId.valueOf(follower.getId().getId())))
+            .toList();
+    return !voters().hasMajority(id -> id == self || reached.contains(id));
+  }
+
+  /** Puts an entry in the log if this server leads. Only its being applied tells that it worked. */
+  void append(byte[] entry) {
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(client)
+            .setServerId(division.getId())
+            .setGroupId(GROUP)
+            .setCallId(CallId.getAndIncrement())
+            .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
+            .setType(RaftClientRequest.writeRequestType())
+            .build();
+    order(() -> ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request));
+  }
+
+  /** Ratis lets a new voter count only once it has caught up. */
+  CompletableFuture<?> reconfigure(List<Integer> voters) {
+    SetConfigurationRequest request =
+        new SetConfigurationRequest(
+            client,
+            division.getId(),
+            GROUP,
+            CallId.getAndIncrement(),
+            voters.stream().map(Peers::peer).toList());
+    return order(() -> server.setConfigurationAsync(request));
+  }
+
+  CompletableFuture<?> handOver(int heir) {
+    return transferTo(Peers.id(heir));
+  }
+
+  CompletableFuture<?> stepDown() {
+    return transferTo(null);
+  }
+
+  private CompletableFuture<?> transferTo(@Nullable RaftPeerId heir) {
+    TransferLeadershipRequest request =
+        new TransferLeadershipRequest(
+            client, division.getId(), GROUP, CallId.getAndIncrement(), heir, HAND_OVER_MILLIS);
+    return order(() -> server.transferLeadershipAsync(request));
+  }
+
+  private CompletableFuture<?> order(Order order) {
+    Supplier<CompletableFuture<RaftClientReply>> giving =
+        () -> {
+          try {
+            return order.give();
+          } catch (IOException refused) {
+            return CompletableFuture.failedFuture(refused);
+          }
+        };
+    return CompletableFuture.supplyAsync(giving, loop)
+        .thenCompose(reply -> reply)
+        .thenCompose(
+            reply ->
+                reply.isSuccess()
+                    ? CompletableFuture.completedFuture(reply)
+                    : CompletableFuture.failedFuture(new IOException(reply.getException())));
+  }
+
+  void close() {
+    try {
+      server.close();
+    } catch (IOException failure) {
+      LOG.warn("Raft did not stop cleanly", failure);
+    }
+  }
+}

@@ -1,0 +1,174 @@
+package winnow.cluster.raft;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.base.host.Disk;
+import winnow.cluster.raft.Standing.Trust;
+
+/**
+ * Cuts a stopped voter's files down to a whole snapshot and a gap-free log after it. What remains
+ * is like an older copy of the disk, which the {@link Floor} makes safe.
+ */
+final class Salvage {
+  private record Segment(String file, long first, long last) {
+    boolean isOpen() {
+      return last == Long.MAX_VALUE;
+    }
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(Salvage.class);
+  private static final Pattern SEGMENT = Pattern.compile("log_(?:(\\d+)-(\\d+)|inprogress_(\\d+))");
+
+  private static final String DRAFT = RaftFolder.INCOMING + "/segment";
+
+  private final RaftFolder folder;
+  private final Disk disk;
+  private LogEnd snapshotEnd = LogEnd.EMPTY;
+  private LogEnd end = LogEnd.EMPTY;
+  private @Nullable LogEntryProto configuration;
+
+  private Salvage(RaftFolder folder) {
+    this.folder = folder;
+    this.disk = folder.disk();
+  }
+
+  static Standing of(RaftFolder folder) {
+    return new Salvage(folder).run();
+  }
+
+  private Standing run() {
+    OptionalLong term = folder.term();
+    if (term.isEmpty()) {
+      lose("its term");
+    }
+    folder.deleteTree(RaftFolder.INCOMING);
+    List<LogEnd> damaged = openSnapshot();
+    salvageLog();
+    for (LogEnd snapshot : damaged) {
+      if (!end.reaches(snapshot)) {
+        lose("a snapshot");
+      }
+      disk.delete(Snapshots.file(snapshot));
+    }
+    // What a killed process wrote may still be only in memory, yet Ratis will count it as flushed.
+    folder.syncTree(RaftFolder.ROOT);
+    return new Standing(
+        Math.max(term.orElse(0), end.term()),
+        end,
+        configuration == null ? Voters.NONE : Peers.voters(configuration.getConfigurationEntry()),
+        folder.isIncomplete() ? Trust.INCOMPLETE : Trust.UNCHECKED);
+  }
+
+  /** Finds the newest whole snapshot, and returns the damaged ones after it. */
+  private List<LogEnd> openSnapshot() {
+    Snapshots snapshots = new Snapshots(folder);
+    List<LogEnd> newestFirst = snapshots.list().reversed();
+    // Ratis's own record of the configuration has no checksum, so it is written afresh.
+    disk.delete(RaftFolder.CONFIGURATION);
+    for (int i = 0; i < newestFirst.size(); i++) {
+      Snapshots.Content content = snapshots.readIfWhole(newestFirst.get(i));
+      if (content != null) {
+        snapshotEnd = newestFirst.get(i);
+        end = snapshotEnd;
+        configuration = content.configurationEntry();
+        disk.replace(RaftFolder.CONFIGURATION, content.configuration());
+        return newestFirst.subList(0, i);
+      }
+    }
+    return newestFirst;
+  }
+
+  private void salvageLog() {
+    List<Segment> segments = segments();
+    boolean cut = false;
+    for (int i = 0; i < segments.size(); i++) {
+      Segment segment = segments.get(i);
+      if (cut || segment.last() <= snapshotEnd.index()) {
+        disk.delete(segment.file());
+      } else {
+        cut = !salvage(segment, i + 1 < segments.size() ? segments.get(i + 1) : null);
+      }
+    }
+  }
+
+  /** Returns whether the log goes on after this segment. */
+  private boolean salvage(Segment segment, @Nullable Segment next) {
+    boolean first = end.equals(snapshotEnd);
+    if (first ? segment.first() > end.index() + 1 : segment.first() != end.index() + 1) {
+      lose("the entries after " + end.index());
+      disk.delete(segment.file());
+      return false;
+    }
+    byte[] bytes = disk.readAll(segment.file());
+    SegmentScan scan = SegmentScan.of(bytes, segment.first(), segment.last());
+    long last = segment.first() + scan.entries().size() - 1;
+    long reached = Math.max(last, snapshotEnd.index());
+    boolean whole =
+        segment.isOpen()
+            ? !scan.holed() && (next == null || next.first() == reached + 1)
+            : last == segment.last();
+    if (!whole) {
+      lose("the entries after " + reached);
+    }
+    if (last <= snapshotEnd.index() || scan.entries().isEmpty()) {
+      disk.delete(segment.file());
+      return whole;
+    }
+    if (scan.entries().stream().anyMatch(this::contradictsSnapshot)) {
+      disk.delete(segment.file());
+      return false;
+    }
+    scan.entries().forEach(this::keep);
+    if (segment.isOpen() || scan.validBytes() < bytes.length) {
+      // Written anew, since after a failed sync the kernel may show bytes that it will never write.
+      disk.replace(DRAFT, Arrays.copyOf(bytes, scan.validBytes()));
+      disk.rename(DRAFT, segment.file());
+    }
+    String name = RaftFolder.LOG + "/log_" + segment.first() + "-" + last;
+    if (!name.equals(segment.file())) {
+      disk.rename(segment.file(), name);
+    }
+    return whole;
+  }
+
+  /** An uncommitted tail that a received snapshot made obsolete. */
+  private boolean contradictsSnapshot(LogEntryProto entry) {
+    return entry.getIndex() == snapshotEnd.index() && entry.getTerm() != snapshotEnd.term();
+  }
+
+  private void keep(LogEntryProto entry) {
+    if (entry.getIndex() > snapshotEnd.index()) {
+      end = new LogEnd(entry.getTerm(), entry.getIndex());
+      configuration = entry.hasConfigurationEntry() ? entry : configuration;
+    }
+  }
+
+  private List<Segment> segments() {
+    return folder.logFiles().stream()
+        .map(SEGMENT::matcher)
+        .filter(Matcher::matches)
+        .map(Salvage::segment)
+        .sorted(Comparator.comparingLong(Segment::first))
+        .toList();
+  }
+
+  private static Segment segment(Matcher name) {
+    String file = RaftFolder.LOG + "/" + name.group();
+    return name.group(3) != null
+        ? new Segment(file, Long.parseLong(name.group(3)), Long.MAX_VALUE)
+        : new Segment(file, Long.parseLong(name.group(1)), Long.parseLong(name.group(2)));
+  }
+
+  private void lose(String what) {
+    LOG.warn("This voter's Raft files are damaged, and it has lost {}", what);
+    folder.markIncomplete();
+  }
+}

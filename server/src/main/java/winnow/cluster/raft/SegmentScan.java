@@ -1,0 +1,72 @@
+package winnow.cluster.raft;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The whole entries at the start of one of Ratis's log files. Ratis itself refuses to start on a
+ * damaged file, or else reads on past the hole.
+ *
+ * <p>A file is {@code RaftLog1}, then entries, then zeros. An entry is its length (varint), its
+ * protobuf, and a CRC32C of both (4 bytes).
+ *
+ * @param validBytes where the whole entries end
+ * @param holed whether a whole entry lies beyond that, which a torn last write does not explain
+ */
+record SegmentScan(List<LogEntryProto> entries, int validBytes, boolean holed) {
+  private record Framed(LogEntryProto entry, int end) {}
+
+  private static final byte[] HEADER = "RaftLog1".getBytes(StandardCharsets.US_ASCII);
+
+  static SegmentScan of(byte[] file, long firstIndex, long lastIndex) {
+    List<LogEntryProto> entries = new ArrayList<>();
+    int at = 0;
+    if (file.length >= HEADER.length
+        && Arrays.equals(file, 0, HEADER.length, HEADER, 0, HEADER.length)) {
+      at = HEADER.length;
+      for (long index = firstIndex; index <= lastIndex; index++) {
+        Framed next = read(file, at);
+        if (next == null || next.entry().getIndex() != index) {
+          break;
+        }
+        entries.add(next.entry());
+        at = next.end();
+      }
+    }
+    boolean holed = false;
+    for (int later = at; later < file.length && !holed; later++) {
+      holed = read(file, later) != null;
+    }
+    return new SegmentScan(entries, at, holed);
+  }
+
+  private static @Nullable Framed read(byte[] file, int at) {
+    if (at >= file.length || file[at] == 0) {
+      return null;
+    }
+    try {
+      CodedInputStream in = CodedInputStream.newInstance(file, at, file.length - at);
+      int length = in.readRawVarint32();
+      int start = at + in.getTotalBytesRead();
+      if (length <= 0 || length > file.length - Integer.BYTES - start) {
+        return null;
+      }
+      // Parsing fails sooner than a checksum does, which matters when searching garbage.
+      LogEntryProto entry = LogEntryProto.parser().parseFrom(file, start, length);
+      CRC32C crc = new CRC32C();
+      crc.update(file, at, start + length - at);
+      boolean whole = (int) crc.getValue() == ByteBuffer.wrap(file).getInt(start + length);
+      return whole ? new Framed(entry, start + length + Integer.BYTES) : null;
+    } catch (IOException malformed) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,15 @@
+package winnow.cluster.raft;
+
+/** What a node has of the Raft log, and how far that can be trusted to be all it ever had. */
+record Standing(long term, LogEnd end, Voters voters, Trust trust) {
+  enum Trust {
+    /** It has no log, or has cut damage out of it. */
+    INCOMPLETE,
+    /** Its files are whole, but might be an older copy. */
+    UNCHECKED,
+    /** It has reached its floor since it started. */
+    CURRENT
+  }
+
+  static final Standing EMPTY = new Standing(0, LogEnd.EMPTY, Voters.NONE, Trust.INCOMPLETE);
+}

@@ -1,0 +1,204 @@
+package winnow.cluster.raft;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.base.host.Host;
+import winnow.base.host.Loop;
+import winnow.base.host.Request;
+import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.Command;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.MemberCommand;
+
+/**
+ * One reign's care of the membership: who is up, who votes, and whose drain has ended. Its commands
+ * go only into this leader's own log, so none outlives the reign that had the evidence.
+ */
+final class Steward {
+  /** The leader's link address comes along, for a node whose roster is too old to have it. */
+  record Ping(String link) implements Request<Boolean> {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
+  private static final long REPEAT_MILLIS = 500;
+  private static final long STUCK_MILLIS = 600;
+
+  private final Host host;
+  private final Loop loop;
+  private final RatisServer server;
+  private final Reign reign;
+  private final int self;
+  private final int formerLeader;
+  private final Ping ping;
+  private final Liveness liveness;
+  private final long awayMillis;
+  private final Map<Command, Long> decreedAtMillis = new HashMap<>();
+  private final Map<Integer, Long> failedAtMillis = new HashMap<>();
+  private long drainsCheckedAtMillis;
+  private long heldUpEntry = -1;
+  private long heldUpSinceMillis;
+  private int handOvers;
+  private boolean reconfiguring;
+
+  Steward(Host host, Loop loop, RatisServer server, Reign reign, int formerLeader, Ping ping) {
+    this.host = host;
+    this.loop = loop;
+    this.server = server;
+    this.reign = reign;
+    this.self = server.self();
+    this.formerLeader = formerLeader;
+    this.ping = ping;
+    liveness = new Liveness(self, host.nowMillis());
+    awayMillis = awayMillis(host);
+  }
+
+  static long awayMillis(Host host) {
+    return host.settings().getLong("ledger.voter_away_ms", 10_000);
+  }
+
+  Reign reign() {
+    return reign;
+  }
+
+  boolean isInOffice() {
+    return server.leadsIn(reign.term());
+  }
+
+  void append(byte[] proposal) {
+    server.append(LedgerEntry.seal(reign, proposal));
+  }
+
+  void heard(int member) {
+    liveness.heard(member, host.nowMillis());
+  }
+
+  void beat(LedgerState state) {
+    long now = host.nowMillis();
+    decreedAtMillis.values().removeIf(at -> now - at >= REPEAT_MILLIS);
+    failedAtMillis.values().removeIf(at -> now - at >= awayMillis);
+    if (server.hasLostMajority(2 * RatisOptions.silenceMillis(host.settings()))) {
+      LOG.warn("Most voters are out of reach, so this node steps down");
+      List<Integer> told = server.voters().all();
+      server
+          .stepDown()
+          .thenRun(() -> told.forEach(id -> host.network().send(id, new LeaderWatch.Resigned())));
+      return;
+    }
+    Cluster cluster = state.cluster();
+    if (cluster.members().isEmpty()) {
+      return;
+    }
+    Voters voters = server.voters();
+    liveness.beat(cluster, formerLeader, now).forEach(this::ping);
+    liveness.corrections(cluster, voters, now).forEach(this::decree);
+    if (reconfiguring || !server.isConfigurationSettled()) {
+      return;
+    }
+    if (isDiskStuck(now)) {
+      handOver(cluster, voters.current());
+      return;
+    }
+    // A retired member runs nothing but Raft, so under its lead no rows would be numbered.
+    if (cluster.isRetired(self) && handOver(cluster, voters.current())) {
+      return;
+    }
+    if (!cluster.voters().equals(voters.current())) {
+      decree(new MemberCommand.SetVoters(voters.current()));
+    } else if (!adjustVoters(cluster, voters.current())) {
+      retireDrained(state);
+    }
+  }
+
+  private void ping(int member) {
+    host.network()
+        .call(member, ping, Liveness.PING_MILLIS)
+        .whenComplete(
+            (_, failure) ->
+                loop.execute(() -> liveness.pinged(member, failure == null, host.nowMillis())));
+  }
+
+  private boolean adjustVoters(Cluster cluster, List<Integer> voters) {
+    Set<Integer> away = new HashSet<>(server.silentFor(awayMillis));
+    away.addAll(failedAtMillis.keySet());
+    Set<Integer> silent = Set.copyOf(server.silentFor(REPEAT_MILLIS));
+    List<Integer> next = new VoterPlan(cluster, self, away, silent).next(voters);
+    if (next.equals(voters)) {
+      return false;
+    }
+    if (!next.contains(self)
+        && handOver(cluster, next.stream().filter(voters::contains).toList())) {
+      return true;
+    }
+    reconfiguring = true;
+    LOG.info("Changing the voters from {} to {}", voters, next);
+    server
+        .reconfigure(next)
+        .whenComplete(
+            (_, failure) -> loop.execute(() -> reconfigured(voters, next, failure == null)));
+    return true;
+  }
+
+  /** Ratis commits nothing that the leader has not synced, so a stuck disk must not lead. */
+  private boolean isDiskStuck(long now) {
+    long entry = server.heldUpEntry();
+    if (entry != heldUpEntry) {
+      heldUpEntry = entry;
+      heldUpSinceMillis = now;
+    }
+    return entry >= 0 && now - heldUpSinceMillis >= STUCK_MILLIS;
+  }
+
+  private boolean handOver(Cluster cluster, List<Integer> voters) {
+    List<Integer> silent = server.silentFor(REPEAT_MILLIS);
+    List<Integer> heirs =
+        voters.stream()
+            .filter(id -> id != self && cluster.isUp(id) && !silent.contains(id))
+            .toList();
+    if (heirs.isEmpty()) {
+      return false;
+    }
+    int heir = heirs.get(handOvers++ % heirs.size());
+    LOG.info("Handing the lead to member {}", heir);
+    reconfiguring = true;
+    server
+        .handOver(heir)
+        .whenComplete((_, _) -> loop.after(REPEAT_MILLIS, () -> reconfiguring = false));
+    return true;
+  }
+
+  private void reconfigured(List<Integer> before, List<Integer> tried, boolean done) {
+    reconfiguring = false;
+    if (done) {
+      decree(new MemberCommand.SetVoters(tried));
+      return;
+    }
+    LOG.warn("Could not change the voters to {}", tried);
+    tried.stream()
+        .filter(id -> !before.contains(id))
+        .forEach(id -> failedAtMillis.put(id, host.nowMillis()));
+  }
+
+  private void retireDrained(LedgerState state) {
+    if (host.nowMillis() - drainsCheckedAtMillis < REPEAT_MILLIS) {
+      return;
+    }
+    drainsCheckedAtMillis = host.nowMillis();
+    state.cluster().members().values().stream()
+        .filter(member -> member.phase() == Member.Phase.DRAINING)
+        .map(member -> new MemberCommand.RetireDrained(member.id()))
+        .filter(retire -> retire.isDue(state))
+        .forEach(this::decree);
+  }
+
+  private void decree(Command command) {
+    if (decreedAtMillis.putIfAbsent(command, host.nowMillis()) == null) {
+      LOG.info("{}", command);
+      append(new Proposal.Decree(command).encode());
+    }
+  }
+}

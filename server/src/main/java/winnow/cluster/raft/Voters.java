@@ -1,0 +1,46 @@
+package winnow.cluster.raft;
+
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+
+/**
+ * A Raft configuration, as sorted member ids.
+ *
+ * @param previous empty except during a change, when decisions need a majority of both lists
+ */
+record Voters(List<Integer> current, List<Integer> previous) {
+  static final Voters NONE = new Voters(List.of(), List.of());
+
+  static Voters of(List<Integer> current) {
+    return new Voters(current, List.of());
+  }
+
+  List<Integer> all() {
+    return Stream.concat(current.stream(), previous.stream()).distinct().toList();
+  }
+
+  boolean isChanging() {
+    return !previous.isEmpty();
+  }
+
+  boolean hasMajority(IntPredicate agrees) {
+    return 2 * count(current, agrees) > current.size()
+        && (!isChanging() || 2 * count(previous, agrees) > previous.size());
+  }
+
+  /** Whether every possible majority has one of these voters in it. */
+  boolean meetsEveryMajority(IntPredicate chosen) {
+    return !current.isEmpty()
+        && 2 * count(current, chosen) >= current.size()
+        && 2 * count(previous, chosen) >= previous.size();
+  }
+
+  private static int count(List<Integer> voters, IntPredicate test) {
+    int count = 0;
+    for (int voter : voters) {
+      count += test.test(voter) ? 1 : 0;
+    }
+    return count;
+  }
+}

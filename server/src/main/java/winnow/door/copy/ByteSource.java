@@ -1,0 +1,7 @@
+package winnow.door.copy;
+
+/** A client's data as it arrives. */
+public interface ByteSource {
+  /** Waits for at least one byte, and returns how many it stored, or -1 at the end. */
+  int read(byte[] into, int from, int length);
+}

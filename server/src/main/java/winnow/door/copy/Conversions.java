@@ -1,0 +1,87 @@
+package winnow.door.copy;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import winnow.base.row.Batch;
+import winnow.base.row.WinnowException;
+
+/**
+ * Converts one statement's cells on a few other threads while its own goes on splitting, and hands
+ * on the results, and the first error, in order. Without memory to spare it uses no other thread.
+ */
+final class Conversions<T> implements AutoCloseable {
+  private static final int MAX_HELPERS =
+      Math.min(4, Runtime.getRuntime().availableProcessors() - 1);
+
+  /** A buffer of input, its cells, and their rows. */
+  private static final long HELPER_BYTES = 1 << 20;
+
+  /** What one conversion at a time works with. */
+  record Bench(Cells cells, CellConverter converter) {}
+
+  private record Running<T>(Bench bench, CompletableFuture<T> result) {}
+
+  private final Supplier<Bench> benches;
+  private final Function<Batch, T> finish;
+  private final Consumer<T> receiver;
+  private final ClientPool.Claim memory;
+  private final Deque<Running<T>> running = new ArrayDeque<>();
+  private final Deque<Bench> free = new ArrayDeque<>();
+
+  Conversions(
+      Supplier<Bench> benches, Function<Batch, T> finish, Consumer<T> receiver, ClientPool pool) {
+    this.benches = benches;
+    this.finish = finish;
+    this.receiver = receiver;
+    this.memory = pool.claim(0);
+  }
+
+  /** A bench that is not in use. */
+  Bench take() {
+    while (!running.isEmpty()
+        && (running.size() > MAX_HELPERS || running.getFirst().result.isDone())) {
+      deliverFirst();
+    }
+    return free.isEmpty() ? benches.get() : free.removeLast();
+  }
+
+  /**
+   * Converts the bench's cells.
+   *
+   * @param worthAThread whether there are many, and more to come
+   * @return whether another thread reads the input, which must then never change
+   */
+  boolean convert(Bench bench, byte[] input, boolean worthAThread) {
+    boolean helped =
+        worthAThread && MAX_HELPERS > 0 && memory.tryResize(HELPER_BYTES * (running.size() + 1));
+    Executor where = helped ? Thread::startVirtualThread : Runnable::run;
+    Supplier<T> work = () -> finish.apply(bench.converter.convert(input, bench.cells));
+    running.add(new Running<>(bench, CompletableFuture.supplyAsync(work, where)));
+    if (!helped) {
+      deliverAll();
+    }
+    return helped;
+  }
+
+  void deliverAll() {
+    while (!running.isEmpty()) {
+      deliverFirst();
+    }
+  }
+
+  private void deliverFirst() {
+    Running<T> first = running.removeFirst();
+    receiver.accept(WinnowException.await(first.result));
+    free.add(first.bench);
+  }
+
+  @Override
+  public void close() {
+    memory.close();
+  }
+}

@@ -1,0 +1,219 @@
+package winnow.door.copy;
+
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Batch;
+import winnow.base.row.Batches;
+import winnow.base.row.SqlState;
+import winnow.base.row.Table;
+import winnow.base.row.WinnowException;
+import winnow.door.copy.Conversions.Bench;
+import winnow.rows.store.LogBlock;
+
+/** Reads COPY data into checked batches that have every column of the table. */
+public final class CopyReader implements Batches {
+  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
+  private static final int FIRST_BUFFER_BYTES = 2 << 10;
+  private static final int UNCOUNTED_BYTES = 16 << 10;
+  private static final int USUAL_BUFFER_BYTES = 256 << 10;
+  private static final int UNCOUNTED_ROW_BYTES = 128 << 10;
+  private static final int BUFFER_BYTES_PER_CELL = 8;
+  private static final int LEAST_CELLS = 8 << 10;
+
+  /** A bytea's hex digits double it. */
+  private static final int MAX_LINE_BYTES = 2 * Target.MAX_ROW_BYTES;
+
+  private final ByteSource source;
+  private final CopyOptions options;
+  private final ZoneId zone;
+  private final ClientPool waiting;
+  private final ClientPool.Claim usualBuffer;
+  private final ClientPool.Claim longRow;
+  private Target target;
+  private @Nullable RowSplitter splitter;
+  private @Nullable Bench bench;
+  private byte[] buffer = new byte[FIRST_BUFFER_BYTES + RowSplitter.SLACK_BYTES];
+  private int start;
+  private int end;
+  private boolean last;
+
+  /** Whether another thread may be reading the buffer. */
+  private boolean lent;
+
+  public CopyReader(
+      ByteSource source, Target target, CopyOptions options, ZoneId zone, ClientMemory memory) {
+    this.source = source;
+    this.target = target;
+    this.options = options;
+    this.zone = zone;
+    waiting = memory.waiting();
+    usualBuffer = waiting.claim(UNCOUNTED_BYTES);
+    longRow = memory.statements().claim(UNCOUNTED_ROW_BYTES);
+  }
+
+  @Override
+  public @Nullable Batch next() {
+    RowSplitter lines = splitter();
+    bench = bench == null ? newBench() : bench;
+    return split(lines, bench.cells(), () -> {})
+        ? bench.converter().convert(buffer, bench.cells())
+        : null;
+  }
+
+  /**
+   * Reads all batches, those of a long statement on several threads.
+   *
+   * @param finish further work on a batch, for any thread
+   * @param receiver gets the results in order, on the caller's thread
+   */
+  public <T> void readAll(Function<Batch, T> finish, Consumer<T> receiver) {
+    RowSplitter lines = splitter();
+    try (Conversions<T> conversions =
+        new Conversions<>(this::newBench, finish, receiver, waiting)) {
+      for (Bench next = conversions.take();
+          split(lines, next.cells(), conversions::deliverAll);
+          next = conversions.take()) {
+        boolean more = !last || start < end;
+        lent |= conversions.convert(next, buffer, more && capacity() == USUAL_BUFFER_BYTES);
+      }
+      conversions.deliverAll();
+    }
+  }
+
+  /**
+   * Finds the next rows, if there are any.
+   *
+   * @param beforeFailing may throw the error of an earlier line
+   */
+  private boolean split(RowSplitter lines, Cells cells, Runnable beforeFailing) {
+    cells.clear();
+    if (!last && end - start < capacity() / 2) {
+      // Or the rest of this buffer would make a small batch.
+      fill(lines.line());
+    }
+    while (true) {
+      try {
+        start = lines.split(buffer, start, end, last, cells);
+      } catch (WinnowException malformed) {
+        beforeFailing.run();
+        throw target.locate(malformed, lines.line(), null);
+      }
+      if (cells.rows > 0 || last) {
+        return cells.rows > 0;
+      }
+      if (end - start == capacity()) {
+        beforeFailing.run();
+      }
+      fill(lines.line());
+    }
+  }
+
+  private RowSplitter splitter() {
+    if (splitter == null) {
+      fill(1);
+      splitter = isBinary() ? new BinarySplitter() : beginLines();
+    }
+    return splitter;
+  }
+
+  private Bench newBench() {
+    int bytes = Math.min(USUAL_BUFFER_BYTES, capacity());
+    long cells = Math.max(LEAST_CELLS, bytes / BUFFER_BYTES_PER_CELL);
+    long rows =
+        Math.min(cells / target.width(), cells * BUFFER_BYTES_PER_CELL / target.overheadBytes());
+    return new Bench(
+        new Cells(target.width(), Math.clamp(rows, 1, LogBlock.MAX_ROWS)),
+        new CellConverter(target, isBinary(), zone));
+  }
+
+  private boolean isBinary() {
+    return options.format() == CopyOptions.Format.BINARY;
+  }
+
+  private RowSplitter beginLines() {
+    int mark = BYTE_ORDER_MARK.length;
+    if (end >= mark && Arrays.equals(buffer, 0, mark, BYTE_ORDER_MARK, 0, mark)) {
+      start = mark;
+    }
+    LineSplitter lines = new LineSplitter(options, target.names(), 1);
+    if (options.header() == CopyOptions.Header.NONE || start == end) {
+      return lines;
+    }
+    List<String> names = new ArrayList<>();
+    int next;
+    while ((next = lines.header(buffer, start, end, last, names)) < 0) {
+      fill(1);
+    }
+    start = next;
+    if (options.header() == CopyOptions.Header.NAMES) {
+      Table table = target.table();
+      target = target.withColumns(names.stream().map(n -> columnFor(table, n)).toList());
+      return new LineSplitter(options, target.names(), lines.line());
+    }
+    if (options.header() == CopyOptions.Header.MATCH && !names.equals(target.names())) {
+      String message = "the header line names " + names + ", expected " + target.names();
+      throw target.locate(new WinnowException(SqlState.BAD_FILE, message), 1, null);
+    }
+    return lines;
+  }
+
+  /** The column that a name in a file means: itself, or as SQL would read it without quotes. */
+  public static String columnFor(Table table, String name) {
+    return table.indexOf(name) >= 0 ? name : name.strip().toLowerCase(Locale.ROOT);
+  }
+
+  /**
+   * Moves what is left to the front, and reads until the buffer is full or the input ends. A small
+   * buffer grows meanwhile, so that a short statement makes one batch.
+   */
+  private void fill(long line) {
+    if (end - start == capacity()) {
+      if (capacity() >= MAX_LINE_BYTES) {
+        throw target.locate(Target.tooLarge("row", Target.MAX_ROW_BYTES), line, null);
+      }
+      longRow.resize(capacity() * 2L);
+      moveInto(new byte[capacity() * 2 + RowSplitter.SLACK_BYTES]);
+    } else {
+      moveInto(lent ? new byte[buffer.length] : buffer);
+    }
+    while (!last && (end < capacity() || grow())) {
+      int count = source.read(buffer, end, capacity() - end);
+      last = count < 0;
+      end += Math.max(0, count);
+    }
+  }
+
+  private boolean grow() {
+    int wanted = (int) Math.min(USUAL_BUFFER_BYTES, capacity() * 4L);
+    // As much again is for its cells.
+    boolean grows = wanted > capacity() && usualBuffer.tryResize(wanted * 2L);
+    if (grows) {
+      moveInto(new byte[wanted + RowSplitter.SLACK_BYTES]);
+    }
+    return grows;
+  }
+
+  private void moveInto(byte[] next) {
+    System.arraycopy(buffer, start, next, 0, end - start);
+    buffer = next;
+    lent = false;
+    end -= start;
+    start = 0;
+  }
+
+  private int capacity() {
+    return buffer.length - RowSplitter.SLACK_BYTES;
+  }
+
+  @Override
+  public void close() {
+    usualBuffer.close();
+    longRow.close();
+  }
+}

@@ -1,0 +1,151 @@
+package winnow.door.copy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.List;
+import winnow.base.row.Batch;
+import winnow.base.row.Column;
+import winnow.base.row.Field;
+import winnow.base.row.Kind;
+import winnow.base.value.ByteSink;
+import winnow.base.value.ValueWriter;
+
+/** Writes rows in a COPY format. */
+public final class CopyWriter {
+  /** The letters that stand for the control characters from backspace to carriage return. */
+  static final String CONTROL_LETTERS = "btnvfr";
+
+  private final CopyOptions options;
+  private final List<String> names;
+  private final boolean csv;
+  private final byte[] nullText;
+  private final boolean[] forceQuote;
+  private final boolean[] alwaysBare;
+  private final boolean[] special = new boolean[256];
+  private final RowWriter values;
+
+  public CopyWriter(CopyOptions options, List<Field> fields, ZoneId zone) {
+    this.options = options;
+    names = fields.stream().map(Field::name).toList();
+    csv = options.format() == CopyOptions.Format.CSV;
+    nullText = options.nullText().getBytes(UTF_8);
+    forceQuote = CopyOptions.covered(options.forceQuote(), names);
+    values =
+        new RowWriter(
+            fields.stream()
+                .map(
+                    f -> binary() ? ValueWriter.binary(f.type()) : ValueWriter.text(f.type(), zone))
+                .toArray(ValueWriter[]::new));
+    special[options.delimiter()] = true;
+    special[csv ? options.quote() : '\\'] = true;
+    for (int c = '\b'; c <= '\r'; c++) {
+      special[c] |= !csv || CopyOptions.isLineEnd(c);
+    }
+    boolean usual =
+        ",;|\t".indexOf(options.delimiter()) >= 0
+            && options.quote() == '"'
+            && (nullText.length == 0 || !csv);
+    alwaysBare = new boolean[names.size()];
+    for (int column = 0; column < alwaysBare.length; column++) {
+      Kind kind = fields.get(column).type().kind();
+      alwaysBare[column] = usual && !forceQuote[column] && !kind.isText() && kind != Kind.BYTEA;
+    }
+  }
+
+  public boolean binary() {
+    return options.format() == CopyOptions.Format.BINARY;
+  }
+
+  /** Writes what comes before the rows, which may be nothing. */
+  public void writeStart(ByteSink out) {
+    if (binary()) {
+      out.put(BinarySplitter.SIGNATURE);
+      out.putLong(0);
+    } else if (options.header() != CopyOptions.Header.NONE) {
+      for (int column = 0; column < names.size(); column++) {
+        int start = out.size();
+        out.putText(names.get(column));
+        protect(start, false, out);
+        endValue(column, out);
+      }
+    }
+  }
+
+  public void writeRow(Batch batch, int row, ByteSink out) {
+    if (binary()) {
+      values.write(batch, row, out);
+      return;
+    }
+    for (int column = 0; column < forceQuote.length; column++) {
+      Column value = batch.column(column);
+      if (value.isNull(row)) {
+        out.put(nullText);
+      } else {
+        int start = out.size();
+        values.writers()[column].write(value, row, out);
+        if (!alwaysBare[column]) {
+          protect(start, forceQuote[column], out);
+        }
+      }
+      endValue(column, out);
+    }
+  }
+
+  /** Writes what comes after the rows, which may be nothing. */
+  public void writeEnd(ByteSink out) {
+    if (binary()) {
+      out.putShort(-1);
+    }
+  }
+
+  private void endValue(int column, ByteSink out) {
+    out.put(column == forceQuote.length - 1 ? '\n' : options.delimiter());
+  }
+
+  /** Quotes or escapes the value just written, if a reader would mistake it. */
+  private void protect(int start, boolean forced, ByteSink out) {
+    byte[] bytes = out.array();
+    int end = out.size();
+    boolean needed = forced;
+    for (int at = start; at < end; at++) {
+      needed |= special[bytes[at] & 0xff];
+    }
+    if (!needed && !(csv && looksLikeNullOrEnd(bytes, start, end))) {
+      return;
+    }
+    byte[] value = Arrays.copyOfRange(bytes, start, end);
+    out.truncate(start);
+    if (csv) {
+      quote(value, out);
+    } else {
+      escape(value, out);
+    }
+  }
+
+  private boolean looksLikeNullOrEnd(byte[] bytes, int from, int to) {
+    return (to - from == nullText.length && Arrays.equals(bytes, from, to, nullText, 0, to - from))
+        || (names.size() == 1 && to - from == 2 && bytes[from] == '\\' && bytes[from + 1] == '.');
+  }
+
+  private void quote(byte[] value, ByteSink out) {
+    out.put(options.quote());
+    for (byte c : value) {
+      if (c == options.quote() || c == options.escape()) {
+        out.put(options.escape());
+      }
+      out.put(c);
+    }
+    out.put(options.quote());
+  }
+
+  private void escape(byte[] value, ByteSink out) {
+    for (byte c : value) {
+      if (special[c & 0xff]) {
+        out.put('\\');
+      }
+      out.put(c >= '\b' && c <= '\r' ? CONTROL_LETTERS.charAt(c - '\b') : c);
+    }
+  }
+}

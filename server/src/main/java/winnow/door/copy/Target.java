@@ -1,0 +1,187 @@
+package winnow.door.copy;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Batch;
+import winnow.base.row.BytesColumn;
+import winnow.base.row.Column;
+import winnow.base.row.Field;
+import winnow.base.row.KeyEncoding;
+import winnow.base.row.Kind;
+import winnow.base.row.LongColumn;
+import winnow.base.row.SqlState;
+import winnow.base.row.Table;
+import winnow.base.row.WinnowException;
+
+/** The columns that a statement gives values for, and the rules that every stored row obeys. */
+public final class Target {
+  public static final int MAX_ROW_BYTES = 8 << 20;
+
+  private final String verb;
+  private final Table table;
+  private final int[] positions;
+  private final boolean[] inKey;
+  private final long overheadBytes;
+
+  /**
+   * Looks the columns up.
+   *
+   * @param verb such as COPY or INSERT, for messages
+   * @param names none for all the table's columns
+   */
+  public Target(String verb, Table table, List<String> names) {
+    this.verb = verb;
+    this.table = table;
+    int width = table.fields().size();
+    positions = names.isEmpty() ? IntStream.range(0, width).toArray() : find(table, names);
+    inKey = new boolean[width];
+    for (int position : table.key()) {
+      inKey[position] = true;
+    }
+    long bytes = 0;
+    for (Field field : table.fields()) {
+      bytes += Long.BYTES + (field.type().kind() == Kind.CHAR ? field.type().precision() : 0);
+    }
+    overheadBytes = bytes;
+  }
+
+  private static int[] find(Table table, List<String> names) {
+    int[] positions = new int[names.size()];
+    boolean[] named = new boolean[table.fields().size()];
+    for (int i = 0; i < positions.length; i++) {
+      String name = names.get(i);
+      positions[i] = table.indexOf(name);
+      if (positions[i] < 0) {
+        throw new WinnowException(
+            SqlState.UNDEFINED_COLUMN,
+            "column \"" + name + "\" of relation \"" + table.name() + "\" does not exist");
+      }
+      if (named[positions[i]]) {
+        throw new WinnowException(
+            SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
+      }
+      named[positions[i]] = true;
+    }
+    return positions;
+  }
+
+  Target withColumns(List<String> names) {
+    return new Target(verb, table, names);
+  }
+
+  public Table table() {
+    return table;
+  }
+
+  /** How many columns the statement names. */
+  public int width() {
+    return positions.length;
+  }
+
+  /** Where the statement's column lies in the table. */
+  public int position(int column) {
+    return positions[column];
+  }
+
+  public Field field(int column) {
+    return table.fields().get(positions[column]);
+  }
+
+  public List<String> names() {
+    return Arrays.stream(positions).mapToObj(at -> table.fields().get(at).name()).toList();
+  }
+
+  /** The most that a stored row takes beyond the length of its input. */
+  public long overheadBytes() {
+    return overheadBytes;
+  }
+
+  /** The error, with the line or row, and the column if known, where it was met. */
+  public WinnowException locate(WinnowException error, long line, @Nullable String column) {
+    String unit = verb.equals("INSERT") ? ", row " : ", line ";
+    String place = verb + " " + table.name() + unit + line;
+    return new WinnowException(
+        error.state(),
+        error.getMessage() + " (" + place + (column == null ? ")" : ", column " + column + ")"),
+        error.hint());
+  }
+
+  /**
+   * Checks NOT NULL and the sizes of keys and rows.
+   *
+   * @param rows with every column of the table, as builders make them
+   * @param from the first row to check
+   * @param lines gives a row's line for the message
+   */
+  public void check(Batch rows, int from, IntToLongFunction lines) {
+    long rowBound = 0;
+    long keyBound = 0;
+    for (int position = 0; position < inKey.length; position++) {
+      Column column = rows.column(position);
+      Field field = table.fields().get(position);
+      int firstNull = field.notNull() || inKey[position] ? firstNull(column, from) : -1;
+      if (firstNull >= 0) {
+        String message =
+            "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
+                .formatted(field.name(), table.name());
+        throw locate(
+            new WinnowException(SqlState.NOT_NULL_VIOLATION, message),
+            lines.applyAsLong(firstNull),
+            field.name());
+      }
+      long longest = Long.BYTES;
+      if (column instanceof BytesColumn bytes) {
+        longest += inKey[position] ? longest(bytes, from) : bytes.sizeBytes();
+      }
+      rowBound += longest;
+      keyBound += inKey[position] ? longest : 0;
+    }
+    if (rowBound > MAX_ROW_BYTES || keyBound > KeyEncoding.MAX_KEY_BYTES) {
+      checkSizes(rows, from, lines);
+    }
+  }
+
+  private void checkSizes(Batch rows, int from, IntToLongFunction lines) {
+    BytesColumn keys =
+        KeyEncoding.encode(rows.slice(from, rows.rows()).project(table.keyColumns()));
+    for (int row = from; row < rows.rows(); row++) {
+      if (keys.length(row - from) > KeyEncoding.MAX_KEY_BYTES) {
+        throw locate(tooLarge("key", KeyEncoding.MAX_KEY_BYTES), lines.applyAsLong(row), null);
+      }
+      long bytes = 0;
+      for (Column column : rows.columns()) {
+        bytes += column instanceof BytesColumn values ? values.length(row) : Long.BYTES;
+      }
+      if (bytes > MAX_ROW_BYTES) {
+        throw locate(tooLarge("row", MAX_ROW_BYTES), lines.applyAsLong(row), null);
+      }
+    }
+  }
+
+  public static WinnowException tooLarge(String what, long limitBytes) {
+    return new WinnowException(
+        SqlState.LIMIT_EXCEEDED, what + " is larger than the limit of " + limitBytes + " bytes");
+  }
+
+  private static int firstNull(Column column, int from) {
+    boolean[] nulls =
+        column instanceof LongColumn longs ? longs.nulls() : ((BytesColumn) column).nulls();
+    for (int row = from; nulls != null && row < column.size(); row++) {
+      if (nulls[row]) {
+        return row;
+      }
+    }
+    return -1;
+  }
+
+  private static int longest(BytesColumn column, int from) {
+    int longest = 0;
+    for (int row = from; row < column.size(); row++) {
+      longest = Math.max(longest, column.length(row));
+    }
+    return longest;
+  }
+}

@@ -1,0 +1,215 @@
+package winnow.door.http;
+
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import winnow.base.host.Host;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.door.session.Notice;
+import winnow.door.session.Session;
+import winnow.door.session.Sessions;
+import winnow.door.session.door.Door;
+import winnow.door.session.door.Pipe;
+
+/** The front door for HTTP: rows, queries, health, metrics and the console. */
+public final class HttpServer implements Door.Protocol {
+  private static final long IDLE_MILLIS = 120_000;
+  private static final long READY_MILLIS = 2_000;
+  private static final long READY_LAG_MILLIS = 5_000;
+  private static final String TEXT = "text/plain; charset=utf-8";
+  private static final Pattern ROWS = Pattern.compile("POST /tables/(.+)/rows");
+
+  private final Host host;
+  private final Sessions node;
+  private final @Nullable SslContext tls;
+
+  private HttpServer(Host host, Sessions node, @Nullable SslContext tls) {
+    this.host = host;
+    this.node = node;
+    this.tls = tls;
+  }
+
+  /**
+   * Starts listening.
+   *
+   * @param tls with it, every client needs TLS and a password; without, only loopback is allowed
+   */
+  public static Door start(
+      Host host, Sessions node, InetSocketAddress address, @Nullable SslContext tls) {
+    return new Door(host, "http", 1, address, tls != null, new HttpServer(host, node, tls));
+  }
+
+  @Override
+  public void prepare(Channel channel) {
+    if (tls != null) {
+      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+    }
+    channel
+        .pipeline()
+        .addLast(new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(128 << 10)));
+  }
+
+  @Override
+  public void converse(Pipe pipe) {
+    RequestGuard guard = new RequestGuard(node, tls != null);
+    for (boolean open = true; open; ) {
+      HttpRequest request = (HttpRequest) pipe.take(IDLE_MILLIS);
+      try (Exchange exchange = new Exchange(pipe, request)) {
+        try {
+          route(pipe, guard, exchange);
+        } catch (WinnowException error) {
+          if (exchange.streaming() || error.state().equals(Pipe.CLOSED)) {
+            // Without its last chunk, no client takes the answer for a whole one.
+            return;
+          }
+          fail(exchange, status(error.state().code()), error);
+        }
+        open = exchange.drain();
+      } finally {
+        ReferenceCountUtil.release(request);
+      }
+    }
+  }
+
+  private void route(Pipe pipe, RequestGuard guard, Exchange exchange) {
+    Url url = Url.of(exchange.request());
+    guard.checkOrigin(exchange);
+    switch (url.route()) {
+      case "GET /health" -> text(exchange, TEXT, "up\n");
+      case "GET /ready" -> ready(exchange);
+      default -> {
+        Session.Login login = guard.login(exchange);
+        pipe.admit();
+        exchange.keepAlive();
+        routeLoggedIn(pipe, login, url, exchange);
+      }
+    }
+  }
+
+  private void routeLoggedIn(Pipe pipe, Session.Login login, Url url, Exchange exchange) {
+    Matcher rows = ROWS.matcher(url.route());
+    switch (url.route()) {
+      case "GET /" -> resource(exchange, "console.html", "text/html");
+      case "GET /console.js" -> resource(exchange, "console.js", "text/javascript");
+      case "GET /console.css" -> resource(exchange, "console.css", "text/css");
+      case "GET /metrics" ->
+          text(
+              exchange,
+              "text/plain; version=0.0.4",
+              ((PrometheusMeterRegistry) host.meters()).scrape());
+      case "POST /query" ->
+          inSession(
+              pipe,
+              login,
+              url.settings(true),
+              (session, notices) -> new Asking(session, exchange, node.memory(), notices).run());
+      case String _ when rows.matches() ->
+          inSession(
+              pipe,
+              login,
+              url.settings(false),
+              (session, notices) ->
+                  new Upload(session, exchange, node.memory())
+                      .run(rows.group(1), url.copyOptions()));
+      default ->
+          fail(
+              exchange,
+              HttpResponseStatus.NOT_FOUND,
+              new WinnowException(
+                  SqlState.UNDEFINED_OBJECT,
+                  "there is no " + url.route(),
+                  "Try POST /query, POST /tables/NAME/rows, or GET /, /metrics, /health or /ready."));
+    }
+  }
+
+  private void inSession(
+      Pipe pipe,
+      Session.Login login,
+      Map<String, String> settings,
+      BiConsumer<Session, List<Notice>> work) {
+    List<Notice> notices = new ArrayList<>();
+    try (Session session = node.open(login, settings, notices::add)) {
+      pipe.weighBy(session::queryBytes);
+      ChannelFutureListener cancel = closed -> session.cancel();
+      pipe.channel().closeFuture().addListener(cancel);
+      try {
+        session.run(() -> work.accept(session, notices));
+      } finally {
+        pipe.channel().closeFuture().removeListener(cancel);
+      }
+    }
+  }
+
+  private void ready(Exchange exchange) {
+    boolean hasMajority =
+        node.ledger()
+            .read()
+            .thenApply(state -> true)
+            .completeOnTimeout(false, READY_MILLIS, TimeUnit.MILLISECONDS)
+            .exceptionally(refused -> false)
+            .join();
+    if (!hasMajority || node.lag().millis() > READY_LAG_MILLIS) {
+      throw new WinnowException(
+          SqlState.UNAVAILABLE,
+          hasMajority ? "the watermark is behind" : "this node cannot reach a majority");
+    }
+    text(exchange, TEXT, "ready\n");
+  }
+
+  private static void resource(Exchange exchange, String name, String type) {
+    try (InputStream in = Objects.requireNonNull(HttpServer.class.getResourceAsStream(name))) {
+      exchange.out().put(in.readAllBytes());
+    } catch (IOException unreadable) {
+      throw new UncheckedIOException(unreadable);
+    }
+    exchange.finish(HttpResponseStatus.OK, type + "; charset=utf-8");
+  }
+
+  private static void text(Exchange exchange, String type, String text) {
+    exchange.out().putText(text);
+    exchange.finish(HttpResponseStatus.OK, type);
+  }
+
+  private static void fail(Exchange exchange, HttpResponseStatus status, WinnowException error) {
+    exchange.out().truncate(0);
+    Json.error(error, exchange.out());
+    exchange.finish(status, Json.TYPE);
+  }
+
+  /** 503 is for whatever is worth sending again. */
+  private static HttpResponseStatus status(String code) {
+    return switch (code) {
+      case "28P01" -> HttpResponseStatus.UNAUTHORIZED;
+      case "42501" -> HttpResponseStatus.FORBIDDEN;
+      case "42P01" -> HttpResponseStatus.NOT_FOUND;
+      case "54000" -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
+      case "57014" -> HttpResponseStatus.GATEWAY_TIMEOUT;
+      default ->
+          switch (code.substring(0, 2)) {
+            case "40", "53", "57" -> HttpResponseStatus.SERVICE_UNAVAILABLE;
+            case "58", "XX" -> HttpResponseStatus.INTERNAL_SERVER_ERROR;
+            default -> HttpResponseStatus.BAD_REQUEST;
+          };
+    };
+  }
+}

@@ -1,0 +1,54 @@
+package winnow.door.http;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.time.ZoneId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import winnow.base.row.Batches;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.door.copy.ClientMemory;
+import winnow.door.copy.CopyOptions;
+import winnow.door.copy.CopyReader;
+import winnow.door.copy.JsonRows;
+import winnow.door.copy.Target;
+import winnow.door.session.Session;
+
+/** POST /tables/NAME/rows: the body is one statement's rows. */
+record Upload(Session session, Exchange exchange, ClientMemory memory) {
+  /** Stores the rows. The options are COPY's, for CSV. */
+  void run(String table, Map<String, List<String>> options) {
+    long rows = session.load("POST", table, List.of(), target -> rows(target, options));
+    session.sync();
+    session.lingerUntilReadable();
+    exchange.out().putText("{\"rows\":" + rows + "}\n");
+    exchange.finish(HttpResponseStatus.OK, Json.TYPE);
+  }
+
+  private Batches rows(Target target, Map<String, List<String>> given) {
+    ZoneId zone = session.variables().zone();
+    String type = exchange.mediaType();
+    return switch (type) {
+      case "application/x-ndjson", "application/jsonl", Json.TYPE -> {
+        if (!given.isEmpty()) {
+          throw Exchange.badRequest("JSON rows do not take the options " + given.keySet());
+        }
+        yield new JsonRows(exchange.body(), target, zone, memory);
+      }
+      case "text/csv", "text/tab-separated-values" -> {
+        Map<String, List<String>> options = new HashMap<>(given);
+        options.put("format", List.of("csv"));
+        options.putIfAbsent("header", List.of("names"));
+        options.putIfAbsent("delimiter", List.of(type.equals("text/csv") ? "," : "\t"));
+        CopyOptions checked = CopyOptions.of(options);
+        yield new CopyReader(exchange.body(), target, checked, zone, memory);
+      }
+      default ->
+          throw new WinnowException(
+              SqlState.NOT_SUPPORTED,
+              "rows cannot be read from Content-Type \"" + type + "\"",
+              "Send text/csv, text/tab-separated-values or application/x-ndjson.");
+    };
+  }
+}

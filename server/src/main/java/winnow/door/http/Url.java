@@ -1,0 +1,47 @@
+package winnow.door.http;
+
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What a request's first line asks for.
+ *
+ * @param route the method, a space and the decoded path
+ * @param parameters options of COPY, and settings as for SET
+ */
+record Url(String route, Map<String, List<String>> parameters) {
+  private static final Set<String> COPY_OPTIONS =
+      Set.of("delimiter", "null", "header", "quote", "escape", "force_null", "force_not_null");
+
+  static Url of(HttpRequest request) {
+    if (request.decoderResult().isFailure()) {
+      throw Exchange.badRequest("the request is malformed, or its headers are too long");
+    }
+    try {
+      QueryStringDecoder url = new QueryStringDecoder(request.uri());
+      return new Url(request.method() + " " + url.path(), url.parameters());
+    } catch (IllegalArgumentException malformed) {
+      throw Exchange.badRequest("the URL is malformed");
+    }
+  }
+
+  Map<String, List<String>> copyOptions() {
+    Map<String, List<String>> options = new HashMap<>(parameters);
+    options.keySet().retainAll(COPY_OPTIONS);
+    return options;
+  }
+
+  /** The settings: every parameter if {@code all}, else those that are not COPY's. */
+  Map<String, String> settings(boolean all) {
+    Map<String, String> settings = new HashMap<>();
+    parameters.forEach((name, values) -> settings.put(name, values.getLast()));
+    if (!all) {
+      settings.keySet().removeAll(COPY_OPTIONS);
+    }
+    return settings;
+  }
+}

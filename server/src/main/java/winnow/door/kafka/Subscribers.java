@@ -1,0 +1,94 @@
+package winnow.door.kafka;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.hash.Hashing;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import winnow.base.host.Host;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Member;
+import winnow.door.session.Sessions;
+import winnow.door.session.Subscription;
+
+/**
+ * Runs a consumer on this node for each subscription that the node is chosen for. Kafka's consumer
+ * group then shares out the partitions. No class of Kafka's is loaded before that.
+ */
+public final class Subscribers {
+  /**
+   * A subscription as this node sees it.
+   *
+   * @param nodes the ids of those that consume it
+   * @param here what this node's consumer is doing
+   */
+  public record Status(Subscription subscription, String nodes, String here) {}
+
+  private final Host host;
+  private final Ledger ledger;
+  private final Map<Subscription, Subscriber> running = new ConcurrentHashMap<>();
+  private @Nullable LedgerState seen;
+
+  public Subscribers(Host host, Ledger ledger) {
+    this.host = host;
+    this.ledger = ledger;
+  }
+
+  public void start(Sessions sessions) {
+    ledger.subscribe(host.loop("subscriptions"), state -> follow(state, sessions));
+  }
+
+  public List<Status> statuses(LedgerState state) {
+    return Subscription.all(state.catalog()).stream()
+        .map(
+            subscription -> {
+              Subscriber own = running.get(subscription);
+              String nodes =
+                  chosen(subscription, state).stream()
+                      .sorted()
+                      .map(String::valueOf)
+                      .collect(joining(","));
+              return new Status(subscription, nodes, own == null ? "not chosen" : own.status());
+            })
+        .toList();
+  }
+
+  private void follow(LedgerState state, Sessions sessions) {
+    boolean same =
+        seen != null && seen.catalog() == state.catalog() && seen.cluster() == state.cluster();
+    seen = state;
+    if (same) {
+      return;
+    }
+    List<Subscription> wanted =
+        Subscription.all(state.catalog()).stream()
+            .filter(subscription -> chosen(subscription, state).contains(ledger.self()))
+            .toList();
+    running.forEach(
+        (subscription, subscriber) -> {
+          if (!wanted.contains(subscription)) {
+            subscriber.stop();
+            running.remove(subscription);
+          }
+        });
+    for (Subscription subscription : wanted) {
+      running.computeIfAbsent(subscription, _ -> Subscriber.start(host, sessions, subscription));
+    }
+  }
+
+  /** By rendezvous hashing, so that a node's coming or going moves only its own place. */
+  private static List<Integer> chosen(Subscription subscription, LedgerState state) {
+    return state.cluster().active().stream()
+        .filter(Member::up)
+        .map(Member::id)
+        .sorted(
+            Comparator.comparingLong(
+                id -> Hashing.murmur3_128(id).hashUnencodedChars(subscription.group()).asLong()))
+        .limit(subscription.consumers())
+        .toList();
+  }
+}

@@ -1,0 +1,134 @@
+package winnow.door.pgwire;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.door.session.Portal;
+import winnow.door.session.Session;
+import winnow.door.session.Variable;
+import winnow.door.session.door.Pipe;
+import winnow.door.session.syntax.Script;
+import winnow.door.session.syntax.Statement;
+
+/** Answers a logged-in client's messages, one after another. */
+final class Conversation {
+  private final Session session;
+  private final Inbox in;
+  private final Outbox out;
+  private final Answers answers;
+  private final ExtendedQuery extended;
+  private Map<String, String> reported = Map.of();
+
+  /** After an error in the extended protocol, messages are dropped up to the next Sync. */
+  private boolean skipping;
+
+  private boolean moreStatements;
+
+  Conversation(Session session, Pipe pipe, Inbox in, Outbox out) {
+    this.session = session;
+    this.in = in;
+    this.out = out;
+    answers = new Answers(session, pipe, in, out);
+    extended = new ExtendedQuery(session, in, out, answers);
+  }
+
+  void run() {
+    ready();
+    while (true) {
+      int type = in.next(session.idleLimitMillis());
+      switch (type) {
+        case 'X' -> {
+          return;
+        }
+        case 'S' -> {
+          skipping = false;
+          attempt(session::sync);
+          ready();
+        }
+        case 'P', 'B', 'D', 'E', 'C' ->
+            skipping = skipping || !attempt(() -> extended.handle(type, in.body()));
+        case 'Q', 'F' -> {
+          if (!skipping) {
+            simpleQuery(type);
+          }
+        }
+        case 'H' -> out.flush();
+        case 'd', 'c', 'f' -> {
+          // The rest of a COPY that has already failed.
+        }
+        default -> throw Body.violation("invalid frontend message type or length");
+      }
+      out.flushIfFull();
+    }
+  }
+
+  private void simpleQuery(int type) {
+    Script[] script = new Script[1];
+    moreStatements = attempt(() -> script[0] = readScript(type));
+    while (moreStatements && attempt(() -> runNext(script[0]))) {
+      out.flushIfFull();
+    }
+    ready();
+  }
+
+  private Script readScript(int type) {
+    if (type != 'Q') {
+      throw new WinnowException(SqlState.NOT_SUPPORTED, "fast-path calls are not supported");
+    }
+    Body body = in.body();
+    Script script = new Script(body.text());
+    body.finish();
+    return script;
+  }
+
+  private void runNext(Script script) {
+    Statement statement = script.next();
+    moreStatements = script.hasNext();
+    String tag;
+    try (Portal portal = session.start(statement, List.of())) {
+      if (portal.fields() != null) {
+        out.rowDescription(portal.fields(), portal.formats());
+      }
+      tag = Objects.requireNonNull(answers.carry(portal, Long.MAX_VALUE));
+    }
+    if (!moreStatements) {
+      // Before the tag, which is the acknowledgement.
+      in.releaseBody();
+      session.sync();
+    }
+    out.complete(tag);
+  }
+
+  /** Does one step, and says whether it succeeded. The client hears of a failure at once. */
+  private boolean attempt(Runnable step) {
+    try {
+      session.run(step);
+      return true;
+    } catch (WinnowException error) {
+      if (error.state().equals(Pipe.CLOSED)) {
+        throw error;
+      }
+      out.error("ERROR", error);
+      out.flush();
+      return false;
+    }
+  }
+
+  private void ready() {
+    Map<String, String> settings = session.variables().all();
+    if (settings != reported) {
+      for (String name : Variable.REPORTED) {
+        String key = name.toLowerCase(Locale.ROOT);
+        String value = session.variables().get(key);
+        if (!value.equals(reported.get(key))) {
+          out.parameterStatus(name, value);
+        }
+      }
+      reported = settings;
+    }
+    out.ready(session.status());
+  }
+}

@@ -1,0 +1,190 @@
+package winnow.door.pgwire;
+
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.base.value.Bytes;
+import winnow.door.copy.ClientMemory;
+import winnow.door.copy.ClientPool;
+import winnow.door.session.Sessions;
+import winnow.door.session.Spool;
+import winnow.door.session.door.Pipe;
+
+/** Cuts a client's bytes into messages. A canceled wait loses no byte, so the framing survives. */
+final class Inbox implements AutoCloseable {
+  /** A message up to this long is not counted against the node's memory. */
+  static final int SMALL_BYTES = 16 << 10;
+
+  private static final int MAX_STARTUP_BYTES = 10_000;
+  private static final int HEADER_BYTES = 1 + Integer.BYTES;
+
+  private final Pipe pipe;
+  private final Sessions node;
+  private final long maxMessageBytes;
+  private final byte[] header = new byte[HEADER_BYTES];
+  private int headerBytes;
+  private @Nullable ByteBuf buffer;
+  private int unread;
+  private ClientPool.@Nullable Claim claim;
+
+  Inbox(Pipe pipe, Sessions node, long maxMessageBytes) {
+    this.pipe = pipe;
+    this.node = node;
+    this.maxMessageBytes = maxMessageBytes;
+  }
+
+  boolean hasInput() {
+    return buffer != null || pipe.hasInput();
+  }
+
+  /** A message of the kind that opens a connection, which has no type. */
+  Body startup() {
+    byte[] length = new byte[Integer.BYTES];
+    unread = length.length;
+    fill(length, length.length);
+    unread = Bytes.getInt(length, 0) - Integer.BYTES;
+    return loginBody();
+  }
+
+  /** The current message's body, from a client that has not logged in. */
+  Body loginBody() {
+    if (unread < 0 || unread > MAX_STARTUP_BYTES) {
+      throw Body.violation("invalid length of startup packet");
+    }
+    return body();
+  }
+
+  /** Skips what is left of the current message, and returns the type of the next. */
+  int next(long idleMillis) {
+    releaseBody();
+    while (unread > 0) {
+      ByteBuf skipped = buffer(pipe.stallMillis());
+      int count = Math.min(unread, skipped.readableBytes());
+      skipped.skipBytes(count);
+      unread -= count;
+      releaseIfEmpty(skipped);
+    }
+    while (headerBytes < HEADER_BYTES) {
+      long limit = headerBytes == 0 ? idleMillis : pipe.stallMillis();
+      headerBytes += receive(header, headerBytes, HEADER_BYTES - headerBytes, limit);
+    }
+    headerBytes = 0;
+    int length = Bytes.getInt(header, 1);
+    if (length < Integer.BYTES) {
+      // Where the next message begins is unknown, so this one has no valid type.
+      return -1;
+    }
+    unread = length - Integer.BYTES;
+    return header[0];
+  }
+
+  int unread() {
+    return unread;
+  }
+
+  /** Reads some of the current message, which has bytes left. */
+  int read(byte[] into, int from, int length) {
+    int count = receive(into, from, Math.min(length, unread), pipe.stallMillis());
+    unread -= count;
+    return count;
+  }
+
+  /** The current message's whole body, in an array of its own. */
+  Body body() {
+    int length = unread;
+    if (length > maxMessageBytes) {
+      throw new WinnowException(
+          SqlState.LIMIT_EXCEEDED,
+          "statement is larger than the limit of " + maxMessageBytes + " bytes",
+          "Send fewer rows at a time, or use COPY, which has no limit.");
+    }
+    if (length > SMALL_BYTES) {
+      claim = node.memory().waiting().claim(0);
+      if (!claim.tryResize(length)) {
+        return spooledBody(length);
+      }
+    }
+    byte[] bytes = new byte[length];
+    fill(bytes, length);
+    return new Body(bytes, 0, length);
+  }
+
+  /** Takes memory only once the message is whole, so that a stalled sender holds none. */
+  private Body spooledBody(int length) {
+    try (Spool spool = node.newSpool()) {
+      List<Spool.Piece> pieces = new ArrayList<>();
+      byte[] part = new byte[SMALL_BYTES];
+      while (unread > 0) {
+        int count = Math.min(unread, part.length);
+        fill(part, count);
+        pieces.add(spool.write(part, count));
+      }
+      claim = node.memory().statements().claim(0);
+      claim.resize(length);
+      byte[] bytes = new byte[length];
+      for (Spool.Piece piece : pieces) {
+        spool.read(piece, bytes, (int) piece.position());
+      }
+      return new Body(bytes, 0, length);
+    }
+  }
+
+  /**
+   * Hands over the memory of a body that stays in use.
+   *
+   * @param smallBytes what to count if the body was too small to have a claim
+   */
+  ClientPool.Claim keepBody(long smallBytes) {
+    ClientPool.Claim kept = claim;
+    claim = null;
+    ClientMemory memory = node.memory();
+    return kept != null ? kept : memory.keep(smallBytes);
+  }
+
+  void releaseBody() {
+    if (claim != null) {
+      claim.close();
+      claim = null;
+    }
+  }
+
+  private void fill(byte[] into, int length) {
+    for (int at = 0; at < length; ) {
+      at += read(into, at, length - at);
+    }
+  }
+
+  private int receive(byte[] into, int from, int length, long limitMillis) {
+    ByteBuf source = buffer(limitMillis);
+    int count = Math.min(length, source.readableBytes());
+    source.readBytes(into, from, count);
+    releaseIfEmpty(source);
+    return count;
+  }
+
+  private ByteBuf buffer(long limitMillis) {
+    if (buffer == null) {
+      buffer = (ByteBuf) pipe.take(limitMillis);
+    }
+    return buffer;
+  }
+
+  private void releaseIfEmpty(ByteBuf source) {
+    if (!source.isReadable()) {
+      source.release();
+      buffer = null;
+    }
+  }
+
+  @Override
+  public void close() {
+    releaseBody();
+    if (buffer != null) {
+      buffer.release();
+      buffer = null;
+    }
+  }
+}

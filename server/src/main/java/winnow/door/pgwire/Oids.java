@@ -1,0 +1,119 @@
+package winnow.door.pgwire;
+
+import java.time.ZoneOffset;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.ColumnBuilder;
+import winnow.base.row.Kind;
+import winnow.base.row.SqlState;
+import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
+import winnow.base.value.ValueReader;
+import winnow.base.value.ValueWriter;
+import winnow.door.session.Argument;
+
+/**
+ * PostgreSQL's numbers for types. A parameter of a type that Winnow lacks is taken as its text,
+ * which for an array is what {@code = ANY($1)} reads.
+ */
+final class Oids {
+  private static final int UNKNOWN = 705;
+  private static final int NAME = 19;
+  private static final int OID = 26;
+  private static final int FIRST_ARRAY = 1000;
+  private static final int MODIFIER_BASE = 4;
+  private static final Map<Integer, Type> TYPES = new HashMap<>();
+  private static final BitSet KNOWN = new BitSet();
+
+  static {
+    for (Kind kind : Kind.values()) {
+      KNOWN.set(kind.oid());
+      TYPES.put(kind.oid(), Type.of(kind));
+    }
+  }
+
+  private Oids() {}
+
+  /** The type that a client declared, or null if it left that open. */
+  static @Nullable Type declared(int oid) {
+    if (oid == 0 || oid == UNKNOWN) {
+      return null;
+    }
+    return oid == OID ? Type.INT8 : TYPES.getOrDefault(oid, Type.TEXT);
+  }
+
+  /** A binary argument in a form that the type from {@link #declared} reads. */
+  static Argument readable(int oid, Argument argument) {
+    byte[] bytes = argument.bytes();
+    if (bytes == null || oid == NAME || KNOWN.get(Math.max(0, oid))) {
+      return argument;
+    }
+    if (oid < FIRST_ARRAY) {
+      return Argument.text(text(oid, argument));
+    }
+    Body array = new Body(bytes, argument.from(), argument.to());
+    int dimensions = array.int32();
+    array.int32();
+    int elementOid = array.int32();
+    if (dimensions != 0 && dimensions != 1) {
+      throw unsupported(oid);
+    }
+    StringJoiner text = new StringJoiner(",", "{", "}");
+    if (dimensions == 1) {
+      int count = array.int32();
+      array.int32();
+      for (int i = 0; i < count; i++) {
+        Argument element = array.argument(true);
+        text.add(element.bytes() == null ? "NULL" : quote(text(elementOid, element)));
+      }
+    }
+    array.finish();
+    return Argument.text(text.toString());
+  }
+
+  private static String quote(String element) {
+    return '"' + element.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
+  }
+
+  private static String text(int oid, Argument value) {
+    Type type = oid == OID ? Type.INT4 : oid == NAME ? Type.TEXT : TYPES.get(oid);
+    if (type == null) {
+      throw unsupported(oid);
+    }
+    ColumnBuilder column = new ColumnBuilder(type.form(), 1);
+    value.addTo(column, ValueReader.binary(type));
+    return ValueWriter.text(type, ZoneOffset.UTC).string(column.build(), 0);
+  }
+
+  private static WinnowException unsupported(int oid) {
+    return new WinnowException(
+        SqlState.NOT_SUPPORTED,
+        "a binary parameter of the type with OID " + oid + " is not supported");
+  }
+
+  /** The size of every value, or -1 if it varies. */
+  static int length(Type type) {
+    return switch (type.kind()) {
+      case BOOL -> 1;
+      case INT2 -> 2;
+      case INT4, FLOAT4, DATE -> 4;
+      case INT8, FLOAT8, TIMESTAMP, TIMESTAMPTZ -> 8;
+      case UUID, INTERVAL -> 16;
+      case NUMERIC, TEXT, VARCHAR, CHAR, BYTEA -> -1;
+    };
+  }
+
+  static int modifier(Type type) {
+    if (type.precision() == Type.ANY) {
+      return -1;
+    }
+    if (type.kind() != Kind.NUMERIC) {
+      return type.precision() + MODIFIER_BASE;
+    }
+    return type.scale() == Type.ANY ? -1 : (type.precision() << 16 | type.scale()) + MODIFIER_BASE;
+  }
+}

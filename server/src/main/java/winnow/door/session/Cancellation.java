@@ -1,0 +1,76 @@
+package winnow.door.session;
+
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+
+/** Interrupts a session's thread while it runs a statement, and at no other time. */
+final class Cancellation {
+  private final ScheduledExecutorService timers;
+  private @Nullable Thread running;
+  private @Nullable Future<?> timeout;
+  private @Nullable String reason;
+  private long statement;
+
+  Cancellation(ScheduledExecutorService timers) {
+    this.timers = timers;
+  }
+
+  /** For loops that do not otherwise wait. */
+  static void check() {
+    if (Thread.interrupted()) {
+      throw new WinnowException(SqlState.CANCELED, "canceling statement");
+    }
+  }
+
+  /** For long work. Virtual threads are not preempted, so others get their turn only here. */
+  @SuppressWarnings("ThreadPriorityCheck")
+  static void checkAndYield() {
+    check();
+    Thread.yield();
+  }
+
+  synchronized void begin(long timeoutMillis) {
+    running = Thread.currentThread();
+    reason = null;
+    long begun = ++statement;
+    if (timeoutMillis > 0) {
+      timeout = timers.schedule(() -> expire(begun), timeoutMillis, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  synchronized void end() {
+    running = null;
+    if (timeout != null) {
+      timeout.cancel(false);
+      timeout = null;
+    }
+    // A request that came too late must not hit the next statement.
+    Thread.interrupted();
+  }
+
+  synchronized void cancel(String why) {
+    if (running != null && reason == null) {
+      reason = why;
+      running.interrupt();
+    }
+  }
+
+  /**
+   * The error to report: whatever an interrupt broke is the cancellation, unless rows may be in.
+   */
+  synchronized WinnowException explain(WinnowException error) {
+    return reason == null || error.state().equals(SqlState.OUTCOME_UNKNOWN)
+        ? error
+        : new WinnowException(SqlState.CANCELED, "canceling statement due to " + reason);
+  }
+
+  private synchronized void expire(long begun) {
+    if (statement == begun) {
+      cancel("statement timeout");
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package winnow.door.session;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import winnow.base.host.Host;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
+
+/**
+ * Spares writes a linearizable read of their own, which costs more than a small statement's rows. A
+ * write may rely on a read that began a moment ago, because a change to tables or roles is
+ * acknowledged only after a longer moment. Queries and verdicts never rely on it.
+ */
+final class CatalogLease {
+  static final long MILLIS = 20;
+
+  /** The margin is for clocks that run at different rates. */
+  private static final Duration OUTLASTING = Duration.ofMillis(MILLIS * 3 / 2);
+
+  private final Host host;
+  private final Ledger ledger;
+  private final AtomicLong endMillis = new AtomicLong(Long.MIN_VALUE);
+
+  CatalogLease(Host host, Ledger ledger) {
+    this.host = host;
+    this.ledger = ledger;
+  }
+
+  /** A linearizable read, which also brings this node's own state up to date. */
+  LedgerState renew() {
+    long startMillis = host.nowMillis();
+    LedgerState state = WinnowException.await(ledger.read());
+    endMillis.accumulateAndGet(startMillis + MILLIS, Math::max);
+    return state;
+  }
+
+  /** Whether this node's state has every change to tables and roles that is acknowledged by now. */
+  boolean holds() {
+    return host.nowMillis() < endMillis.get();
+  }
+
+  /** Waits until no node holds a lease from before this call. */
+  static void outlastAll() {
+    Uninterruptibles.sleepUninterruptibly(OUTLASTING);
+  }
+}

@@ -1,0 +1,261 @@
+package winnow.door.session;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Batch;
+import winnow.base.row.Joining;
+import winnow.base.row.SqlState;
+import winnow.base.row.Table;
+import winnow.base.row.WinnowException;
+import winnow.door.copy.ClientPool;
+import winnow.door.copy.OpenRows;
+import winnow.rows.store.LogBlock;
+
+/**
+ * A transaction's checked rows until it commits: in memory while there is room, else on disk. A
+ * long statement's rows become log blocks as they arrive, while they are still in the CPU's cache.
+ */
+final class PendingRows implements AutoCloseable {
+  /** Open rows are sealed into a chunk at this size. */
+  static final int CHUNK_BYTES = 64 << 10;
+
+  private static final int UNCOUNTED_BYTES = 4 << 10;
+  private static final int BYTES_PER_ARRAY = 64;
+  private static final long MAX_HELD_BYTES = RowCommit.ATOMIC_BYTES + (1 << 20);
+  private static final int MAX_CHUNKS = 1 << 20;
+
+  private final Sessions node;
+  private final ClientPool.Claim memory;
+  private final Map<Long, List<Chunk>> chunks = new LinkedHashMap<>();
+  private final Map<Long, OpenRows> open = new LinkedHashMap<>();
+  private final Set<Long> written = new HashSet<>();
+  private final List<Batch> gathered = new ArrayList<>();
+  private @Nullable Spool spool;
+  private int gatheredRows;
+  private long gatheredBytes;
+  private long heldBytes;
+  private boolean statementHasChunk;
+
+  /**
+   * Some rows, in one of three forms.
+   *
+   * @param blocks log blocks in memory
+   * @param spooled log blocks on disk
+   * @param bytes their size as a batch
+   * @param continues whether its first rows belong to the same statement as the last before it
+   */
+  record Chunk(
+      @Nullable Batch loose,
+      List<byte[]> blocks,
+      List<Spool.Piece> spooled,
+      int rows,
+      long bytes,
+      boolean continues) {}
+
+  /** A batch, and its log blocks if it is large enough to have its own. */
+  record Part(Batch rows, List<byte[]> blocks) {
+    /** Safe from any thread. */
+    static Part of(Table table, Batch rows) {
+      boolean large =
+          rows.rows() >= LogBlock.MAX_ROWS || rows.sizeBytes() >= LogBlock.TARGET_BYTES / 2;
+      return new Part(rows, large ? encode(table, rows) : List.of());
+    }
+  }
+
+  PendingRows(Sessions node) {
+    this.node = node;
+    memory = node.memory().waiting().claim(UNCOUNTED_BYTES);
+  }
+
+  /** Where the current statement adds rows one by one. */
+  OpenRows open(Table table) {
+    OpenRows rows = open.get(table.id());
+    if (rows == null || rows.table != table) {
+      flush(table.id());
+      rows = new OpenRows(table);
+      open.put(table.id(), rows);
+    }
+    return rows;
+  }
+
+  /** Takes the open rows, in the middle of a statement. */
+  void seal(Table table) {
+    OpenRows rows = open.remove(table.id());
+    if (rows != null && rows.rows > 0) {
+      gather(table, rows.batch());
+    }
+  }
+
+  /** Adds rows of the current statement, which adds none one by one. */
+  void add(Table table, Part part) {
+    flush(table.id());
+    if (part.blocks.isEmpty()) {
+      gather(table, part.rows);
+    } else {
+      storeGathered(table, true);
+      storeBlocks(table, part.blocks, part.rows);
+      statementHasChunk = true;
+    }
+  }
+
+  void endStatement(Table table) {
+    if (statementHasChunk || !gathered.isEmpty()) {
+      seal(table);
+      storeGathered(table, statementHasChunk);
+    }
+    long openBytes = 0;
+    for (OpenRows rows : open.values()) {
+      openBytes += rows.bytes;
+    }
+    if (!memory.tryResize(heldBytes + openBytes)) {
+      flush(table.id());
+    }
+    statementHasChunk = false;
+    if (open.containsKey(table.id()) || chunks.containsKey(table.id())) {
+      written.add(table.id());
+    }
+  }
+
+  /** The ids of the tables that have rows of finished statements. */
+  Set<Long> written() {
+    return written;
+  }
+
+  /** Each table's chunks, by table id, with no rows left open. */
+  Map<Long, List<Chunk>> chunks() {
+    for (long table : List.copyOf(open.keySet())) {
+      flush(table);
+    }
+    return chunks;
+  }
+
+  /** A mark for {@link #dropSince}. */
+  Map<Long, Integer> mark() {
+    Map<Long, Integer> counts = new HashMap<>();
+    chunks().forEach((table, list) -> counts.put(table, list.size()));
+    return counts;
+  }
+
+  void dropSince(Map<Long, Integer> mark) {
+    open.clear();
+    forgetGathered();
+    statementHasChunk = false;
+    chunks.forEach((table, list) -> list.subList(mark.getOrDefault(table, 0), list.size()).clear());
+    chunks.values().removeIf(List::isEmpty);
+    written.retainAll(chunks.keySet());
+  }
+
+  /** The blocks of a chunk that is not loose. */
+  List<byte[]> blocks(Chunk chunk) {
+    List<byte[]> blocks = new ArrayList<>(chunk.blocks());
+    for (Spool.Piece piece : chunk.spooled()) {
+      blocks.add(new byte[piece.length()]);
+      Objects.requireNonNull(spool).read(piece, blocks.getLast(), 0);
+    }
+    return blocks;
+  }
+
+  private void flush(long table) {
+    OpenRows rows = open.remove(table);
+    if (rows != null && rows.rows > 0) {
+      store(rows.table, rows.batch(), false);
+    }
+  }
+
+  /** Collects the current statement's batches until they fill a block. */
+  private void gather(Table table, Batch rows) {
+    long bytes = heapBytes(rows);
+    if (gatheredRows + rows.rows() > LogBlock.MAX_ROWS
+        || gatheredBytes + bytes > LogBlock.MAX_BYTES) {
+      storeGathered(table, true);
+    }
+    gathered.add(rows);
+    gatheredRows += rows.rows();
+    gatheredBytes += bytes;
+    if (gatheredBytes > LogBlock.MAX_BYTES || !memory.tryResize(heldBytes + gatheredBytes)) {
+      storeGathered(table, true);
+    }
+  }
+
+  private void storeGathered(Table table, boolean asBlocks) {
+    if (!gathered.isEmpty()) {
+      Batch rows = Joining.join(gathered);
+      forgetGathered();
+      store(table, rows, asBlocks);
+      statementHasChunk = true;
+    }
+  }
+
+  private void forgetGathered() {
+    gathered.clear();
+    gatheredRows = 0;
+    gatheredBytes = 0;
+  }
+
+  private void store(Table table, Batch rows, boolean asBlocks) {
+    if (!asBlocks && hold(heapBytes(rows))) {
+      chunksOf(table)
+          .add(
+              new Chunk(
+                  rows, List.of(), List.of(), rows.rows(), rows.sizeBytes(), statementHasChunk));
+    } else {
+      storeBlocks(table, encode(table, rows), rows);
+    }
+  }
+
+  static List<byte[]> encode(Table table, Batch rows) {
+    table.requireStored(rows);
+    return LogBlock.encode(rows);
+  }
+
+  private List<Chunk> chunksOf(Table table) {
+    List<Chunk> list = chunks.computeIfAbsent(table.id(), id -> new ArrayList<>());
+    if (list.size() == MAX_CHUNKS) {
+      throw new WinnowException(
+          SqlState.LIMIT_EXCEEDED, "the transaction has too many rows", "Commit more often.");
+    }
+    return list;
+  }
+
+  private void storeBlocks(Table table, List<byte[]> blocks, Batch rows) {
+    long bytes = rows.sizeBytes();
+    List<Chunk> list = chunksOf(table);
+    if (hold(BYTES_PER_ARRAY + blocks.stream().mapToLong(block -> block.length).sum())) {
+      list.add(new Chunk(null, blocks, List.of(), rows.rows(), bytes, statementHasChunk));
+      return;
+    }
+    if (spool == null) {
+      spool = node.newSpool();
+    }
+    List<Spool.Piece> pieces = new ArrayList<>(blocks.size());
+    for (byte[] block : blocks) {
+      pieces.add(spool.write(block, block.length));
+    }
+    list.add(new Chunk(null, List.of(), pieces, rows.rows(), bytes, statementHasChunk));
+  }
+
+  private boolean hold(long bytes) {
+    boolean held = heldBytes + bytes <= MAX_HELD_BYTES && memory.tryResize(heldBytes + bytes);
+    heldBytes += held ? bytes : 0;
+    return held;
+  }
+
+  private static long heapBytes(Batch rows) {
+    return rows.sizeBytes() + (long) BYTES_PER_ARRAY * rows.columns().size();
+  }
+
+  @Override
+  public void close() {
+    memory.close();
+    if (spool != null) {
+      spool.close();
+    }
+  }
+}

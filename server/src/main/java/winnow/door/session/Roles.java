@@ -1,0 +1,140 @@
+package winnow.door.session;
+
+import static com.ongres.scram.common.ScramMechanism.SCRAM_SHA_256;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.ongres.scram.common.ScramFunctions;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.CatalogCommand.SetProperty;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
+
+/**
+ * Who may log in, and do what. A role is the catalog property {@code role/NAME}, holding {@code
+ * 1;ID;RIGHT,...}: the form's version, a number that tells it from earlier roles of that name, and
+ * its rights. Its {@link Verifier} is apart, in {@code password/ID/NAME}, so that a user who
+ * changes a password can never write back rights that were revoked meanwhile.
+ */
+public final class Roles {
+  public static final String FIRST_ADMIN = "winnow";
+  private static final String PREFIX = "role/";
+  private static final String VERSION = "1";
+
+  /** An admin also has the other two. */
+  public enum Right {
+    FEED,
+    READER,
+    ADMIN;
+
+    String word() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  record Role(String name, long id, Set<Right> rights) {
+    String words() {
+      return rights.stream().map(Right::word).collect(Collectors.joining(","));
+    }
+
+    SetProperty store() {
+      return new SetProperty(PREFIX + name, VERSION + ";" + id + ";" + words());
+    }
+
+    SetProperty remove() {
+      return new SetProperty(PREFIX + name, null);
+    }
+
+    /** Null removes the password. */
+    SetProperty storePassword(@Nullable String password) {
+      return new SetProperty(
+          passwordProperty(), password == null ? null : Verifier.of(password).text());
+    }
+
+    private String passwordProperty() {
+      return "password/" + id + "/" + name;
+    }
+
+    boolean may(Right right) {
+      return rights.contains(right) || rights.contains(Right.ADMIN);
+    }
+  }
+
+  private Roles() {}
+
+  /** Gives a cluster that has no role yet its first admin, and otherwise does nothing. Blocks. */
+  public static void ensureAdmin(Ledger ledger, String password) {
+    if (list(ledger.state().catalog()).isEmpty()
+        && list(WinnowException.await(ledger.read()).catalog()).isEmpty()) {
+      Role admin = new Role(FIRST_ADMIN, 0, EnumSet.of(Right.ADMIN));
+      WinnowException.await(ledger.propose(admin.storePassword(password)));
+      WinnowException.await(ledger.propose(admin.store()));
+    }
+  }
+
+  /** Each role's rights, separated by commas. */
+  public static SortedMap<String, String> list(Catalog catalog) {
+    SortedMap<String, String> roles = new TreeMap<>();
+    for (String property : catalog.properties().keySet()) {
+      if (property.startsWith(PREFIX)) {
+        String name = property.substring(PREFIX.length());
+        roles.put(name, Objects.requireNonNull(find(catalog, name)).words());
+      }
+    }
+    return roles;
+  }
+
+  /** A user's verifier; for one who cannot log in, a steady decoy that no password matches. */
+  static Verifier verifier(LedgerState state, String user) {
+    Role role = find(state.catalog(), user);
+    String text = role == null ? null : state.catalog().properties().get(role.passwordProperty());
+    Verifier verifier = text == null ? null : Verifier.parse(text);
+    if (verifier != null) {
+      return verifier;
+    }
+    byte[] seed = (state.cluster().hashSeed() + user).getBytes(UTF_8);
+    byte[] salt = Arrays.copyOf(ScramFunctions.hash(SCRAM_SHA_256, seed), Verifier.SALT_BYTES);
+    return new Verifier(Verifier.ITERATIONS, salt, new byte[32], new byte[32]);
+  }
+
+  static @Nullable Role find(Catalog catalog, String name) {
+    String text = catalog.properties().get(PREFIX + name);
+    if (text == null) {
+      return null;
+    }
+    String[] parts = text.split(";", -1);
+    if (parts.length != 3 || !parts[0].equals(VERSION)) {
+      throw new WinnowException(SqlState.DATA_CORRUPTED, "role \"" + name + "\" is unreadable");
+    }
+    List<String> words = parts[2].isEmpty() ? List.of() : List.of(parts[2].split(","));
+    return new Role(name, Long.parseLong(parts[1]), rights(words));
+  }
+
+  static Set<Right> rights(List<String> words) {
+    Set<Right> rights = EnumSet.noneOf(Right.class);
+    for (String word : words) {
+      rights.add(
+          Arrays.stream(Right.values())
+              .filter(right -> right.word().equals(word))
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      new WinnowException(
+                          SqlState.UNDEFINED_OBJECT,
+                          "role \"" + word + "\" cannot be granted",
+                          "The roles to grant are feed, reader and admin.")));
+    }
+    return rights;
+  }
+}

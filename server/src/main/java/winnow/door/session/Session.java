@@ -1,0 +1,333 @@
+package winnow.door.session;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.base.row.Batches;
+import winnow.base.row.Field;
+import winnow.base.row.SqlState;
+import winnow.base.row.Table;
+import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Catalog;
+import winnow.door.copy.Target;
+import winnow.door.session.Roles.Right;
+import winnow.door.session.syntax.Statement;
+
+/**
+ * One client's conversation, whatever protocol carries it. Its methods block, belong to one thread
+ * (except {@link #cancel}), and are called inside {@link #run}.
+ *
+ * <p>Outside BEGIN, statements form an implicit transaction, and nothing is stored or acknowledged
+ * until {@link #sync} returns.
+ */
+public final class Session implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Session.class);
+  private static final long LINGER_MILLIS = 5_000;
+  private static final Set<SqlState> MAYBE_STALE =
+      Set.of(SqlState.UNDEFINED_TABLE, SqlState.UNDEFINED_COLUMN);
+
+  public enum Status {
+    IDLE,
+    IN_TRANSACTION,
+    FAILED
+  }
+
+  private final Sessions node;
+  private final long id;
+  private final Login login;
+  private final Consumer<Notice> notices;
+  private final Variables variables;
+  private final Portals portals;
+  private final PreparedStatements preparedStatements;
+  private final Cancellation cancellation;
+  private final Transaction transaction;
+  private long steps;
+  private long queryBytes;
+  private @Nullable Catalog roleCatalog;
+  private Roles.@Nullable Role role;
+
+  /**
+   * Who is connected.
+   *
+   * @param proven false on a node without passwords, where a name that is no role may do anything
+   */
+  public record Login(String user, boolean proven) {}
+
+  Session(
+      Sessions node, long id, Login login, Map<String, String> settings, Consumer<Notice> notices) {
+    this.node = node;
+    this.id = id;
+    this.login = login;
+    this.notices = notices;
+    portals = new Portals();
+    preparedStatements = new PreparedStatements();
+    cancellation = new Cancellation(node.timers());
+    transaction = new Transaction(node, this);
+    variables = new Variables(login.user(), may(Right.ADMIN), settings);
+  }
+
+  /**
+   * Does one step of the conversation, which can be canceled and can time out. Any failure fails
+   * the transaction.
+   */
+  public void run(Runnable step) {
+    steps++;
+    cancellation.begin(variables.timeoutMillis());
+    try {
+      step.run();
+    } catch (RuntimeException | StackOverflowError failure) {
+      cancellation.end();
+      portals.closeInterrupted();
+      transaction.fail();
+      WinnowException error = cancellation.explain(coded(failure));
+      if (error.state().equals(SqlState.INTERNAL)) {
+        LOG.error("A statement of {} failed unexpectedly", login.user(), failure);
+      }
+      node.countError(error.state());
+      throw error;
+    }
+    cancellation.end();
+  }
+
+  private static WinnowException coded(Throwable failure) {
+    return failure instanceof StackOverflowError
+        ? new WinnowException(SqlState.TOO_COMPLEX, "the statement is nested too deeply")
+        : WinnowException.of(failure);
+  }
+
+  /** Checks and plans a statement. A null or missing parameter type is inferred. */
+  public Prepared prepare(Statement statement, List<@Nullable Type> declared) {
+    transaction.admit(statement);
+    return new Statements(node, this).prepare(statement, declared);
+  }
+
+  /** A portal that has not started. For {@code formats}, see {@link Portal#formats}. */
+  public Portal bind(Prepared prepared, List<Argument> arguments, boolean[] formats) {
+    transaction.admit(prepared.statement());
+    boolean asDeclared = prepared.statement() instanceof Statement.Fetch && formats.length == 0;
+    return new Portal(
+        this,
+        fields(prepared),
+        asDeclared
+            ? portals.get(((Statement.Fetch) prepared.statement()).name()).formats()
+            : formats,
+        () -> {
+          transaction.admit(prepared.statement());
+          node.countStatement();
+          return prepared.start().apply(arguments);
+        });
+  }
+
+  /** Prepares and starts a statement that runs once. The caller closes the portal. */
+  public Portal start(Statement statement, List<Argument> arguments) {
+    try {
+      return started(bind(prepare(statement, List.of()), arguments, new boolean[0]));
+    } catch (WinnowException error) {
+      // Its table changed between planning and running, and nobody has seen the old columns.
+      if (!error.getMessage().equals(SessionQuery.RESULT_CHANGED)) {
+        throw error;
+      }
+      return started(bind(prepare(statement, List.of()), arguments, new boolean[0]));
+    }
+  }
+
+  private static Portal started(Portal portal) {
+    portal.result();
+    return portal;
+  }
+
+  /** The columns of a statement's rows, or null if it returns none. */
+  public @Nullable List<Field> fields(Prepared prepared) {
+    return prepared.statement() instanceof Statement.Fetch fetch && !fetch.skip()
+        ? portals.get(fetch.name()).fields()
+        : prepared.fields();
+  }
+
+  /** Adds rows that a door has read itself, as one statement, and returns how many there are. */
+  public long load(
+      String verb, String table, List<String> columns, Function<Target, Batches> checkedRows) {
+    requireFeed();
+    Target target = target(verb, table, columns);
+    return new Writes(node, this).load(target.table(), checkedRows.apply(target));
+  }
+
+  /** Ends an implicit transaction. When it returns, its rows are acknowledged. */
+  public void sync() {
+    transaction.sync();
+  }
+
+  /**
+   * Gives the acknowledged rows a moment to become readable, for a client whose next read will come
+   * in another session. They are stored whatever happens to the wait.
+   */
+  public void lingerUntilReadable() {
+    long needed = transaction.acknowledged();
+    node.ledger()
+        .await(state -> state.watermark() >= needed, LINGER_MILLIS)
+        .handle((state, late) -> true)
+        .join();
+  }
+
+  /** Cancels the running step, if there is one. Safe from any thread. */
+  public void cancel() {
+    cancellation.cancel("user request");
+  }
+
+  /** A portal to run. One that has started does not go on in a failed transaction. */
+  public Portal portal(String name) {
+    Portal portal = portals.get(name);
+    if (portal.started()) {
+      transaction.requireSound();
+    }
+    return portal;
+  }
+
+  /** How long the client may now stay silent; 0 for no limit. */
+  public long idleLimitMillis() {
+    return status() == Status.IDLE ? 0 : variables.idleMillis();
+  }
+
+  /** About how much heap the unfinished queries hold. */
+  public long queryBytes() {
+    return queryBytes;
+  }
+
+  public Status status() {
+    return transaction.status();
+  }
+
+  public Variables variables() {
+    return variables;
+  }
+
+  public Portals portals() {
+    return portals;
+  }
+
+  public PreparedStatements preparedStatements() {
+    return preparedStatements;
+  }
+
+  @Override
+  public void close() {
+    transaction.finish(false);
+    portals.closeAll();
+    preparedStatements.clear();
+  }
+
+  long id() {
+    return id;
+  }
+
+  void addQueryBytes(long bytes) {
+    queryBytes += bytes;
+  }
+
+  long step() {
+    return steps;
+  }
+
+  String user() {
+    return login.user();
+  }
+
+  Transaction transaction() {
+    return transaction;
+  }
+
+  void notify(Notice notice) {
+    String least = variables.get("client_min_messages");
+    if (!least.equals("error")
+        && !(least.equals("warning") && notice.severity().equals("NOTICE"))) {
+      notices.accept(notice);
+    }
+  }
+
+  /** The role that logged in; null once it is dropped, even if another takes its name. */
+  Roles.@Nullable Role role() {
+    Catalog catalog = node.ledger().state().catalog();
+    if (catalog != roleCatalog) {
+      Roles.Role named = Roles.find(catalog, login.user());
+      boolean same = named != null && role != null && named.id() == role.id();
+      role = same || roleCatalog == null || !login.proven() ? named : null;
+      roleCatalog = catalog;
+    }
+    return role;
+  }
+
+  private boolean may(Right right) {
+    Roles.Role own = role();
+    return own == null ? !login.proven() : own.may(right);
+  }
+
+  void require(Right right, String action) {
+    if (!may(right)) {
+      transaction.catchUp();
+      if (!may(right)) {
+        throw new WinnowException(
+            SqlState.INSUFFICIENT_PRIVILEGE,
+            "permission denied: role \"" + login.user() + "\" may not " + action,
+            "An admin can GRANT " + right.word() + " TO it.");
+      }
+    }
+  }
+
+  void requireWriter(Right right, String action) {
+    require(right, action);
+    if (variables.readOnly()) {
+      throw new WinnowException(
+          new SqlState("25006"), "cannot " + action + " in a read-only transaction");
+    }
+  }
+
+  void requireFeed() {
+    transaction.catchUpOnce();
+    requireWriter(Right.FEED, "write rows");
+  }
+
+  /**
+   * Looks something up in this node's catalog. What is missing may just have been made through
+   * another node, so it is looked for again after a linearizable read.
+   */
+  <T> T withCatalog(Function<Catalog, T> lookUp) {
+    try {
+      return lookUp.apply(catalog());
+    } catch (WinnowException error) {
+      if (!MAYBE_STALE.contains(error.state())) {
+        throw error;
+      }
+      transaction.catchUp();
+      return lookUp.apply(catalog());
+    }
+  }
+
+  /** A table to write to, with every change that was made to it before this transaction. */
+  Table table(String name) {
+    transaction.catchUpOnce();
+    return withCatalog(catalog -> find(catalog, name));
+  }
+
+  Target target(String verb, String table, List<String> columns) {
+    transaction.catchUpOnce();
+    return withCatalog(catalog -> new Target(verb, find(catalog, table), columns));
+  }
+
+  private static Table find(Catalog catalog, String name) {
+    Table table = catalog.tables().get(name);
+    if (table == null) {
+      throw new WinnowException(
+          SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
+    }
+    return table;
+  }
+
+  private Catalog catalog() {
+    return transaction.changes().over(node.ledger().state()).catalog();
+  }
+}

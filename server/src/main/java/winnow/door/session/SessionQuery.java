@@ -1,0 +1,155 @@
+package winnow.door.session;
+
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Batch;
+import winnow.base.row.Batches;
+import winnow.base.row.Column;
+import winnow.base.row.ColumnBuilder;
+import winnow.base.row.Field;
+import winnow.base.row.SqlState;
+import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
+import winnow.base.value.ValueReader;
+import winnow.cluster.ledger.LedgerState;
+import winnow.query.engine.QueryEngine;
+
+/** A session's planned query, and the choice of the watermark that each run of it reads at. */
+public final class SessionQuery {
+  /** Drivers know this error, and prepare the statement again. */
+  public static final String RESULT_CHANGED = "cached plan must not change result type";
+
+  private static final long STALE_MILLIS = 5_000;
+  private static final long OWN_ROWS_MILLIS = 10_000;
+
+  private final Sessions node;
+  private final Session session;
+  private final String sql;
+  private final List<@Nullable Type> declared;
+  private QueryEngine.Prepared plan;
+
+  SessionQuery(Sessions node, Session session, String sql, List<@Nullable Type> declared) {
+    this.node = node;
+    this.session = session;
+    this.sql = sql;
+    this.declared = declared;
+    plan = session.withCatalog(catalog -> node.engine().prepare(catalog, sql, declared));
+  }
+
+  List<Type> parameters() {
+    return plan.parameters();
+  }
+
+  List<Field> fields() {
+    return plan.fields();
+  }
+
+  /** Runs a whole statement's query, which sees what an implicit transaction wrote before it. */
+  Batches start(List<Argument> arguments) {
+    if (plan.needsWatermark()) {
+      session.transaction().storeIfImplicit();
+    }
+    return run(arguments);
+  }
+
+  /** Runs in the middle of a statement, whose rows so far must not be stored. */
+  Batches run(List<Argument> arguments) {
+    Transaction transaction = session.transaction();
+    LedgerState state = plan.needsWatermark() ? current() : node.ledger().state();
+    long watermark = plan.needsWatermark() ? watermark(state) : state.watermark();
+    state = transaction.changes().over(state);
+    if (plan.catalogVersion() != state.catalog().version()) {
+      QueryEngine.Prepared fresh = node.engine().prepare(state.catalog(), sql, declared);
+      if (!fresh.fields().equals(fields()) || !fresh.parameters().equals(parameters())) {
+        throw new WinnowException(SqlState.NOT_SUPPORTED, RESULT_CHANGED);
+      }
+      plan = fresh;
+    }
+    if (plan.needsWatermark()) {
+      session.require(Roles.Right.READER, "read tables");
+      refuseOwnRows();
+    }
+    Variables variables = session.variables();
+    return node.engine()
+        .execute(
+            plan,
+            read(arguments, variables.zone()),
+            new QueryEngine.Context(
+                state, watermark, variables.zone(), transaction.nowMicros(), variables.all()));
+  }
+
+  /** Rows have no verdict before they are committed, so such a read would silently lack them. */
+  private void refuseOwnRows() {
+    if (session.variables().asOf() == Variables.LIVE
+        && !Collections.disjoint(plan.tables(), session.transaction().written())) {
+      throw new WinnowException(
+          SqlState.NOT_SUPPORTED,
+          "a transaction cannot read a table that holds its own rows before they are committed",
+          "COMMIT first, or use autocommit. SET winnow.as_of reads the table without them.");
+    }
+  }
+
+  /** A linearizable state that covers the rows this session was told are stored. */
+  private LedgerState current() {
+    Transaction transaction = session.transaction();
+    LedgerState state = transaction.catchUp();
+    long asOf = session.variables().asOf();
+    long needed =
+        asOf == Variables.LIVE
+            ? transaction.acknowledged()
+            : asOf <= state.order().numbered() ? asOf : 0;
+    if (state.watermark() >= needed) {
+      return state;
+    }
+    try {
+      return WinnowException.await(
+          node.ledger().await(later -> later.watermark() >= needed, OWN_ROWS_MILLIS));
+    } catch (WinnowException late) {
+      throw new WinnowException(
+          SqlState.UNAVAILABLE,
+          "the watermark has not reached " + needed + ", which this connection must see",
+          "Try again. sys.coverage shows what holds it back.",
+          late);
+    }
+  }
+
+  private long watermark(LedgerState state) {
+    long asOf = session.variables().asOf();
+    if (asOf > state.watermark()) {
+      throw new WinnowException(
+          SqlState.INVALID_PARAMETER,
+          "winnow.as_of is " + asOf + ", but the watermark is only " + state.watermark(),
+          "Use a value that watermark() has returned, or RESET winnow.as_of.");
+    }
+    if (asOf != Variables.LIVE) {
+      return asOf;
+    }
+    long lagMillis = node.lag().millis();
+    if (lagMillis > STALE_MILLIS) {
+      session.notify(
+          Notice.note("the watermark is " + lagMillis / 1000 + " s behind acknowledged rows"));
+    }
+
+    return session.transaction().pin(state.watermark());
+  }
+
+  private Batch read(List<Argument> arguments, ZoneId zone) {
+    List<Type> types = parameters();
+    if (arguments.size() < types.size()) {
+      throw new WinnowException(
+          SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + types.size());
+    }
+    List<Column> columns = new ArrayList<>(types.size());
+    for (Type type : types) {
+      Argument argument = arguments.get(columns.size());
+      ColumnBuilder column = new ColumnBuilder(type.form(), 1);
+      argument.addTo(
+          column, argument.binary() ? ValueReader.binary(type) : ValueReader.text(type, zone));
+      columns.add(column.build());
+    }
+    return new Batch(1, columns);
+  }
+}

@@ -1,0 +1,130 @@
+package winnow.door.session;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import java.util.Map;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import winnow.base.host.Host;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
+import winnow.door.copy.ClientMemory;
+import winnow.query.engine.QueryEngine;
+import winnow.rows.ingest.Ingest;
+import winnow.verdict.round.Lag;
+
+/** What all of a node's sessions share. Every front door opens its sessions here. */
+public final class Sessions {
+  private static final long LOGIN_READ_MILLIS = 2000;
+
+  private final Host host;
+  private final Ledger ledger;
+  private final Ingest ingest;
+  private final QueryEngine engine;
+  private final Lag lag;
+  private final CatalogLease lease;
+  private final ClientMemory memory;
+  private final ScheduledThreadPoolExecutor timers;
+  private final Counter statements;
+  private final AtomicLong ids = new AtomicLong();
+
+  private Sessions(Host host, Ledger ledger, Lag lag, Ingest ingest, QueryEngine engine) {
+    this.host = host;
+    this.ledger = ledger;
+    this.lag = lag;
+    this.ingest = ingest;
+    this.engine = engine;
+    lease = new CatalogLease(host, ledger);
+    memory = ClientMemory.of(host.settings().getLong("client.memory", host.memoryBytes() / 10));
+    timers =
+        new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name("timeouts").daemon().factory());
+    timers.setRemoveOnCancelPolicy(true);
+    statements = host.meters().counter("winnow.client.statements");
+    Gauge.builder("winnow.client.memory.bytes", memory::usedBytes).register(host.meters());
+  }
+
+  public static Sessions start(
+      Host host, Ledger ledger, Lag lag, Ingest ingest, QueryEngine engine) {
+    Spool.clear(host.disk());
+    return new Sessions(host, ledger, lag, ingest, engine);
+  }
+
+  /**
+   * Opens a session.
+   *
+   * @param settings initial values, as for SET
+   * @param notices is called on the session's thread
+   */
+  public Session open(Session.Login login, Map<String, String> settings, Consumer<Notice> notices) {
+    return new Session(this, ids.incrementAndGet(), login, settings, notices);
+  }
+
+  /**
+   * What a user's password is checked against. Without a majority it is the last one this node
+   * knew, so that an operator can still log in and look.
+   */
+  public Verifier verifier(String user) {
+    LedgerState state =
+        WinnowException.await(
+            ledger
+                .read()
+                .copy()
+                .orTimeout(LOGIN_READ_MILLIS, TimeUnit.MILLISECONDS)
+                .exceptionally(noMajority -> ledger.state()));
+    return Roles.verifier(state, user);
+  }
+
+  /** Whether a verifier that was checked earlier is still the user's, as far as this node knows. */
+  public boolean isCurrent(String user, Verifier verifier) {
+    return Roles.verifier(ledger.state(), user).text().equals(verifier.text());
+  }
+
+  public ClientMemory memory() {
+    return memory;
+  }
+
+  public Spool newSpool() {
+    return new Spool(host.disk());
+  }
+
+  public Ledger ledger() {
+    return ledger;
+  }
+
+  public Lag lag() {
+    return lag;
+  }
+
+  Host host() {
+    return host;
+  }
+
+  CatalogLease lease() {
+    return lease;
+  }
+
+  Ingest ingest() {
+    return ingest;
+  }
+
+  QueryEngine engine() {
+    return engine;
+  }
+
+  ScheduledExecutorService timers() {
+    return timers;
+  }
+
+  void countStatement() {
+    statements.increment();
+  }
+
+  void countError(SqlState state) {
+    host.meters().counter("winnow.client.errors", "sqlstate", state.code()).increment();
+  }
+}

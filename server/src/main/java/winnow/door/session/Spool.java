@@ -1,0 +1,68 @@
+package winnow.door.session;
+
+import java.util.concurrent.atomic.AtomicLong;
+import winnow.base.host.Disk;
+import winnow.base.host.DiskFile;
+import winnow.base.row.Checksum;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+
+/**
+ * A nameless file for client data that has no room in memory. It never outlives the process, so
+ * each piece's place and checksum stay in memory.
+ */
+public final class Spool implements AutoCloseable {
+  private static final String FOLDER = "spool";
+  private static final long RESERVED_BYTES = 1L << 30;
+  private static final long FREE_CHECK_BYTES = 32 << 20;
+  private static final AtomicLong NAMES = new AtomicLong();
+
+  private final Disk disk;
+  private final DiskFile file;
+  private long size;
+  private long checkedUpTo = FREE_CHECK_BYTES;
+
+  public record Piece(long position, int length, int checksum) {}
+
+  Spool(Disk disk) {
+    this.disk = disk;
+    String name = FOLDER + "/" + NAMES.incrementAndGet();
+    file = disk.create(name);
+    disk.delete(name);
+  }
+
+  /** Deletes what a crash left between creating a file and removing its name. */
+  static void clear(Disk disk) {
+    for (String name : disk.list(FOLDER)) {
+      disk.delete(FOLDER + "/" + name);
+    }
+  }
+
+  public Piece write(byte[] bytes, int length) {
+    if (size + length > checkedUpTo) {
+      checkedUpTo = size + length + FREE_CHECK_BYTES;
+      if (disk.freeBytes() < RESERVED_BYTES) {
+        throw new WinnowException(
+            SqlState.DISK_FULL,
+            "this node's disk has no room to hold the statement's rows",
+            "Send smaller statements, or use another node.");
+      }
+    }
+    Piece piece = new Piece(size, length, Checksum.of(bytes, 0, length));
+    file.write(size, bytes, 0, length);
+    size += length;
+    return piece;
+  }
+
+  public void read(Piece piece, byte[] into, int at) {
+    file.read(piece.position(), into, at, piece.length());
+    if (Checksum.of(into, at, piece.length()) != piece.checksum()) {
+      throw new WinnowException(SqlState.DATA_CORRUPTED, "data spooled to disk was damaged");
+    }
+  }
+
+  @Override
+  public void close() {
+    file.close();
+  }
+}

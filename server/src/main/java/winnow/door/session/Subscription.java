@@ -1,0 +1,170 @@
+package winnow.door.session;
+
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.base.value.Identifiers;
+import winnow.base.wire.Envelope;
+import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.CatalogCommand.SetProperty;
+import winnow.door.copy.CopyOptions;
+import winnow.door.copy.Target;
+import winnow.door.session.syntax.Script;
+import winnow.door.session.syntax.Statement;
+import winnow.query.sql.syntax.Sql;
+
+/**
+ * A Kafka topic that feeds a table. It is the catalog property {@code kafka/NAME}, holding this
+ * record's {@link Envelope} in base 64.
+ *
+ * @param group the consumer group; a new subscription has a new one, and so starts from the start
+ * @param columns what a CSV message holds, fixed so that adding a column breaks no producer
+ * @param zone of timestamps that name none
+ */
+public record Subscription(
+    String name,
+    String group,
+    String brokers,
+    String topic,
+    String table,
+    List<String> columns,
+    String zone,
+    Map<String, String> options) {
+  private static final String PREFIX = "kafka/";
+  private static final Envelope<Subscription> FORMAT =
+      new Envelope<>("subscription", 1, Subscription.class);
+  private static final Set<String> CSV_OPTIONS = Set.of("delimiter", "null", "quote");
+
+  /** No setting of Kafka's client is passed through, because some of those load code. */
+  private static final Map<String, String> OTHER_OPTIONS =
+      Map.of(
+          "format", "json|csv",
+          "consumers", "[1-9][0-9]{0,2}",
+          "tls", "true|false",
+          "ca_certificate", "(?s).{1,100000}",
+          "sasl", "(?i)plain|scram-sha-256|scram-sha-512",
+          "username", ".{1,1000}",
+          "password", ".{1,1000}");
+
+  static Subscription of(
+      Statement.CreateSubscription create, String group, Target target, Variables variables) {
+    Subscription made =
+        new Subscription(
+            create.name(),
+            group,
+            create.brokers(),
+            create.topic(),
+            create.table(),
+            target.names(),
+            variables.get("timezone"),
+            Map.copyOf(create.options()));
+    made.check(create.columns().isEmpty());
+    return made;
+  }
+
+  private void check(boolean allColumns) {
+    options.forEach(
+        (option, value) ->
+            require(
+                CSV_OPTIONS.contains(option)
+                    ? csv()
+                    : value.matches(OTHER_OPTIONS.getOrDefault(option, "(?!)")),
+                "option \"" + option + "\" is unknown, or has an invalid value"));
+    require(topic.matches("[\\w.-]{1,249}"), "\"" + topic + "\" is not a topic's name");
+    require(
+        brokers.length() < 10_000 && brokers.matches("(?: *+[\\w.\\[\\]:-]+:\\d{1,5} *+,?+)++"),
+        "CONNECTION lists brokers as HOST:PORT,...");
+    require(csv() || allColumns, "JSON messages name their own columns");
+    boolean login = options.containsKey("sasl");
+    require(
+        options.containsKey("username") == login && options.containsKey("password") == login,
+        "sasl, username and password go together");
+    require(
+        tls()
+            || !(option("sasl", "").equalsIgnoreCase("plain")
+                || options.containsKey("ca_certificate")),
+        "sasl plain and ca_certificate need tls");
+    csvOptions();
+  }
+
+  private static void require(boolean condition, String message) {
+    if (!condition) {
+      throw new WinnowException(SqlState.INVALID_PARAMETER, message);
+    }
+  }
+
+  public static List<Subscription> all(Catalog catalog) {
+    List<Subscription> all = new ArrayList<>();
+    catalog
+        .properties()
+        .forEach(
+            (property, text) -> {
+              if (property.startsWith(PREFIX)) {
+                all.add(FORMAT.open(Base64.getDecoder().decode(text)));
+              }
+            });
+    return all;
+  }
+
+  SetProperty store() {
+    return new SetProperty(PREFIX + name, Base64.getEncoder().encodeToString(FORMAT.seal(this)));
+  }
+
+  static SetProperty remove(String name) {
+    return new SetProperty(PREFIX + name, null);
+  }
+
+  public String option(String option, String fallback) {
+    return options.getOrDefault(option, fallback);
+  }
+
+  public boolean csv() {
+    return option("format", "json").equals("csv");
+  }
+
+  public boolean tls() {
+    return option("tls", String.valueOf(options.containsKey("sasl"))).equals("true");
+  }
+
+  /** How many nodes consume it. */
+  public int consumers() {
+    return Integer.parseInt(option("consumers", "8"));
+  }
+
+  public CopyOptions csvOptions() {
+    Map<String, List<String>> given = new HashMap<>(Map.of("format", List.of("csv")));
+    for (String option : CSV_OPTIONS) {
+      if (options.containsKey(option)) {
+        given.put(option, List.of(option(option, "")));
+      }
+    }
+    return CopyOptions.of(given);
+  }
+
+  public String rejectedTable() {
+    return name + "_rejected";
+  }
+
+  /** Its key names the message, so one that is delivered again is kept once. */
+  Statement.CreateTable rejectedTableDefinition() {
+    String sql =
+        """
+        CREATE TABLE %s (topic text, kafka_partition integer, kafka_offset bigint,
+          kafka_time timestamptz, error text NOT NULL, message text, raw bytea,
+          PRIMARY KEY (topic, kafka_partition, kafka_offset, kafka_time))
+        """
+            .formatted(Identifiers.quote(rejectedTable()));
+    return (Statement.CreateTable) Script.single(Sql.of(sql));
+  }
+
+  /** Without the options, which may hold a password. */
+  @Override
+  public String toString() {
+    return "subscription " + name;
+  }
+}

@@ -1,0 +1,323 @@
+package winnow.door.session;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.SqlState;
+import winnow.base.row.Table;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.CatalogCommand;
+import winnow.cluster.ledger.LedgerState;
+import winnow.door.session.syntax.Statement;
+
+/** A session's current transaction: begun with BEGIN, or implicit up to the next sync. */
+final class Transaction {
+  private static final long UNPINNED = -1;
+  private static final int MAX_SAVEPOINTS = 10_000;
+
+  private final Sessions node;
+  private final Session session;
+  private final List<Savepoint> savepoints = new ArrayList<>();
+  private Changes changes = new Changes();
+  private @Nullable PendingRows rows;
+  private Session.Status status = Session.Status.IDLE;
+  private long watermark = UNPINNED;
+  private long startMicros = UNPINNED;
+  private long acknowledged;
+  private boolean caughtUp;
+  private boolean storedForRead;
+
+  private record Savepoint(
+      String name, Map<Long, Integer> rows, int changes, Variables.Mark variables, long portals) {}
+
+  Transaction(Sessions node, Session session) {
+    this.node = node;
+    this.session = session;
+  }
+
+  Session.Status status() {
+    return status;
+  }
+
+  Changes changes() {
+    return changes;
+  }
+
+  PendingRows rows() {
+    if (rows == null) {
+      rows = new PendingRows(node);
+    }
+    return rows;
+  }
+
+  /** The ids of the tables to which its finished statements have added rows. */
+  Set<Long> written() {
+    return rows == null ? Set.of() : rows.written();
+  }
+
+  /** One more than the last sequence number of this session's acknowledged rows. */
+  long acknowledged() {
+    return acknowledged;
+  }
+
+  /** A linearizable read, which also brings this node's own state up to date. */
+  LedgerState catchUp() {
+    LedgerState state = node.lease().renew();
+    caughtUp = true;
+    return state;
+  }
+
+  /** Sees to it that this node knows the tables and roles as of the transaction's start. */
+  void catchUpOnce() {
+    if (!caughtUp && !node.lease().holds()) {
+      catchUp();
+    }
+    caughtUp = true;
+  }
+
+  /** The watermark to read at: after BEGIN, the first that was offered. */
+  long pin(long current) {
+    if (watermark == UNPINNED || status == Session.Status.IDLE) {
+      watermark = current;
+    }
+    return watermark;
+  }
+
+  /** The value of {@code now()}, which stays as it is until the transaction ends. */
+  long nowMicros() {
+    if (startMicros == UNPINNED) {
+      startMicros = node.host().wallMillis() * 1000;
+    }
+    return startMicros;
+  }
+
+  /** Refuses anything but the way out of a failed transaction. */
+  void admit(Statement statement) {
+    if (!(statement instanceof Statement.End
+        || statement instanceof Statement.RollbackTo
+        || statement instanceof Statement.Empty)) {
+      requireSound();
+    }
+  }
+
+  void requireSound() {
+    if (status == Session.Status.FAILED) {
+      throw new WinnowException(
+          new SqlState("25P02"),
+          "current transaction is aborted, commands ignored until end of transaction block");
+    }
+  }
+
+  String control(Statement.Control statement) {
+    return switch (statement) {
+      case Statement.Begin begin -> {
+        begin(begin.readOnly());
+        yield begin.tag();
+      }
+      case Statement.End end -> end(end);
+      case Statement.Savepoint savepoint -> {
+        save(savepoint.name());
+        yield "SAVEPOINT";
+      }
+      case Statement.Release release -> {
+        savepoints.subList(find(release.name()), savepoints.size()).clear();
+        yield "RELEASE";
+      }
+      case Statement.RollbackTo back -> {
+        restore(find(back.name()));
+        yield "ROLLBACK";
+      }
+    };
+  }
+
+  /** Commits an implicit transaction. */
+  void sync() {
+    if (status == Session.Status.IDLE) {
+      commit();
+    }
+  }
+
+  void fail() {
+    if (status == Session.Status.IDLE) {
+      rollBack();
+    } else {
+      status = Session.Status.FAILED;
+      if (savepoints.isEmpty()) {
+        discard();
+      }
+    }
+  }
+
+  /** Stores what an implicit transaction has written so far, so that its next read shows it. */
+  void storeIfImplicit() {
+    if (status == Session.Status.IDLE && !written().isEmpty()) {
+      store();
+      storedForRead = true;
+    }
+  }
+
+  void requireBlock(String what) {
+    if (status == Session.Status.IDLE) {
+      throw new WinnowException(
+          new SqlState("25P01"), what + " can only be used in transaction blocks");
+    }
+  }
+
+  void refuseBlock(String what) {
+    if (status != Session.Status.IDLE) {
+      throw new WinnowException(
+          new SqlState("25001"), what + " cannot run inside a transaction block");
+    }
+  }
+
+  void finish(boolean committed) {
+    discard();
+    savepoints.clear();
+    caughtUp = false;
+    storedForRead = false;
+    status = Session.Status.IDLE;
+    watermark = UNPINNED;
+    startMicros = UNPINNED;
+    session.variables().endTransaction(committed);
+    session.portals().endTransaction(committed);
+  }
+
+  private void begin(@Nullable Boolean readOnly) {
+    if (status == Session.Status.IDLE) {
+      startMicros = nowMicros();
+      watermark = UNPINNED;
+      status = Session.Status.IN_TRANSACTION;
+    } else {
+      session.notify(Notice.warning("25001", "there is already a transaction in progress"));
+    }
+    if (readOnly != null) {
+      session.variables().set("transaction_read_only", readOnly.toString(), true);
+    }
+  }
+
+  private String end(Statement.End end) {
+    if (status == Session.Status.IDLE) {
+      session.notify(Notice.warning("25P01", "there is no transaction in progress"));
+    }
+    boolean readOnly = session.variables().readOnly();
+    boolean commits = end.commit() && status != Session.Status.FAILED;
+    if (commits) {
+      commit();
+    } else {
+      rollBack();
+    }
+    if (end.chain()) {
+      begin(readOnly);
+    }
+    return commits ? "COMMIT" : "ROLLBACK";
+  }
+
+  private void rollBack() {
+    boolean partly = storedForRead;
+    finish(false);
+    if (partly) {
+      session.notify(
+          Notice.warning("01000", "the statements before the last read were already committed"));
+    }
+  }
+
+  private void commit() {
+    boolean committed = false;
+    try {
+      store();
+      committed = true;
+    } finally {
+      finish(committed);
+    }
+  }
+
+  private void store() {
+    if (rows == null && changes.size() == 0) {
+      return;
+    }
+    boolean rowsStored = false;
+    try {
+      changes.commitBeforeRows(node.ledger());
+      if (rows != null) {
+        RowCommit commit = new RowCommit(node, session.id(), rows);
+        Map<Long, List<PendingRows.Chunk>> chunks = rows.chunks();
+        chunks.keySet().removeIf(changes::drops);
+        // All tables are looked up first, so that a missing one stores nothing.
+        List<Table> tables = new ArrayList<>();
+        for (long id : chunks.keySet()) {
+          tables.add(CatalogCommand.find(node.ledger().state(), changes.realId(id)));
+        }
+        int next = 0;
+        for (List<PendingRows.Chunk> list : chunks.values()) {
+          commit.write(tables.get(next++), list);
+        }
+        acknowledged = Math.max(acknowledged, commit.finish());
+        rowsStored = !tables.isEmpty();
+      }
+      changes.commitAfterRows(node.ledger());
+    } catch (WinnowException failure) {
+      throw rowsStored || changes.mayHaveTakenEffect() ? partlyDone(failure) : failure;
+    } finally {
+      if (changes.size() > 0) {
+        CatalogLease.outlastAll();
+      }
+      discard();
+    }
+  }
+
+  private static WinnowException partlyDone(WinnowException cause) {
+    return new WinnowException(
+        SqlState.OUTCOME_UNKNOWN,
+        "some of the transaction's changes may have taken effect: " + cause.getMessage(),
+        "Check which tables and roles exist, and do the rest again.");
+  }
+
+  private void discard() {
+    if (changes.size() > 0) {
+      changes = new Changes();
+    }
+    if (rows != null) {
+      rows.close();
+      rows = null;
+    }
+  }
+
+  private void save(String name) {
+    requireBlock("SAVEPOINT");
+    if (savepoints.size() == MAX_SAVEPOINTS) {
+      throw new WinnowException(
+          SqlState.LIMIT_EXCEEDED, "at most " + MAX_SAVEPOINTS + " savepoints may be open");
+    }
+    savepoints.add(
+        new Savepoint(
+            name,
+            rows == null ? Map.of() : rows.mark(),
+            changes.size(),
+            session.variables().mark(),
+            session.portals().mark()));
+  }
+
+  private int find(String name) {
+    requireBlock("a savepoint");
+    for (int i = savepoints.size() - 1; i >= 0; i--) {
+      if (savepoints.get(i).name().equals(name)) {
+        return i;
+      }
+    }
+    throw new WinnowException(new SqlState("3B001"), "savepoint \"" + name + "\" does not exist");
+  }
+
+  private void restore(int index) {
+    Savepoint savepoint = savepoints.get(index);
+    savepoints.subList(index + 1, savepoints.size()).clear();
+    if (rows != null) {
+      rows.dropSince(savepoint.rows());
+    }
+    changes.dropSince(savepoint.changes());
+    session.variables().restore(savepoint.variables());
+    session.portals().closeSince(savepoint.portals());
+    status = Session.Status.IN_TRANSACTION;
+  }
+}

@@ -1,0 +1,221 @@
+package winnow.door.session;
+
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Batch;
+import winnow.base.row.Batches;
+import winnow.base.row.ColumnBuilder;
+import winnow.base.row.SqlState;
+import winnow.base.row.Table;
+import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
+import winnow.base.value.Bytes;
+import winnow.base.value.ValueReader;
+import winnow.door.copy.OpenRows;
+import winnow.door.copy.Target;
+import winnow.door.session.syntax.Cell;
+import winnow.door.session.syntax.Statement;
+import winnow.door.session.syntax.ValueRows;
+import winnow.query.sql.syntax.Sql;
+
+/** INSERT ... VALUES. Constants and parameters go straight from their bytes into columns. */
+final class ValuesInsert {
+  private static final int MAX_KEPT_CELLS = 1 << 18;
+  private static final int MAX_KEPT_QUERIES = 100;
+
+  private final Sessions node;
+  private final Session session;
+  private final Statement.Insert insert;
+
+  /** The parsed rows of a statement with parameters. One without is parsed as it runs. */
+  private final List<List<Cell>> kept = new ArrayList<>();
+
+  private final List<Type> parameters;
+  private final Map<Cell, SessionQuery> queries = new HashMap<>();
+  private Target target;
+  private ZoneId zone;
+  private Reading[] readings;
+
+  /** How a column's last value was read. The next one almost always comes the same way. */
+  private record Reading(Type source, boolean binary, @Nullable Type cast, ValueReader reader) {}
+
+  ValuesInsert(
+      Sessions node, Session session, Statement.Insert insert, List<@Nullable Type> declared) {
+    this.node = node;
+    this.session = session;
+    this.insert = insert;
+    target = Writes.target(session, insert);
+    zone = session.variables().zone();
+    readings = new Reading[target.width()];
+    List<@Nullable Type> types = new ArrayList<>(declared);
+    types.addAll(Collections.nCopies(Math.max(0, insert.parameters() - types.size()), null));
+    if (insert.parameters() > 0) {
+      ValueRows rows = new ValueRows(insert.source(), target.width());
+      for (List<Cell> row = rows.next(); row != null; row = rows.next()) {
+        keep(row, types);
+      }
+    }
+    parameters = types.stream().map(type -> type == null ? Type.TEXT : type).toList();
+  }
+
+  List<Type> parameters() {
+    return parameters;
+  }
+
+  private void keep(List<Cell> row, List<@Nullable Type> types) {
+    kept.add(row);
+    if ((long) kept.size() * row.size() > MAX_KEPT_CELLS) {
+      throw new WinnowException(
+          SqlState.LIMIT_EXCEEDED,
+          "an INSERT with parameters may have at most " + MAX_KEPT_CELLS + " values");
+    }
+    for (int column = 0; column < row.size(); column++) {
+      if (row.get(column) instanceof Cell.Parameter parameter) {
+        Type type = parameter.cast() == null ? target.field(column).type() : parameter.cast();
+        if (types.get(parameter.index()) == null) {
+          types.set(parameter.index(), Type.of(type.kind()));
+        }
+      } else if (row.get(column) instanceof Cell.Expression expression) {
+        List<Type> inferred = query(expression, types).parameters();
+        for (int i = 0; i < inferred.size(); i++) {
+          types.set(expression.parameters().get(i), inferred.get(i));
+        }
+      }
+    }
+  }
+
+  /** Adds the rows to the transaction, and returns how many there are. */
+  long run(List<Argument> arguments) {
+    if (arguments.size() < insert.parameters()) {
+      throw new WinnowException(
+          SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + insert.parameters());
+    }
+    if (session.table(insert.table()) != target.table() || session.variables().zone() != zone) {
+      target = Writes.target(session, insert);
+      zone = session.variables().zone();
+      readings = new Reading[target.width()];
+    }
+    Table table = target.table();
+    long overheadBytes = target.overheadBytes();
+    Supplier<@Nullable List<Cell>> rows = rows();
+    long count = 0;
+    for (List<Cell> row = rows.get(); row != null; ) {
+      PendingRows pending = session.transaction().rows();
+      OpenRows open = pending.open(table);
+      int first = open.rows;
+      long numberOfRowZero = count + 1 - first;
+      for (; row != null && open.bytes < PendingRows.CHUNK_BYTES; row = rows.get()) {
+        open.endRow(overheadBytes + add(row, ++count, arguments, open));
+      }
+      target.check(open.batch(), first, index -> numberOfRowZero + index);
+      if (open.bytes >= PendingRows.CHUNK_BYTES) {
+        pending.seal(table);
+        Cancellation.checkAndYield();
+      }
+    }
+    session.transaction().rows().endStatement(table);
+    return count;
+  }
+
+  private Supplier<@Nullable List<Cell>> rows() {
+    if (kept.isEmpty()) {
+      return new ValueRows(insert.source(), target.width())::next;
+    }
+    Iterator<List<Cell>> rest = kept.iterator();
+    return () -> rest.hasNext() ? rest.next() : null;
+  }
+
+  /** Returns about how many bytes the row's values take. */
+  private long add(List<Cell> row, long number, List<Argument> arguments, OpenRows open) {
+    Writes.checkWidth(insert, target, row.size());
+    long bytes = 0;
+    for (int column = 0; column < row.size(); column++) {
+      ColumnBuilder into = open.columns[target.position(column)];
+      Cell cell = row.get(column);
+      try {
+        if (cell instanceof Cell.Literal literal) {
+          Sql text = literal.text();
+          Type source = literal.type() == null ? Type.TEXT : literal.type();
+          reader(column, source, false, null).read(text.bytes(), text.from(), text.to(), into);
+          bytes += text.length();
+        } else if (cell instanceof Cell.Parameter parameter) {
+          Argument argument = arguments.get(parameter.index());
+          if (argument.bytes() != null) {
+            Type source = parameters.get(parameter.index());
+            argument.addTo(into, reader(column, source, argument.binary(), parameter.cast()));
+            bytes += argument.to() - argument.from();
+          }
+        } else if (cell instanceof Cell.Expression expression) {
+          bytes += evaluate(expression, arguments, column, into);
+        }
+      } catch (WinnowException error) {
+        throw target.locate(error, number, target.field(column).name() + shown(cell, arguments));
+      }
+    }
+    return bytes;
+  }
+
+  private static String shown(Cell cell, List<Argument> arguments) {
+    if (cell instanceof Cell.Literal(Sql text, Type _)) {
+      return ": " + Bytes.quoted(text.bytes(), text.from(), text.to());
+    }
+    if (cell instanceof Cell.Parameter parameter
+        && arguments.get(parameter.index())
+            instanceof Argument(byte[] bytes, int from, int to, boolean binary)
+        && bytes != null
+        && !binary) {
+      return ": " + Bytes.quoted(bytes, from, to);
+    }
+    return "";
+  }
+
+  private ValueReader reader(int column, Type source, boolean binary, @Nullable Type cast) {
+    Reading last = readings[column];
+    if (last != null
+        && (last.source() == source || last.source().equals(source))
+        && last.binary() == binary
+        && Objects.equals(last.cast(), cast)) {
+      return last.reader();
+    }
+    Type type = target.field(column).type();
+    ValueReader reader =
+        cast == null || cast.equals(source)
+            ? Assignment.reader(source, binary, type, zone)
+            : Assignment.then(Assignment.reader(source, binary, cast, zone), cast, type, zone);
+    readings[column] = new Reading(source, binary, cast, reader);
+    return reader;
+  }
+
+  private long evaluate(
+      Cell.Expression expression, List<Argument> arguments, int column, ColumnBuilder into) {
+    SessionQuery query = query(expression, parameters);
+    List<Argument> used = expression.parameters().stream().map(arguments::get).toList();
+    try (Batches rows = query.run(used)) {
+      Batch value = Objects.requireNonNull(rows.next());
+      new Assignment(query.fields().getFirst().type(), target.field(column).type(), zone)
+          .assign(value.column(0), 0, into);
+      return value.sizeBytes();
+    }
+  }
+
+  private SessionQuery query(Cell.Expression expression, List<? extends @Nullable Type> types) {
+    if (queries.size() >= MAX_KEPT_QUERIES) {
+      queries.clear();
+    }
+    return queries.computeIfAbsent(
+        expression,
+        cell -> {
+          List<@Nullable Type> declared = new ArrayList<>();
+          expression.parameters().forEach(index -> declared.add(types.get(index)));
+          return new SessionQuery(node, session, expression.query(), declared);
+        });
+  }
+}

@@ -1,0 +1,167 @@
+package winnow.door.session;
+
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.base.value.Times;
+
+/** A session's settings by lower-case name. As in PostgreSQL, a rollback undoes a SET. */
+public final class Variables {
+  static final long LIVE = -1;
+  private static final int MAX_COUNT = 200;
+  private static final int MAX_LENGTH = 1000;
+  private static final TreePMap<String, String> DEFAULTS = defaults();
+
+  private final TreePMap<String, String> initial;
+  private TreePMap<String, String> committed;
+
+  /** As {@link #current}, without what SET LOCAL did. */
+  private TreePMap<String, String> lasting;
+
+  private TreePMap<String, String> current = TreePMap.empty();
+  private ZoneId zone = ZoneOffset.UTC;
+  private long timeoutMillis;
+  private long idleMillis;
+  private long asOf;
+  private boolean readOnly;
+
+  record Mark(TreePMap<String, String> lasting, TreePMap<String, String> current) {}
+
+  Variables(String user, boolean admin, Map<String, String> given) {
+    TreePMap<String, String> values =
+        DEFAULTS
+            .plus("current_user", user)
+            .plus("session_authorization", user)
+            .plus("is_superuser", admin ? "on" : "off");
+    for (Map.Entry<String, String> setting : given.entrySet()) {
+      values = with(values, setting.getKey().toLowerCase(Locale.ROOT), setting.getValue());
+    }
+    initial = startingTransaction(values);
+    committed = initial;
+    lasting = initial;
+    use(initial);
+  }
+
+  private static TreePMap<String, String> defaults() {
+    TreePMap<String, String> values = TreePMap.empty();
+    for (Map.Entry<String, Variable> known : Variable.KNOWN.entrySet()) {
+      values = values.plus(known.getKey(), known.getValue().initial());
+    }
+    return values;
+  }
+
+  /** An immutable view, which is the same object for as long as nothing changes. */
+  public Map<String, String> all() {
+    return current;
+  }
+
+  public String get(String name) {
+    String value = current.get(name);
+    if (value == null) {
+      throw unknown(name);
+    }
+    return value;
+  }
+
+  public ZoneId zone() {
+    return zone;
+  }
+
+  long timeoutMillis() {
+    return timeoutMillis;
+  }
+
+  long idleMillis() {
+    return idleMillis;
+  }
+
+  /** The watermark that reads are pinned to, or {@link #LIVE}. */
+  long asOf() {
+    return asOf;
+  }
+
+  boolean readOnly() {
+    return readOnly;
+  }
+
+  /** Sets a value, or with null the one that the session began with. */
+  void set(String name, @Nullable String value, boolean local) {
+    TreePMap<String, String> changed =
+        value == null && initial.containsKey(name)
+            ? current.plus(name, Objects.requireNonNull(initial.get(name)))
+            : with(current, name, value == null ? "" : value);
+    use(changed);
+    if (!local) {
+      lasting = lasting.plus(name, get(name));
+    }
+  }
+
+  void resetAll() {
+    lasting = initial;
+    use(initial.plus("transaction_read_only", get("transaction_read_only")));
+  }
+
+  Mark mark() {
+    return new Mark(lasting, current);
+  }
+
+  void restore(Mark mark) {
+    lasting = mark.lasting();
+    use(mark.current());
+  }
+
+  void endTransaction(boolean keep) {
+    if (keep && lasting != committed) {
+      committed = startingTransaction(lasting);
+    }
+    lasting = committed;
+    use(committed);
+  }
+
+  private static TreePMap<String, String> startingTransaction(TreePMap<String, String> values) {
+    return values.plus(
+        "transaction_read_only", values.getOrDefault("default_transaction_read_only", "off"));
+  }
+
+  private void use(TreePMap<String, String> values) {
+    if (values == current) {
+      return;
+    }
+    current = values;
+    zone = Objects.requireNonNull(Times.zone(get("timezone")));
+    timeoutMillis = Variable.millis(get("statement_timeout"));
+    idleMillis = Variable.millis(get("idle_in_transaction_session_timeout"));
+    asOf = get("winnow.as_of").isEmpty() ? LIVE : Long.parseLong(get("winnow.as_of"));
+    readOnly = get("transaction_read_only").equals("on");
+  }
+
+  private static TreePMap<String, String> with(
+      TreePMap<String, String> values, String name, String value) {
+    Variable known = Variable.KNOWN.get(name);
+    if (known == null && (!name.contains(".") || name.startsWith("winnow."))) {
+      throw unknown(name);
+    }
+    if (name.length() + value.length() > MAX_LENGTH
+        || (values.size() >= MAX_COUNT && !values.containsKey(name))) {
+      throw new WinnowException(SqlState.LIMIT_EXCEEDED, "too many or too long settings");
+    }
+    String checked = known == null ? value : known.check().apply(value);
+    if (checked == null) {
+      throw new WinnowException(
+          SqlState.INVALID_PARAMETER,
+          "invalid or unsupported value for parameter \"" + name + "\": \"" + value + "\"");
+    }
+    return values.plus(name, checked);
+  }
+
+  private static WinnowException unknown(String name) {
+    return new WinnowException(
+        SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
+  }
+}

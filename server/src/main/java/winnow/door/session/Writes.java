@@ -1,0 +1,130 @@
+package winnow.door.session;
+
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Batch;
+import winnow.base.row.Batches;
+import winnow.base.row.SqlState;
+import winnow.base.row.Table;
+import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
+import winnow.door.copy.ByteSource;
+import winnow.door.copy.CopyOptions;
+import winnow.door.copy.CopyReader;
+import winnow.door.copy.Target;
+import winnow.door.session.syntax.Script;
+import winnow.door.session.syntax.Statement;
+
+/** The statements that add rows to a session's transaction. */
+final class Writes {
+  private final Sessions node;
+  private final Session session;
+
+  Writes(Sessions node, Session session) {
+    this.node = node;
+    this.session = session;
+  }
+
+  static Target target(Session session, Statement.Insert insert) {
+    Target target = session.target("INSERT", insert.table(), insert.columns());
+    if (!insert.conflictTarget().isEmpty()) {
+      Table table = target.table();
+      Set<String> key =
+          table.key().stream().map(at -> table.fields().get(at).name()).collect(Collectors.toSet());
+      if (!key.equals(Set.copyOf(insert.conflictTarget()))) {
+        throw new WinnowException(
+            new SqlState("42P10"), "the ON CONFLICT columns are not the table's primary key");
+      }
+    }
+    return target;
+  }
+
+  static void checkWidth(Statement.Insert insert, Target target, int values) {
+    if (values > target.width() || (values < target.width() && !insert.columns().isEmpty())) {
+      throw new WinnowException(
+          SqlState.SYNTAX_ERROR,
+          values > target.width()
+              ? "INSERT has more expressions than target columns"
+              : "INSERT has more target columns than expressions");
+    }
+  }
+
+  Prepared prepare(Statement.Insert insert, List<@Nullable Type> declared) {
+    if (insert.values()) {
+      ValuesInsert values = new ValuesInsert(node, session, insert, declared);
+      return new Prepared(
+          insert,
+          values.parameters(),
+          null,
+          arguments -> {
+            session.requireFeed();
+            return inserted(values.run(arguments));
+          });
+    }
+    SessionQuery query = new SessionQuery(node, session, Script.query(insert.source()), declared);
+    return new Prepared(
+        insert,
+        query.parameters(),
+        null,
+        arguments -> {
+          session.requireFeed();
+          return inserted(insertSelected(insert, query, arguments));
+        });
+  }
+
+  private static Result inserted(long rows) {
+    return new Result.Done("INSERT 0 " + rows);
+  }
+
+  Result copy(Statement.CopyIn copy) {
+    session.requireFeed();
+    Target target = session.target("COPY", copy.table(), copy.columns());
+    return new Result.CopyIn(
+        copy.options().format() == CopyOptions.Format.BINARY,
+        target.width(),
+        source -> load(target.table(), reader(source, target, copy.options())));
+  }
+
+  private Batches reader(ByteSource source, Target target, CopyOptions options) {
+    return new CopyReader(source, target, options, session.variables().zone(), node.memory());
+  }
+
+  /** Adds checked batches as one statement, and closes them. */
+  long load(Table table, Batches batches) {
+    long[] count = {0};
+    try (batches) {
+      PendingRows pending = session.transaction().rows();
+      Consumer<PendingRows.Part> receiver =
+          part -> {
+            pending.add(table, part);
+            if (count[0] > 0) {
+              Cancellation.checkAndYield();
+            }
+            count[0] += part.rows().rows();
+          };
+      if (batches instanceof CopyReader reader) {
+        reader.readAll(batch -> PendingRows.Part.of(table, batch), receiver);
+      } else {
+        for (Batch batch = batches.next(); batch != null; batch = batches.next()) {
+          receiver.accept(PendingRows.Part.of(table, batch));
+        }
+      }
+      pending.endStatement(table);
+    }
+    return count[0];
+  }
+
+  private long insertSelected(
+      Statement.Insert insert, SessionQuery query, List<Argument> arguments) {
+    try (Batches selected = query.start(arguments)) {
+      Target target = target(session, insert);
+      checkWidth(insert, target, query.fields().size());
+      return load(
+          target.table(),
+          new SelectedRows(selected, query.fields(), target, session.variables().zone()));
+    }
+  }
+}

@@ -1,0 +1,253 @@
+package winnow.door.session.door;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufHolder;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.ReferenceCountUtil;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+
+/**
+ * A connection as its own virtual thread sees it: reads and writes that block, so that a fast
+ * sender and a slow reader are both held back by TCP.
+ */
+public final class Pipe extends ChannelInboundHandlerAdapter {
+  /** The client is gone, or was silent too long. Nothing more can be said to it. */
+  public static final SqlState CLOSED = new SqlState("08006");
+
+  /** As a time limit. */
+  public static final long FOREVER = 0;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Pipe.class);
+  private static final int READ_AHEAD_BYTES = 512 << 10;
+  private static final int WAKING_BYTES = 128 << 10;
+  private static final int UNWEIGHED_BYTES = 16 << 10;
+
+  /** Beside a write in flight, the buffer for the next one may be twice as large. */
+  private static final long HELD_PER_WRITTEN_BYTE = 3;
+
+  private static final int BYTES_PER_MESSAGE = 256;
+
+  private final Door door;
+  private final Channel channel;
+  private final Thread thread;
+  private final Queue<Object> arrived = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger queuedBytes = new AtomicInteger();
+  private volatile boolean ended;
+  private volatile boolean abandoned;
+  private LongSupplier queryBytes = () -> 0;
+  private int takenBytes;
+  private int lastCopyBytes;
+  private @Nullable ChannelFuture lastWrite;
+
+  Pipe(Door door, Channel channel, Consumer<Pipe> conversation) {
+    this.door = door;
+    this.channel = channel;
+    thread = Thread.ofVirtual().unstarted(() -> conversation.accept(this));
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  public Channel channel() {
+    return channel;
+  }
+
+  /** How long a client may be silent, or not read, in the middle of a statement. */
+  public long stallMillis() {
+    return door.stallMillis();
+  }
+
+  /** Counts the connection as logged in, or refuses it if the node has too many. */
+  public void admit() {
+    door.admit(channel);
+  }
+
+  public boolean hasInput() {
+    return !arrived.isEmpty();
+  }
+
+  /** Says how to learn how much the connection's unfinished queries hold. */
+  public void weighBy(LongSupplier heldBytes) {
+    queryBytes = heldBytes;
+  }
+
+  /** The next thing that arrived, which the caller releases. An interrupt cancels the wait. */
+  public Object take(long limitMillis) {
+    count(-takenBytes);
+    takenBytes = 0;
+    if (arrived.isEmpty()) {
+      await(this::hasNews, limitMillis, queryBytes.getAsLong());
+    }
+    Object message = arrived.poll();
+    if (message == null) {
+      throw closed();
+    }
+    if (queuedBytes.get() < room() / 2) {
+      resumeReading();
+    }
+    takenBytes = size(message);
+    return message;
+  }
+
+  /** If there is none, it also sees to it that more is read. */
+  private boolean hasNews() {
+    if (ended || !arrived.isEmpty()) {
+      return true;
+    }
+    resumeReading();
+    return false;
+  }
+
+  private void resumeReading() {
+    if (!channel.config().isAutoRead()) {
+      channel.config().setAutoRead(true);
+    }
+  }
+
+  /** Waits until what was sent before has left. An interrupt cancels the wait. */
+  public void awaitSent() {
+    ChannelFuture write = lastWrite;
+    if (write != null && !write.isDone()) {
+      write.addListener(done -> LockSupport.unpark(thread));
+      await(
+          write::isDone,
+          stallMillis(),
+          HELD_PER_WRITTEN_BYTE * lastCopyBytes + queryBytes.getAsLong());
+    }
+    if (write != null && !write.isSuccess()) {
+      throw closed();
+    }
+  }
+
+  /** Starts sending. Call {@link #awaitSent} first, so that only one write is ever queued. */
+  public void send(Object message) {
+    lastWrite = channel.writeAndFlush(message);
+  }
+
+  public ByteBuf copy(byte[] bytes, int length) {
+    lastCopyBytes = length;
+    return channel.alloc().ioBuffer(length).writeBytes(bytes, 0, length);
+  }
+
+  private void await(BooleanSupplier done, long limitMillis, long heldBytes) {
+    boolean weighed = heldBytes > UNWEIGHED_BYTES;
+    if (weighed) {
+      door.pausedReaders().add(this, heldBytes);
+    }
+    try {
+      long limitNanos = TimeUnit.MILLISECONDS.toNanos(limitMillis);
+      long start = limitMillis == FOREVER ? 0 : System.nanoTime();
+      while (!done.getAsBoolean()) {
+        if (Thread.interrupted()) {
+          throw new WinnowException(SqlState.CANCELED, "canceling statement");
+        }
+        if (limitMillis == FOREVER) {
+          LockSupport.park();
+        } else if (System.nanoTime() - start < limitNanos) {
+          LockSupport.parkNanos(limitNanos - (System.nanoTime() - start));
+        } else {
+          channel.close();
+          throw closed();
+        }
+      }
+    } finally {
+      if (weighed) {
+        door.pausedReaders().remove(this);
+      }
+    }
+  }
+
+  void evict() {
+    LOG.warn("Too many answers are unread, so {} loses its connection", channel.remoteAddress());
+    channel.close();
+  }
+
+  private static WinnowException closed() {
+    return new WinnowException(CLOSED, "the connection is closed");
+  }
+
+  /** Lets the last write leave, then closes. For the connection's thread, as it ends. */
+  void finish() {
+    abandoned = true;
+    count(-takenBytes);
+    dropInput();
+    try {
+      awaitSent();
+    } catch (WinnowException unsent) {
+      LOG.debug("A client left before its last answer", unsent);
+    }
+    channel.close();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    int queued = count(size(message));
+    arrived.add(message);
+    if (abandoned) {
+      dropInput();
+    } else if (queued > room()) {
+      channel.config().setAutoRead(false);
+    }
+    if (queued >= WAKING_BYTES) {
+      LockSupport.unpark(thread);
+    }
+  }
+
+  /** A short statement often takes several reads, and waking the thread costs more than one. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    LockSupport.unpark(thread);
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    ended = true;
+    LockSupport.unpark(thread);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    LOG.debug("Closing the connection from {}", channel.remoteAddress(), failure);
+    channel.close();
+  }
+
+  private int room() {
+    return door.crowded() ? 0 : READ_AHEAD_BYTES;
+  }
+
+  private int count(int bytes) {
+    door.countInput(bytes);
+    return queuedBytes.addAndGet(bytes);
+  }
+
+  private void dropInput() {
+    for (Object message = arrived.poll(); message != null; message = arrived.poll()) {
+      count(-size(message));
+      ReferenceCountUtil.release(message);
+    }
+  }
+
+  private static int size(Object message) {
+    return switch (message) {
+      case ByteBuf bytes -> BYTES_PER_MESSAGE + bytes.capacity();
+      case ByteBufHolder holder -> BYTES_PER_MESSAGE + holder.content().capacity();
+      default -> BYTES_PER_MESSAGE;
+    };
+  }
+}

@@ -1,0 +1,108 @@
+package winnow.door.session.syntax;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Field;
+import winnow.door.copy.CopyOptions;
+import winnow.query.sql.syntax.Sql;
+
+/** A parsed statement. Queries stay text, for the query engine. An empty list of columns is all. */
+public sealed interface Statement {
+  record Empty() implements Statement {}
+
+  record Query(String sql) implements Statement {}
+
+  /**
+   * An INSERT.
+   *
+   * @param source the rows after VALUES if {@code values}, else a query
+   * @param parameters the highest parameter number in it
+   * @param conflictTarget the columns after ON CONFLICT
+   */
+  record Insert(
+      String table,
+      List<String> columns,
+      Sql source,
+      boolean values,
+      int parameters,
+      List<String> conflictTarget)
+      implements Statement {}
+
+  record CopyIn(String table, List<String> columns, CopyOptions options) implements Statement {}
+
+  record CopyOut(String sql, CopyOptions options) implements Statement {}
+
+  /** A change to tables, roles, subscriptions or the cluster. */
+  sealed interface Definition extends Statement {}
+
+  record CreateTable(String name, List<Field> fields, List<Integer> key, boolean ifNotExists)
+      implements Definition {}
+
+  record DropTables(List<String> names, boolean ifExists) implements Definition {}
+
+  record AddColumns(String table, boolean ifExists, List<NewColumn> columns)
+      implements Definition {}
+
+  record NewColumn(Field field, boolean ifNotExists) {}
+
+  record CreateRole(String name, @Nullable String password, List<String> rights)
+      implements Definition {}
+
+  record SetPassword(String name, @Nullable String password) implements Definition {}
+
+  record DropRoles(List<String> names, boolean ifExists) implements Definition {}
+
+  /** GRANT, or REVOKE when not {@code granted}. */
+  record Grant(List<String> rights, List<String> roles, boolean granted) implements Definition {}
+
+  /** ALTER CLUSTER DRAIN NODE, or RETIRE NODE when {@code retire}. */
+  record RemoveNode(int node, boolean retire) implements Definition {}
+
+  /** Options are by lower-case name. */
+  record CreateSubscription(
+      String name,
+      String brokers,
+      String topic,
+      String table,
+      List<String> columns,
+      Map<String, String> options)
+      implements Definition {}
+
+  record DropSubscription(String name, boolean ifExists) implements Definition {}
+
+  record Tolerate(int nodes) implements Definition {}
+
+  /** A statement about the transaction. */
+  sealed interface Control extends Statement {}
+
+  record Begin(String tag, @Nullable Boolean readOnly) implements Control {}
+
+  /** COMMIT, or ROLLBACK when not {@code commit}. */
+  record End(boolean commit, boolean chain) implements Control {}
+
+  record Savepoint(String name) implements Control {}
+
+  record Release(String name) implements Control {}
+
+  record RollbackTo(String name) implements Control {}
+
+  /** SET or RESET. A null value is the default, and a null name is every setting. */
+  record Assign(String tag, @Nullable String name, @Nullable String value, boolean local)
+      implements Statement {}
+
+  record Show(String name) implements Statement {}
+
+  record Declare(String name, boolean binary, boolean hold, String sql) implements Statement {}
+
+  /** FETCH, or MOVE when {@code skip}. */
+  record Fetch(String name, long count, boolean skip) implements Statement {}
+
+  /** Closes a cursor, or all when the name is null. */
+  record Close(@Nullable String name) implements Statement {}
+
+  /** Forgets a prepared statement, or all when the name is null. */
+  record Deallocate(@Nullable String name) implements Statement {}
+
+  record DiscardAll() implements Statement {}
+}

@@ -1,0 +1,89 @@
+package winnow.query.engine;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import winnow.base.row.Batch;
+import winnow.base.row.Batches;
+import winnow.base.row.Column;
+import winnow.base.row.LongColumn;
+import winnow.base.row.SqlState;
+import winnow.base.row.Table;
+import winnow.base.row.WinnowException;
+import winnow.query.plan.Expr;
+import winnow.query.plan.Plan;
+import winnow.query.read.ReadPlan;
+import winnow.rows.segment.Values;
+import winnow.verdict.shard.KeyLookup;
+
+/** Compares some losers with their winners. For one use. */
+final class Differences {
+  private final Batch losers;
+  private final KeyLookup.Winners winners;
+
+  // The losers of each winner, as chains of their rows that end in -1.
+  private final long[] seqs;
+  private final int[] firsts;
+  private final int[] next;
+
+  /** The losers have the columns that are compared, in the table's form. */
+  Differences(Batch losers, KeyLookup.Winners winners) {
+    this.losers = losers;
+    this.winners = winners;
+    seqs = Arrays.stream(winners.seqs()).sorted().distinct().toArray();
+    firsts = new int[seqs.length];
+    next = new int[losers.rows()];
+    Arrays.fill(firsts, -1);
+    for (int row = 0; row < next.length; row++) {
+      int winner = Arrays.binarySearch(seqs, winners.seqs()[row]);
+      next[row] = firsts[winner];
+      firsts[winner] = row;
+    }
+  }
+
+  /** Each page of winners is compared as it comes, so wide winners of narrow losers fit too. */
+  Column find(Query query, Table table, List<Integer> compared) {
+    List<Integer> columns = new ArrayList<>(compared);
+    columns.add(Plan.Scan.SEQ);
+    Plan.Scan scan = new Plan.Scan(table, Plan.Mode.WINNERS, columns, Expr.Literal.TRUE);
+    ReadPlan plan = ReadPlan.of(query.state(), query.watermark(), table.id(), winners);
+    long[] differs = new long[losers.rows()];
+    int paired = 0;
+    try (Batches found = new RemoteRows(query, query.fragment(scan, List.of()), plan)) {
+      for (Batch batch = found.next(); batch != null; batch = found.next()) {
+        long[] numbers = ((LongColumn) batch.columns().getLast()).values();
+        for (int winner = 0; winner < batch.rows(); winner++) {
+          for (int row = firstLoserOf(numbers[winner]); row >= 0; row = next[row]) {
+            differs[row] = differ(row, batch, winner) ? 1 : 0;
+            paired++;
+          }
+        }
+      }
+    }
+    if (paired != losers.rows()) {
+      throw noWinner(table);
+    }
+    return LongColumn.of(differs);
+  }
+
+  private int firstLoserOf(long seq) {
+    int winner = Arrays.binarySearch(seqs, seq);
+    return winner < 0 ? -1 : firsts[winner];
+  }
+
+  private boolean differ(int row, Batch found, int winner) {
+    for (int i = 0; i < losers.columns().size(); i++) {
+      if (!Values.same(losers.column(i), row, found.column(i), winner)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  static WinnowException noWinner(Table table) {
+    return new WinnowException(
+        SqlState.DATA_CORRUPTED,
+        "the key index names no winner for an excluded row of " + table.name(),
+        "Run winnow verify.");
+  }
+}

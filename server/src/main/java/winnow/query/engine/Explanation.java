@@ -1,0 +1,106 @@
+package winnow.query.engine;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import winnow.base.row.Batch;
+import winnow.base.row.Batches;
+import winnow.base.row.BytesColumn;
+import winnow.query.exchange.ShuffledRows;
+import winnow.query.plan.Plan;
+import winnow.query.read.Read;
+import winnow.query.read.ReadPlan;
+import winnow.query.read.ScanStats;
+import winnow.query.sql.PlanText;
+
+/** The lines of EXPLAIN: the coordinator's plan, and then where each of its inputs comes from. */
+final class Explanation {
+
+  private Explanation() {}
+
+  static Batches ofPlan(Query query, Plan plan) {
+    return asRows(
+        describe(query, new PlanSplitter(query, false).split(query.execution().bind(plan))));
+  }
+
+  static Batches ofRun(Query query, Plan plan) {
+    long startNanos = System.nanoTime();
+    Plan local = new PlanSplitter(query, true).split(query.execution().bind(plan));
+    long rows = 0;
+    try (Batches result = query.run(local)) {
+      for (Batch batch = result.next(); batch != null; batch = result.next()) {
+        rows += batch.rows();
+      }
+    }
+    double millis = (System.nanoTime() - startNanos) / 1e6;
+    List<String> lines = describe(query, local);
+    lines.add("Watermark: " + query.watermark());
+    lines.add("Rows: " + rows);
+    lines.add(String.format(Locale.ROOT, "Execution Time: %.3f ms", millis));
+    return asRows(lines);
+  }
+
+  private static List<String> describe(Query query, Plan local) {
+    List<String> lines = new ArrayList<>(PlanText.lines(local));
+    for (int id = 0; id < query.inputs().size(); id++) {
+      String input = "Input " + id + ": ";
+      switch (query.inputs().get(id)) {
+        case RemoteRows remote -> {
+          BytesColumn keys = remote.keys();
+          lines.add(
+              input
+                  + "on holders"
+                  + (keys == null ? "" : ", through the key index (keys: " + keys.size() + ")"));
+          PlanText.lines(remote.fragment().plan()).forEach(line -> lines.add("  " + line));
+          addCosts(remote, lines);
+        }
+        case OneRow row ->
+            lines.add(
+                input + "one row of " + row.scan().table().name() + ", through the key index");
+        case ExcludedRows _ -> lines.add(input + "input " + (id - 1) + ", with each row's winner");
+        case Pulled side ->
+            lines.add(
+                input
+                    + "read ahead to learn its size (rows: "
+                    + (side.isWhole() ? "" : "over ")
+                    + side.rows()
+                    + ")");
+        case ShuffledRows shuffled -> {
+          lines.add(input + "across nodes");
+          PlanText.lines(shuffled.plan()).forEach(line -> lines.add("  " + line));
+          lines.add("  " + shuffled.progress());
+        }
+        default -> lines.add(input + "made from the inputs above");
+      }
+    }
+    return lines;
+  }
+
+  private static void addCosts(RemoteRows remote, List<String> lines) {
+    ReadPlan plan = remote.plan();
+    Read.Progress progress = remote.progress();
+    if (plan == null || progress == null) {
+      return;
+    }
+    ScanStats scanned = progress.scanned();
+    if (plan.firstSeq() > 0) {
+      lines.add("  Read from sequence number " + plan.firstSeq());
+    }
+    lines.add("  Segments: %d, pruned: %d".formatted(plan.parts().size(), scanned.extentsPruned()));
+    if (scanned.extentsTotaled() > 0) {
+      lines.add("  Segments answered from their totals: " + scanned.extentsTotaled());
+    }
+    lines.add(
+        "  Rows skipped: %d, examined: %d, excluded: %d, passed: %d"
+            .formatted(
+                scanned.rowsSkipped(),
+                scanned.rowsExamined(),
+                scanned.rowsExcluded(),
+                scanned.rowsPassed()));
+    lines.add("  Pages: %d, retries: %d".formatted(progress.pages(), progress.retries()));
+  }
+
+  private static Batches asRows(List<String> lines) {
+    return Batches.of(List.of(Batch.of(BytesColumn.of(lines.toArray(String[]::new)))));
+  }
+}

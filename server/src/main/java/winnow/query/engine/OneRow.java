@@ -1,0 +1,86 @@
+package winnow.query.engine;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Batch;
+import winnow.base.row.Batches;
+import winnow.base.row.BytesColumn;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.query.plan.Expr;
+import winnow.query.plan.Plan;
+import winnow.query.read.Pushdown;
+import winnow.query.read.ReadPlan;
+import winnow.query.read.RowFetch;
+import winnow.verdict.shard.KeyLookup;
+
+/** The winner of one key, which is the commonest query of all. */
+final class OneRow implements Batches {
+  /** Several holders have been asked by then. A full read would open new links to them. */
+  private static final long PATIENCE_MILLIS = 1000;
+
+  private final Query query;
+  private final Plan.Scan scan;
+  private final BytesColumn key;
+  private @Nullable Batches rows;
+
+  private OneRow(Query query, Plan.Scan scan, BytesColumn key) {
+    this.query = query;
+    this.scan = new Plan.Scan(scan.table(), scan.mode(), scan.columns(), Expr.Literal.TRUE);
+    this.key = key;
+  }
+
+  /** A plan for the coordinator if the scan names just one key, and otherwise the scan. */
+  static Plan plan(Query query, Plan.Scan scan) {
+    Pushdown pushdown = Pushdown.of(scan);
+    BytesColumn keys = KeySearch.keysOf(scan, pushdown);
+    if (keys == null || keys.size() != 1) {
+      return scan;
+    }
+    Plan row = query.input(scan.types(), new OneRow(query, scan, keys));
+    boolean onlyKey = scan.filter().conjuncts().size() == scan.table().key().size();
+    return onlyKey ? row : new Plan.Filter(row, scan.filter());
+  }
+
+  Plan.Scan scan() {
+    return scan;
+  }
+
+  @Override
+  public @Nullable Batch next() {
+    rows = rows == null ? find() : rows;
+    return rows.next();
+  }
+
+  @Override
+  public void close() {
+    if (rows != null) {
+      rows.close();
+    }
+  }
+
+  private Batches find() {
+    long table = scan.table().id();
+    KeyLookup.Winners winner = query.winners(table, key);
+    if (winner.seqs()[0] == KeyLookup.ABSENT) {
+      return Batches.of(List.of());
+    }
+    int[] columns = scan.columns().stream().mapToInt(Integer::intValue).toArray();
+    RowFetch.Ask ask =
+        new RowFetch.Ask(
+            table, winner.extents()[0], winner.offsets()[0], winner.seqs()[0], columns);
+    CompletableFuture<Batch> row = query.shared().reads().rowFetch().fetch(query.state(), ask);
+    try {
+      return Batches.of(List.of(row.get(PATIENCE_MILLIS, TimeUnit.MILLISECONDS)));
+    } catch (ExecutionException | TimeoutException _) {
+      ReadPlan plan = ReadPlan.of(query.state(), query.watermark(), table, winner);
+      return new RemoteRows(query, query.fragment(scan, List.of()), plan);
+    } catch (InterruptedException interrupt) {
+      throw new WinnowException(SqlState.CANCELED, "canceling statement", null, interrupt);
+    }
+  }
+}

@@ -1,0 +1,163 @@
+package winnow.query.engine;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Batch;
+import winnow.base.row.Batches;
+import winnow.base.row.BytesColumn;
+import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.LedgerState;
+import winnow.query.exec.Execution;
+import winnow.query.plan.Bindings;
+import winnow.query.plan.Plan;
+import winnow.query.read.Fragment;
+import winnow.query.read.ReadPlan;
+import winnow.verdict.shard.KeyLookup;
+
+/** One execution of a statement on its coordinator, with all that it has open. For one thread. */
+final class Query {
+  private final Queries.Shared shared;
+  private final QueryEngine.Context context;
+  private final Bindings bindings;
+  private final Execution execution;
+
+  /** By the id of their {@link Plan.Input}. */
+  private final List<Batches> inputs = new ArrayList<>();
+
+  Query(Queries.Shared shared, QueryEngine.Context context, Batch arguments) {
+    this.shared = shared;
+    this.context = context;
+    this.bindings =
+        new Bindings(
+            arguments,
+            context.watermark(),
+            context.zone().getId(),
+            context.nowMicros(),
+            context.settings());
+    this.execution = shared.workspace().open(bindings);
+  }
+
+  Queries.Shared shared() {
+    return shared;
+  }
+
+  LedgerState state() {
+    return context.state();
+  }
+
+  long watermark() {
+    return context.watermark();
+  }
+
+  String zone() {
+    return bindings.zone();
+  }
+
+  Execution execution() {
+    return execution;
+  }
+
+  boolean usesCache() {
+    String setting = context.settings().getOrDefault("winnow.cache", "on");
+    return !(setting.equalsIgnoreCase("off") || setting.equalsIgnoreCase("false"));
+  }
+
+  List<Batches> inputs() {
+    return inputs;
+  }
+
+  /** The rows of a planner's plan. */
+  Batches rows(Plan plan) {
+    return run(new PlanSplitter(this, true).split(execution.bind(plan)));
+  }
+
+  /** The rows of a plan that has no scan left. */
+  Batches run(Plan local) {
+    return local instanceof Plan.Leaf leaf ? open(leaf) : execution.run(local, this::open);
+  }
+
+  /** Names some rows for a plan. They are closed with the query, if not before. */
+  Plan.Input input(List<Type> types, Batches rows) {
+    inputs.add(rows);
+    return new Plan.Input(inputs.size() - 1, types);
+  }
+
+  /** Where the winners of some keys are, at the query's watermark. */
+  KeyLookup.Winners winners(long table, BytesColumn keys) {
+    ReadPlan.requireReadable(state(), watermark(), table);
+    return WinnowException.await(shared.keys().find(state(), watermark(), table, keys));
+  }
+
+  /** What a fragment makes on the holders. It is closed with the query, if not before. */
+  RemoteRows remote(Fragment fragment) {
+    RemoteRows rows = new RemoteRows(this, fragment);
+    inputs.add(rows);
+    return rows;
+  }
+
+  /** The same, of just the planned rows. */
+  Batches remote(Fragment fragment, ReadPlan plan) {
+    inputs.add(new RemoteRows(this, fragment, plan));
+    return inputs.getLast();
+  }
+
+  /** A bound plan needs no arguments. */
+  Fragment fragment(Plan plan, List<List<Batch>> broadcast) {
+    Batch none = Bindings.NONE.arguments();
+    return new Fragment(
+        plan,
+        new Bindings(none, watermark(), bindings.zone(), bindings.nowMicros(), bindings.settings()),
+        broadcast);
+  }
+
+  /** The statement's result. Its first pull starts the work, and its end frees everything. */
+  Batches yielding(Supplier<Batches> start) {
+    return new Batches() {
+      private @Nullable Batches rows;
+      private boolean closed;
+
+      @Override
+      public @Nullable Batch next() {
+        Batch batch = null;
+        try {
+          if (!closed) {
+            rows = rows == null ? start.get() : rows;
+            batch = rows.next();
+          }
+          return batch;
+        } finally {
+          if (batch == null) {
+            close();
+          }
+        }
+      }
+
+      @Override
+      public void close() {
+        if (!closed) {
+          closed = true;
+          try (execution;
+              Batches _ = rows) {
+            inputs.forEach(Batches::close);
+          }
+        }
+      }
+    };
+  }
+
+  private Batches open(Plan.Leaf leaf) {
+    return switch (leaf) {
+      case Plan.Input input -> inputs.get(input.id());
+      case Plan.SystemScan(String schema, String name, _) ->
+          Batches.of(
+              List.of(
+                  Objects.requireNonNull(shared.systemTables().get(schema + "." + name))
+                      .rows(state())));
+      case Plan.Scan _ -> throw new IllegalStateException("a scan was left on the coordinator");
+    };
+  }
+}

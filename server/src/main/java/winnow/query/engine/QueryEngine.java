@@ -1,0 +1,75 @@
+package winnow.query.engine;
+
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Batch;
+import winnow.base.row.Batches;
+import winnow.base.row.Field;
+import winnow.base.row.Type;
+import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.LedgerState;
+
+/**
+ * Runs SELECT, VALUES, WITH and EXPLAIN for the front doors. Calls block, so they belong on a
+ * connection's own (virtual) thread; interrupting that thread cancels the query.
+ */
+public interface QueryEngine {
+  /** A checked and planned query. Immutable, and shared between connections. */
+  interface Prepared {
+    /** The types of $1, $2 and so on. */
+    List<Type> parameters();
+
+    List<Field> fields();
+
+    /** The catalog it was planned for. Prepare it again when that has changed. */
+    long catalogVersion();
+
+    /** False when it needs no linearizable read first, as for {@code SELECT 1} or sys.nodes. */
+    boolean needsWatermark();
+
+    /** The ids of the tables that it scans. */
+    Set<Long> tables();
+  }
+
+  /**
+   * What one execution sees.
+   *
+   * @param watermark the state's, or a lower one for {@code as_of} and transactions
+   * @param nowMicros the value of {@code now()}
+   * @param settings the session's, by lower-case name, with {@code current_user}
+   */
+  record Context(
+      LedgerState state,
+      long watermark,
+      ZoneId zone,
+      long nowMicros,
+      Map<String, String> settings) {}
+
+  /** A small table computed on the coordinator, such as sys.nodes or pg_catalog.pg_type. */
+  interface SystemTable {
+    String schema();
+
+    String name();
+
+    List<Field> fields();
+
+    Batch rows(LedgerState state);
+  }
+
+  /**
+   * Plans one statement, behind a cache.
+   *
+   * @param parameters the types that the client declared; null or absent ones are inferred
+   */
+  Prepared prepare(Catalog catalog, String sql, List<@Nullable Type> parameters);
+
+  /**
+   * Starts a query. Its rows are computed as they are pulled.
+   *
+   * @param arguments one row, with a column for each parameter
+   */
+  Batches execute(Prepared query, Batch arguments, Context context);
+}

@@ -1,0 +1,289 @@
+package winnow.query.engine;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import winnow.base.host.Host;
+import winnow.base.row.Batch;
+import winnow.base.row.Batches;
+import winnow.query.exchange.Exchanges;
+import winnow.query.exec.Typing;
+import winnow.query.exec.memory.Reservation;
+import winnow.query.exec.vector.Vectors;
+import winnow.query.plan.AggregateCall;
+import winnow.query.plan.Expr;
+import winnow.query.plan.Plan;
+import winnow.query.plan.Spread;
+import winnow.query.read.Fragment;
+
+/**
+ * Decides which operators are too large for the coordinator, and puts shuffles under them. The plan
+ * is then still open: it gives the same rows when run separately on each bucket of the shuffles.
+ */
+final class Shuffling {
+  private static final int REMEMBERED_SHAPES = 1024;
+  private static final Duration REMEMBERED_FOR = Duration.ofMinutes(5);
+  private static final int BYTES_PER_ROW = 64;
+
+  private static final int SMALL_SIDE_ROWS = 1 << 16;
+  private static final long SMALL_SIDE_BYTES = 4 << 20;
+  private static final int BROADCAST_ROWS = 1 << 20;
+  private static final long BROADCAST_BYTES = 32 << 20;
+
+  /** What a row costs each node that it is broadcast to, in rows that are shuffled. */
+  private static final int BROADCAST_COST = 3;
+
+  /** With fewer rows than this to a partial group, making the group costs more than it saves. */
+  private static final double ROWS_PER_GROUP = 2;
+
+  private final Exchanges exchanges;
+  private final long minRows;
+
+  /** Inputs that were large a short while ago, whatever constants their filters had. */
+  private final Cache<Plan, Boolean> large = shapes();
+
+  /** Whether each of the large partial aggregates made far fewer groups than it took rows. */
+  private final Cache<Plan, Boolean> reducing = shapes();
+
+  Shuffling(Host host, Exchanges exchanges) {
+    this.exchanges = exchanges;
+    this.minRows = host.settings().getLong("exchange.minRows", 1 << 18);
+  }
+
+  private static Cache<Plan, Boolean> shapes() {
+    return Caffeine.newBuilder()
+        .executor(Runnable::run)
+        .maximumSize(REMEMBERED_SHAPES)
+        .expireAfterWrite(REMEMBERED_FOR)
+        .build();
+  }
+
+  long minRows() {
+    return minRows;
+  }
+
+  /** The rows of a sealed plan that has shuffles. */
+  Batches open(Query query, Fragment fragment) {
+    return exchanges.open(query.state(), fragment, query.execution());
+  }
+
+  /**
+   * What an operator that works key by key should read: an open plan's rows on the coordinator if
+   * they turn out to be few, or else a shuffle of them.
+   */
+  Plan byKey(Query query, Plan open, List<Expr> keys, UnaryOperator<Plan> seal) {
+    Plan shuffle = byHash(open, keys);
+    if (keys.isEmpty() || !mayShuffle(shuffle)) {
+      return seal.apply(open);
+    }
+    if (isSpreadBy(open, keys)) {
+      return open;
+    }
+    Plan few = hasShuffle(open) ? null : ifFew(query, open, seal);
+    return few == null ? shuffle : few;
+  }
+
+  /**
+   * As {@link #byKey}, for an operator that works row by row, and is too costly for a holder's
+   * turn.
+   */
+  Plan inParts(Query query, Plan open, UnaryOperator<Plan> seal) {
+    return hasShuffle(open) && mayShuffle(open)
+        ? open
+        : byKey(query, open, Expr.refs(open.types()), seal);
+  }
+
+  /** Whether an open plan gives the same rows each time, for the price of its scans. */
+  static boolean isCheapToRepeat(Plan open) {
+    return mayShuffle(open) && !hasShuffle(open);
+  }
+
+  /** Whether rows with equal keys already share a bucket. */
+  private static boolean isSpreadBy(Plan open, List<Expr> keys) {
+    return switch (open) {
+      case Plan.Shuffle(_, Spread.ByHash(List<Expr> hashed)) -> keys.containsAll(hashed);
+      case Plan.Join join when join.kind().keepsRight() -> false;
+      case Plan.Filter _, Plan.Sort _, Plan.Window _, Plan.Join _ -> {
+        Plan first = open.children().getFirst();
+        int width = first.types().size();
+        yield isSpreadBy(
+            first, keys.stream().filter(key -> key.columns().length() <= width).toList());
+      }
+      case Plan.Project project -> isSpreadBy(project.input(), project.beneath(keys));
+      case Plan.Aggregate aggregate -> {
+        List<Expr> columns = Expr.refs(Expr.types(aggregate.keys()));
+        List<Expr> sources = aggregate.phase().takesStates() ? columns : aggregate.keys();
+        yield isSpreadBy(
+            aggregate.input(),
+            keys.stream()
+                .filter(columns::contains)
+                .map(key -> key.substitute(sources::get))
+                .toList());
+      }
+      default -> false;
+    };
+  }
+
+  /** The last phase of an aggregate of an open plan. */
+  Plan aggregate(
+      Query query, Plan.Aggregate partial, boolean mayShuffleRows, UnaryOperator<Plan> seal) {
+    if (isSpreadBy(partial.input(), partial.keys()) && mayShuffle(partial)) {
+      return partial.as(Plan.Phase.COMPLETE, partial.input());
+    }
+    Plan states = byKey(query, partial, Expr.refs(Expr.types(partial.keys())), seal);
+    if (mayShuffleRows
+        && states instanceof Plan.Shuffle
+        && !hasShuffle(partial)
+        && mayShuffle(partial)
+        && !reduces(query, partial, seal)) {
+      return partial.as(Plan.Phase.COMPLETE, byHash(partial.input(), partial.keys()));
+    }
+    return partial.as(Plan.Phase.FINAL, states);
+  }
+
+  private boolean reduces(Query query, Plan.Aggregate partial, UnaryOperator<Plan> seal) {
+    Boolean known = reducing.getIfPresent(shapeOf(partial));
+    if (known != null) {
+      return known;
+    }
+    AggregateCall count = Typing.aggregate("count");
+    Plan counting =
+        new Plan.Aggregate(partial.input(), partial.keys(), List.of(count), Plan.Phase.PARTIAL);
+    try (Pulled groups = pull(query, seal.apply(counting), minRows)) {
+      long rows = 0;
+      for (Batch batch : groups.batches()) {
+        long[] counts = Vectors.longs(batch.columns().getLast());
+        rows += IntStream.range(0, batch.rows()).mapToLong(row -> counts[row]).sum();
+      }
+      boolean reduces = (double) rows >= ROWS_PER_GROUP * (double) groups.rows();
+      reducing.put(shapeOf(partial), reduces);
+      return reduces;
+    }
+  }
+
+  /** A sort of an open plan, sealed. A large one is sorted in ranges that a sample marks out. */
+  Plan sort(Query query, Plan.Sort sort, UnaryOperator<Plan> seal) {
+    if (sort.keys().isEmpty() || !isCheapToRepeat(sort)) {
+      return sort.mapChildren(seal);
+    }
+    Plan few = ifFew(query, sort.input(), seal);
+    if (few != null) {
+      return new Plan.Sort(few, sort.keys());
+    }
+    Sample sample = Sample.of(query, sort, seal);
+    Spread ranges =
+        new Spread.ByRange(sort.keys(), sample.bounds(exchanges.bucketsFor(sample.population())));
+    return seal.apply(new Plan.Sort(new Plan.Shuffle(sort.input(), ranges), sort.keys()));
+  }
+
+  /** An open plan's rows on the coordinator, or null if they are too many. */
+  @Nullable Plan ifFew(Query query, Plan open, UnaryOperator<Plan> seal) {
+    return ifAtMost(minRows, query, open, seal);
+  }
+
+  /** As {@link #ifFew}, for rows that are to be a join's small side. */
+  @Nullable Plan ifSmall(Query query, Plan open, UnaryOperator<Plan> seal) {
+    return ifAtMost(Math.min(minRows, SMALL_SIDE_ROWS), query, open, seal);
+  }
+
+  private @Nullable Plan ifAtMost(long most, Query query, Plan open, UnaryOperator<Plan> seal) {
+    if (minRows == 0 || large.getIfPresent(shapeOf(open)) != null) {
+      return null;
+    }
+    Pulled rows = pull(query, seal.apply(open), most);
+    if (rows.isWhole()) {
+      return query.input(open.types(), rows);
+    }
+    rows.close();
+    large.put(shapeOf(open), true);
+    return null;
+  }
+
+  private static Pulled pull(Query query, Plan sealed, long most) {
+    return new Pulled(query.run(sealed), most, most * BYTES_PER_ROW);
+  }
+
+  /**
+   * The start of a join's smaller side: all of it if it is small, or if sending it to every node
+   * costs less than shuffling the other side.
+   *
+   * @param larger null unless more than a small side can be broadcast
+   */
+  Pulled pullSide(Query query, Plan sealed, Plan smaller, @Nullable Plan larger) {
+    long worthwhile =
+        larger == null
+            ? 0
+            : (long)
+                Math.min(
+                    BROADCAST_ROWS,
+                    Plans.estimateRows(larger, query.state())
+                        / BROADCAST_COST
+                        / query.state().cluster().active().size());
+    Pulled rows =
+        new Pulled(query.run(sealed), Math.min(SMALL_SIDE_ROWS, minRows), SMALL_SIDE_BYTES);
+    if (rows.isWhole()
+        || minRows < SMALL_SIDE_ROWS
+        || Plans.estimateRows(smaller, query.state()) > 2.0 * (double) worthwhile) {
+      return rows;
+    }
+    // It stays reserved while the query runs, so that few such tables are on the nodes at once.
+    Reservation memory = query.execution().scratch().reserve();
+    if (memory.tryResizeIfPlenty(worthwhile * BYTES_PER_ROW)) {
+      rows.pull(worthwhile, Math.min(BROADCAST_BYTES, worthwhile * BYTES_PER_ROW / 2));
+      memory.tryResize(rows.isWhole() ? rows.rows() * BYTES_PER_ROW : 0);
+    }
+    return rows;
+  }
+
+  /** Whether a side that was pulled whole is more than a small one. */
+  static boolean isLarge(List<Batch> side) {
+    return side.stream().mapToLong(Batch::rows).sum() > SMALL_SIDE_ROWS
+        || side.stream().mapToLong(Batch::sizeBytes).sum() > SMALL_SIDE_BYTES;
+  }
+
+  /** The join of two open plans, with both shuffled by its keys; null if that cannot be done. */
+  static @Nullable Plan join(Plan.Join join, Plan left, Plan right) {
+    Plan shuffled =
+        new Plan.Join(
+            join.kind(),
+            byHash(left, join.keys().stream().map(Plan.JoinKey::left).toList()),
+            byHash(right, join.keys().stream().map(Plan.JoinKey::right).toList()),
+            join.keys(),
+            join.residual());
+    return !join.keys().isEmpty() && shuffled.children().stream().allMatch(Shuffling::mayShuffle)
+        ? shuffled
+        : null;
+  }
+
+  private static Plan byHash(Plan open, List<Expr> keys) {
+    return new Plan.Shuffle(open, new Spread.ByHash(keys));
+  }
+
+  private static boolean hasShuffle(Plan plan) {
+    return Plans.has(plan, Plan.Shuffle.class::isInstance);
+  }
+
+  /** A retry must find the same rows in each bucket, and a look-up by key is never large. */
+  private static boolean mayShuffle(Plan plan) {
+    return Plans.hasScan(plan)
+        && !Plans.anyExpr(plan, Typing::isVolatile)
+        && !Plans.has(
+            plan, each -> each instanceof Plan.Scan scan && KeySearch.keysOf(scan) != null);
+  }
+
+  private static Plan shapeOf(Plan plan) {
+    return plan.map(Shuffling::shapeOf, Shuffling::shapeOf);
+  }
+
+  private static Expr shapeOf(Expr expr) {
+    return switch (expr) {
+      case Expr.Literal literal -> Expr.Literal.ofNull(literal.type());
+      case Expr.In in -> new Expr.In(shapeOf(in.operand()), List.of());
+      default -> expr.mapOperands(Shuffling::shapeOf);
+    };
+  }
+}

@@ -1,0 +1,233 @@
+package winnow.query.engine;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import winnow.base.host.Settings;
+import winnow.base.row.Batch;
+import winnow.base.row.Batches;
+import winnow.base.row.Kind;
+import winnow.base.row.Type;
+import winnow.query.exec.Typing;
+import winnow.query.plan.AggregateCall;
+import winnow.query.plan.Datum;
+import winnow.query.plan.Expr;
+import winnow.query.plan.Plan;
+import winnow.query.plan.SortKey;
+import winnow.query.read.Fragment;
+import winnow.query.read.ReadPlan;
+import winnow.query.read.ScanStats;
+import winnow.query.read.Sketch;
+
+/**
+ * Finds the first few of very many groups, ordered by a sum or a count, without making them all.
+ *
+ * <p>One scan bounds every group's sum with a {@link Sketch}. A second aggregates, exactly, only
+ * the groups whose bounds are highest. The answer stands if its last row beats the bound of every
+ * group left out. If not, the bound is lowered to that row, or all groups are made after all.
+ */
+final class TopGroups {
+  private static final int MAX_WANTED = 2048;
+  private static final int FIRST_BITS = 19;
+  private static final int MAX_BITS = 21;
+  private static final int FIRST_SHARE = 16;
+  private static final int LAST_SHARE = 4;
+  private static final int SPARE_COUNTERS = 1024;
+  private static final int MANY_NODES = 24;
+
+  /** Making and merging a partial group costs about as much as scanning this many rows again. */
+  private static final int ROWS_WORTH_A_GROUP = 8;
+
+  /** What earlier queries showed of each grouping: only how to search, never rows. */
+  static final class Hints {
+    private static final int MAX_HINTS = 1000;
+
+    private final Cache<Grouping, Hint> known =
+        Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_HINTS).build();
+
+    /** Fewer partial groups than this are simply merged. */
+    private final long fewGroups;
+
+    Hints(Settings settings) {
+      fewGroups = settings.getLong("query.fewGroups", 1 << 19);
+    }
+  }
+
+  /** The size of the sketch, and how many of its counters to want at first. */
+  private record Hint(int bits, int counters) {
+    static final Hint FEW = new Hint(0, 0);
+
+    static Hint of(int bits) {
+      return new Hint(bits, (1 << bits) / FIRST_SHARE);
+    }
+  }
+
+  private record Grouping(long table, List<Integer> columns, List<Expr> keys, AggregateCall call) {}
+
+  private final Query query;
+  private final Plan.Limit top;
+  private final Plan.Sort sort;
+  private final Plan.Aggregate aggregate;
+  private final AggregateCall call;
+  private final Plan partial;
+  private final long wanted;
+
+  private TopGroups(
+      Query query, Plan.Sort sort, long wanted, Plan.Aggregate aggregate, AggregateCall call) {
+    this.query = query;
+    this.top = new Plan.Limit(sort, Expr.Literal.of(wanted, Type.INT8), null);
+    this.sort = sort;
+    this.aggregate = aggregate;
+    this.call = call;
+    this.wanted = wanted;
+    this.partial = aggregate.as(Plan.Phase.PARTIAL, aggregate.input());
+  }
+
+  /** Null unless the sort is first by a sum or a count of groups of one table's rows. */
+  static @Nullable TopGroups of(Query query, Plan.Sort sort, long wanted) {
+    if (sort.keys().isEmpty() || wanted == 0 || wanted > MAX_WANTED) {
+      return null;
+    }
+    SortKey key = sort.keys().getFirst();
+    Expr value = key.value();
+    Plan input = sort.input();
+    while ((input instanceof Plan.Project || input instanceof Plan.Filter)
+        && value instanceof Expr.Ref column) {
+      value = input instanceof Plan.Project project ? project.outputs().get(column.index()) : value;
+      input = input.children().getFirst();
+    }
+    if (!(input instanceof Plan.Aggregate aggregate && value instanceof Expr.Ref ref)
+        || aggregate.keys().isEmpty()
+        || ref.index() < aggregate.keys().size()
+        || !aggregate.keys().stream().allMatch(each -> isHeldOneWay(each.type().kind()))
+        || !Plans.isPlainScan(aggregate.input())
+        || Plans.anyExpr(sort, Typing::isVolatile)) {
+      return null;
+    }
+    AggregateCall call = aggregate.calls().get(ref.index() - aggregate.keys().size());
+    boolean bounded =
+        call.function().equals("count")
+            ? key.descending()
+            : call.function().equals("sum")
+                && call.filter().equals(Expr.Literal.TRUE)
+                && scaleOf(call.type()) >= 0
+                && scaleOf(call.type()) == scaleOf(call.arguments().getFirst().type());
+    return bounded ? new TopGroups(query, sort, wanted, aggregate, call) : null;
+  }
+
+  /** The wanted rows, in order, or null if all groups have to be made. */
+  @Nullable List<Batch> rows() {
+    Fragment whole = query.fragment(partial, List.of());
+    return query.shared().aggregates().unlessChanged(query, top, whole.scan(), () -> find(whole));
+  }
+
+  private @Nullable List<Batch> find(Fragment whole) {
+    Grouping grouping =
+        new Grouping(whole.scan().table().id(), whole.scan().columns(), aggregate.keys(), call);
+    Cache<Grouping, Hint> hints = query.shared().hints().known;
+    Hint hint = hints.getIfPresent(grouping);
+    if (hint == null
+        && aggregate.keys().size() > 1
+        && query.state().cluster().members().size() > MANY_NODES) {
+      // Each of many coordinators meets a query rarely, and all holders would send their groups.
+      hint = Hint.of(FIRST_BITS);
+    } else if (Hint.FEW.equals(hint)) {
+      hint = null;
+    }
+    if (hint == null || hint.bits > MAX_BITS) {
+      long few = query.shared().hints().fewGroups;
+      RemoteRows made = query.remote(whole);
+      try (Pulled states = new Pulled(made, few, Long.MAX_VALUE)) {
+        ScanStats scanned = made.scanned();
+        if (scanned.extentsTotaled() > 0) {
+          // A sketch would have to read the rows.
+          return finish(states);
+        } else if (states.isWhole()) {
+          if (hint == null
+              && states.rows() > Math.max(few, scanned.rowsPassed()) / ROWS_WORTH_A_GROUP) {
+            hints.put(grouping, Hint.of(FIRST_BITS));
+          }
+          return finish(states);
+        } else if (hint != null) {
+          return null;
+        }
+      }
+    }
+    SortKey key = sort.keys().getFirst();
+    Hint tried = hint == null ? Hint.of(FIRST_BITS) : hint;
+    Sketch sketch = new Sketch(tried.bits, !key.descending(), key.nullsFirst(), null);
+    List<Expr> outputs = new ArrayList<>(aggregate.keys());
+    outputs.add(
+        call.function().equals("sum")
+            ? call.arguments().getFirst()
+            : Expr.Literal.of(1, Type.INT8));
+    Fragment counting = query.fragment(new Plan.Project(aggregate.input(), outputs), List.of());
+    RemoteRows counted = query.remote(counting.with(sketch));
+    float[] counters = sketch.sum(Pulled.all(counted));
+    ReadPlan extents = counted.fruitfulPlan();
+    if (extents == null) {
+      return List.of();
+    }
+    Sketch.Levels levels = new Sketch.Levels(counters);
+    double bound = levels.boundLeaving(tried.counters);
+    List<Batch> rows = finish(query.remote(whole.with(sketch.above(counters, bound)), extents));
+    double last = lastValue(rows);
+    int used = levels.countAbove(0);
+    int needed = levels.countAbove(last);
+    boolean prunes = last > bound || (last > 0 && needed <= sketch.size() / LAST_SHARE);
+    if (used <= sketch.size() / FIRST_SHARE) {
+      hints.put(grouping, Hint.FEW);
+    } else if (prunes) {
+      hints.put(grouping, new Hint(tried.bits, needed + needed / 3 + SPARE_COUNTERS));
+    } else {
+      hints.put(grouping, Hint.of(tried.bits + 2));
+    }
+    if (last > bound || !prunes) {
+      return prunes ? rows : null;
+    }
+    return finish(query.remote(whole.with(sketch.above(counters, Math.nextDown(last))), extents));
+  }
+
+  private List<Batch> finish(Batches states) {
+    Plan merged = aggregate.as(Plan.Phase.FINAL, new Plan.Input(0, partial.types()));
+    return Pulled.all(query.execution().run(replaceAggregate(top, merged), _ -> states));
+  }
+
+  private Plan replaceAggregate(Plan plan, Plan merged) {
+    return plan instanceof Plan.Aggregate
+        ? merged
+        : plan.mapChildren(child -> replaceAggregate(child, merged));
+  }
+
+  /** At most the last wanted row's sum, in the counters' terms; 0 if there is no such row. */
+  private double lastValue(List<Batch> rows) {
+    if (rows.stream().mapToLong(Batch::rows).sum() < wanted) {
+      return 0;
+    }
+    SortKey key = sort.keys().getFirst();
+    Batch last = rows.stream().filter(batch -> batch.rows() > 0).toList().getLast();
+    Batch values = query.execution().projection(List.of(key.value())).apply(last);
+    double sign = key.descending() ? 1 : -1;
+    return switch (Datum.of(values.column(0), last.rows() - 1)) {
+      case Datum.Word(long value) -> Math.nextDown(sign * (double) value);
+      case Datum.Decimal(var value) ->
+          Math.nextDown(sign * value.movePointRight(scaleOf(call.type())).doubleValue());
+      case Datum.Null _ -> key.nullsFirst() ? Double.MAX_VALUE : 0;
+      default -> 0;
+    };
+  }
+
+  private static boolean isHeldOneWay(Kind kind) {
+    return !kind.isFloat() && kind != Kind.NUMERIC && kind != Kind.CHAR && kind != Kind.INTERVAL;
+  }
+
+  /** Negative unless the type is exact, with one scale. */
+  private static int scaleOf(Type type) {
+    if (type.kind().isInteger()) {
+      return 0;
+    }
+    return type.kind() == Kind.NUMERIC ? type.scale() : Type.ANY;
+  }
+}

@@ -1,0 +1,103 @@
+package winnow.query.exchange;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import winnow.base.host.Network;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.Routes;
+import winnow.query.read.ReadPlan;
+import winnow.query.read.Shares;
+
+/**
+ * The nodes that one fragment's jobs may use. A failed job does not say whose fault it was, since a
+ * node also fails when one that it reads from does. So all are asked, and those that are not ready
+ * are left out from then on. If jobs fail although all are ready, as when two of them cannot reach
+ * each other, the coordinator does the work alone, and needs others only as holders.
+ */
+final class Partners {
+  private static final long READY_MILLIS = 1000;
+  private static final int MAX_REDUCERS = 32;
+  private static final int MAX_UNEXPLAINED_FAILURES = 2;
+
+  private final Ledger ledger;
+  private final Network network;
+  private final Set<Integer> leftOut = new HashSet<>();
+  private int unexplainedFailures;
+
+  Partners(Ledger ledger, Network network) {
+    this.ledger = ledger;
+    this.network = network;
+  }
+
+  /** Healthy nodes, and different ones for different jobs in a large cluster. */
+  List<Integer> reducers(long job) {
+    Cluster cluster = ledger.state().cluster();
+    List<Integer> nodes =
+        new ArrayList<>(
+            cluster.active().stream()
+                .map(Member::id)
+                .filter(node -> mayUse(node) && Routes.seemsUp(cluster, network, node))
+                .toList());
+    Collections.rotate(nodes, (int) job);
+    return nodes.isEmpty()
+        ? List.of(ledger.self())
+        : nodes.subList(0, Math.min(MAX_REDUCERS, nodes.size()));
+  }
+
+  /** Every part of a scan in exactly one node's share. */
+  Map<Integer, ReadPlan> shares(ReadPlan plan) {
+    List<ReadPlan.Part> parts =
+        plan.parts().stream()
+            .map(
+                part ->
+                    new ReadPlan.Part(
+                        part.piece(), part.holders().stream().filter(this::mayUse).toList()))
+            .toList();
+    if (parts.stream().anyMatch(part -> part.holders().isEmpty())) {
+      return Map.of(ledger.self(), plan);
+    }
+    return Shares.of(
+        new ReadPlan(plan.ledgerIndex(), plan.firstSeq(), plan.watermark(), plan.table(), parts),
+        ledger,
+        network);
+  }
+
+  private boolean mayUse(int node) {
+    return !leftOut.contains(node) && (node == ledger.self() || !isAlone());
+  }
+
+  private boolean isAlone() {
+    return unexplainedFailures >= MAX_UNEXPLAINED_FAILURES;
+  }
+
+  /** Learns what it can from a job that failed on these nodes; false if no other can do better. */
+  boolean learnFromFailure(Set<Integer> involved, long ledgerIndex) {
+    if (Set.of(ledger.self()).containsAll(involved) && unexplainedFailures > 0) {
+      return false;
+    }
+    Map<Integer, CompletableFuture<Boolean>> answers = new HashMap<>();
+    for (int node : involved) {
+      answers.put(
+          node,
+          network.call(node, new Step.Ready(ledgerIndex), READY_MILLIS).exceptionally(_ -> false));
+    }
+    int before = leftOut.size();
+    answers.forEach(
+        (node, ready) -> {
+          if (node != ledger.self() && !WinnowException.await(ready)) {
+            leftOut.add(node);
+          }
+        });
+    unexplainedFailures += leftOut.size() == before ? 1 : 0;
+    return true;
+  }
+}

@@ -1,0 +1,170 @@
+package winnow.query.exchange;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import winnow.base.host.Network;
+import winnow.base.row.Batch;
+import winnow.base.row.Batches;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.query.exec.Execution;
+import winnow.query.exec.Streams;
+import winnow.query.exec.memory.Reservation;
+import winnow.query.plan.Plan;
+import winnow.query.plan.Spread;
+import winnow.query.read.Read;
+import winnow.query.read.Reads;
+
+/** One node's share of one stage, which several threads work on together. */
+final class Share {
+  /** What a thread holds of blocks on their way in and out. */
+  private static final long BUFFER_BYTES = 8 << 20;
+
+  private final long bufferBytes;
+  private final Step.Start stage;
+  private final Execution execution;
+  private final Network network;
+  private final Output output;
+  private final CompletableFuture<Step.Status> result = new CompletableFuture<>();
+  private final @Nullable Read read;
+  private final Queue<Integer> buckets;
+  private final ReentrantLock pulling = new ReentrantLock();
+  private final Deque<Batch> pulled = new ArrayDeque<>();
+  private final Set<Thread> running = new HashSet<>();
+  private int unfinished;
+
+  Share(Step.Start stage, Execution execution, Network network, Reads reads, long poolBytes) {
+    this.bufferBytes = Math.min(BUFFER_BYTES, poolBytes / 40);
+    this.stage = stage;
+    this.execution = execution;
+    this.network = network;
+    this.output = new Output(stage.bucketCount(), execution.scratch(), poolBytes / 6);
+    this.read = stage.rows() == null ? null : reads.open(stage.rows(), stage.fragment());
+    this.buckets = new LinkedBlockingQueue<>(stage.buckets());
+  }
+
+  synchronized void start(Executor threads, int count) {
+    unfinished = read == null ? Math.clamp(stage.buckets().size(), 1, count) : count;
+    for (int i = unfinished; i > 0; i--) {
+      threads.execute(this::work);
+    }
+  }
+
+  CompletableFuture<Step.Status> result() {
+    return result;
+  }
+
+  Output output() {
+    return output;
+  }
+
+  private void work() {
+    try (Reservation buffers = execution.scratch().reserve()) {
+      if (enter()) {
+        produce(buffers);
+        if (isLastToFinish()) {
+          result.complete(
+              new Step.Status(
+                  true,
+                  output.rows(),
+                  stage.spread() == null ? output.ifSmall(stage.buckets()) : null));
+        }
+      }
+    } catch (RuntimeException | StackOverflowError failure) {
+      fail(WinnowException.of(failure));
+    } catch (OutOfMemoryError exhausted) {
+      fail(
+          new WinnowException(
+              SqlState.OUT_OF_MEMORY, "out of memory in an exchange", null, exhausted));
+    } finally {
+      leave();
+    }
+  }
+
+  private synchronized boolean enter() {
+    return !result.isDone() && running.add(Thread.currentThread());
+  }
+
+  private synchronized boolean isLastToFinish() {
+    return --unfinished == 0;
+  }
+
+  private synchronized void leave() {
+    running.remove(Thread.currentThread());
+  }
+
+  private void produce(Reservation buffers) {
+    Spread spread = stage.spread();
+    if (spread == null) {
+      buffers.require(bufferBytes / 4, "a shuffle");
+      runBuckets(bucket -> batch -> output.add(bucket, batch));
+      return;
+    }
+    buffers.require(bufferBytes, "a shuffle");
+    Scatter scatter = new Scatter(stage, spread, execution, output, bufferBytes);
+    if (read != null) {
+      Streams.drain(() -> pull(read), scatter::add);
+    }
+    runBuckets(_ -> scatter::add);
+    scatter.flush();
+  }
+
+  private void runBuckets(IntFunction<Consumer<Batch>> sinks) {
+    for (Integer next; (next = buckets.poll()) != null; ) {
+      int bucket = next;
+      Batches rows =
+          execution.run(stage.fragment().plan(), leaf -> open((Plan.Input) leaf, bucket));
+      Streams.drain(rows, sinks.apply(bucket));
+    }
+  }
+
+  private @Nullable Batch pull(Read source) {
+    pulling.lock();
+    try {
+      while (pulled.isEmpty()) {
+        Optional<List<Batch>> page = WinnowException.await(source.next());
+        if (page.isEmpty()) {
+          return null;
+        }
+        pulled.addAll(page.get());
+      }
+      return pulled.remove();
+    } finally {
+      pulling.unlock();
+    }
+  }
+
+  private Batches open(Plan.Input input, int bucket) {
+    if (input.id() >= 0) {
+      return Batches.of(stage.fragment().inputs().get(input.id()));
+    }
+    int source = Stage.inputId(input.id());
+    return new Bucket(
+        network, stage.job(), source, bucket, requireNonNull(stage.sources().get(source)));
+  }
+
+  /** Ends the work, unless it has ended. */
+  void fail(WinnowException cause) {
+    result.completeExceptionally(cause);
+    if (read != null) {
+      read.close();
+    }
+    synchronized (this) {
+      running.forEach(Thread::interrupt);
+    }
+  }
+}

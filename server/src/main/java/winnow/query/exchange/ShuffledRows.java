@@ -1,0 +1,144 @@
+package winnow.query.exchange;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Batch;
+import winnow.base.row.Batches;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.LedgerState;
+import winnow.query.exec.Execution;
+import winnow.query.exec.RowSpool;
+import winnow.query.exec.Streams;
+import winnow.query.plan.Expr;
+import winnow.query.plan.Plan;
+import winnow.query.plan.Spread;
+import winnow.query.read.Fragment;
+import winnow.query.read.ReadPlan;
+
+/**
+ * The rows of a fragment that has shuffles, bucket by bucket.
+ *
+ * <p>At one watermark, the rows of each bucket of the result are fixed, though not their order. So
+ * a bucket is taken whole before any of it is passed on, and after a failure a new job computes
+ * just the buckets that have not been taken. No row is repeated and none is missed.
+ */
+public final class ShuffledRows implements Batches {
+
+  private final Exchanges.Shared shared;
+  private final Partners partners;
+  private final LedgerState state;
+  private final Fragment fragment;
+  private final Execution execution;
+  private final List<Stage> stages;
+  private final Batches rows = Streams.chain(this::nextBucket);
+  private @Nullable Job job;
+  private int bucketCount;
+  private int taken;
+  private int retries;
+  private long shuffledRows;
+
+  ShuffledRows(Exchanges.Shared shared, LedgerState state, Fragment fragment, Execution execution) {
+    this.shared = shared;
+    this.partners = new Partners(shared.ledger(), shared.host().network());
+    this.state = state;
+    this.fragment = fragment;
+    this.execution = execution;
+    this.stages = Stage.of(fragment.plan());
+  }
+
+  public Plan plan() {
+    return fragment.plan();
+  }
+
+  /** What it has done so far, for EXPLAIN ANALYZE. */
+  public String progress() {
+    return "Buckets: %d, rows shuffled: %d, retries: %d"
+        .formatted(bucketCount, shuffledRows, retries);
+  }
+
+  @Override
+  public @Nullable Batch next() {
+    return rows.next();
+  }
+
+  private ReadPlan rowsOf(Plan.Scan scan) {
+    return ReadPlan.of(state, 0, fragment.bindings().watermark(), scan);
+  }
+
+  /** The size of a scan is known only if it has no filter. */
+  private int chooseBucketCount() {
+    if (stages.getFirst().spread() instanceof Spread.ByRange ranges) {
+      return ranges.bounds().size() + 1;
+    }
+    return shared.bucketsFor(
+        stages.stream()
+            .map(Stage::scan)
+            .filter(scan -> scan != null && scan.filter().equals(Expr.Literal.TRUE))
+            .mapToLong(scan -> rowsOf(requireNonNull(scan)).rows())
+            .max()
+            .orElse(0));
+  }
+
+  private @Nullable Batches nextBucket() {
+    bucketCount = bucketCount == 0 ? chooseBucketCount() : bucketCount;
+    while (taken < bucketCount) {
+      RowSpool whole = new RowSpool(fragment.plan().types(), execution.scratch());
+      try {
+        int end = hasMiddleStage() ? bucketCount : taken + 1;
+        for (int bucket = taken; bucket < end; bucket++) {
+          Streams.drain(finishedJob().bucket(bucket), whole::add);
+        }
+        taken = end;
+        return Streams.closing(whole.read(), whole::close);
+      } catch (WinnowException failure) {
+        whole.close();
+        Set<Integer> involved = job == null ? Set.of() : job.involved();
+        dropJob();
+        if (!failure.state().equals(SqlState.UNAVAILABLE)
+            || !partners.learnFromFailure(involved, state.index())) {
+          throw failure;
+        }
+        retries++;
+        shared.retries().increment();
+      }
+    }
+    dropJob();
+    return null;
+  }
+
+  /**
+   * A middle stage may break ties or round floats differently each time, and so send a row to
+   * another bucket. Then all buckets have to come from one job.
+   */
+  private boolean hasMiddleStage() {
+    return stages.stream().anyMatch(stage -> stage.scan() == null && stage.spread() != null);
+  }
+
+  private Job finishedJob() {
+    if (job == null) {
+      job =
+          new Job(shared, partners, ThreadLocalRandom.current().nextLong(), fragment, bucketCount);
+      job.run(stages, this::rowsOf, taken);
+      shuffledRows += job.shuffledRows();
+    }
+    return job;
+  }
+
+  private void dropJob() {
+    if (job != null) {
+      job.close();
+      job = null;
+    }
+  }
+
+  @Override
+  public void close() {
+    rows.close();
+    dropJob();
+  }
+}

@@ -1,0 +1,54 @@
+package winnow.query.exchange;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import winnow.query.plan.Plan;
+import winnow.query.plan.Spread;
+
+/**
+ * The operators of a fragment between two shuffles.
+ *
+ * @param spread how its output is shuffled; null for the last stage
+ */
+record Stage(Plan plan, @Nullable Spread spread, Plan.@Nullable Scan scan) {
+  /** A plan's stages, each after those that it reads. */
+  static List<Stage> of(Plan plan) {
+    List<Stage> stages = new ArrayList<>();
+    add(plan, null, stages);
+    return stages;
+  }
+
+  private static void add(Plan plan, @Nullable Spread spread, List<Stage> stages) {
+    Plan own = cut(plan, stages);
+    stages.add(new Stage(own, spread, scanOf(own)));
+  }
+
+  private static Plan cut(Plan plan, List<Stage> stages) {
+    if (plan instanceof Plan.Shuffle shuffle) {
+      List<Plan> inputs = new ArrayList<>();
+      for (Plan branch : shuffle.input().branches()) {
+        add(branch, shuffle.spread(), stages);
+        inputs.add(new Plan.Input(inputId(stages.size() - 1), shuffle.types()));
+      }
+      return inputs.size() == 1 ? inputs.getFirst() : new Plan.Union(List.copyOf(inputs));
+    }
+    return plan.mapChildren(child -> cut(child, stages));
+  }
+
+  private static Plan.@Nullable Scan scanOf(Plan plan) {
+    return plan instanceof Plan.Scan scan
+        ? scan
+        : plan.children().stream()
+            .map(Stage::scanOf)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
+  }
+
+  /** Stages are inputs with negative ids, beside a fragment's own. This is its own inverse. */
+  static int inputId(int stage) {
+    return -1 - stage;
+  }
+}

@@ -1,0 +1,73 @@
+package winnow.query.exchange;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import winnow.base.host.Message;
+import winnow.base.host.Request;
+import winnow.query.plan.Spread;
+import winnow.query.read.Fragment;
+import winnow.query.read.ReadPlan;
+
+/** The messages of an exchange. A job is one attempt at a fragment, named by its coordinator. */
+interface Step {
+  /**
+   * Gives a node its share of one stage. Sending it again starts nothing more.
+   *
+   * @param fragment reads either a scan or the buckets of earlier stages, which are inputs with the
+   *     ids that {@link Stage#inputId} gives
+   * @param rows the node's share of the scan, if the stage has one
+   * @param buckets the node's share of the buckets, if not
+   * @param sources the nodes that hold each earlier stage's output, by the stage's number
+   * @param spread how the output is split; null for the last stage, which keeps its buckets
+   */
+  record Start(
+      long job,
+      int stage,
+      Fragment fragment,
+      @Nullable ReadPlan rows,
+      List<Integer> buckets,
+      Map<Integer, List<Integer>> sources,
+      @Nullable Spread spread,
+      int bucketCount)
+      implements Request<Status> {
+    @Override
+    public Lane lane() {
+      return Lane.BULK;
+    }
+  }
+
+  /** Asks after a stage. The answer comes as soon as it is done, and in any case soon. */
+  record Poll(long job, int stage) implements Request<Status> {
+    @Override
+    public Lane lane() {
+      return Lane.BULK;
+    }
+  }
+
+  /**
+   * How a node's share of a stage stands.
+   *
+   * @param small the last stage's whole output by bucket, if it is small enough to come at once
+   */
+  record Status(boolean done, long rows, @Nullable Map<Integer, List<byte[]>> small) {}
+
+  /** Asks for a bucket of a finished stage, from one of its blocks on. */
+  record Fetch(long job, int stage, int bucket, int from) implements Request<Blocks> {
+    @Override
+    public Lane lane() {
+      return Lane.BULK;
+    }
+  }
+
+  /** Batches in {@link BatchCodec}'s layout. */
+  record Blocks(List<byte[]> blocks, boolean more) {}
+
+  /** Asks whether a node has started, and has applied this entry of the ledger. */
+  record Ready(long ledgerIndex) implements Request<Boolean> {}
+
+  /** Tells a node that a job is still wanted. One that is not heard of for long is dropped. */
+  record Keep(long job) implements Message {}
+
+  record Drop(long job) implements Message {}
+}

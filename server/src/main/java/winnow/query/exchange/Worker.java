@@ -1,0 +1,185 @@
+package winnow.query.exchange;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import winnow.base.host.Host;
+import winnow.base.host.Loop;
+import winnow.base.host.Network;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Ledger;
+import winnow.query.exec.Execution;
+import winnow.query.exec.Workspace;
+import winnow.query.read.Reads;
+
+/** A node's part in anyone's exchanges: it runs its shares of stages, and serves their output. */
+final class Worker {
+  static final long POLL_MILLIS = 250;
+  private static final long LEASE_MILLIS = 20_000;
+  private static final long CATCH_UP_MILLIS = 500;
+  private static final int MAX_JOBS = 256;
+  private static final int MAX_BUSY_SHARES = 4;
+
+  private final Host host;
+  private final Ledger ledger;
+  private final Reads reads;
+  private final Workspace workspace;
+  private final Loop loop;
+  private final int threads;
+
+  /** Shares block on the network, so they cannot run on loops. */
+  private final ExecutorService pool =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("exchange-", 0).factory());
+
+  private final Map<Long, Lease> jobs = new HashMap<>();
+  private final Queue<Share> waiting = new ArrayDeque<>();
+  private int busyShares;
+
+  /** What this node holds for one job, for as long as it hears of it. */
+  private static final class Lease {
+    final Execution execution;
+    final Map<Integer, Share> shares = new HashMap<>();
+    long heardMillis;
+
+    Lease(Execution execution) {
+      this.execution = execution;
+    }
+  }
+
+  Worker(Host host, Ledger ledger, Reads reads, Workspace workspace, int threads) {
+    this.host = host;
+    this.ledger = ledger;
+    this.reads = reads;
+    this.workspace = workspace;
+    this.threads = threads;
+    this.loop = host.loop("exchange");
+  }
+
+  void serve() {
+    Network network = host.network();
+    network.serve(
+        Step.Start.class,
+        loop,
+        (_, stage) ->
+            caughtUp(stage.rows() == null ? 0 : stage.rows().ledgerIndex())
+                .thenComposeAsync(_ -> statusSoon(start(stage)), loop));
+    network.serve(Step.Ready.class, loop, (_, ready) -> caughtUp(ready.ledgerIndex()));
+    network.serve(Step.Poll.class, loop, (_, poll) -> statusSoon(share(poll.job(), poll.stage())));
+    network.serve(Step.Fetch.class, loop, (_, fetch) -> fetch(fetch));
+    network.listen(Step.Keep.class, loop, (_, keep) -> heardOf(keep.job()));
+    network.listen(Step.Drop.class, loop, (_, drop) -> drop(drop.job()));
+  }
+
+  /** With an older state, a node would take a new table for a dropped one. */
+  private CompletableFuture<Boolean> caughtUp(long ledgerIndex) {
+    return ledger
+        .await(state -> state.index() >= ledgerIndex, CATCH_UP_MILLIS)
+        .thenApply(_ -> true);
+  }
+
+  private Share start(Step.Start stage) {
+    if (!jobs.containsKey(stage.job())) {
+      if (jobs.size() >= MAX_JOBS) {
+        throw new WinnowException(
+            new SqlState("53000"),
+            "too many large queries are running at once",
+            "Try again later.");
+      }
+      jobs.put(stage.job(), new Lease(workspace.open(stage.fragment().bindings())));
+      loop.after(LEASE_MILLIS, () -> expire(stage.job()));
+    }
+    Lease job = requireNonNull(heardOf(stage.job()));
+    return job.shares.computeIfAbsent(
+        stage.stage(),
+        _ -> {
+          Share share =
+              new Share(stage, job.execution, host.network(), reads, workspace.memoryBytes());
+          waiting.add(share);
+          startWaiting();
+          return share;
+        });
+  }
+
+  /** A share needs only finished stages, so making it wait cannot deadlock. */
+  private void startWaiting() {
+    while (busyShares < MAX_BUSY_SHARES && !waiting.isEmpty()) {
+      Share share = waiting.remove();
+      // On a busy node, more threads would only add to the memory in use.
+      share.start(pool, Math.max(1, threads / ++busyShares));
+      share
+          .result()
+          .whenCompleteAsync(
+              (_, _) -> {
+                busyShares--;
+                startWaiting();
+              },
+              loop);
+    }
+  }
+
+  private @Nullable Lease heardOf(long id) {
+    Lease job = jobs.get(id);
+    if (job != null) {
+      job.heardMillis = host.nowMillis();
+    }
+    return job;
+  }
+
+  private Share share(long id, int stage) {
+    Lease job = heardOf(id);
+    Share share = job == null ? null : job.shares.get(stage);
+    if (share == null) {
+      throw lost();
+    }
+    return share;
+  }
+
+  /** Missing output is never read as empty. */
+  private static WinnowException lost() {
+    return new WinnowException(
+        SqlState.UNAVAILABLE, "a node no longer has its part of the query", "Try again.");
+  }
+
+  private CompletableFuture<Step.Status> statusSoon(Share share) {
+    CompletableFuture<Step.Status> status = share.result().copy();
+    Loop.Timer timer =
+        loop.after(POLL_MILLIS, () -> status.complete(new Step.Status(false, 0, null)));
+    status.whenCompleteAsync((_, _) -> timer.cancel(), loop);
+    return status;
+  }
+
+  private CompletableFuture<Step.Blocks> fetch(Step.Fetch fetch) {
+    Share share = share(fetch.job(), fetch.stage());
+    if (share.result().state() != Future.State.SUCCESS) {
+      throw lost();
+    }
+    return CompletableFuture.supplyAsync(
+        () -> share.output().read(fetch.bucket(), fetch.from()), pool);
+  }
+
+  private void expire(long id) {
+    Lease job = jobs.get(id);
+    if (job != null && host.nowMillis() - job.heardMillis < LEASE_MILLIS) {
+      loop.after(LEASE_MILLIS / 4, () -> expire(id));
+    } else {
+      drop(id);
+    }
+  }
+
+  private void drop(long id) {
+    Lease job = jobs.remove(id);
+    if (job != null) {
+      job.shares.values().forEach(share -> share.fail(lost()));
+      job.execution.close();
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package winnow.query.exec;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import winnow.base.row.Batch;
+import winnow.base.row.Batches;
+import winnow.query.exec.aggregate.Distincts;
+import winnow.query.exec.function.CallContext;
+import winnow.query.exec.function.Compiler;
+import winnow.query.exec.function.Conjunction;
+import winnow.query.exec.function.Constants;
+import winnow.query.exec.memory.Scratch;
+import winnow.query.plan.Bindings;
+import winnow.query.plan.Expr;
+import winnow.query.plan.Plan;
+
+/**
+ * One query's work on one node. It is safe from any thread, and each object that it makes is for
+ * one thread at a time. Closing it frees their memory and files.
+ */
+public final class Execution implements AutoCloseable {
+  private final Compiler compiler;
+  private final Constants constants;
+  private final Scratch scratch;
+  private final JoinTables tables = new JoinTables();
+  private final AtomicInteger sharedIds = new AtomicInteger();
+
+  Execution(Bindings bindings, Scratch scratch) {
+    this.compiler = new Compiler(new CallContext(bindings));
+    this.constants = new Constants(compiler);
+    this.scratch = scratch;
+  }
+
+  /**
+   * The plan with its parameters filled in, its constant expressions computed, and no aggregate
+   * left with DISTINCT or ORDER BY. Only bound plans may be split or run.
+   */
+  public Plan bind(Plan plan) {
+    Plan bound = plan.map(this::bind, constants::fold);
+    return bound instanceof Plan.Aggregate aggregate
+        ? Distincts.rewrite(aggregate, this::rereadable)
+        : bound;
+  }
+
+  /**
+   * An expression with its constant parts computed, except those that fail: no row may reach them.
+   */
+  public Expr foldIfSafe(Expr expr) {
+    return constants.fold(expr, true);
+  }
+
+  private Plan rereadable(Plan plan) {
+    // The planner's own ids are not negative.
+    return isRepeatable(plan) ? plan : new Plan.Shared(sharedIds.decrementAndGet(), plan);
+  }
+
+  /** A limit or a window may break ties another way each time. */
+  private static boolean isRepeatable(Plan plan) {
+    return plan instanceof Plan.Shared
+        || (!(plan instanceof Plan.Limit || plan instanceof Plan.Window)
+            && plan.exprs().stream().noneMatch(Typing::isVolatile)
+            && plan.children().stream().allMatch(Execution::isRepeatable));
+  }
+
+  /**
+   * Runs a plan as its rows are pulled. A leaf's rows must already have passed its filter. If one
+   * plan is run again, its inputs must give the same rows, except those with negative ids.
+   */
+  public Batches run(Plan plan, Function<Plan.Leaf, Batches> leaves) {
+    return new PlanRun(compiler, scratch, tables, leaves).start(plan);
+  }
+
+  public RowFilter filter(Expr condition) {
+    return new Conjunction(condition, compiler)::select;
+  }
+
+  /** Computes expressions of each batch that it is given. */
+  public UnaryOperator<Batch> projection(List<Expr> outputs) {
+    return compiler.projection(outputs);
+  }
+
+  /** An aggregate that is fed by its caller. Its plan's input is not run. */
+  public Aggregation aggregation(Plan.Aggregate aggregate) {
+    return new HashAggregation(aggregate, compiler, scratch, 0);
+  }
+
+  public Scratch scratch() {
+    return scratch;
+  }
+
+  @Override
+  public void close() {
+    scratch.close();
+  }
+}

@@ -1,0 +1,161 @@
+package winnow.query.exec;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Batch;
+import winnow.base.row.Batches;
+import winnow.base.row.Column;
+import winnow.query.exec.aggregate.Calculator;
+import winnow.query.exec.function.Compiler;
+import winnow.query.exec.function.Selective;
+import winnow.query.exec.memory.Reservation;
+import winnow.query.exec.memory.Scratch;
+import winnow.query.exec.memory.SpilledParts;
+import winnow.query.exec.vector.KeyTable;
+import winnow.query.exec.vector.Vectors;
+import winnow.query.plan.Expr;
+import winnow.query.plan.Plan;
+
+/**
+ * GROUP BY through a hash table. When memory runs out, the states so far go to disk in parts by
+ * key, and each part is merged on its own at the end.
+ */
+final class HashAggregation implements Aggregation {
+  private final Plan.Aggregate plan;
+  private final Compiler compiler;
+  private final Scratch scratch;
+  private final int depth;
+  private final Reservation memory;
+  private final List<Selective> keys;
+  private KeyTable table;
+  private Calculator calculator;
+  private int[] groups = {};
+  private long reserved;
+  private long spilledBytes;
+  private @Nullable SpilledParts spilled;
+
+  HashAggregation(Plan.Aggregate plan, Compiler compiler, Scratch scratch, int depth) {
+    this.plan = plan;
+    this.compiler = compiler;
+    this.scratch = scratch;
+    this.depth = depth;
+    this.memory = scratch.reserve();
+    List<Expr> sources =
+        plan.phase().takesStates() ? Expr.refs(Expr.types(plan.keys())) : plan.keys();
+    this.keys = sources.stream().map(compiler::selective).toList();
+    this.table = new KeyTable(Expr.types(plan.keys()));
+    this.calculator = new Calculator(plan.calls(), compiler);
+    calculator.ensure(1);
+  }
+
+  @Override
+  public void add(Batch batch, int @Nullable [] selected, int count) {
+    if (count == 0) {
+      return;
+    }
+    int[] rows = selected == null ? Vectors.ascending(count) : selected;
+    if (!keys.isEmpty()) {
+      if (groups.length < count) {
+        groups = new int[count];
+      }
+      List<Column> values = new ArrayList<>(keys.size());
+      long textBytes = 0;
+      for (Selective key : keys) {
+        values.add(key.evaluate(batch, rows, count));
+        textBytes = Vectors.addText(textBytes, values.getLast(), batch);
+      }
+      table.add(new Batch(batch.rows(), values), rows, count, groups);
+      calculator.ensure(table.size());
+    }
+    if (plan.phase().takesStates()) {
+      calculator.merge(
+          Vectors.columns(batch, keys.size(), batch.columns().size()),
+          rows,
+          keys.isEmpty() ? Vectors.zeros(count) : groups,
+          count);
+    } else {
+      calculator.add(batch, rows, keys.isEmpty() ? null : groups, count);
+    }
+    reserve();
+  }
+
+  private void reserve() {
+    // Half as much again, for the copies that the next growth of the arrays makes.
+    long bytes = (table.indexBytes() + table.valueBytes() + calculator.sizeBytes()) * 3 / 2;
+    if (bytes <= reserved) {
+      return;
+    }
+    if (keys.isEmpty()
+        || depth >= SpilledParts.MAX_DEPTH
+        || (depth > 0 && table.size() <= SpilledParts.PARTS)) {
+      memory.require(bytes, "an aggregate's group");
+    } else if (!memory.tryResize(bytes)) {
+      spill();
+      return;
+    }
+    reserved = bytes;
+  }
+
+  private void spill() {
+    if (spilled == null) {
+      spilled =
+          new SpilledParts(
+              scratch, plan.as(Plan.Phase.PARTIAL, plan.input()).types(), keys.size(), depth);
+    }
+    spilledBytes = sizeBytes();
+    Streams.drain(inMemory(true), spilled::add);
+    table = new KeyTable(Expr.types(plan.keys()));
+    calculator = new Calculator(plan.calls(), compiler);
+    reserved = 0;
+    memory.tryResize(0);
+  }
+
+  @Override
+  public long sizeBytes() {
+    return spilledBytes + table.valueBytes() + calculator.sizeBytes();
+  }
+
+  private Batches inMemory(boolean states) {
+    return Streams.ranges(
+        keys.isEmpty() ? 1 : table.size(),
+        (from, to) ->
+            Vectors.beside(
+                new Batch(to - from, table.keys(from, to)),
+                new Batch(
+                    to - from,
+                    states ? calculator.states(from, to) : calculator.results(from, to))));
+  }
+
+  @Override
+  public Batches finish() {
+    SpilledParts parts = spilled;
+    if (parts == null) {
+      return Streams.closing(inMemory(plan.phase().yieldsStates()), this::close);
+    }
+    spill();
+    return Streams.closing(
+        Streams.concat(
+            SpilledParts.PARTS,
+            part ->
+                plan.phase().yieldsStates()
+                    ? parts.read(part)
+                    : new HashAggregation(
+                            plan.as(Plan.Phase.FINAL, plan.input()), compiler, scratch, depth + 1)
+                        .consume(parts.read(part))),
+        this::close);
+  }
+
+  Batches consume(Batches input) {
+    Streams.drain(input, batch -> add(batch, null, batch.rows()));
+    return finish();
+  }
+
+  @Override
+  public void close() {
+    memory.close();
+    if (spilled != null) {
+      spilled.close();
+    }
+  }
+}

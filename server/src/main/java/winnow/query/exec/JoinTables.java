@@ -1,0 +1,62 @@
+package winnow.query.exec;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.IdentityHashMap;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import winnow.query.plan.Plan;
+
+/**
+ * The tables of joins with broadcast rows. Each is built once for all runs of its plan, on however
+ * many threads. A run borrows a view of it, which keeps what that thread has learnt of
+ * dictionaries.
+ */
+final class JoinTables {
+  private record Built(JoinTable table, Deque<JoinTable> idle) {}
+
+  private final ReentrantLock building = new ReentrantLock();
+  private final IdentityHashMap<Plan.Join, Built> tables = new IdentityHashMap<>();
+
+  /** A part of a table or a bucket has a negative id, so this is a join that will run again. */
+  static boolean keeps(Plan.Join join) {
+    return join.right() instanceof Plan.Input input && input.id() >= 0 && readsPart(join.left());
+  }
+
+  private static boolean readsPart(Plan plan) {
+    return plan instanceof Plan.Input input
+        ? input.id() < 0
+        : plan.children().stream().anyMatch(JoinTables::readsPart);
+  }
+
+  /** Null if the table has to be built, and {@code build} gives null. */
+  @Nullable JoinTable borrow(Plan.Join join, Supplier<@Nullable JoinTable> build) {
+    building.lock();
+    try {
+      Built built = tables.get(join);
+      if (built == null) {
+        JoinTable table = build.get();
+        if (table == null) {
+          return null;
+        }
+        built = new Built(table, new ArrayDeque<>());
+        tables.put(join, built);
+      }
+      return built.idle.isEmpty() ? new JoinTable(built.table) : built.idle.pop();
+    } finally {
+      building.unlock();
+    }
+  }
+
+  void giveBack(Plan.Join join, JoinTable view) {
+    building.lock();
+    try {
+      requireNonNull(tables.get(join)).idle.push(view);
+    } finally {
+      building.unlock();
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package winnow.query.exec;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Batch;
+import winnow.base.row.Batches;
+import winnow.base.row.Type;
+import winnow.query.exec.vector.RowOrder;
+import winnow.query.exec.vector.VectorAppender;
+import winnow.query.exec.vector.Vectors;
+
+/** Merges sorted streams. */
+final class Merge implements Batches {
+  private final List<Batches> inputs;
+  private final List<Type> types;
+  private final UnaryOperator<Batch> keysOf;
+  private final PriorityQueue<Cursor> cursors;
+  private boolean started;
+  private int step = Vectors.BATCH_ROWS;
+
+  private static final class Cursor {
+    final Batches source;
+    final Batch batch;
+    final Batch keys;
+    int row;
+
+    Cursor(Batches source, Batch batch, Batch keys) {
+      this.source = source;
+      this.batch = batch;
+      this.keys = keys;
+    }
+  }
+
+  Merge(List<Batches> inputs, List<Type> types, RowOrder order, UnaryOperator<Batch> keysOf) {
+    this.inputs = inputs;
+    this.types = types;
+    this.keysOf = keysOf;
+    this.cursors = new PriorityQueue<>((a, b) -> order.compare(a.keys, a.row, b.keys, b.row));
+  }
+
+  private void advance(Batches source) {
+    for (Batch batch; (batch = source.next()) != null; ) {
+      if (batch.rows() > 0) {
+        step = Math.min(step, Vectors.rowsPerBatch(Vectors.rowBytes(batch)));
+        cursors.add(new Cursor(source, batch, keysOf.apply(batch)));
+        return;
+      }
+    }
+  }
+
+  @Override
+  public @Nullable Batch next() {
+    if (!started) {
+      started = true;
+      inputs.forEach(this::advance);
+    }
+    VectorAppender[] out =
+        types.stream()
+            .map(type -> new VectorAppender(type, Vectors.BATCH_ROWS))
+            .toArray(VectorAppender[]::new);
+    int rows = 0;
+    for (; rows < step && !cursors.isEmpty(); rows++) {
+      Cursor least = cursors.remove();
+      for (int column = 0; column < out.length; column++) {
+        out[column].add(least.batch.column(column), least.row);
+      }
+      if (++least.row < least.batch.rows()) {
+        cursors.add(least);
+      } else {
+        advance(least.source);
+      }
+    }
+    return rows == 0
+        ? null
+        : new Batch(rows, Arrays.stream(out).map(VectorAppender::build).toList());
+  }
+
+  @Override
+  public void close() {
+    inputs.forEach(Batches::close);
+  }
+}

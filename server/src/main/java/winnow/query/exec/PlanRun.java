@@ -1,0 +1,131 @@
+package winnow.query.exec;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Batch;
+import winnow.base.row.Batches;
+import winnow.query.exec.function.Compiler;
+import winnow.query.exec.function.Conjunction;
+import winnow.query.exec.function.FunctionErrors;
+import winnow.query.exec.memory.Scratch;
+import winnow.query.exec.vector.VectorAppender;
+import winnow.query.exec.window.Ranks;
+import winnow.query.exec.window.Windows;
+import winnow.query.plan.Datum;
+import winnow.query.plan.Expr;
+import winnow.query.plan.Plan;
+import winnow.query.plan.SortKey;
+
+/** One run of a bound plan. No operator starts until it is first pulled. */
+final class PlanRun {
+  private final Compiler compiler;
+  private final Scratch scratch;
+  private final JoinTables tables;
+  private final Function<Plan.Leaf, Batches> leaves;
+  private final Map<Integer, RowSpool> shared = new HashMap<>();
+
+  PlanRun(
+      Compiler compiler, Scratch scratch, JoinTables tables, Function<Plan.Leaf, Batches> leaves) {
+    this.compiler = compiler;
+    this.scratch = scratch;
+    this.tables = tables;
+    this.leaves = leaves;
+  }
+
+  Batches start(Plan plan) {
+    return Streams.closing(open(plan), () -> shared.values().forEach(RowSpool::close));
+  }
+
+  private Batches open(Plan plan) {
+    return Streams.lazy(
+        () ->
+            switch (plan) {
+              case Plan.Leaf leaf -> Streams.map(leaves.apply(leaf), UnaryOperator.identity());
+              case Plan.Values values -> values(values);
+              case Plan.Expand expand ->
+                  Streams.flatMap(open(expand.input()), Expansion.of(expand, compiler));
+              case Plan.Recursion _ ->
+                  throw new IllegalArgumentException("a recursion's steps are run one by one");
+              case Plan.Filter filter ->
+                  Streams.map(
+                      open(filter.input()), new Conjunction(filter.condition(), compiler)::filter);
+              case Plan.Project project ->
+                  Streams.map(open(project.input()), compiler.projection(project.outputs()));
+              case Plan.Aggregate aggregate ->
+                  new HashAggregation(aggregate, compiler, scratch, 0)
+                      .consume(open(aggregate.input()));
+              case Plan.Sort sort -> sort(sort.input(), sort.keys(), Long.MAX_VALUE);
+              case Plan.Limit limit -> limit(limit);
+              case Plan.Join join ->
+                  new HashJoin(join, compiler, scratch, tables)
+                      .run(open(join.left()), open(join.right()));
+              case Plan.Union union ->
+                  Streams.concat(union.inputs().size(), i -> open(union.inputs().get(i)));
+              case Plan.Window window -> window(window);
+              case Plan.Shuffle shuffle -> open(shuffle.input());
+              case Plan.Shared once -> spool(once).read();
+            });
+  }
+
+  private Batches values(Plan.Values values) {
+    Batch nothing = new Batch(1, List.of());
+    return Streams.ranges(
+        values.rows().size(),
+        (from, to) ->
+            VectorAppender.concat(
+                values.rows().subList(from, to).stream()
+                    .map(row -> compiler.projection(row).apply(nothing))
+                    .toList(),
+                values.types()));
+  }
+
+  private Batches sort(Plan input, List<SortKey> keys, long wanted) {
+    return keys.isEmpty()
+        ? open(input)
+        : new Sort(keys, input.types(), wanted, compiler, scratch).consume(open(input));
+  }
+
+  private Batches window(Plan.Window window) {
+    Batches sorted = open(window.input());
+    return Ranks.suffices(window)
+        ? Streams.map(sorted, new Ranks(window, compiler))
+        : Streams.flatMap(new Windows(window, sorted, compiler, scratch), Streams::of);
+  }
+
+  private Batches limit(Plan.Limit limit) {
+    long offset = bound(limit.offset(), 0, "OFFSET", "2201X");
+    long count = bound(limit.count(), Long.MAX_VALUE, "LIMIT", "2201W");
+    long wanted = count + Math.min(offset, Long.MAX_VALUE - count);
+    return new Limit(
+        limit.input() instanceof Plan.Sort sort
+            ? Streams.lazy(() -> sort(sort.input(), sort.keys(), wanted))
+            : open(limit.input()),
+        offset,
+        count);
+  }
+
+  private long bound(@Nullable Expr expr, long absent, String clause, String code) {
+    long value =
+        expr != null && compiler.constant(expr).value() instanceof Datum.Word word
+            ? word.value()
+            : absent;
+    if (value < 0) {
+      throw FunctionErrors.coded(code, clause + " must not be negative");
+    }
+    return value;
+  }
+
+  private RowSpool spool(Plan.Shared plan) {
+    RowSpool spool = shared.get(plan.id());
+    if (spool == null) {
+      spool = new RowSpool(plan.types(), scratch);
+      shared.put(plan.id(), spool);
+      Streams.drain(open(plan.input()), spool::add);
+    }
+    return spool;
+  }
+}

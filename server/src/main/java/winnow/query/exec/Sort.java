@@ -1,0 +1,154 @@
+package winnow.query.exec;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Batch;
+import winnow.base.row.Batches;
+import winnow.base.row.Type;
+import winnow.query.exec.function.Compiler;
+import winnow.query.exec.memory.Reservation;
+import winnow.query.exec.memory.Scratch;
+import winnow.query.exec.memory.SpillFile;
+import winnow.query.exec.vector.HeldVectors;
+import winnow.query.exec.vector.RowOrder;
+import winnow.query.exec.vector.Sorter;
+import winnow.query.exec.vector.Vectors;
+import winnow.query.plan.Expr;
+import winnow.query.plan.SortKey;
+
+/**
+ * ORDER BY. It sorts in memory while that lasts, then writes sorted runs to disk and merges them.
+ * When only the first rows are wanted, it keeps just those, and drops at once any row that comes
+ * after the last of them.
+ */
+final class Sort {
+  private static final int SORTING_BYTES_PER_ROW = 32;
+  private static final int MERGE_WAYS = 64;
+  private static final int RUN_BLOCK_BYTES = 64 << 10;
+
+  private final List<SortKey> keys;
+  private final RowOrder order;
+  private final List<Type> types;
+  private final int width;
+  private final int[] keyColumns;
+  private final UnaryOperator<Batch> withKeys;
+  private final long wanted;
+  private final Scratch scratch;
+  private final Reservation memory;
+  private final HeldVectors held;
+  private final Deque<List<SpillFile.Block>> runs = new ArrayDeque<>();
+  private @Nullable SpillFile file;
+  private @Nullable Batch cutoff;
+
+  /** It may yield more than the {@code wanted} first rows, but then not all. */
+  Sort(List<SortKey> keys, List<Type> input, long wanted, Compiler compiler, Scratch scratch) {
+    List<Expr> columns = new ArrayList<>(Expr.refs(input));
+    SortKey.values(keys).stream()
+        .distinct()
+        .filter(key -> !Expr.refs(input).contains(key))
+        .forEach(columns::add);
+    this.keys = keys;
+    this.order = new RowOrder(keys);
+    this.types = Expr.types(columns);
+    this.width = input.size();
+    this.keyColumns = keys.stream().mapToInt(key -> columns.indexOf(key.value())).toArray();
+    this.withKeys = compiler.projection(columns);
+    this.wanted = wanted;
+    this.scratch = scratch;
+    this.memory = scratch.reserve();
+    this.held = new HeldVectors(types);
+  }
+
+  Batches consume(Batches input) {
+    Streams.drain(input, batch -> add(withKeys.apply(batch)));
+    Batches sorted = file == null ? sortHeld() : mergeRuns();
+    return Streams.closing(
+        Streams.map(sorted, batch -> Vectors.columns(batch, 0, width)),
+        () -> {
+          memory.close();
+          if (file != null) {
+            file.close();
+          }
+        });
+  }
+
+  private void add(Batch batch) {
+    Batch kept = cutoff == null ? batch : before(cutoff, batch);
+    if (kept.rows() == 0) {
+      return;
+    }
+    held.add(kept);
+    if (held.rows() / 2 > wanted && held.rows() > Vectors.BATCH_ROWS / 8) {
+      Batch all = held.take();
+      int[] rows = Sorter.sort(keys, all.project(keyColumns));
+      held.add(all.gather(rows, (int) wanted));
+      cutoff = all.project(keyColumns).gather(new int[] {rows[(int) wanted]}, 1);
+    }
+    if (!memory.tryResize(2 * held.sizeBytes() + (long) SORTING_BYTES_PER_ROW * held.rows())) {
+      runs.add(write(sortHeld()));
+      memory.tryResize(0);
+    }
+  }
+
+  private Batch before(Batch limit, Batch batch) {
+    Batch values = batch.project(keyColumns);
+    int[] rows = new int[batch.rows()];
+    int candidates = order.notAfter(values, limit, rows);
+    int count = 0;
+    for (int i = 0; i < candidates; i++) {
+      if (order.compare(values, rows[i], limit, 0) < 0) {
+        rows[count++] = rows[i];
+      }
+    }
+    return batch.gather(rows, count);
+  }
+
+  private Batches sortHeld() {
+    Batch all = held.take();
+    int[] rows = Sorter.sort(keys, all.project(keyColumns));
+    return Streams.gather(all, rows.length > wanted ? Arrays.copyOf(rows, (int) wanted) : rows);
+  }
+
+  private SpillFile file() {
+    if (file == null) {
+      file = scratch.spillFile();
+    }
+    return file;
+  }
+
+  /** Blocks are small, because a merge holds one of each run. */
+  private List<SpillFile.Block> write(Batches sorted) {
+    List<SpillFile.Block> run = new ArrayList<>();
+    Streams.drain(
+        sorted,
+        batch -> {
+          int step =
+              Math.clamp(
+                  (long) batch.rows() * RUN_BLOCK_BYTES / (1 + batch.sizeBytes()), 1, batch.rows());
+          for (int from = 0; from < batch.rows(); from += step) {
+            run.add(file().write(batch.slice(from, Math.min(batch.rows(), from + step))));
+          }
+        });
+    return run;
+  }
+
+  private Batches mergeRuns() {
+    runs.add(write(sortHeld()));
+    memory.tryResize(0);
+    while (runs.size() > MERGE_WAYS) {
+      runs.add(write(merge(MERGE_WAYS)));
+    }
+    return merge(runs.size());
+  }
+
+  private Batches merge(int count) {
+    List<Batches> inputs = Stream.generate(runs::remove).limit(count).map(file()::read).toList();
+    return new Merge(inputs, types, order, batch -> batch.project(keyColumns));
+  }
+}

@@ -1,0 +1,226 @@
+package winnow.query.exec.function;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Kind;
+import winnow.base.row.Type;
+import winnow.base.value.ArrayText;
+import winnow.query.plan.AggregateCall;
+import winnow.query.plan.Expr;
+import winnow.query.plan.Plan;
+import winnow.query.plan.SortKey;
+
+/**
+ * Arrays of one dimension, which are held as their text. The functions here take that text, and
+ * {@link #check} refuses every other use of it, which would treat the array as text.
+ */
+public final class ArrayFunctions {
+  private static final String PREFIX = "array ";
+
+  /** These hand their arguments on as they are. */
+  private static final Set<String> NEUTRAL =
+      Set.of(
+          "is null",
+          "is not null",
+          "coalesce",
+          "single_row",
+          "count",
+          "any_value",
+          "lag",
+          "lead",
+          "first_value",
+          "last_value",
+          "nth_value");
+
+  private static final Set<String> EQUALITIES = Set.of("=", "<>", "is distinct from");
+
+  /** Equal values of these kinds can be written in several ways. */
+  private static final Set<Kind> MANY_SPELLINGS =
+      Set.of(Kind.NUMERIC, Kind.FLOAT4, Kind.FLOAT8, Kind.INTERVAL, Kind.CHAR);
+
+  private ArrayFunctions() {}
+
+  static void define(Library library) {
+    library.kernel("array text(text) text", (arguments, rows) -> arguments[0]);
+    library.strict("array of(text) text", row -> "{" + row.text(0) + "}");
+    library.strict("array size(text) int4", row -> ArrayText.elements(row.text(0)).size());
+    library.strict(
+        "array element(text,int4) text",
+        row -> {
+          List<@Nullable String> elements = ArrayText.elements(row.text(0));
+          return row.integer(1) < 1 || row.integer(1) > elements.size()
+              ? null
+              : elements.get(row.integer(1) - 1);
+        });
+    library.lenient(
+        "array concat(text,text) text",
+        row ->
+            row.isNull(0) && row.isNull(1)
+                ? null
+                : textOf(
+                    IntStream.of(0, 1)
+                        .filter(i -> !row.isNull(i))
+                        .boxed()
+                        .flatMap(i -> ArrayText.elements(row.text(i)).stream())
+                        .toList()));
+    library.strict("quoting(text) text", row -> ArrayText.quote(row.text(0)));
+    library.lenient(
+        "array join(text,text,text) text",
+        row ->
+            row.isNull(0) || row.isNull(1)
+                ? null
+                : ArrayText.elements(row.text(0)).stream()
+                    .map(element -> element != null || row.isNull(2) ? element : row.text(2))
+                    .filter(Objects::nonNull)
+                    .collect(Collectors.joining(row.text(1))));
+  }
+
+  /** The text of an array of these elements. */
+  static String textOf(List<? extends @Nullable String> elements) {
+    return elements.stream().map(ArrayText::quote).collect(Collectors.joining(",", "{", "}"));
+  }
+
+  /** A call that makes or takes an array; null for any other. */
+  static @Nullable Expr resolve(String name, List<Expr> arguments) {
+    String function = name + "/" + arguments.size();
+    if (name.equals("array")) {
+      Kind kind = Coercions.commonKind(arguments, "ARRAY types");
+      List<Expr> pieces = new ArrayList<>(List.of(Expr.Literal.of(",")));
+      arguments.forEach(element -> pieces.add(quoted(Coercions.toKind(element, kind))));
+      return of(Calls.of("concat_ws", pieces), kind);
+    } else if (Set.of(
+            "string_to_array/2", "regexp_split_to_array/2", "regexp_match/2", "regexp_match/3")
+        .contains(function)) {
+      return new Expr.Call(name, Library.resolve(name, arguments).arguments(), Type.TEXT_ARRAY);
+    }
+    if (Set.of("||/2", "array_append/2", "array_prepend/2", "array_cat/2").contains(function)
+        && arguments.stream().anyMatch(value -> value.type().element() != null)) {
+      return joined(name, arguments);
+    }
+    Type element = arguments.isEmpty() ? null : arguments.getFirst().type().element();
+    if (element == null) {
+      return null;
+    }
+    Expr array = arguments.getFirst();
+    return switch (function) {
+      case "cardinality/1" -> Calls.of("array size", array);
+      case "array_length/2", "array_upper/2" ->
+          Calls.caseOf(
+              List.of(Calls.of("=", arguments.get(1), Expr.Literal.of(1, Type.INT4))),
+              List.of(
+                  Calls.of("nullif", Calls.of("array size", array), Expr.Literal.of(0, Type.INT4))),
+              new Expr.Untyped(null));
+      case "array_to_string/2" ->
+          Calls.of("array join", array, arguments.get(1), new Expr.Untyped(null));
+      case "array_to_string/3" -> Calls.of("array join", arguments);
+      case "subscript/2" ->
+          Coercions.toType(
+              Calls.of("array element", array, Casts.explicit(arguments.get(1), Type.INT4)),
+              element);
+      default -> null;
+    };
+  }
+
+  /** An array with another, or with one element, of a kind that needs it to change nothing. */
+  private static Expr joined(String name, List<Expr> operands) {
+    Type type = operands.get(operands.getFirst().type().element() != null ? 0 : 1).type();
+    Kind kind = requireNonNull(type.element()).kind();
+    List<Expr> arrays = new ArrayList<>();
+    for (Expr operand : operands) {
+      Kind own = operand.type().kind();
+      boolean fits =
+          Coercions.isUntyped(operand)
+              ? name.endsWith("pend")
+              : operand.type().element() == null
+                  && Coercions.isImplicit(own, kind)
+                  && (own == kind || !kind.isText() || kind == Kind.TEXT);
+      if (!fits && !operand.type().equals(type)) {
+        throw FunctionErrors.unsupported(
+            name + " of an array and a value of another type, or of none,");
+      }
+      arrays.add(fits ? of(quoted(Coercions.toKind(operand, kind)), kind) : operand);
+    }
+    return new Expr.Call("array concat", List.copyOf(arrays), type);
+  }
+
+  /** A value as it stands in an array's text. */
+  public static Expr quoted(Expr value) {
+    if (value.type().element() != null) {
+      throw FunctionErrors.unsupported("an array of arrays");
+    }
+    // As a separator a value is written as for output, which a cast of these kinds is not.
+    Expr text =
+        value.type().kind() == Kind.BOOL || value.type().kind() == Kind.CHAR
+            ? Calls.of("concat_ws", value, Expr.Literal.of(""), Expr.Literal.of(""))
+            : Coercions.toKind(value, Kind.TEXT);
+    return Calls.of(
+        "coalesce",
+        value.type().kind().isNumber() ? text : Calls.of("quoting", text),
+        Expr.Literal.of("NULL"));
+  }
+
+  /** The array of some quoted elements with commas between them. */
+  public static Expr of(Expr elements, Kind kind) {
+    return new Expr.Call("array of", List.of(elements), Type.arrayOf(kind));
+  }
+
+  /** Refuses a plan that sorts an array, or gives one to a function of text. */
+  public static void check(Plan plan) {
+    plan.children().forEach(ArrayFunctions::check);
+    plan.exprs().forEach(ArrayFunctions::check);
+    switch (plan) {
+      case Plan.Sort sort -> check("ORDER BY", SortKey.values(sort.keys()));
+      case Plan.Join join ->
+          join.keys().forEach(key -> check("=", List.of(key.left(), key.right())));
+      case Plan.Window window ->
+          window.calls().forEach(call -> check(call.function(), call.arguments()));
+      case Plan.Aggregate aggregate -> {
+        aggregate.keys().forEach(key -> check("=", List.of(key, key)));
+        for (AggregateCall call : aggregate.calls()) {
+          check(call.distinct() ? "DISTINCT" : call.function(), call.arguments());
+          check("ORDER BY", SortKey.values(call.order()));
+        }
+      }
+      default -> {}
+    }
+  }
+
+  private static void check(Expr expr) {
+    expr.operands().forEach(ArrayFunctions::check);
+    switch (expr) {
+      case Expr.Call call -> check(call.function(), call.arguments());
+      case Expr.In in -> check("IN", in.operands());
+      case Expr.Cast cast -> {
+        boolean empty =
+            cast.operand() instanceof Expr.Literal literal
+                && (literal.isNull() || literal.equals(Expr.Literal.of("{}")));
+        check("a cast", empty ? List.of() : List.of(cast, cast.operand()));
+      }
+      default -> {}
+    }
+  }
+
+  private static void check(String use, List<Expr> arguments) {
+    Type element =
+        arguments.stream()
+            .map(value -> value.type().element())
+            .filter(Objects::nonNull)
+            .findAny()
+            .orElse(null);
+    if (element == null || NEUTRAL.contains(use) || use.startsWith(PREFIX)) {
+      return;
+    }
+    if (!EQUALITIES.contains(use)
+        || MANY_SPELLINGS.contains(element.kind())
+        || !arguments.getFirst().type().equals(arguments.getLast().type())) {
+      throw FunctionErrors.unsupported(use + " of an array of " + element.kind().sqlName());
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package winnow.query.exec.function;
+
+import java.time.ZoneOffset;
+import java.util.List;
+import winnow.base.row.Column;
+import winnow.base.row.Kind;
+import winnow.base.row.SqlState;
+import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
+import winnow.base.value.Numerics;
+import winnow.base.value.ValueReader;
+import winnow.query.exec.vector.Decimals;
+import winnow.query.plan.Expr;
+
+/** PostgreSQL's implicit casts, and its choice of one type for several values. */
+public final class Coercions {
+  private static final List<Kind> NUMBERS =
+      List.of(Kind.INT2, Kind.INT4, Kind.INT8, Kind.NUMERIC, Kind.FLOAT4, Kind.FLOAT8);
+  private static final List<Kind> TIMES = List.of(Kind.DATE, Kind.TIMESTAMP, Kind.TIMESTAMPTZ);
+
+  private Coercions() {}
+
+  public static boolean isUntyped(Expr value) {
+    return value instanceof Expr.Untyped || value instanceof Expr.UntypedParameter;
+  }
+
+  /** The preferred type of a kind's category. */
+  static Kind preferred(Kind kind) {
+    if (kind.isText()) {
+      return Kind.TEXT;
+    }
+    return kind.isNumber() ? Kind.FLOAT8 : kind.isTime() ? Kind.TIMESTAMPTZ : kind;
+  }
+
+  public static boolean isImplicit(Kind from, Kind to) {
+    List<Kind> ladder = from.isNumber() ? NUMBERS : TIMES;
+    return from == to
+        || (from.isText() && to.isText())
+        || (ladder.contains(from) && ladder.indexOf(from) < ladder.indexOf(to));
+  }
+
+  /** The value as some type of a kind, keeping the modifiers that still hold. */
+  public static Expr toKind(Expr value, Kind kind) {
+    Type type = value.type();
+    if (isUntyped(value)) {
+      return settle(value, Type.of(kind));
+    }
+    if (type.kind() == kind || (type.kind() == Kind.VARCHAR && kind == Kind.TEXT)) {
+      return value;
+    }
+    return new Expr.Cast(
+        value, kind == Kind.NUMERIC && type.kind().isInteger() ? Decimals.type(0) : Type.of(kind));
+  }
+
+  /** The value as exactly this type. */
+  public static Expr toType(Expr value, Type type) {
+    Expr typed = isUntyped(value) ? settle(value, Type.of(type.kind())) : value;
+    return typed.type().equals(type) ? typed : new Expr.Cast(typed, type);
+  }
+
+  /** The value as text if nothing else has given it a type. */
+  public static Expr typed(Expr value) {
+    return isUntyped(value) ? settle(value, Type.TEXT) : value;
+  }
+
+  private static Expr settle(Expr untyped, Type type) {
+    if (untyped instanceof Expr.UntypedParameter parameter) {
+      return new Expr.Parameter(parameter.index(), type);
+    }
+    String text = ((Expr.Untyped) untyped).text();
+    if (text == null) {
+      return Expr.Literal.ofNull(type.kind() == Kind.NUMERIC ? Decimals.type(0) : type);
+    }
+    Column value = ValueReader.parse(type, ZoneOffset.UTC, text);
+    return switch (type.kind()) {
+      case NUMERIC -> Expr.Literal.of(Numerics.get(type, value, 0));
+      // Its meaning depends on the session's zone, and plans are shared between sessions.
+      case TIMESTAMPTZ -> new Expr.Cast(Expr.Literal.of(text), type);
+      default -> Expr.Literal.of(value, 0, type);
+    };
+  }
+
+  public static Kind commonKind(List<Expr> values, String construct) {
+    Kind common = null;
+    for (Expr value : values) {
+      Kind kind = value.type().kind();
+      if (isUntyped(value)) {
+        continue;
+      }
+      if (common != null && preferred(common) != preferred(kind)) {
+        throw new WinnowException(
+            SqlState.DATATYPE_MISMATCH,
+            "%s %s and %s cannot be matched"
+                .formatted(construct, common.sqlName(), kind.sqlName()));
+      }
+      if (common == null || !isImplicit(kind, common)) {
+        common = kind;
+      }
+    }
+    return common == null ? Kind.TEXT : common;
+  }
+
+  public static Type commonType(List<Expr> values, String construct) {
+    Kind kind = commonKind(values, construct);
+    Type first = values.getFirst().type();
+    if (first.kind() == kind
+        && values.stream().allMatch(value -> !isUntyped(value) && value.type().equals(first))) {
+      return first;
+    }
+    if (kind != Kind.NUMERIC) {
+      return values.stream()
+          .map(Expr::type)
+          .filter(type -> type.element() != null)
+          .findFirst()
+          .orElse(Type.of(kind));
+    }
+    List<Integer> scales =
+        values.stream()
+            .map(value -> toKind(value, kind))
+            .filter(value -> !(value instanceof Expr.Literal literal && literal.isNull()))
+            .map(value -> value.type().scale())
+            .distinct()
+            .toList();
+    return scales.size() == 1 ? Decimals.type(scales.getFirst()) : Type.NUMERIC;
+  }
+}

@@ -1,0 +1,88 @@
+package winnow.query.exec.vector;
+
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Batch;
+import winnow.base.row.BytesColumn;
+import winnow.base.row.Column;
+import winnow.base.row.DictColumn;
+
+/** Rebuilds dictionaries so that they hold only the entries in use. Nothing is hashed. */
+public final class Dictionaries {
+  /** A dictionary this many times larger than its rows is not worth a table of its codes. */
+  static final int SPARSE = 64;
+
+  private static final int SMALL = 2048;
+
+  private Dictionaries() {}
+
+  /** Some rows of a batch, which keep no large dictionary alive. */
+  public static Batch gather(Batch batch, int[] rows) {
+    List<Column> columns = new ArrayList<>(batch.columns().size());
+    for (Column column : batch.columns()) {
+      Column picked = column.gather(rows, rows.length);
+      columns.add(
+          picked instanceof DictColumn coded && coded.dictionary().size() > SMALL
+              ? DictColumn.plain(coded)
+              : picked);
+    }
+    return new Batch(rows.length, columns);
+  }
+
+  /** The batch with small dictionaries, for sending. */
+  public static Batch compact(Batch batch) {
+    return new Batch(
+        batch.rows(),
+        batch.columns().stream()
+            .map(
+                column ->
+                    column instanceof DictColumn coded
+                        ? concat(List.of(coded), coded.nulls(), coded.size())
+                        : column)
+            .toList());
+  }
+
+  /**
+   * Columns end to end, over one new dictionary. A value that two of them have may be in it twice.
+   */
+  static Column concat(List<DictColumn> parts, boolean @Nullable [] nulls, int rows) {
+    IdentityHashMap<BytesColumn, int[]> renumberings = new IdentityHashMap<>();
+    List<BytesColumn> entries = new ArrayList<>();
+    int[] codes = new int[rows];
+    int[] used = new int[parts.stream().mapToInt(DictColumn::size).max().orElse(0) + 1];
+    int at = 0;
+    int size = 0;
+    for (DictColumn part : parts) {
+      BytesColumn dictionary = part.dictionary();
+      if (dictionary.size() > (long) SPARSE * rows) {
+        entries.add(dictionary.gather(part.codes(), part.size()));
+        for (int row = 0; row < part.size(); row++) {
+          codes[at++] = size++;
+        }
+        continue;
+      }
+      // Each entry's new code plus one, or 0.
+      int[] renumbered = renumberings.computeIfAbsent(dictionary, _ -> new int[dictionary.size()]);
+      int[] old = part.codes();
+      int fresh = 0;
+      for (int row = 0; row < part.size(); row++) {
+        int code = renumbered[old[row]];
+        int isNew = (code - 1) >>> 31;
+        used[fresh] = old[row];
+        fresh += isNew;
+        code |= -isNew & (size + fresh);
+        renumbered[old[row]] = code;
+        codes[at++] = code - 1;
+      }
+      entries.add(dictionary.gather(used, fresh));
+      size += fresh;
+    }
+    return new DictColumn(
+        codes,
+        entries.size() == 1 ? entries.getFirst() : VectorAppender.chain(entries, null),
+        nulls,
+        rows);
+  }
+}

@@ -1,0 +1,122 @@
+package winnow.query.exec.vector;
+
+import static java.util.Objects.requireNonNull;
+
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.List;
+import winnow.base.row.Batch;
+import winnow.base.row.BytesColumn;
+import winnow.base.row.Column;
+import winnow.base.row.DictColumn;
+import winnow.base.row.Interval;
+import winnow.base.row.Kind;
+import winnow.base.row.LongColumn;
+import winnow.base.row.ObjectColumn;
+import winnow.base.row.Type;
+import winnow.base.value.Times;
+import winnow.query.plan.SortKey;
+
+/** PostgreSQL's order of values under COLLATE "C", and of rows under an ORDER BY. */
+public final class RowOrder {
+
+  private final Type[] types;
+  private final List<SortKey> keys;
+
+  /** An order of batches that hold just the keys' values. */
+  public RowOrder(List<SortKey> keys) {
+    this.keys = keys;
+    this.types = keys.stream().map(key -> key.value().type()).toArray(Type[]::new);
+  }
+
+  /**
+   * Finds rows among which are all those that come before the one row of {@code limit}, by a quick
+   * look at the first key, and counts them.
+   */
+  public int notAfter(Batch values, Batch limit, int[] rows) {
+    if (!(values.column(0) instanceof LongColumn first)
+        || !(limit.column(0) instanceof LongColumn last)
+        || last.isNull(0)) {
+      Arrays.setAll(rows, row -> row);
+      return values.rows();
+    }
+    long flip = keys.getFirst().descending() ? -1 : 0;
+    boolean floating = types[0].kind().isFloat();
+    long bound = (floating ? floatRank(last.values()[0]) : last.values()[0]) ^ flip;
+    int count = 0;
+    for (int row = 0; row < values.rows(); row++) {
+      long value = first.values()[row];
+      if (((floating ? floatRank(value) : value) ^ flip) <= bound || first.isNull(row)) {
+        rows[count++] = row;
+      }
+    }
+    return count;
+  }
+
+  public int compare(Batch left, int i, Batch right, int j) {
+    for (int k = 0; k < types.length; k++) {
+      Column a = left.column(k);
+      Column b = right.column(k);
+      if (a.isNull(i) || b.isNull(j)) {
+        if (a.isNull(i) != b.isNull(j)) {
+          return a.isNull(i) == keys.get(k).nullsFirst() ? -1 : 1;
+        }
+      } else {
+        int sign = compare(types[k], a, i, b, j);
+        if (sign != 0) {
+          return keys.get(k).descending() ? -sign : sign;
+        }
+      }
+    }
+    return 0;
+  }
+
+  /** Compares two values of one type, neither of them NULL. */
+  public static int compare(Type type, Column a, int i, Column b, int j) {
+    if (a instanceof LongColumn x && b instanceof LongColumn y) {
+      return type.kind().isFloat()
+          ? Long.compare(floatRank(x.values()[i]), floatRank(y.values()[j]))
+          : Long.compare(x.values()[i], y.values()[j]);
+    }
+    if (type.kind() == Kind.NUMERIC) {
+      return Decimals.get(a, i, type.scale()).compareTo(Decimals.get(b, j, type.scale()));
+    }
+    if (a instanceof ObjectColumn x && b instanceof ObjectColumn y) {
+      return length((Interval) requireNonNull(x.values()[i]))
+          .compareTo(length((Interval) requireNonNull(y.values()[j])));
+    }
+    BytesColumn x = Vectors.bytes(a);
+    BytesColumn y = Vectors.bytes(b);
+    int left = a instanceof DictColumn coded ? coded.codes()[i] : i;
+    int right = b instanceof DictColumn coded ? coded.codes()[j] : j;
+    return Arrays.compareUnsigned(
+        x.data(),
+        x.offsets()[left],
+        end(type, x, left),
+        y.data(),
+        y.offsets()[right],
+        end(type, y, right));
+  }
+
+  /** Where the part of a value that counts in comparisons ends. */
+  static int end(Type type, BytesColumn column, int row) {
+    return type.kind() == Kind.CHAR ? Vectors.trimmedEnd(column, row) : column.offsets()[row + 1];
+  }
+
+  /** A long that orders as the double with these bits: both zeros equal, and NaN above all. */
+  public static long floatRank(long bits) {
+    long canonical = canonicalFloat(bits);
+    return canonical ^ ((canonical >> 63) >>> 1);
+  }
+
+  static long canonicalFloat(long bits) {
+    return Double.doubleToLongBits(Double.longBitsToDouble(bits) + 0.0);
+  }
+
+  /** An interval's microseconds, at 30 days a month. */
+  static BigInteger length(Interval span) {
+    return BigInteger.valueOf(span.months() * 30L + span.days())
+        .multiply(BigInteger.valueOf(Times.MICROS_PER_DAY))
+        .add(BigInteger.valueOf(span.micros()));
+  }
+}

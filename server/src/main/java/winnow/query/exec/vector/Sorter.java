@@ -1,0 +1,210 @@
+package winnow.query.exec.vector;
+
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
+import winnow.base.row.Batch;
+import winnow.base.row.BytesColumn;
+import winnow.base.row.Column;
+import winnow.base.row.DictColumn;
+import winnow.base.row.Kind;
+import winnow.base.row.LongColumn;
+import winnow.base.row.Type;
+import winnow.query.plan.SortKey;
+
+/**
+ * Sorts rows one key at a time, most significant first. Each key is turned into longs that order as
+ * it does (seven bytes at a time for text), and only runs of ties go on to the next.
+ */
+public final class Sorter {
+  private static final int INSERTION_ROWS = 24;
+  private static final int CHUNK_BYTES = 7;
+  private static final int RADIX_BITS = 8;
+
+  private final List<SortKey> keys;
+  private final Column[] columns;
+  private final int[] rows;
+  private final long[] ranks;
+  private final int[] spareRows;
+  private final long[] spareRanks;
+  private final Deque<Ties> pending = new ArrayDeque<>();
+
+  /** Positions {@code [from, to)}, equal in all keys before one and in its first bytes. */
+  private record Ties(int from, int to, int key, int depth) {}
+
+  private Sorter(List<SortKey> keys, Batch values) {
+    this.keys = keys;
+    this.columns = new Column[keys.size()];
+    for (int k = 0; k < columns.length; k++) {
+      columns[k] = sortable(values.column(k), keys.get(k).value().type());
+    }
+    this.rows = IntStream.range(0, values.rows()).toArray();
+    this.ranks = new long[rows.length];
+    this.spareRows = new int[rows.length];
+    this.spareRanks = new long[rows.length];
+  }
+
+  /** The rows in order, given the values of their keys. Ties keep their order. */
+  public static int[] sort(List<SortKey> keys, Batch values) {
+    Sorter sorter = new Sorter(keys, values);
+    sorter.later(0, values.rows(), 0, 0);
+    while (!sorter.pending.isEmpty()) {
+      Vectors.checkCanceled();
+      sorter.refine(sorter.pending.pop());
+    }
+    return sorter.rows;
+  }
+
+  /** The column as longs or as bytes that order as its values do. */
+  private static Column sortable(Column column, Type type) {
+    if (type.kind() == Kind.NUMERIC || type.kind() == Kind.INTERVAL) {
+      Column narrow = Decimals.narrow(column, type.scale());
+      return narrow instanceof LongColumn ? narrow : ranked(column, type);
+    }
+    return column;
+  }
+
+  private static Column ranked(Column column, Type type) {
+    Column values = type.kind() == Kind.NUMERIC ? Decimals.widen(column, type.scale()) : column;
+    Comparator<Integer> order = (i, j) -> RowOrder.compare(type, values, i, values, j);
+    List<Integer> sorted =
+        IntStream.range(0, values.size())
+            .filter(row -> !values.isNull(row))
+            .boxed()
+            .sorted(order)
+            .toList();
+    long[] ranks = new long[values.size()];
+    for (int i = 1; i < sorted.size(); i++) {
+      ranks[sorted.get(i)] =
+          order.compare(sorted.get(i - 1), sorted.get(i)) == 0 ? ranks[sorted.get(i - 1)] : i;
+    }
+    return new LongColumn(ranks, Vectors.nulls(values), ranks.length);
+  }
+
+  private void later(int from, int to, int key, int depth) {
+    if (to - from > 1 && key < columns.length) {
+      pending.push(new Ties(from, to, key, depth));
+    }
+  }
+
+  private void refine(Ties ties) {
+    SortKey key = keys.get(ties.key);
+    Column column = columns[ties.key];
+    boolean[] nulls = ties.depth == 0 ? Vectors.nulls(column) : null;
+    int from = ties.from;
+    int to = ties.to;
+    if (nulls != null) {
+      int split = partition(from, to, nulls, key.nullsFirst());
+      if (key.nullsFirst()) {
+        later(from, split, ties.key + 1, 0);
+        from = split;
+      } else {
+        later(split, to, ties.key + 1, 0);
+        to = split;
+      }
+    }
+    long flip = key.descending() ? -1 : 0;
+    rank(column, key.value().type(), from, to, ties.depth, flip);
+    sortByRank(from, to);
+    for (int start = from, end; start < to; start = end) {
+      end = start + 1;
+      while (end < to && ranks[end] == ranks[start]) {
+        end++;
+      }
+      if (column instanceof LongColumn || ((ranks[start] ^ flip) & 0xff) <= CHUNK_BYTES) {
+        later(start, end, ties.key + 1, 0);
+      } else {
+        later(start, end, ties.key, ties.depth + CHUNK_BYTES);
+      }
+    }
+  }
+
+  /** Moves the rows whose flag is {@code first} to the front, and returns where they end. */
+  private int partition(int from, int to, boolean[] flags, boolean first) {
+    int kept = from;
+    int moved = 0;
+    for (int i = from; i < to; i++) {
+      if (flags[rows[i]] == first) {
+        rows[kept++] = rows[i];
+      } else {
+        spareRows[moved++] = rows[i];
+      }
+    }
+    System.arraycopy(spareRows, 0, rows, kept, moved);
+    return kept;
+  }
+
+  private void rank(Column column, Type type, int from, int to, int depth, long flip) {
+    if (column instanceof LongColumn longs) {
+      boolean floating = type.kind().isFloat();
+      for (int i = from; i < to; i++) {
+        long value = longs.values()[rows[i]];
+        ranks[i] = (floating ? RowOrder.floatRank(value) : value) ^ flip;
+      }
+      return;
+    }
+    BytesColumn bytes = Vectors.bytes(column);
+    int[] codes = column instanceof DictColumn coded ? coded.codes() : null;
+    for (int i = from; i < to; i++) {
+      int entry = codes == null ? rows[i] : codes[rows[i]];
+      int start = bytes.offsets()[entry] + depth;
+      int left = RowOrder.end(type, bytes, entry) - start;
+      long chunk =
+          Long.reverseBytes(ByteRanges.word(bytes.data(), start, Math.min(left, CHUNK_BYTES)));
+      // The last byte orders a value before its extensions, and tells whether more follows.
+      ranks[i] = (chunk | Math.min(left, CHUNK_BYTES + 1)) ^ Long.MIN_VALUE ^ flip;
+    }
+  }
+
+  /** A stable radix sort on the highest bits that differ. */
+  private void sortByRank(int from, int to) {
+    if (to - from <= INSERTION_ROWS) {
+      insertionSort(from, to);
+      return;
+    }
+    long min = Long.MAX_VALUE;
+    long max = Long.MIN_VALUE;
+    for (int i = from; i < to; i++) {
+      min = Math.min(min, ranks[i]);
+      max = Math.max(max, ranks[i]);
+    }
+    if (min == max) {
+      return;
+    }
+    int shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(max - min) - RADIX_BITS);
+    int[] ends = new int[(int) ((max - min) >>> shift) + 2];
+    for (int i = from; i < to; i++) {
+      ends[(int) ((ranks[i] - min) >>> shift) + 1]++;
+    }
+    for (int bucket = 1; bucket < ends.length; bucket++) {
+      ends[bucket] += ends[bucket - 1];
+    }
+    for (int i = from; i < to; i++) {
+      int place = ends[(int) ((ranks[i] - min) >>> shift)]++;
+      spareRanks[place] = ranks[i];
+      spareRows[place] = rows[i];
+    }
+    System.arraycopy(spareRanks, 0, ranks, from, to - from);
+    System.arraycopy(spareRows, 0, rows, from, to - from);
+    for (int bucket = 0; shift > 0 && bucket < ends.length - 1; bucket++) {
+      sortByRank(from + (bucket == 0 ? 0 : ends[bucket - 1]), from + ends[bucket]);
+    }
+  }
+
+  private void insertionSort(int from, int to) {
+    for (int i = from + 1; i < to; i++) {
+      long rank = ranks[i];
+      int row = rows[i];
+      int place = i;
+      while (place > from && ranks[place - 1] > rank) {
+        ranks[place] = ranks[place - 1];
+        rows[place] = rows[place - 1];
+        place--;
+      }
+      ranks[place] = rank;
+      rows[place] = row;
+    }
+  }
+}

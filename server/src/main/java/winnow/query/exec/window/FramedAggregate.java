@@ -1,0 +1,169 @@
+package winnow.query.exec.window;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Batch;
+import winnow.base.row.Column;
+import winnow.base.row.LongColumn;
+import winnow.base.row.Type;
+import winnow.query.exec.aggregate.Aggregates;
+import winnow.query.exec.aggregate.Calculator;
+import winnow.query.exec.function.Compiler;
+import winnow.query.exec.memory.Reservation;
+import winnow.query.exec.memory.Scratch;
+import winnow.query.exec.vector.HeldVectors;
+import winnow.query.exec.vector.Vectors;
+import winnow.query.plan.AggregateCall;
+import winnow.query.plan.Expr;
+import winnow.query.plan.WindowCall;
+
+/**
+ * An aggregate over each row's frame. Equal frames are computed once. Of a frame that spans pages,
+ * only the pages at its two ends are read: those between come from a tree of each page's state.
+ */
+final class FramedAggregate implements Function<WindowLayout, Column> {
+  private final Frames frames;
+  private final Compiler compiler;
+  private final Scratch scratch;
+  private final int[] read;
+  private final List<Type> types;
+  private final List<AggregateCall> call;
+  private @Nullable Pages summed;
+  private @Nullable StateTree tree;
+  private int nextGroup;
+
+  FramedAggregate(
+      WindowCall window, List<Type> input, Frames frames, Compiler compiler, Scratch scratch) {
+    this.frames = frames;
+    this.compiler = compiler;
+    this.scratch = scratch;
+    BitSet columns = window.filter().columns();
+    window.arguments().forEach(argument -> columns.or(argument.columns()));
+    this.read = columns.stream().toArray();
+    this.types = columns.stream().mapToObj(input::get).toList();
+    List<Expr> refs = Expr.refs(types);
+    this.call =
+        List.of(
+            Aggregates.of(window)
+                .mapExprs(
+                    expr ->
+                        expr.substitute(column -> refs.get(Arrays.binarySearch(read, column)))));
+  }
+
+  @Override
+  public Column apply(WindowLayout layout) {
+    List<Frames.Spans> pieces = frames.of(layout);
+    int[] frameOf = new int[layout.size()];
+    for (Frames.Spans spans : pieces) {
+      for (int row = 1; row < frameOf.length; row++) {
+        frameOf[row] |=
+            spans.from()[row] != spans.from()[row - 1] || spans.to()[row] != spans.to()[row - 1]
+                ? 1
+                : 0;
+      }
+    }
+    int[] firstRows = new int[frameOf.length];
+    int count = 1;
+    for (int row = 1; row < frameOf.length; row++) {
+      firstRows[count] = row;
+      count += frameOf[row];
+      frameOf[row] = count - 1;
+    }
+    Calculator totals = new Calculator(call, compiler);
+    totals.ensure(count);
+    try (Reservation memory = scratch.reserve()) {
+      for (Frames.Spans spans : pieces) {
+        long[] from = LongColumn.of(spans.from()).gather(firstRows, count).values();
+        long[] to = LongColumn.of(spans.to()).gather(firstRows, count).values();
+        add(layout.pages, from, to, totals, memory);
+      }
+      return Vectors.view(totals.results(0, count).getFirst(), frameOf, frameOf.length);
+    }
+  }
+
+  /** Takes the frames in runs that start in one page and end in one page. */
+  private void add(Pages pages, long[] from, long[] to, Calculator totals, Reservation memory) {
+    for (int first = 0, end; first < from.length; first = end) {
+      int low = pages.pageOf(from[first]);
+      int high = Math.max(low, pages.pageOf(to[first] - 1));
+      long lowStart = pages.firstOf(low);
+      long lowEnd = pages.firstOf(low + 1);
+      long highStart = pages.firstOf(high);
+      long highEnd = pages.firstOf(high + 1);
+      boolean sameStart = from[first] == lowStart;
+      for (end = first + 1;
+          end < from.length
+              && from[end] >= lowStart
+              && from[end] <= lowEnd
+              && to[end] >= highStart
+              && to[end] <= highEnd;
+          end++) {
+        sameStart &= from[end] == lowStart;
+      }
+      // The pages [skipped, high) lie wholly in every frame of the run.
+      int skipped = !totals.hasBoundedState() ? high : sameStart ? low : Math.min(high, low + 1);
+      long gap = highStart - pages.firstOf(skipped);
+      int[] localFrom = new int[end - first];
+      int[] localTo = new int[end - first];
+      for (int i = 0; i < localFrom.length; i++) {
+        localFrom[i] = Math.toIntExact(from[first + i] - lowStart);
+        localTo[i] = Math.toIntExact(to[first + i] - lowStart - gap);
+      }
+      Calculator ends = new Calculator(call, compiler);
+      ends.ensure(localFrom.length);
+      new BatchFrames(rowsOf(pages, low, skipped, high, memory), localFrom, localTo, ends, memory)
+          .addUp();
+      int[] groups = IntStream.range(first, end).toArray();
+      if (skipped < high) {
+        totals.merge(
+            stateOf(pages, skipped, high), Vectors.zeros(groups.length), groups, groups.length);
+      }
+      totals.merge(
+          new Batch(groups.length, ends.states(0, groups.length)),
+          Vectors.ascending(groups.length),
+          groups,
+          groups.length);
+      memory.require(totals.sizeBytes(), "a window's aggregate");
+    }
+  }
+
+  /** Pages {@code [low, skipped)}, and then page {@code high}. */
+  private Batch rowsOf(Pages pages, int low, int skipped, int high, Reservation memory) {
+    HeldVectors rows = new HeldVectors(types);
+    for (int number = low; number <= skipped; number++) {
+      rows.add(pages.page(number < skipped ? number : high).rows().project(read));
+      memory.require(2 * rows.sizeBytes(), "a window's frame");
+    }
+    return rows.take();
+  }
+
+  /** The state of pages {@code [from, to)}, as one row. */
+  private Batch stateOf(Pages pages, int from, int to) {
+    if (tree == null || summed != pages) {
+      summed = pages;
+      tree = sum(pages);
+      nextGroup = tree.leaf(pages.count());
+    }
+    int group = nextGroup++;
+    tree.calculator().ensure(nextGroup);
+    tree.addTo(group, from, to);
+    return new Batch(1, tree.calculator().states(group, nextGroup));
+  }
+
+  private StateTree sum(Pages pages) {
+    StateTree states = new StateTree(new Calculator(call, compiler), 0, pages.count());
+    states.calculator().ensure(states.leaf(pages.count()));
+    for (int number = 0; number < pages.count(); number++) {
+      Batch rows = pages.page(number).rows().project(read);
+      int[] groups = new int[rows.rows()];
+      Arrays.fill(groups, states.leaf(number));
+      states.calculator().add(rows, Vectors.ascending(groups.length), groups, groups.length);
+    }
+    states.build();
+    return states;
+  }
+}

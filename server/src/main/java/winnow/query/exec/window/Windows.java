@@ -1,0 +1,99 @@
+package winnow.query.exec.window;
+
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Batch;
+import winnow.base.row.Batches;
+import winnow.base.row.Column;
+import winnow.query.exec.Streams;
+import winnow.query.exec.function.Compiler;
+import winnow.query.exec.memory.Scratch;
+import winnow.query.exec.vector.Vectors;
+import winnow.query.plan.Plan;
+import winnow.query.plan.SortKey;
+
+/** Adds window functions to sorted rows: a few whole partitions at a time, or one of any size. */
+public final class Windows implements Batches {
+  private final Plan.Window plan;
+  private final Batches input;
+  private final Scratch scratch;
+  private final Boundaries partitions;
+  private final Boundaries peers;
+  private final List<Function<WindowLayout, Column>> calls;
+  private Pages filling;
+  private Batches ready = Batches.of(List.of());
+
+  /** A batch that it yields may be of any size. */
+  public Windows(Plan.Window plan, Batches input, Compiler compiler, Scratch scratch) {
+    this.plan = plan;
+    this.input = input;
+    this.scratch = scratch;
+    this.partitions = new Boundaries(plan.partition(), compiler);
+    this.peers = new Boundaries(SortKey.values(plan.order()), compiler);
+    this.calls =
+        plan.calls().stream()
+            .map(call -> WindowFunctions.compile(call, plan, compiler, scratch))
+            .toList();
+    this.filling = new Pages(plan.input().types(), scratch);
+  }
+
+  @Override
+  public @Nullable Batch next() {
+    Batch done;
+    while ((done = ready.next()) == null) {
+      Batch batch = input.next();
+      if (batch != null) {
+        add(batch);
+      } else if (filling.rows() > 0) {
+        release();
+      } else {
+        break;
+      }
+    }
+    return done;
+  }
+
+  /** The batch's last partition may go on in the next, so only those before it are ready. */
+  private void add(Batch batch) {
+    boolean[] opensPartition = partitions.next(batch);
+    boolean[] opensPeers = peers.next(batch);
+    int last = batch.rows() - 1;
+    while (last > 0 && !opensPartition[last]) {
+      last--;
+    }
+    if (last > 0) {
+      filling.add(batch, 0, last, opensPartition, opensPeers);
+    }
+    if (opensPartition[last] && filling.rows() > 0) {
+      release();
+    }
+    filling.add(batch, last, batch.rows(), opensPartition, opensPeers);
+  }
+
+  private void release() {
+    Pages whole = filling;
+    whole.seal();
+    filling = new Pages(plan.input().types(), scratch);
+    ready =
+        Streams.closing(
+            Streams.concat(
+                whole.count(),
+                page -> Batches.of(List.of(compute(new WindowLayout(whole, whole.page(page)))))),
+            whole::close);
+  }
+
+  private Batch compute(WindowLayout layout) {
+    return Vectors.beside(
+        layout.page.rows(),
+        new Batch(layout.size(), calls.stream().map(call -> call.apply(layout)).toList()));
+  }
+
+  @Override
+  public void close() {
+    try (input) {
+      ready.close();
+      filling.close();
+    }
+  }
+}

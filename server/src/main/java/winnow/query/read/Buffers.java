@@ -1,0 +1,95 @@
+package winnow.query.read;
+
+import java.util.ArrayDeque;
+
+/**
+ * The memory of a coordinator's pages, for the reads' loop. When those that have arrived use it up,
+ * reads stop fetching ahead and take small pages. When too many are on their way, reads queue. The
+ * two are counted apart, so that a stalled reader makes nobody wait.
+ */
+final class Buffers {
+  private static final int FIRST_PAGE_BYTES = 128 << 10;
+  private static final int MAX_ROW_PAGE_BYTES = 2 << 20;
+  private static final int MAX_GROUP_PAGE_BYTES = 16 << 20;
+  private static final int USUAL_GROUP_PAGE_BYTES = 2 << 20;
+  private static final int USUAL_GROUP_BYTES = 32;
+  private static final int PAGES_IN_BUDGET = 8;
+
+  private final long budgetBytes;
+  private final ArrayDeque<Runnable> queued = new ArrayDeque<>();
+  private long heldBytes;
+  private long expectedBytes;
+
+  Buffers(long budgetBytes) {
+    this.budgetBytes = budgetBytes;
+  }
+
+  /** Counts pages that arrive, or with a negative size, that are handed on. */
+  void hold(long bytes) {
+    heldBytes += bytes;
+  }
+
+  boolean hasRoom() {
+    return heldBytes < budgetBytes;
+  }
+
+  /** About how large the answer will be, at worst; 0 if it is sure to be small. */
+  static int expectedBytes(ScanRequest request) {
+    if (request.isLookup() || request.fragment().isOneGroup()) {
+      return 0;
+    }
+    boolean groups = request.fragment().aggregates();
+    if (!groups || request.turn() > 0) {
+      return request.pageBytes();
+    }
+    long rows = request.pieces().stream().mapToLong(ReadPiece::rows).sum();
+    return (int) Math.min(USUAL_GROUP_PAGE_BYTES, rows * USUAL_GROUP_BYTES);
+  }
+
+  /**
+   * Runs the task, which sends a request, as soon as its answer has room. An aggregate of few rows
+   * may pass the queue, into a reserve.
+   */
+  void expect(int bytes, boolean aggregates, Runnable send) {
+    Runnable admitted =
+        () -> {
+          expectedBytes += bytes;
+          send.run();
+        };
+    boolean overtakes =
+        bytes < USUAL_GROUP_PAGE_BYTES / 2 && aggregates && expectedBytes < budgetBytes * 5 / 4;
+    if (bytes == 0 || overtakes || (queued.isEmpty() && expectedBytes < budgetBytes)) {
+      admitted.run();
+    } else {
+      queued.addLast(admitted);
+    }
+  }
+
+  /** Ends an expectation. The caller then lets {@link #admitQueued} run. */
+  void forget(int bytes) {
+    expectedBytes -= bytes;
+  }
+
+  boolean hasQueue() {
+    return !queued.isEmpty();
+  }
+
+  void admitQueued() {
+    while (!queued.isEmpty() && expectedBytes < budgetBytes) {
+      queued.removeFirst().run();
+    }
+  }
+
+  /**
+   * Pages of rows start small, since many readers want only the first few. Pages of groups start
+   * large, since each one repeats the common groups.
+   */
+  int pageBytes(int turn, boolean aggregates) {
+    int wanted =
+        aggregates
+            ? MAX_GROUP_PAGE_BYTES
+            : Math.min(MAX_ROW_PAGE_BYTES, FIRST_PAGE_BYTES << (2 * Math.min(turn, 3)));
+    long free = budgetBytes - heldBytes - expectedBytes / 2;
+    return Math.clamp(free / PAGES_IN_BUDGET, FIRST_PAGE_BYTES, wanted);
+  }
+}

@@ -1,0 +1,260 @@
+package winnow.query.read;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.base.row.Batch;
+import winnow.base.row.Column;
+import winnow.base.row.LongColumn;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.LedgerState;
+import winnow.query.plan.Plan;
+import winnow.rows.segment.Condition;
+import winnow.rows.segment.Rows;
+import winnow.rows.segment.Segment;
+import winnow.rows.segment.Selection;
+import winnow.rows.segment.Sieve;
+import winnow.rows.segment.Supply;
+import winnow.rows.store.Copy;
+import winnow.rows.store.Store;
+
+/** One piece of a request, which the workers of a turn take in morsels. Safe from any thread. */
+final class ExtentScan implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ExtentScan.class);
+  private static final int MORSEL_WINDOWS = 16;
+  private static final int LONG_MORSEL_WINDOWS = 64;
+  private static final int ROWS_WORTH_SUMMARIES = 64;
+
+  /** This node's copy cannot be read, so another holder has to. */
+  static final class Unreadable extends RuntimeException {
+    private static final long serialVersionUID = 1;
+    private final transient Page.Lack lack;
+
+    Unreadable(Page.Lack lack) {
+      super(lack.reason(), null, false, false);
+      this.lack = lack;
+    }
+
+    Page.Lack lack() {
+      return lack;
+    }
+  }
+
+  /** The open copy, and the offsets {@code [from, to)} whose numbers the read includes. */
+  record Source(Copy copy, Sieve sieve, int from, int to) {}
+
+  private final Store store;
+  private final Tails tails;
+  private final LedgerState state;
+  private final ScanRequest request;
+  private final Pipeline pipeline;
+  private final ReadPiece piece;
+  private final long table;
+  private @Nullable Copy copy;
+  private @Nullable Source source;
+  private volatile int next;
+  private volatile int likelyRows;
+
+  ExtentScan(
+      Holder.Shared shared,
+      LedgerState state,
+      ScanRequest request,
+      Pipeline pipeline,
+      ReadPiece piece) {
+    this.store = shared.store();
+    this.tails = shared.tails();
+    this.state = state;
+    this.request = request;
+    this.pipeline = pipeline;
+    this.piece = piece;
+    this.table = pipeline.scan().table().id();
+    this.next = piece.start();
+  }
+
+  /** At most how many rows no morsel has taken. */
+  int rowsLeft() {
+    return piece.end() - next;
+  }
+
+  /** How many rows lie in windows that may hold wanted ones; 0 until the first morsel is taken. */
+  int likelyRows() {
+    return likelyRows;
+  }
+
+  ReadPiece piece() {
+    return piece;
+  }
+
+  /** The totals that stand for the whole piece, if it has any. No morsel is then left. */
+  synchronized Totaling.@Nullable Found takeTotals(Totaling totaling) {
+    if (copy != null || rowsLeft() == 0) {
+      return null;
+    }
+    Totaling.Found found =
+        guarded(
+            () -> {
+              Copy opened = copy();
+              return opened.rows() instanceof Segment segment
+                      && piece.rows() == segment.rows()
+                      && endRow(opened) - firstRow(opened) == segment.rows()
+                  ? totaling.find(segment)
+                  : null;
+            });
+    next = found == null ? next : piece.end();
+    return found;
+  }
+
+  /** The next run of windows that may hold wanted rows, with those before it that cannot. */
+  synchronized @Nullable Morsel nextMorsel() {
+    int start = next;
+    if (start >= piece.end()) {
+      return null;
+    }
+    source = source == null ? guarded(this::open) : source;
+    int from = Math.max(start, source.from);
+    int limit = Math.min(piece.end(), source.to);
+    while (from < limit && !source.sieve.mayPass(windowOf(from))) {
+      from = windowOf(from) + Segment.WINDOW_ROWS;
+    }
+    int to = from;
+    int windows = pipeline.hasSetUp() ? LONG_MORSEL_WINDOWS : MORSEL_WINDOWS;
+    boolean sparse = piece.ranges().length > 2;
+    for (; to < limit && windows > 0; to = windowOf(to) + Segment.WINDOW_ROWS) {
+      windows -= !sparse && source.sieve.mayPass(windowOf(to)) ? 1 : 0;
+    }
+    int end = to >= limit ? piece.end() : to;
+    next = end;
+    boolean pruned = start == piece.start() && from >= limit;
+    return new Morsel(
+        this, source, pipeline, piece.within(start, end), from, Math.min(to, limit), pruned);
+  }
+
+  /** The scan's columns at these places of its list, hidden ones and later additions included. */
+  Batch read(Source open, int[] places, Selection rows, Supply supply) {
+    List<Integer> columns = pipeline.scan().columns();
+    int held = open.copy.rows().columnCount();
+    int[] wanted = new int[places.length];
+    int count = 0;
+    for (int place : places) {
+      wanted[count] = columns.get(place);
+      count += wanted[count] >= 0 && wanted[count] < held ? 1 : 0;
+    }
+    int[] stored = Arrays.copyOf(wanted, count);
+    Batch values = guarded(() -> open.sieve.read(stored, rows, supply));
+    if (stored.length == places.length) {
+      return values;
+    }
+    List<Column> all = new ArrayList<>(places.length);
+    int taken = 0;
+    for (int place : places) {
+      int column = columns.get(place);
+      all.add(
+          column >= 0 && column < held ? values.column(taken++) : derive(open.copy, column, rows));
+    }
+    return new Batch(rows.count(), all);
+  }
+
+  /** Runs a step that touches the copy. Whatever goes wrong in it is this node's fault. */
+  <T> T guarded(Supplier<T> step) {
+    try {
+      return step.get();
+    } catch (RuntimeException error) {
+      next = piece.end();
+      WinnowException cause = WinnowException.of(error);
+      boolean damaged = cause.state().equals(SqlState.DATA_CORRUPTED);
+      if (damaged && copy != null) {
+        store.reportDamage(table, piece.extent());
+      } else if (cause.state().equals(SqlState.INTERNAL)) {
+        LOG.error("Reading extent {} failed", piece.extent(), error);
+      }
+      throw new Unreadable(new Page.Lack(piece.extent(), damaged, cause.getMessage()));
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    if (copy != null) {
+      copy.close();
+    }
+  }
+
+  static int windowOf(int offset) {
+    return offset - offset % Segment.WINDOW_ROWS;
+  }
+
+  private Copy copy() {
+    if (copy != null) {
+      return copy;
+    }
+    Copy opened = store.open(state, table, piece.extent());
+    copy = opened;
+    if (piece.end() > Math.min(opened.seqs().rows(), opened.rows().rows())) {
+      throw new WinnowException(SqlState.UNAVAILABLE, "the copy ends before row " + piece.end());
+    }
+    return opened;
+  }
+
+  private int firstRow(Copy opened) {
+    return opened.seqs().rowsBelow(Math.max(request.firstSeq(), pipeline.pushdown().firstSeq()));
+  }
+
+  private int endRow(Copy opened) {
+    return opened.seqs().rowsBelow(Math.min(request.watermark(), pipeline.pushdown().endSeq()));
+  }
+
+  private Source open() {
+    Copy opened = copy();
+    int from = firstRow(opened);
+    int to = endRow(opened);
+    List<Condition> conditions = pipeline.pushdown().conditions();
+    if (conditions.stream().anyMatch(condition -> rulesOut(condition, opened.rows()))) {
+      return new Source(opened, Sieve.plain(opened.rows(), List.of()), from, from);
+    }
+    Sieve sieve;
+    if (piece.rows() < ROWS_WORTH_SUMMARIES || conditions.isEmpty()) {
+      sieve = Sieve.plain(opened.rows(), conditions);
+    } else if (opened.rows() instanceof Segment) {
+      sieve = Sieve.of(opened.rows(), conditions);
+    } else {
+      sieve = tails.sieve(state, piece.extent(), opened, conditions);
+    }
+    int likely = 0;
+    int end = Math.min(to, piece.end());
+    for (int at = windowOf(Math.max(from, piece.start())); at < end; at += Segment.WINDOW_ROWS) {
+      likely += sieve.mayPass(at) ? Segment.WINDOW_ROWS : 0;
+    }
+    likelyRows = likely;
+    return new Source(opened, sieve, from, to);
+  }
+
+  /** A column that was added later is NULL here, so no row passes. */
+  private boolean rulesOut(Condition condition, Rows rows) {
+    return condition.column() >= rows.columnCount()
+        || (pipeline.scan().mode() == Plan.Mode.WINNERS
+            && piece.rows() >= ROWS_WORTH_SUMMARIES
+            && rows instanceof Segment segment
+            && !segment.anyWinnerMayPass(condition));
+  }
+
+  private Column derive(Copy open, int column, Selection rows) {
+    if (column >= 0) {
+      return Column.allNull(Plan.Scan.typeOf(pipeline.scan().table(), column), rows.count());
+    }
+    int[] offsets = rows.offsets();
+    long[] values = new long[rows.count()];
+    if (column == Plan.Scan.EXCLUDED) {
+      Arrays.setAll(values, i -> open.losers().contains(offsets[i]) ? 1 : 0);
+    } else if (rows.end() - rows.first() <= 2 * rows.count()) {
+      long[] seqs = open.seqs().seqs(rows.first(), rows.end());
+      Arrays.setAll(values, i -> seqs[offsets[i] - offsets[0]]);
+    } else {
+      Arrays.setAll(values, i -> open.seqs().seqAt(offsets[i]));
+    }
+    return LongColumn.of(values);
+  }
+}

@@ -1,0 +1,80 @@
+package winnow.query.read;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Batch;
+import winnow.base.row.Batches;
+import winnow.query.exec.Execution;
+import winnow.query.exec.Streams;
+import winnow.query.plan.Bindings;
+import winnow.query.plan.Plan;
+
+/**
+ * The part of a query that runs on holders, separately over any subsets of a table's rows.
+ *
+ * @param plan bound, with one {@link Plan.Scan} that reads neither {@code _winner_seq} nor {@code
+ *     _differs}. An aggregate may stand only at its top, and yields states.
+ * @param inputs the rows of each {@link Plan.Input} of the plan, by its id
+ * @param sketch changes what is made, as {@link Sketch} says
+ */
+public record Fragment(
+    Plan plan, Bindings bindings, List<List<Batch>> inputs, @Nullable Sketch sketch) {
+  public Fragment(Plan plan, Bindings bindings, List<List<Batch>> inputs) {
+    this(plan, bindings, inputs, null);
+  }
+
+  public static Fragment of(Plan plan, Bindings bindings) {
+    return new Fragment(plan, bindings, List.of());
+  }
+
+  public Fragment with(Sketch added) {
+    return new Fragment(plan, bindings, inputs, added);
+  }
+
+  public Plan.Scan scan() {
+    return scansOf(plan).getFirst();
+  }
+
+  boolean aggregates() {
+    return plan instanceof Plan.Aggregate || sketch != null;
+  }
+
+  boolean isOneGroup() {
+    return plan instanceof Plan.Aggregate aggregate && aggregate.keys().isEmpty();
+  }
+
+  /** Whether {@link #merge} makes its results fewer. */
+  boolean merges() {
+    return aggregates() || plan instanceof Plan.Limit;
+  }
+
+  /** What it would have made of several subsets together, from what it made of each. */
+  public List<Batch> merge(Execution execution, List<Batch> made) {
+    if (sketch != null && sketch.wanted() == null) {
+      return made.size() < 2 ? made : List.of(Sketch.toBatch(sketch.sum(made)));
+    }
+    Plan input = new Plan.Input(0, plan.types());
+    Plan merge =
+        switch (plan) {
+          case Plan.Aggregate partial -> partial.as(Plan.Phase.MERGE, input);
+          case Plan.Limit(Plan.Sort sort, _, _) ->
+              plan.mapChildren(_ -> new Plan.Sort(input, sort.keys()));
+          case Plan.Limit _ -> plan.mapChildren(_ -> input);
+          default -> input;
+        };
+    if (merge == input || made.isEmpty()) {
+      return made;
+    }
+    List<Batch> merged = new ArrayList<>();
+    Streams.drain(execution.run(merge, _ -> Batches.of(made)), merged::add);
+    return merged;
+  }
+
+  private static List<Plan.Scan> scansOf(Plan plan) {
+    if (plan instanceof Plan.Scan scan) {
+      return List.of(scan);
+    }
+    return plan.children().stream().flatMap(child -> scansOf(child).stream()).toList();
+  }
+}

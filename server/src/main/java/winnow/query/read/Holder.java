@@ -1,0 +1,80 @@
+package winnow.query.read;
+
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import winnow.base.host.Host;
+import winnow.base.host.Loop;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.Routes;
+import winnow.query.exec.Workspace;
+import winnow.rows.store.Store;
+
+/** Serves pages of this node's copies. Look-ups have their own threads, and wait for no scan. */
+final class Holder {
+  /** A holder further behind than this is passed over for another. */
+  private static final long CATCH_UP_MILLIS = 500;
+
+  private static final int MAX_DEFAULT_THREADS = 16;
+  private static final int TAILS_PERCENT = 2;
+
+  /** What all of a holder's turns use. */
+  record Shared(Host host, Store store, Workspace workspace, Tails tails) {}
+
+  private final Shared shared;
+  private final Ledger ledger;
+  private final Scheduler scans;
+  private final Scheduler lookups;
+  private final Set<Turn> turns = ConcurrentHashMap.newKeySet();
+
+  private Holder(Host host, Ledger ledger, Store store, Workspace workspace) {
+    this.shared =
+        new Shared(host, store, workspace, new Tails(host.memoryBytes() * TAILS_PERCENT / 100));
+    this.ledger = ledger;
+    int threads =
+        host.settings()
+            .getInt("read.threads", Math.clamp(host.cores() / 2, 1, MAX_DEFAULT_THREADS));
+    scans = new Scheduler(host, "scan", Math.max(1, threads));
+    lookups = new Scheduler(host, "lookup", Math.max(1, threads / 2));
+  }
+
+  static RowFetch start(Host host, Ledger ledger, Store store, Workspace workspace, Loop loop) {
+    Holder holder = new Holder(host, ledger, store, workspace);
+    Routes routes = new Routes(host, ledger);
+    host.network().serve(ScanRequest.class, Runnable::run, (_, request) -> holder.answer(request));
+    host.network()
+        .serve(
+            Relay.Ask.class,
+            loop,
+            (_, ask) -> new Relay(holder.shared, holder.scans, routes, ask).start(loop));
+    host.network()
+        .serve(Probes.Ask.class, Runnable::run, (_, _) -> CompletableFuture.completedFuture(true));
+    host.network()
+        .listen(
+            Cancel.class,
+            Runnable::run,
+            (_, cancel) -> holder.turns.forEach(turn -> turn.cancelIfOf(cancel.read())));
+    host.meters().gauge("winnow.read.turns", holder.turns, Set::size);
+    RowFetch rows = new RowFetch(host, loop, ledger, store);
+    host.network().serve(RowFetch.Onward.class, Runnable::run, (_, onward) -> rows.passOn(onward));
+    host.network()
+        .serve(
+            RowFetch.Ask.class,
+            work -> holder.lookups.submit(0, work),
+            (_, ask) -> rows.answer(ask));
+    return rows;
+  }
+
+  /** With an older state, the live sets would lack losers that the watermark covers. */
+  private CompletableFuture<Page> answer(ScanRequest request) {
+    Scheduler scheduler = request.isLookup() ? lookups : scans;
+    return ledger
+        .await(state -> state.index() >= request.ledgerIndex(), CATCH_UP_MILLIS)
+        .thenCompose(state -> run(new Turn(shared, scheduler, state, request)));
+  }
+
+  private CompletableFuture<Page> run(Turn turn) {
+    turns.add(turn);
+    return turn.start().whenComplete((_, _) -> turns.remove(turn));
+  }
+}

@@ -1,0 +1,99 @@
+package winnow.query.read;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.roaringbitmap.PeekableIntIterator;
+import org.roaringbitmap.RoaringBitmap;
+import winnow.base.row.Batch;
+import winnow.base.row.Column;
+import winnow.base.row.DictColumn;
+import winnow.base.row.LongColumn;
+import winnow.rows.segment.Selection;
+
+/** Applies an exclusion set to ever later rows of one extent. For one thread. */
+final class Losers {
+  private static final int SPARSE_GAP = 512;
+
+  private final RoaringBitmap set;
+  private final PeekableIntIterator rest;
+  private int[] listed = new int[64];
+
+  Losers(RoaringBitmap set) {
+    this.set = set;
+    this.rest = set.getIntIterator();
+  }
+
+  Selection among(Selection rows) {
+    int count = list(rows);
+    return rows.only(listed, 0, count);
+  }
+
+  Selection dropFrom(Selection rows) {
+    int count = list(rows);
+    return rows.without(listed, 0, count);
+  }
+
+  /**
+   * Drops the losers from a batch of consecutive rows by moving its last rows into their places,
+   * which costs nothing for the other rows. It changes the batch's arrays.
+   */
+  Batch dropFrom(Batch batch, Selection rows) {
+    int count = list(rows);
+    if (count == 0) {
+      return batch;
+    }
+    int left = batch.rows() - count;
+    int first = rows.first();
+    List<Column> columns = new ArrayList<>(batch.columns().size());
+    for (Column column : batch.columns()) {
+      // From the last loser down, so that what is moved is never a loser.
+      if (column instanceof LongColumn(long[] values, boolean[] nulls, _) && nulls == null) {
+        for (int i = count - 1; i >= 0; i--) {
+          values[listed[i] - first] = values[left + i];
+        }
+        columns.add(new LongColumn(values, null, left));
+      } else if (column instanceof DictColumn coded && coded.nulls() == null) {
+        columns.add(
+            new DictColumn(
+                fill(coded.codes(), count, first, left), coded.dictionary(), null, left));
+      } else {
+        int[] places = new int[batch.rows()];
+        Arrays.setAll(places, place -> place);
+        columns.add(column.gather(fill(places, count, first, left), left));
+      }
+    }
+    return new Batch(left, columns);
+  }
+
+  private int[] fill(int[] values, int count, int first, int left) {
+    for (int i = count - 1; i >= 0; i--) {
+      values[listed[i] - first] = values[left + i];
+    }
+    return values;
+  }
+
+  /** Lists at least the losers among the rows, and no others if the rows are consecutive. */
+  private int list(Selection rows) {
+    int count = 0;
+    if (rows.count() > 0 && (rows.end() - rows.first()) / SPARSE_GAP > rows.count()) {
+      for (int i = 0; i < rows.count(); i++) {
+        count = set.contains(rows.offsets()[i]) ? append(count, rows.offsets()[i]) : count;
+      }
+    } else if (rows.count() > 0) {
+      rest.advanceIfNeeded(rows.first());
+      for (int end = rows.end(); rest.hasNext() && rest.peekNext() < end; ) {
+        count = append(count, rest.next());
+      }
+    }
+    return count;
+  }
+
+  private int append(int count, int offset) {
+    if (count == listed.length) {
+      listed = Arrays.copyOf(listed, 2 * count);
+    }
+    listed[count] = offset;
+    return count + 1;
+  }
+}

@@ -1,0 +1,143 @@
+package winnow.query.read;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Batch;
+import winnow.base.row.Batches;
+import winnow.query.exec.Execution;
+import winnow.query.exec.Streams;
+import winnow.query.plan.Datum;
+import winnow.query.plan.Expr;
+import winnow.query.plan.Plan;
+import winnow.rows.segment.Supply;
+
+/** A fragment made ready on a holder: what the scan has to yield, and what follows it. */
+final class Pipeline {
+  private static final int SCANNED = -1;
+  private static final int MAX_COMBINED_ROWS = 1 << 19;
+
+  private final Fragment fragment;
+  private final Execution execution;
+  private final Plan.Scan scan;
+  private final Pushdown pushdown;
+  private final Plan plan;
+  private final @Nullable Totaling totaling;
+  private int[] yielded = {};
+
+  Pipeline(Fragment fragment, Execution execution) {
+    this.fragment = fragment;
+    this.execution = execution;
+    scan = fragment.scan();
+    pushdown = Pushdown.of(scan);
+    plan = narrow(fragment.plan());
+    totaling = Totaling.of(fragment, pushdown, execution);
+  }
+
+  @Nullable Totaling totaling() {
+    return totaling;
+  }
+
+  /** How many rows repay one more worker, which has to make and merge its own groups. */
+  int rowsPerWorker() {
+    if (fragment.sketch() != null) {
+      return 1 << 19;
+    }
+    return fragment.aggregates() ? 1 << 18 : 1 << 16;
+  }
+
+  Plan.Scan scan() {
+    return scan;
+  }
+
+  Pushdown pushdown() {
+    return pushdown;
+  }
+
+  Execution execution() {
+    return execution;
+  }
+
+  /** The places, in the scan's columns, of those that anything after the filter reads. */
+  int[] yielded() {
+    return yielded;
+  }
+
+  /** Whether a morsel carries a fixed cost, as for building a join's table, so should be long. */
+  boolean hasSetUp() {
+    return !fragment.inputs().isEmpty();
+  }
+
+  Sink sink() {
+    Sketch sketch = fragment.sketch();
+    if (plan instanceof Plan.Aggregate aggregate) {
+      return new Sinks.Groups(execution, aggregate, sketch);
+    } else if (sketch != null) {
+      return new Sinks.Counters(sketch, plan.types().size() - 1);
+    }
+    return new Sinks.Collected(
+        plan instanceof Plan.Limit(Plan rows, Expr.Literal(Datum.Word(long wanted), _), _)
+                && !(rows instanceof Plan.Sort)
+            ? wanted
+            : Long.MAX_VALUE);
+  }
+
+  boolean aggregates() {
+    return fragment.aggregates();
+  }
+
+  /** Arrays are reused where each batch is summed up before the next is read. */
+  Supply supply() {
+    return fragment.aggregates() ? Supply.reusing() : Supply.FRESH;
+  }
+
+  /** Takes scanned rows through the operators below the sink. */
+  void feed(Batches scanned, Sink sink) {
+    Streams.drain(
+        run(plan instanceof Plan.Aggregate aggregate ? aggregate.input() : plan, scanned),
+        sink::add);
+  }
+
+  /** Merges the workers' groups when they are few, and so likely to be the same ones. */
+  List<Batch> combine(List<Batch> batches) {
+    boolean few = batches.stream().mapToLong(Batch::rows).sum() <= MAX_COMBINED_ROWS;
+    return few ? fragment.merge(execution, batches) : batches;
+  }
+
+  /** Replaces the scan by an input without the columns that only its filter reads. */
+  private Plan narrow(Plan node) {
+    if (node instanceof Plan.Scan) {
+      yielded = IntStream.range(0, scan.columns().size()).toArray();
+      return new Plan.Input(SCANNED, scan.types());
+    }
+    if (!(node instanceof Plan.Project || node instanceof Plan.Aggregate)
+        || !(node.children().getFirst() instanceof Plan.Scan)) {
+      return node.mapChildren(this::narrow);
+    }
+    BitSet read = new BitSet();
+    node.map(
+        child -> child,
+        expr -> {
+          read.or(expr.columns());
+          return expr;
+        });
+    yielded = read.stream().toArray();
+    Plan input = new Plan.Input(SCANNED, read.stream().mapToObj(scan.types()::get).toList());
+    List<Expr> refs = Expr.refs(input.types());
+    return node.map(
+        _ -> input, expr -> expr.substitute(column -> refs.get(read.get(0, column).cardinality())));
+  }
+
+  private Batches run(Plan node, Batches scanned) {
+    if (node instanceof Plan.Input) {
+      return scanned;
+    }
+    return execution.run(
+        node,
+        leaf -> {
+          int id = ((Plan.Input) leaf).id();
+          return id == SCANNED ? scanned : Batches.of(fragment.inputs().get(id));
+        });
+  }
+}

@@ -1,0 +1,156 @@
+package winnow.query.read;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Kind;
+import winnow.base.row.Type;
+import winnow.query.plan.Datum;
+import winnow.query.plan.Expr;
+import winnow.query.plan.Plan;
+import winnow.rows.segment.Condition;
+
+/**
+ * A scan's filter, taken apart by who tests it. A row passes if it passes all three parts.
+ *
+ * @param firstSeq with {@code endSeq}, the range of {@code _seq}
+ * @param conditions on stored columns, by their positions in the table
+ * @param residual the rest, over the scan's columns
+ */
+public record Pushdown(long firstSeq, long endSeq, List<Condition> conditions, Expr residual) {
+  /** Binding has put the constant of each on the right. */
+  private static final Set<String> COMPARISONS = Set.of("=", "<", "<=", ">", ">=");
+
+  public static Pushdown of(Plan.Scan scan) {
+    TreeMap<Integer, Condition.Between> ranges = new TreeMap<>();
+    List<Condition> lists = new ArrayList<>();
+    List<Expr> residual = new ArrayList<>();
+    long firstSeq = 0;
+    long endSeq = Long.MAX_VALUE;
+    for (Expr term : scan.filter().conjuncts()) {
+      Condition condition = conditionOf(term, scan.columns());
+      if (term instanceof Expr.Literal) {
+        endSeq = 0;
+      } else if (condition instanceof Condition.Between range && range.column() >= 0) {
+        ranges.merge(range.column(), range, Pushdown::intersect);
+      } else if (condition instanceof Condition.Between range && range.column() == Plan.Scan.SEQ) {
+        firstSeq = Math.max(firstSeq, range.low());
+        endSeq = range.high() < endSeq ? range.high() + 1 : endSeq;
+      } else if (condition != null && condition.column() >= 0) {
+        lists.add(condition);
+      } else {
+        residual.add(term);
+      }
+    }
+    List<Condition> conditions = new ArrayList<>(ranges.values());
+    conditions.addAll(lists);
+    return new Pushdown(firstSeq, endSeq, conditions, Expr.and(residual));
+  }
+
+  private static Condition.Between intersect(Condition.Between a, Condition.Between b) {
+    return new Condition.Between(
+        a.column(), Math.max(a.low(), b.low()), Math.min(a.high(), b.high()));
+  }
+
+  private static @Nullable Condition conditionOf(Expr term, List<Integer> columns) {
+    return switch (term) {
+      case Expr.Ref flag -> new Condition.Between(columns.get(flag.index()), 1, 1);
+      case Expr.In in -> anyOf(in.operand(), in.list(), columns);
+      case Expr.Call(String function, List<Expr> arguments, _) when function.equals("or") ->
+          anyOfEqualities(arguments, columns);
+      case Expr.Call(String function, List<Expr> arguments, _)
+          when COMPARISONS.contains(function) ->
+          comparison(function, arguments.getFirst(), arguments.getLast(), columns);
+      default -> null;
+    };
+  }
+
+  private static @Nullable Condition comparison(
+      String operator, Expr operand, Expr constant, List<Integer> columns) {
+    Condition equality = anyOf(operand, List.of(constant), columns);
+    if (!(equality instanceof Condition.AnyLong(int column, long[] values)) || values.length != 1) {
+      return operator.equals("=") ? equality : null;
+    }
+    long value = values[0];
+    Condition none = new Condition.Between(column, 1, 0);
+    return switch (operator) {
+      case "<" ->
+          value == Long.MIN_VALUE ? none : new Condition.Between(column, Long.MIN_VALUE, value - 1);
+      case ">" ->
+          value == Long.MAX_VALUE ? none : new Condition.Between(column, value + 1, Long.MAX_VALUE);
+      case "<=" -> new Condition.Between(column, Long.MIN_VALUE, value);
+      case ">=" -> new Condition.Between(column, value, Long.MAX_VALUE);
+      default -> new Condition.Between(column, value, value);
+    };
+  }
+
+  private static @Nullable Condition anyOfEqualities(List<Expr> terms, List<Integer> columns) {
+    List<Expr> list = new ArrayList<>();
+    for (Expr term : terms) {
+      if (!(term instanceof Expr.Call call && call.function().equals("="))
+          || !call.arguments().getFirst().equals(terms.getFirst().operands().getFirst())) {
+        return null;
+      }
+      list.add(call.arguments().getLast());
+    }
+    return anyOf(terms.getFirst().operands().getFirst(), list, columns);
+  }
+
+  private static @Nullable Condition anyOf(Expr operand, List<Expr> list, List<Integer> columns) {
+    Expr bare = operand instanceof Expr.Cast cast && keepsValues(cast) ? cast.operand() : operand;
+    if (!(bare instanceof Expr.Ref ref) || ref.type().kind().isFloat()) {
+      return null;
+    }
+    TreeSet<Long> longs = new TreeSet<>();
+    TreeSet<byte[]> strings = new TreeSet<>(Arrays::compareUnsigned);
+    boolean isLong = ref.type().form() == Type.Form.LONG;
+    for (Expr item : list) {
+      if (!(item instanceof Expr.Literal literal)) {
+        return null;
+      }
+      boolean alike = isHeldAlike(ref.type(), literal);
+      if (alike && isLong && literal.value() instanceof Datum.Word(long value)) {
+        longs.add(value);
+      } else if (alike && !isLong && literal.value() instanceof Datum.Bytes(byte[] value)) {
+        strings.add(value);
+      } else if (!literal.isNull()) {
+        return null;
+      }
+    }
+    int column = columns.get(ref.index());
+    return isLong
+        ? new Condition.AnyLong(column, longs.stream().mapToLong(Long::longValue).toArray())
+        : new Condition.AnyBytes(column, List.copyOf(strings));
+  }
+
+  private static boolean keepsValues(Expr.Cast cast) {
+    Kind from = cast.operand().type().kind();
+    Kind to = cast.type().kind();
+    return (from == Kind.VARCHAR && to == Kind.TEXT)
+        || (from.isInteger() && to == Kind.INT8)
+        || (from == Kind.INT2 && to == Kind.INT4);
+  }
+
+  /**
+   * Whether the literal equals a value of the column exactly when their longs or bytes are equal.
+   */
+  private static boolean isHeldAlike(Type column, Expr.Literal literal) {
+    Type type = literal.type();
+    return switch (column.kind()) {
+      case INT2, INT4, INT8 -> type.kind().isInteger();
+      case TEXT, VARCHAR -> type.kind() == Kind.TEXT || type.kind() == Kind.VARCHAR;
+      case NUMERIC -> type.kind() == Kind.NUMERIC && type.scale() == column.scale();
+      case CHAR ->
+          type.kind() == Kind.CHAR
+              && literal.value() instanceof Datum.Bytes(byte[] value)
+              && new String(value, UTF_8).codePoints().count() == column.precision();
+      default -> type.kind() == column.kind();
+    };
+  }
+}

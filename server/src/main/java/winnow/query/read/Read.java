@@ -1,0 +1,471 @@
+package winnow.query.read;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import winnow.base.host.Loop;
+import winnow.base.host.Network;
+import winnow.base.host.Request;
+import winnow.base.row.Batch;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.LedgerState;
+import winnow.query.read.ReadPlacement.Need;
+
+/**
+ * A read in progress, on its coordinator. It asks holders for pages while its one consumer keeps
+ * up, and turns to other holders when one fails or falls silent. Its state lives on one loop.
+ */
+public final class Read implements AutoCloseable {
+  static final long CALL_TIMEOUT_MILLIS = 20_000;
+
+  private static final int MAX_ATTEMPTS_AT_ONCE = 64;
+  private static final long MAX_PROBE_PAUSE_MILLIS = 1000;
+  private static final int LAG = 3;
+  private static final long HEDGE_LOOKUP_MILLIS = 100;
+  private static final long HEDGE_SCAN_MILLIS = 3000;
+
+  private static final long RETRY_PAUSE_MILLIS = 100;
+
+  /** How long a read goes on with no holder for some rows, before it is refused. */
+  private static final long PATIENCE_MILLIS = 4000;
+
+  /** The same while a holder that was too slow to answer is alive, as in a burst of load. */
+  private static final long BUSY_PATIENCE_MILLIS = 12_000;
+
+  /** What a read has done so far. */
+  public record Progress(ScanStats scanned, int pages, int retries) {}
+
+  /** A request to one holder. Whatever is in {@code needs} is asked of nobody else. */
+  private static final class Attempt {
+    final int node;
+    final int turn;
+    List<Need> needs;
+
+    /** The holders that the node is to ask in turn, if it acts as a relay. */
+    List<Attempt> relayed = List.of();
+
+    long sentMillis;
+    long hedgeMillis;
+    int expectedBytes;
+    Loop.@Nullable Timer timer;
+
+    Attempt(int node, int turn, List<Need> needs) {
+      this.node = node;
+      this.turn = turn;
+      this.needs = needs;
+    }
+  }
+
+  private final Reads.Shared shared;
+  private final long id;
+  private final Loop loop;
+  private final ReadPlan plan;
+  private final Fragment fragment;
+  private final Tiling tiling;
+
+  /** Made on the caller's thread, since a large table's would hold up other reads. */
+  private final Map<Integer, List<Need>> firstPlacement;
+
+  private final ArrayDeque<Attempt> unsent = new ArrayDeque<>();
+  private final Set<Attempt> awaited = new LinkedHashSet<>();
+  private final ArrayDeque<Page> pages = new ArrayDeque<>();
+  private final Set<Long> fruitful = new HashSet<>();
+  private @Nullable CompletableFuture<Optional<List<Batch>>> consumer;
+  private @Nullable WinnowException failure;
+  private @Nullable WinnowException damage;
+  private String lastReason = "";
+  private long stuckSinceMillis = Long.MAX_VALUE;
+  private boolean metSilence;
+  private int pulls;
+  private int answers;
+  private long slowestMillis;
+  private volatile Progress progress = new Progress(ScanStats.ZERO, 0, 0);
+
+  Read(Reads.Shared shared, long id, ReadPlan plan, Fragment fragment) {
+    this.shared = shared;
+    this.id = id;
+    this.loop = shared.loop();
+    this.plan = plan;
+    this.fragment = fragment;
+    this.tiling = new Tiling(plan);
+    this.firstPlacement =
+        ReadPlacement.place(
+            plan.parts().stream().map(Need::new).toList(),
+            shared.smallRows(),
+            shared.ledger(),
+            shared.network());
+  }
+
+  /**
+   * The next rows, or empty once every planned row has been covered exactly once. The first call
+   * starts the read, and each waits for the one before.
+   */
+  public CompletableFuture<Optional<List<Batch>>> next() {
+    CompletableFuture<Optional<List<Batch>>> result = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          consumer = result;
+          if (pulls++ == 0) {
+            enqueue(firstPlacement);
+            if (unsent.size() > shared.directNodes() && fragment.merges()) {
+              useRelays();
+            }
+          }
+          advance();
+        });
+    return result;
+  }
+
+  public Progress progress() {
+    return progress;
+  }
+
+  /** Once the read is complete: its plan, less the extents in which no row passed the filter. */
+  public ReadPlan fruitfulPlan() {
+    return plan.only(fruitful);
+  }
+
+  /** Asks for nothing more, and stops the holders. */
+  @Override
+  public void close() {
+    loop.execute(() -> fail(new WinnowException(SqlState.CANCELED, "the read was closed")));
+  }
+
+  private void advance() {
+    CompletableFuture<Optional<List<Batch>>> waiting = consumer;
+    if (waiting != null && (failure != null || !pages.isEmpty() || tiling.isComplete())) {
+      consumer = null;
+      if (failure != null) {
+        waiting.completeExceptionally(failure);
+      } else if (pages.isEmpty()) {
+        waiting.complete(Optional.empty());
+      } else {
+        shared.buffers().hold(-pages.getFirst().sizeBytes());
+        waiting.complete(Optional.of(pages.removeFirst().batches()));
+      }
+    }
+    while (failure == null && !unsent.isEmpty() && maySend()) {
+      send(unsent.removeFirst());
+    }
+  }
+
+  /** A consumer that has pulled only once may want no more, as under a LIMIT. */
+  private boolean maySend() {
+    if (consumer != null && awaited.isEmpty()) {
+      return true;
+    }
+    return (consumer != null || pulls > 1)
+        && awaited.size() + pages.size() < MAX_ATTEMPTS_AT_ONCE
+        && pages.size() <= 1
+        && (shared.buffers().hasRoom() || (consumer != null && fragment.aggregates()));
+  }
+
+  private void place(List<Need> needs) {
+    List<Need> missing = needs.stream().filter(need -> tiling.lacks(need.extent)).toList();
+    enqueue(ReadPlacement.place(missing, shared.smallRows(), shared.ledger(), shared.network()));
+  }
+
+  /** A relay serves its own column of the grid, so every link that a read needs is open. */
+  private void useRelays() {
+    Map<Integer, List<Attempt>> columns = new TreeMap<>();
+    for (Attempt each : unsent) {
+      columns
+          .computeIfAbsent(shared.routes().columnOf(each.node), _ -> new ArrayList<>())
+          .add(each);
+    }
+    unsent.clear();
+    for (List<Attempt> column : columns.values()) {
+      relay(shared.routes().cornerTo(column.getFirst().node), 0, column);
+    }
+  }
+
+  /**
+   * A relay knows a straggler only by comparing it with others, so a lone holder is asked straight.
+   */
+  private void relay(int node, int turn, List<Attempt> shares) {
+    if (shares.size() < 2) {
+      unsent.addAll(shares);
+    } else {
+      unsent.addLast(
+          new Attempt(node, turn, shares.stream().flatMap(each -> each.needs.stream()).toList()));
+      unsent.getLast().relayed = shares;
+    }
+  }
+
+  /**
+   * Holders that got some of their rows done go on with the rest. Those that the relay left behind
+   * are slow or gone, and waiting for them a second time would only add to their load.
+   */
+  private void afterRelay(Attempt attempt, List<Need> rest, Page page) {
+    Set<Long> touched = page.covered().stream().map(ReadPiece::extent).collect(Collectors.toSet());
+    Set<Need> open = new HashSet<>(rest);
+    List<Attempt> next = new ArrayList<>();
+    for (Attempt share : attempt.relayed) {
+      List<Need> left = share.needs.stream().filter(open::contains).toList();
+      if (share.needs.stream().noneMatch(need -> touched.contains(need.extent))) {
+        place(left.stream().filter(need -> !need.hasHolderBesides(share.node)).toList());
+        retry(left.stream().filter(need -> need.hasHolderBesides(share.node)).toList(), share.node);
+      } else if (!left.isEmpty()) {
+        next.add(new Attempt(share.node, attempt.turn + 1, left));
+      }
+    }
+    relay(attempt.node, attempt.turn + 1, next);
+  }
+
+  private void enqueue(Map<Integer, List<Need>> placement) {
+    placement.forEach(
+        (node, placed) -> {
+          if (node == Network.NOBODY) {
+            stuckSinceMillis = Math.min(stuckSinceMillis, shared.host().nowMillis());
+            loop.after(RETRY_PAUSE_MILLIS, () -> tryAllAgain(placed));
+          } else {
+            unsent.addLast(new Attempt(node, 0, placed));
+          }
+        });
+  }
+
+  /** The extents may have moved, or their holders come back. */
+  private void tryAllAgain(List<Need> needs) {
+    Need stuck = needs.stream().filter(need -> tiling.lacks(need.extent)).findFirst().orElse(null);
+    if (failure != null || stuck == null) {
+      return;
+    }
+    LedgerState state = shared.ledger().state();
+    if (state.catalog().table(plan.table()) == null) {
+      fail(new WinnowException(SqlState.UNDEFINED_TABLE, "the table has been dropped"));
+    } else if (shared.host().nowMillis() - stuckSinceMillis >= patienceMillis(state, stuck)) {
+      fail(damage != null ? damage : unavailable(stuck));
+    } else {
+      for (Need need : needs) {
+        need.holders = ReadPlan.holdersOf(state, plan.table(), need.extent);
+        need.failedOn.clear();
+      }
+      place(needs);
+      advance();
+    }
+  }
+
+  private long patienceMillis(LedgerState state, Need need) {
+    boolean alive =
+        shared.ledger().leader() != Network.NOBODY
+            && need.holders.stream().anyMatch(state.cluster()::isUp);
+    return metSilence && alive ? BUSY_PATIENCE_MILLIS : PATIENCE_MILLIS;
+  }
+
+  private WinnowException unavailable(Need need) {
+    return new WinnowException(
+        SqlState.UNAVAILABLE,
+        "none of the nodes %s that hold extent %d can read it: %s"
+            .formatted(need.holders, need.extent, lastReason),
+        "Try again. winnow status shows which nodes are down.");
+  }
+
+  private void send(Attempt attempt) {
+    List<ReadPiece> pieces = missingOf(attempt);
+    if (pieces.isEmpty()) {
+      return;
+    }
+    int pageBytes = shared.buffers().pageBytes(attempt.turn, fragment.aggregates());
+    ScanRequest request =
+        new ScanRequest(
+            id,
+            plan.ledgerIndex(),
+            plan.firstSeq(),
+            plan.watermark(),
+            fragment,
+            pieces,
+            pageBytes,
+            attempt.turn);
+    awaited.add(attempt);
+    int expected = Buffers.expectedBytes(request);
+    shared
+        .buffers()
+        .expect(expected, fragment.aggregates(), () -> call(attempt, request, expected));
+  }
+
+  private void call(Attempt attempt, ScanRequest request, int expectedBytes) {
+    attempt.expectedBytes = expectedBytes;
+    if (!awaited.contains(attempt)) {
+      stopAwaiting(attempt);
+      return;
+    }
+    attempt.sentMillis = shared.host().nowMillis();
+    attempt.hedgeMillis = request.isLookup() ? HEDGE_LOOKUP_MILLIS : HEDGE_SCAN_MILLIS;
+    attempt.timer = loop.after(Probes.PAUSE_MILLIS, () -> watch(attempt));
+
+    List<Relay.Share> shares =
+        attempt.relayed.stream().map(each -> new Relay.Share(each.node, missingOf(each))).toList();
+    Request<Page> message =
+        shares.isEmpty() ? request : new Relay.Ask(request.of(List.of()), shares);
+    shared
+        .network()
+        .call(attempt.node, message, CALL_TIMEOUT_MILLIS)
+        .whenCompleteAsync((page, error) -> answered(attempt, page, error), loop);
+  }
+
+  private List<ReadPiece> missingOf(Attempt attempt) {
+    return attempt.needs.stream()
+        .map(need -> tiling.missingOf(need.extent))
+        .filter(piece -> !piece.isEmpty())
+        .toList();
+  }
+
+  private void watch(Attempt attempt) {
+    if (!awaited.contains(attempt)) {
+      return;
+    }
+    long waited = shared.host().nowMillis() - attempt.sentMillis;
+    if (lagsBehind(attempt, waited)) {
+      List<Need> kept = new ArrayList<>();
+      List<Need> moved = new ArrayList<>();
+      attempt.needs.forEach(need -> (need.hasHolderBesides(attempt.node) ? moved : kept).add(need));
+      attempt.needs = kept;
+      metSilence = true;
+      if (kept.isEmpty()) {
+        stopAwaiting(attempt);
+      }
+      retry(moved, attempt.node);
+      advance();
+    }
+    if (awaited.contains(attempt)) {
+      shared
+          .probes()
+          .answers(attempt.node, waited)
+          .thenAcceptAsync(alive -> probed(attempt, alive), loop);
+    }
+  }
+
+  /** When the read's other holders are about as slow, asking again would only add to their load. */
+  private boolean lagsBehind(Attempt attempt, long waitedMillis) {
+    boolean mostAnswered = awaited.size() - 1 <= answers;
+    return waitedMillis >= LAG * attempt.hedgeMillis
+        || (mostAnswered && waitedMillis >= Math.max(attempt.hedgeMillis, LAG * slowestMillis));
+  }
+
+  private void probed(Attempt attempt, boolean alive) {
+    if (!awaited.contains(attempt)) {
+      return;
+    }
+    if (alive) {
+      long waited = shared.host().nowMillis() - attempt.sentMillis;
+      long pause = Math.clamp(waited / 2, Probes.PAUSE_MILLIS, MAX_PROBE_PAUSE_MILLIS);
+      attempt.timer = loop.after(pause, () -> watch(attempt));
+    } else {
+      lastReason = "node " + attempt.node + " does not answer";
+      metSilence = true;
+      retry(stopAwaiting(attempt), attempt.node);
+      advance();
+    }
+  }
+
+  /** A page that comes after its rows were asked of another holder still counts, if it is first. */
+  private void answered(Attempt attempt, @Nullable Page page, @Nullable Throwable error) {
+    List<Need> needs = stopAwaiting(attempt);
+    if (failure != null) {
+      return;
+    }
+    if (page != null) {
+      answers++;
+      slowestMillis = Math.max(slowestMillis, shared.host().nowMillis() - attempt.sentMillis);
+      accept(page);
+      boolean idle = page.covered().isEmpty() && page.lacking().isEmpty();
+      List<Need> rest = new ArrayList<>();
+      List<Need> lacking = new ArrayList<>();
+      for (Need need : needs) {
+        if (idle || page.lacking().stream().anyMatch(lack -> lack.extent() == need.extent)) {
+          lacking.add(need);
+        } else if (tiling.lacks(need.extent)) {
+          rest.add(need);
+        }
+      }
+      if (!attempt.relayed.isEmpty()) {
+        afterRelay(attempt, rest, page);
+      } else if (!rest.isEmpty()) {
+        unsent.addLast(new Attempt(attempt.node, attempt.turn + 1, rest));
+      }
+      retry(lacking, attempt.node);
+    } else if (error != null) {
+      WinnowException cause = WinnowException.of(error);
+      if (cause.state().equals(SqlState.UNAVAILABLE)) {
+        lastReason = cause.getMessage();
+        retry(needs, attempt.node);
+      } else {
+        fail(cause);
+      }
+    }
+    advance();
+  }
+
+  private void accept(Page page) {
+    for (Page.Lack lack : page.lacking()) {
+      lastReason = lack.reason();
+      if (lack.damaged()) {
+        damage =
+            new WinnowException(
+                SqlState.DATA_CORRUPTED,
+                "no undamaged copy of extent " + lack.extent() + " can be read: " + lack.reason(),
+                "winnow status shows the nodes that are down, and the repairs under way.");
+      }
+    }
+    if (page.covered().isEmpty() || !tiling.claim(page.covered())) {
+      return;
+    }
+    stuckSinceMillis = Long.MAX_VALUE;
+    LongStream.of(page.fruitful()).forEach(fruitful::add);
+    progress =
+        new Progress(progress.scanned.plus(page.stats()), progress.pages + 1, progress.retries);
+    if (!page.batches().isEmpty()) {
+      shared.buffers().hold(page.sizeBytes());
+      pages.addLast(page);
+    }
+  }
+
+  private void retry(List<Need> needs, int failedOn) {
+    if (!needs.isEmpty()) {
+      needs.forEach(need -> need.failedOn.add(failedOn));
+      progress = new Progress(progress.scanned, progress.pages, progress.retries + 1);
+      shared.retries().increment();
+      place(needs);
+    }
+  }
+
+  /** Returns what was still asked of it alone. */
+  private List<Need> stopAwaiting(Attempt attempt) {
+    awaited.remove(attempt);
+    shared.buffers().forget(attempt.expectedBytes);
+    attempt.expectedBytes = 0;
+    if (shared.buffers().hasQueue()) {
+      loop.execute(shared.buffers()::admitQueued);
+    }
+    if (attempt.timer != null) {
+      attempt.timer.cancel();
+    }
+    List<Need> needs = attempt.needs;
+    attempt.needs = List.of();
+    return needs;
+  }
+
+  private void fail(WinnowException cause) {
+    failure = failure == null ? cause : failure;
+    for (Attempt attempt : List.copyOf(awaited)) {
+      for (Attempt asked : attempt.relayed.isEmpty() ? List.of(attempt) : attempt.relayed) {
+        shared.network().send(asked.node, new Cancel(id));
+      }
+      stopAwaiting(attempt);
+    }
+    pages.forEach(page -> shared.buffers().hold(-page.sizeBytes()));
+    pages.clear();
+    advance();
+  }
+}

@@ -1,0 +1,103 @@
+package winnow.query.read;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import winnow.base.host.Network;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.Routes;
+
+/** Chooses a holder for each extent of a read. */
+final class ReadPlacement {
+  /** A look-up this small goes to the coordinator's own copy, if it has one. */
+  private static final int LOCAL_ROWS = 4096;
+
+  private static final long SUSPECT = Long.MAX_VALUE / 2;
+  private static final int FEW_NODES = 5;
+  private static final int JOINED_EXTENTS = 4;
+
+  /** One extent of a read, and where it has been tried. */
+  static final class Need {
+    final long extent;
+    final int rows;
+    final List<Integer> failedOn = new ArrayList<>(0);
+    List<Integer> holders;
+
+    Need(ReadPlan.Part part) {
+      extent = part.piece().extent();
+      rows = part.piece().rows();
+      holders = part.holders();
+    }
+
+    boolean hasHolderBesides(int node) {
+      return holders.stream().anyMatch(holder -> holder != node && !failedOn.contains(holder));
+    }
+  }
+
+  private final Ledger ledger;
+  private final Network network;
+  private final Map<Integer, long[]> loads = new HashMap<>();
+  private final Map<Integer, List<Need>> placed = new LinkedHashMap<>();
+
+  private ReadPlacement(Ledger ledger, Network network) {
+    this.ledger = ledger;
+    this.network = network;
+  }
+
+  /**
+   * Gives each extent to its home if that is healthy, and otherwise to its healthy holder with the
+   * fewest rows so far.
+   *
+   * @param smallRows once several nodes are asked, an extent of up to this many rows joins one of
+   *     those if it can, since a request costs about as much as reading them
+   * @return by node; under {@link Network#NOBODY}, those that have failed on all their holders
+   */
+  static Map<Integer, List<Need>> place(
+      List<Need> needs, int smallRows, Ledger ledger, Network network) {
+    ReadPlacement placement = new ReadPlacement(ledger, network);
+    boolean local = needs.stream().mapToLong(need -> need.rows).sum() <= LOCAL_ROWS;
+    for (Need need : needs) {
+      boolean joins = need.rows <= smallRows && placement.placed.size() >= FEW_NODES;
+      int node = placement.choose(need, local, joins ? JOINED_EXTENTS * (long) smallRows : 0);
+      placement.placed.computeIfAbsent(node, _ -> new ArrayList<>()).add(need);
+      if (node != Network.NOBODY) {
+        placement.loadOf(node)[0] += need.rows;
+      }
+    }
+    return placement.placed;
+  }
+
+  /** A node that has been given rows, but fewer than {@code joinBelow}, comes before the home. */
+  private int choose(Need need, boolean local, long joinBelow) {
+    int best = Network.NOBODY;
+    long least = Long.MAX_VALUE;
+    for (int i = 0; i < need.holders.size() && (least >= 0 || local || joinBelow > 0); i++) {
+      Integer holder = need.holders.get(i);
+      long cost = loadOf(holder)[0];
+      if (cost < SUSPECT && local && holder == ledger.self()) {
+        cost = Long.MIN_VALUE;
+      } else if (cost > 0 && cost < joinBelow) {
+        cost -= joinBelow + 1;
+      } else if (cost < SUSPECT && i == 0) {
+        cost = -1;
+      }
+      if (cost < least && !need.failedOn.contains(holder)) {
+        best = holder;
+        least = cost;
+      }
+    }
+    return best;
+  }
+
+  private long[] loadOf(Integer node) {
+    long[] load = loads.get(node);
+    if (load == null) {
+      boolean healthy = Routes.seemsUp(ledger.state().cluster(), network, node);
+      load = new long[] {healthy ? 0 : SUSPECT};
+      loads.put(node, load);
+    }
+    return load;
+  }
+}

@@ -1,0 +1,123 @@
+package winnow.query.read;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Extent;
+import winnow.cluster.ledger.Frozen;
+import winnow.cluster.ledger.LedgerState;
+import winnow.query.plan.Plan;
+import winnow.verdict.shard.KeyLookup;
+
+/**
+ * The rows that a read has to cover, and who holds them.
+ *
+ * @param firstSeq rows numbered below it are left out
+ * @param parts at most one for an extent
+ */
+public record ReadPlan(
+    long ledgerIndex, long firstSeq, long watermark, long table, List<Part> parts) {
+  /** Some rows of an extent, any one of whose holders may read them. The first is its home. */
+  public record Part(ReadPiece piece, List<Integer> holders) {}
+
+  /** Every row from {@code fromSeq} up to the watermark that conditions on {@code _seq} allow. */
+  public static ReadPlan of(LedgerState state, long fromSeq, long watermark, Plan.Scan scan) {
+    long table = scan.table().id();
+    requireReadable(state, watermark, table);
+    Pushdown pushdown = Pushdown.of(scan);
+    long firstSeq = Math.max(fromSeq, pushdown.firstSeq());
+    long endSeq = Math.min(watermark, pushdown.endSeq());
+    List<Part> parts = new ArrayList<>();
+    for (Homes.Homed homed : Homes.of(state.extents().frozenOf(table))) {
+      Frozen segment = homed.segment();
+      // The ledger has dropped a segment's numbers, so its holder finds where the read ends.
+      boolean needed = scan.mode() != Plan.Mode.EXCLUDED || segment.losers() > 0;
+      if (needed && Math.max(firstSeq, segment.firstSeq()) < Math.min(endSeq, segment.endSeq())) {
+        parts.add(homed.part());
+      }
+    }
+    for (Extent log : state.extents().unfrozen().values()) {
+      if (log.table() == table) {
+        ReadPiece piece =
+            ReadPiece.of(log.id(), log.seqs().rowsBelow(firstSeq), log.seqs().rowsBelow(endSeq));
+        if (!piece.isEmpty()) {
+          parts.add(
+              new Part(
+                  piece, Homes.startingAt(log.holders().indexOf(log.writer()), log.holders())));
+        }
+      }
+    }
+    return new ReadPlan(state.index(), firstSeq, watermark, table, parts);
+  }
+
+  /** The part of this plan in some extents. */
+  public ReadPlan only(Set<Long> extents) {
+    List<Part> kept = parts.stream().filter(part -> extents.contains(part.piece.extent())).toList();
+    return new ReadPlan(ledgerIndex, firstSeq, watermark, table, kept);
+  }
+
+  /** The rows that the key shards named. */
+  public static ReadPlan of(
+      LedgerState state, long watermark, long table, KeyLookup.Winners winners) {
+    requireReadable(state, watermark, table);
+    TreeMap<Long, List<Integer>> offsets = new TreeMap<>();
+    for (int i = 0; i < winners.seqs().length; i++) {
+      if (winners.seqs()[i] != KeyLookup.ABSENT) {
+        offsets
+            .computeIfAbsent(winners.extents()[i], _ -> new ArrayList<>())
+            .add(winners.offsets()[i]);
+      }
+    }
+    List<Part> parts = new ArrayList<>();
+    offsets.forEach(
+        (extent, listed) -> {
+          List<Integer> holders = holdersOf(state, table, extent);
+          if (holders.isEmpty()) {
+            throw new WinnowException(
+                SqlState.DATA_CORRUPTED,
+                "the key index names extent " + extent + ", which is unknown");
+          }
+          int[] sorted = listed.stream().mapToInt(Integer::intValue).sorted().toArray();
+          int home = (int) (extent % holders.size());
+          parts.add(new Part(ReadPiece.at(extent, sorted), Homes.startingAt(home, holders)));
+        });
+    return new ReadPlan(state.index(), 0, watermark, table, parts);
+  }
+
+  /** Refuses a read whose verdicts are not all known, or not trusted. */
+  public static void requireReadable(LedgerState state, long watermark, long table) {
+    if (state.catalog().table(table) == null) {
+      throw new WinnowException(SqlState.UNDEFINED_TABLE, "the table has been dropped");
+    }
+    if (watermark > state.watermark()) {
+      throw new WinnowException(
+          SqlState.UNAVAILABLE,
+          "rows are covered only up to " + state.watermark() + ", not " + watermark,
+          "Try again.");
+    }
+    Long doubted = state.order().doubted().get(table);
+    if (doubted != null && watermark > doubted) {
+      throw new WinnowException(
+          SqlState.DATA_CORRUPTED,
+          "copies of the key index disagree about this table's rows from number " + doubted + " on",
+          "Run winnow verify. SET winnow.as_of = " + doubted + " reads the rows before them.");
+    }
+  }
+
+  /** None if the state does not know the extent. */
+  static List<Integer> holdersOf(LedgerState state, long table, long extent) {
+    Frozen segment = state.extents().frozenOf(table).get(extent);
+    if (segment != null) {
+      return segment.holders();
+    }
+    Extent log = state.extents().unfrozen().get(extent);
+    return log == null || log.table() != table ? List.of() : log.holders();
+  }
+
+  public long rows() {
+    return parts.stream().mapToLong(part -> part.piece.rows()).sum();
+  }
+}

@@ -1,0 +1,99 @@
+package winnow.query.read;
+
+import io.micrometer.core.instrument.Counter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import winnow.base.host.Host;
+import winnow.base.host.Loop;
+import winnow.base.host.Network;
+import winnow.base.row.Batch;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Routes;
+import winnow.query.exec.Workspace;
+import winnow.query.plan.Bindings;
+import winnow.query.plan.Plan;
+import winnow.rows.store.Store;
+
+/** A node's part in reading: it coordinates its own reads, and serves pages to anyone's. */
+public final class Reads {
+  private static final int BUFFER_PERCENT = 6;
+  private static final int DIRECT_NODES = 24;
+  private static final int SMALL_ROWS = 1 << 17;
+
+  /** What all of a node's reads use. Those of more than {@code directNodes} go through relays. */
+  record Shared(
+      Host host,
+      Ledger ledger,
+      Loop loop,
+      Buffers buffers,
+      Probes probes,
+      Routes routes,
+      Counter retries,
+      int directNodes,
+      int smallRows) {
+    Network network() {
+      return host.network();
+    }
+  }
+
+  private final Shared shared;
+  private final RowFetch rowFetch;
+  private final AtomicLong opened = new AtomicLong();
+
+  private Reads(Shared shared, RowFetch rowFetch) {
+    this.rowFetch = rowFetch;
+    this.shared = shared;
+  }
+
+  public static Reads start(Host host, Ledger ledger, Store store, Workspace workspace) {
+    Loop loop = host.loop("read");
+    RowFetch rowFetch = Holder.start(host, ledger, store, workspace, loop);
+    Buffers buffers = new Buffers(host.memoryBytes() * BUFFER_PERCENT / 100);
+    int directNodes = host.settings().getInt("read.directNodes", DIRECT_NODES);
+    int smallRows = host.settings().getInt("read.smallRows", SMALL_ROWS);
+    Counter retries = host.meters().counter("winnow.read.retries");
+    return new Reads(
+        new Shared(
+            host,
+            ledger,
+            loop,
+            buffers,
+            new Probes(host, loop),
+            new Routes(host, ledger),
+            retries,
+            directNodes,
+            smallRows),
+        rowFetch);
+  }
+
+  public RowFetch rowFetch() {
+    return rowFetch;
+  }
+
+  /** A read of the planned rows, which the caller closes. It starts at its first pull. */
+  public Read open(ReadPlan plan, Fragment fragment) {
+    return new Read(
+        shared, ((long) shared.ledger.self() << 40) + opened.incrementAndGet(), plan, fragment);
+  }
+
+  /** All rows of a small scan at a watermark, in no particular order. It never blocks. */
+  public CompletableFuture<List<Batch>> readAll(LedgerState state, long watermark, Plan.Scan scan) {
+    return shared
+        .loop
+        .submit(
+            () -> open(ReadPlan.of(state, 0, watermark, scan), Fragment.of(scan, Bindings.NONE)))
+        .thenCompose(read -> collect(read, new ArrayList<>()).whenComplete((_, _) -> read.close()));
+  }
+
+  private static CompletableFuture<List<Batch>> collect(Read read, List<Batch> rows) {
+    return read.next()
+        .thenCompose(
+            page -> {
+              page.ifPresent(rows::addAll);
+              return page.isEmpty() ? CompletableFuture.completedFuture(rows) : collect(read, rows);
+            });
+  }
+}

@@ -1,0 +1,125 @@
+package winnow.query.read;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import winnow.base.host.Loop;
+import winnow.base.host.Request;
+import winnow.base.row.Batch;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Routes;
+import winnow.query.exec.Execution;
+
+/**
+ * Asks some holders for one page each and merges them into one, so that a coordinator in a large
+ * cluster hears from about the square root of its nodes. A relay never retries: what its page does
+ * not cover, the coordinator asks for again.
+ */
+final class Relay {
+  /**
+   * Once half have answered, the rest get two turns more, or as long again, and are then left to
+   * the coordinator. A fixed limit would have all the work done twice whenever all are slow.
+   */
+  private static final long WAIT_MILLIS = 600;
+
+  /** One holder's share. */
+  record Share(int node, List<ReadPiece> pieces) {}
+
+  /** The request, whose own pieces are ignored, for each of the shares. */
+  record Ask(ScanRequest request, List<Share> shares) implements Request<Page> {
+    @Override
+    public Lane lane() {
+      return Lane.BULK;
+    }
+  }
+
+  private final Holder.Shared shared;
+  private final Scheduler scheduler;
+  private final Routes routes;
+  private final Ask ask;
+  private final CompletableFuture<Page> result = new CompletableFuture<>();
+  private final List<Page> pages = new ArrayList<>();
+  private final long startMillis;
+  private final List<Share> awaited;
+  private Loop.@Nullable Timer timer;
+  private long cutOffMillis = Long.MAX_VALUE;
+
+  Relay(Holder.Shared shared, Scheduler scheduler, Routes routes, Ask ask) {
+    this.routes = routes;
+    this.shared = shared;
+    this.scheduler = scheduler;
+    this.ask = ask;
+    this.startMillis = shared.host().nowMillis();
+    this.awaited = new ArrayList<>(ask.shares);
+  }
+
+  /** Runs on the loop, as does all that follows apart from the merge. */
+  CompletableFuture<Page> start(Loop loop) {
+    for (Share share : ask.shares) {
+      shared
+          .host()
+          .network()
+          .call(share.node, ask.request.of(share.pieces), Read.CALL_TIMEOUT_MILLIS)
+          .whenCompleteAsync((page, error) -> answered(share, page, error), loop);
+    }
+    timer = loop.after(Probes.PAUSE_MILLIS, () -> watch(loop));
+    return result;
+  }
+
+  private void answered(Share share, @Nullable Page page, @Nullable Throwable error) {
+    if (error != null && !WinnowException.of(error).state().equals(SqlState.UNAVAILABLE)) {
+      result.completeExceptionally(WinnowException.of(error));
+    }
+    if (!awaited.remove(share)) {
+      return;
+    }
+    if (page != null) {
+      pages.add(page);
+    }
+    if (awaited.isEmpty()) {
+      stopWaiting();
+    } else if (awaited.size() == ask.shares.size() / 2) {
+      long now = shared.host().nowMillis();
+      cutOffMillis = now + Math.max(WAIT_MILLIS, now - startMillis);
+    }
+  }
+
+  /** Half of the holders may never answer, so it also stops when all that are left seem down. */
+  private void watch(Loop loop) {
+    long left = cutOffMillis - shared.host().nowMillis();
+    if (left <= 0 || awaited.stream().noneMatch(share -> routes.seemsUp(share.node))) {
+      stopWaiting();
+    } else {
+      timer = loop.after(Math.min(left, Probes.PAUSE_MILLIS), () -> watch(loop));
+    }
+  }
+
+  private void stopWaiting() {
+    awaited.clear();
+    if (timer != null) {
+      timer.cancel();
+    }
+    if (!result.isDone()) {
+      scheduler.submit(0, this::merge);
+    }
+  }
+
+  private void merge() {
+    Fragment fragment = ask.request.fragment();
+    try (Execution execution = shared.workspace().open(fragment.bindings())) {
+      List<Batch> batches = pages.stream().flatMap(page -> page.batches().stream()).toList();
+      result.complete(
+          new Page(
+              pages.stream().flatMap(page -> page.covered().stream()).toList(),
+              pages.stream().flatMapToLong(page -> LongStream.of(page.fruitful())).toArray(),
+              fragment.merge(execution, batches),
+              List.of(),
+              pages.stream().map(Page::stats).reduce(ScanStats.ZERO, ScanStats::plus)));
+    } catch (RuntimeException error) {
+      result.completeExceptionally(WinnowException.of(error));
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package winnow.query.read;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import winnow.base.host.Hedge;
+import winnow.base.host.Host;
+import winnow.base.host.Loop;
+import winnow.base.host.Request;
+import winnow.base.row.Batch;
+import winnow.base.row.Column;
+import winnow.base.row.LongColumn;
+import winnow.base.row.SqlState;
+import winnow.base.row.Table;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Routes;
+import winnow.query.plan.Plan;
+import winnow.rows.store.Copy;
+import winnow.rows.store.Store;
+
+/**
+ * The short way to one winner that the key index has named, with no plan. A slow holder is raced by
+ * the next. A caller for whom one fails makes a {@link Read}, which also reports damage.
+ */
+public final class RowFetch {
+  /** Larger rows would hold up the urgent lane. */
+  private static final int MAX_ROW_BYTES = 64 << 10;
+
+  /** The columns are as in a {@link Plan.Scan} of winners. */
+  public record Ask(long table, long extent, int offset, long seq, int[] columns)
+      implements Request<Batch> {}
+
+  /** Asks a node at a corner of the grid to pass a request on. */
+  record Onward(int node, Ask ask) implements Request<Batch> {}
+
+  private final Host host;
+  private final Loop loop;
+  private final Routes routes;
+  private final Hedge hedge = new Hedge();
+  private final Ledger ledger;
+  private final Store store;
+
+  RowFetch(Host host, Loop loop, Ledger ledger, Store store) {
+    this.host = host;
+    this.loop = loop;
+    this.routes = new Routes(host, ledger);
+    this.ledger = ledger;
+    this.store = store;
+  }
+
+  /** Reads this node's copy on the caller's thread, if it has one. */
+  public CompletableFuture<Batch> fetch(LedgerState state, Ask ask) {
+    List<Integer> holders = ReadPlan.holdersOf(state, ask.table, ask.extent);
+    if (holders.contains(ledger.self())) {
+      return answer(ask);
+    }
+    List<Integer> order =
+        Homes.startingAt(ask.offset % Math.max(1, holders.size()), holders).stream()
+            .filter(routes::seemsUp)
+            .sorted(Comparator.comparing(holder -> !routes.isNeighbour(holder)))
+            .toList();
+    if (order.isEmpty()) {
+      return CompletableFuture.failedFuture(declined());
+    }
+    long startMillis = host.nowMillis();
+    CompletableFuture<Batch> row = new CompletableFuture<>();
+    race(order, 0, ask, row);
+    return row.whenComplete((_, _) -> hedge.note(host.nowMillis() - startMillis));
+  }
+
+  private void race(List<Integer> holders, int turn, Ask ask, CompletableFuture<Batch> row) {
+    int holder = holders.get(turn);
+    routes
+        .call(holder, ask, new Onward(holder, ask), Read.CALL_TIMEOUT_MILLIS)
+        .whenComplete(
+            (found, error) -> {
+              if (error == null) {
+                row.complete(found);
+              } else {
+                row.completeExceptionally(error);
+              }
+            });
+    if (turn + 1 < holders.size()) {
+      Loop.Timer next =
+          loop.after(hedge.millisAfter(turn + 1), () -> race(holders, turn + 1, ask, row));
+      row.whenComplete((_, _) -> next.cancel());
+    }
+  }
+
+  CompletableFuture<Batch> passOn(Onward onward) {
+    return host.network().call(onward.node, onward.ask, Read.CALL_TIMEOUT_MILLIS);
+  }
+
+  CompletableFuture<Batch> answer(Ask ask) {
+    LedgerState state = ledger.state();
+    try (Copy copy = store.open(state, ask.table, ask.extent)) {
+      Table table = state.catalog().table(ask.table);
+      if (table == null
+          || ask.offset >= copy.seqs().rows()
+          || copy.seqs().seqAt(ask.offset) != ask.seq
+          || copy.losers().contains(ask.offset)) {
+        throw declined();
+      }
+      int held = copy.rows().columnCount();
+      int[] stored =
+          Arrays.stream(ask.columns).filter(column -> column >= 0 && column < held).toArray();
+      Batch values = copy.rows().fetch(stored, new int[] {ask.offset}, 1);
+      if (values.sizeBytes() > MAX_ROW_BYTES) {
+        throw declined();
+      }
+      List<Column> columns = new ArrayList<>(ask.columns.length);
+      int taken = 0;
+      for (int column : ask.columns) {
+        if (column == Plan.Scan.SEQ) {
+          columns.add(LongColumn.of(ask.seq));
+        } else {
+          columns.add(
+              column < held
+                  ? values.column(taken++)
+                  : Column.allNull(table.fields().get(column).type(), 1));
+        }
+      }
+      return CompletableFuture.completedFuture(new Batch(1, columns));
+    } catch (RuntimeException error) {
+      return CompletableFuture.failedFuture(WinnowException.of(error));
+    }
+  }
+
+  private static WinnowException declined() {
+    return new WinnowException(SqlState.UNAVAILABLE, "the row needs a full read");
+  }
+}

@@ -1,0 +1,42 @@
+package winnow.query.read;
+
+import java.util.List;
+import winnow.base.host.Request;
+
+/**
+ * Asks a holder to run a fragment over as much of some pieces as fits one page and one turn. The
+ * holder keeps nothing afterwards: the coordinator asks again for the rest when it wants more.
+ *
+ * @param read names the read, for a {@link Cancel}
+ * @param ledgerIndex an entry at which the watermark was reached, which the holder applies first
+ * @param firstSeq rows numbered below it are not wanted
+ * @param turn how many pages this read has had from the holder; long reads yield to short ones
+ */
+record ScanRequest(
+    long read,
+    long ledgerIndex,
+    long firstSeq,
+    long watermark,
+    Fragment fragment,
+    List<ReadPiece> pieces,
+    int pageBytes,
+    int turn)
+    implements Request<Page> {
+  private static final int LOOKUP_ROWS = 16;
+
+  ScanRequest of(List<ReadPiece> others) {
+    return new ScanRequest(
+        read, ledgerIndex, firstSeq, watermark, fragment, others, pageBytes, turn);
+  }
+
+  /** So few rows that the request need not queue with scans. */
+  boolean isLookup() {
+    return pieces.size() <= LOOKUP_ROWS
+        && pieces.stream().mapToLong(ReadPiece::rows).sum() <= LOOKUP_ROWS;
+  }
+
+  @Override
+  public Lane lane() {
+    return Lane.BULK;
+  }
+}

@@ -1,0 +1,188 @@
+package winnow.query.read;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Batch;
+import winnow.base.row.LongColumn;
+import winnow.query.exec.Aggregation;
+import winnow.query.exec.Execution;
+import winnow.query.exec.Streams;
+import winnow.query.exec.vector.Vectors;
+import winnow.query.plan.Plan;
+
+/** The kinds of {@link Sink}. */
+final class Sinks {
+  private Sinks() {}
+
+  /** Keeps rows. */
+  static final class Collected implements Sink {
+    private final List<Batch> batches = new ArrayList<>();
+    private final long wantedRows;
+    private long sizeBytes;
+    private long rows;
+
+    Collected(long wantedRows) {
+      this.wantedRows = wantedRows;
+    }
+
+    @Override
+    public void add(Batch batch) {
+      batches.add(batch);
+      sizeBytes += Math.max(batch.sizeBytes(), batch.rows());
+      rows += batch.rows();
+    }
+
+    @Override
+    public long sizeBytes() {
+      return sizeBytes;
+    }
+
+    @Override
+    public boolean hasEnough() {
+      return rows >= wantedRows;
+    }
+
+    @Override
+    public List<Batch> finish() {
+      return batches;
+    }
+  }
+
+  /** Keeps one partial aggregate over all morsels, of the groups that a sketch wants, if any. */
+  static final class Groups implements Sink {
+    /** This much is not counted toward the page, as the other workers have those groups too. */
+    private static final long COMMON_BYTES = 4 << 20;
+
+    private final Execution execution;
+    private final Plan.Aggregate aggregate;
+    private final @Nullable Sketch sketch;
+    private final KeyHashes hashes;
+    private @Nullable UnaryOperator<Batch> keys;
+    private @Nullable Aggregation groups;
+    private @Nullable Aggregation merged;
+    private int[] selected = {};
+
+    Groups(Execution execution, Plan.Aggregate aggregate, @Nullable Sketch sketch) {
+      this.execution = execution;
+      this.aggregate = aggregate;
+      this.sketch = sketch;
+      this.hashes = new KeyHashes(aggregate.keys().size());
+    }
+
+    @Override
+    public void add(Batch batch) {
+      groups = groups == null ? execution.aggregation(aggregate) : groups;
+      if (sketch == null) {
+        groups.add(batch, null, batch.rows());
+        return;
+      }
+      keys = keys == null ? execution.projection(aggregate.keys()) : keys;
+      selected = selected.length < batch.rows() ? new int[batch.rows()] : selected;
+      int count =
+          sketch.select(
+              hashes.of(keys.apply(batch), Vectors.ascending(batch.rows()), batch.rows()),
+              batch.rows(),
+              selected);
+      if (count > 0) {
+        groups.add(batch, selected, count);
+      }
+    }
+
+    @Override
+    public void addStates(Batch states) {
+      if (merged == null) {
+        merged = execution.aggregation(aggregate.as(Plan.Phase.MERGE, aggregate.input()));
+      }
+      merged.add(states, null, states.rows());
+    }
+
+    @Override
+    public long sizeBytes() {
+      long bytes =
+          (groups == null ? 0 : groups.sizeBytes()) + (merged == null ? 0 : merged.sizeBytes());
+      return Math.max(0, bytes - COMMON_BYTES);
+    }
+
+    @Override
+    public List<Batch> finish() {
+      List<Batch> states = new ArrayList<>();
+      Aggregation ofRows = groups;
+      groups = null;
+      if (ofRows != null) {
+        Streams.drain(ofRows.finish(), states::add);
+      }
+      Aggregation ofStates = merged;
+      merged = null;
+      if (ofStates != null) {
+        Streams.drain(ofStates.finish(), states::add);
+      }
+      return states;
+    }
+
+    @Override
+    public void close() {
+      if (groups != null) {
+        groups.close();
+      }
+      if (merged != null) {
+        merged.close();
+      }
+    }
+  }
+
+  /** Keeps a sketch's counters of keys and a value. */
+  static final class Counters implements Sink {
+    private final Sketch sketch;
+    private final KeyHashes hashes;
+    private float[] counters = {};
+    private int[] picked = {};
+
+    Counters(Sketch sketch, int keys) {
+      this.sketch = sketch;
+      this.hashes = new KeyHashes(keys);
+    }
+
+    @Override
+    public void add(Batch batch) {
+      counters = counters.length == 0 ? new float[sketch.size()] : counters;
+      int rows = batch.rows();
+      picked = picked.length <= rows ? new int[rows + 1] : picked;
+      if (!(batch.columns().getLast() instanceof LongColumn(long[] values, boolean[] nulls, _))) {
+        addUnbounded(batch, Vectors.ascending(rows), rows);
+        return;
+      }
+      int count = 0;
+      for (int row = 0; row < rows; row++) {
+        picked[count] = row;
+        long value = values[row];
+        count += (int) ((sketch.negated() ? value : -value & ~value) >>> 63);
+      }
+      sketch.add(counters, hashes.of(batch, picked, count), values, picked, count);
+      count = 0;
+      for (int row = 0; nulls != null && sketch.nullsFirst() && row < rows; row++) {
+        picked[count] = row;
+        count += nulls[row] ? 1 : 0;
+      }
+      addUnbounded(batch, picked, count);
+    }
+
+    private void addUnbounded(Batch batch, int[] rows, int count) {
+      long[] hashed = count == 0 ? new long[0] : hashes.of(batch, rows, count);
+      for (int i = 0; i < count; i++) {
+        sketch.add(counters, hashed[i], Float.POSITIVE_INFINITY);
+      }
+    }
+
+    @Override
+    public long sizeBytes() {
+      return 0;
+    }
+
+    @Override
+    public List<Batch> finish() {
+      return counters.length == 0 ? List.of() : List.of(Sketch.toBatch(counters));
+    }
+  }
+}

@@ -1,0 +1,296 @@
+package winnow.query.read;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Batch;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.LedgerState;
+import winnow.query.exec.Execution;
+import winnow.rows.segment.Segment;
+import winnow.rows.segment.Supply;
+
+/**
+ * A holder's work on one request. Workers take morsels of its pieces until none is left, the page
+ * is full or the time is up. Each morsel is one step of the scheduler.
+ */
+final class Turn {
+  /** A turn ends after this much work for each thread, so an abandoned read soon stops. */
+  private static final long TURN_MILLIS = 250;
+
+  /** It also ends at this age, before its coordinator would turn to another holder. */
+  private static final long MAX_AGE_MILLIS = 1500;
+
+  /** A morsel is cut short after this, so that costly expressions hold no thread for long. */
+  private static final long STEP_MILLIS = 200;
+
+  private static final long MAX_PENALTY_MILLIS = 200;
+
+  /** Extents that are pruned or totaled are taken one after another for this long. */
+  private static final long SLICE_MILLIS = 2;
+
+  private static final long MILLIS_PER_WORKER = 4;
+
+  /** One thread's share. What it made counts only together with the rows it covered. */
+  private final class Worker {
+    final Sink sink = pipeline.sink();
+    final Supply supply = pipeline.supply();
+    final @Nullable Cutoff cutoff = Cutoff.of(request.fragment().plan());
+    final List<ReadPiece> covered = new ArrayList<>();
+    final Set<Long> fruitful = new HashSet<>();
+    ScanStats stats = ScanStats.ZERO;
+    @Nullable ExtentScan current;
+    Totaling.@Nullable Feeder feeder;
+    long reportedBytes;
+    long stepMillis;
+
+    void account(ReadPiece piece, ScanStats cost) {
+      covered.add(piece);
+      if (cost.rowsPassed() > 0) {
+        fruitful.add(piece.extent());
+      }
+      stats = stats.plus(cost);
+    }
+
+    /** Adds its growth to the page's, and says whether that is full. */
+    boolean fillsPage() {
+      long size = sink.sizeBytes();
+      long total = pageBytes.addAndGet(size - reportedBytes);
+      reportedBytes = size;
+      return total >= request.pageBytes() || sink.hasEnough();
+    }
+
+    boolean mustStop() {
+      return cancelled || fillsPage() || shared.host().nowMillis() - stepMillis >= STEP_MILLIS;
+    }
+  }
+
+  private final Holder.Shared shared;
+  private final Scheduler scheduler;
+  private final LedgerState state;
+  private final ScanRequest request;
+  private final Execution execution;
+  private final Pipeline pipeline;
+  private final CompletableFuture<Page> result = new CompletableFuture<>();
+  private final AtomicLong pageBytes = new AtomicLong();
+  private final long arrivalMillis;
+  private volatile boolean cancelled;
+
+  // Guarded by this.
+  private final List<ExtentScan> started = new ArrayList<>();
+  private final TreeMap<Long, ReadPiece> covered = new TreeMap<>();
+  private final Set<Long> fruitful = new TreeSet<>();
+  private final List<Batch> batches = new ArrayList<>();
+  private final List<Page.Lack> lacking = new ArrayList<>();
+  private ScanStats stats = ScanStats.ZERO;
+  private @Nullable WinnowException failure;
+  private boolean stopping;
+  private int workers = 1;
+  private int enlisted = 1;
+  private int contributors;
+  private long busyMillis;
+
+  Turn(Holder.Shared shared, Scheduler scheduler, LedgerState state, ScanRequest request) {
+    this.shared = shared;
+    this.scheduler = scheduler;
+    this.state = state;
+    this.request = request;
+    ReadPlan.requireReadable(state, request.watermark(), request.fragment().scan().table().id());
+    execution = shared.workspace().open(request.fragment().bindings());
+    pipeline = new Pipeline(request.fragment(), execution);
+    arrivalMillis = shared.host().nowMillis();
+  }
+
+  CompletableFuture<Page> start() {
+    scheduler.submit(penaltyMillis(), () -> step(new Worker()));
+    return result;
+  }
+
+  /** Whoever still waits for the page, as an earlier run of its coordinator may, asks again. */
+  void cancelIfOf(long read) {
+    if (read == request.read()) {
+      cancelled = true;
+      stop(null, new WinnowException(SqlState.UNAVAILABLE, "the read was cancelled"));
+    }
+  }
+
+  private void step(Worker worker) {
+    try {
+      if (scanOne(worker)) {
+        scheduler.add(penaltyMillis(), () -> step(worker));
+        return;
+      }
+      contribute(worker, worker.sink.finish());
+    } catch (ExtentScan.Unreadable unreadable) {
+      // Its sink may hold part of a morsel, so all that it covered is asked for again.
+      stop(unreadable.lack(), null);
+    } catch (RuntimeException | StackOverflowError error) {
+      stop(null, WinnowException.of(error));
+    } catch (OutOfMemoryError error) {
+      stop(
+          null,
+          new WinnowException(SqlState.OUT_OF_MEMORY, "out of memory in a scan", null, error));
+    }
+    worker.sink.close();
+    if (leave()) {
+      finish();
+    }
+  }
+
+  /** Works for one slice, or one morsel if that is longer. False when the worker is done. */
+  private boolean scanOne(Worker worker) {
+    worker.stepMillis = shared.host().nowMillis();
+    for (ExtentScan extent = choose(worker); extent != null; extent = choose(worker)) {
+      worker.current = extent;
+      boolean scanned = take(worker, extent);
+      if (scanned || shared.host().nowMillis() - worker.stepMillis >= SLICE_MILLIS) {
+        boolean more = proceed(worker.fillsPage(), worker.stepMillis);
+        enlist();
+        return more;
+      }
+    }
+    return false;
+  }
+
+  /** Takes an extent's totals or its next morsel, and says whether that was much work. */
+  private boolean take(Worker worker, ExtentScan extent) {
+    Totaling totaling = pipeline.totaling();
+    Totaling.Found totals;
+    Morsel morsel;
+    try {
+      totals = totaling == null ? null : extent.takeTotals(totaling);
+      morsel = extent.nextMorsel();
+    } catch (ExtentScan.Unreadable unreadable) {
+      noteLack(unreadable.lack());
+      return false;
+    }
+    if (totaling != null && totals != null) {
+      worker.feeder = worker.feeder == null ? totaling.new Feeder() : worker.feeder;
+      ReadPiece all = extent.piece();
+      worker.account(all, worker.feeder.feed(totals, all.rows(), worker.sink::addStates));
+      return totals.size() > Segment.WINDOW_ROWS;
+    }
+    if (morsel == null) {
+      return false;
+    }
+    boolean real = morsel.mayYield();
+    if (real) {
+      enlist();
+      pipeline.feed(morsel.until(worker::mustStop, worker.cutoff, worker.supply), worker.sink);
+    }
+    worker.account(morsel.covered(), morsel.stats());
+    return real;
+  }
+
+  /**
+   * A worker keeps to one extent while others are left, since each dictionary costs it some work.
+   * At the end all help with whichever has the most to do.
+   */
+  private synchronized @Nullable ExtentScan choose(Worker worker) {
+    if (stopping) {
+      return null;
+    }
+    if (worker.current != null && worker.current.rowsLeft() > 0) {
+      return worker.current;
+    }
+    if (started.size() < request.pieces().size()) {
+      ReadPiece piece = request.pieces().get(started.size());
+      started.add(new ExtentScan(shared, state, request, pipeline, piece));
+      return started.getLast();
+    }
+    ExtentScan longest = null;
+    for (ExtentScan extent : started) {
+      if (extent.rowsLeft() > (longest == null ? 0 : longest.rowsLeft())) {
+        longest = extent;
+      }
+    }
+    return longest;
+  }
+
+  /**
+   * Adds a worker while threads are idle, if the rows found or the time spent would repay it. On a
+   * busy node, more would only add work.
+   */
+  private synchronized void enlist() {
+    if (!scheduler.hasIdleThread()) {
+      return;
+    }
+    long likelyRows = 0;
+    boolean hasWork = started.size() < request.pieces().size();
+    for (ExtentScan extent : started) {
+      likelyRows += extent.likelyRows();
+      hasWork |= extent.rowsLeft() > 0;
+    }
+    if (hasWork
+        && (likelyRows / pipeline.rowsPerWorker() > enlisted
+            || busyMillis / MILLIS_PER_WORKER >= enlisted)
+        && !stopping
+        && !request.isLookup()
+        && pageBytes.get() < request.pageBytes() / 2) {
+      workers++;
+      enlisted++;
+      scheduler.submit(penaltyMillis(), () -> step(new Worker()));
+    }
+  }
+
+  private synchronized boolean proceed(boolean full, long stepMillis) {
+    long now = shared.host().nowMillis();
+    busyMillis += now - stepMillis;
+
+    stopping |=
+        full
+            || busyMillis >= TURN_MILLIS * scheduler.threads()
+            || now - arrivalMillis >= MAX_AGE_MILLIS;
+    return !stopping;
+  }
+
+  private synchronized long penaltyMillis() {
+    return Math.min(MAX_PENALTY_MILLIS, 10L * request.turn() + busyMillis / 4);
+  }
+
+  private synchronized void contribute(Worker worker, List<Batch> made) {
+    worker.covered.forEach(piece -> covered.merge(piece.extent(), piece, ReadPiece::plus));
+    fruitful.addAll(worker.fruitful);
+    stats = stats.plus(worker.stats);
+    batches.addAll(made);
+    contributors += made.isEmpty() ? 0 : 1;
+  }
+
+  private synchronized void noteLack(Page.Lack lack) {
+    lacking.add(lack);
+  }
+
+  private synchronized void stop(Page.@Nullable Lack lack, @Nullable WinnowException error) {
+    stopping = true;
+    failure = failure == null ? error : failure;
+    if (lack != null) {
+      lacking.add(lack);
+    }
+  }
+
+  private synchronized boolean leave() {
+    return --workers == 0;
+  }
+
+  /** Runs on the last worker to leave. */
+  private void finish() {
+    try (execution) {
+      started.forEach(ExtentScan::close);
+      if (failure != null) {
+        throw failure;
+      }
+      List<Batch> rows = contributors > 1 ? pipeline.combine(batches) : batches;
+      long[] extents = fruitful.stream().mapToLong(Long::longValue).toArray();
+      result.complete(new Page(List.copyOf(covered.values()), extents, rows, lacking, stats));
+    } catch (RuntimeException error) {
+      result.completeExceptionally(WinnowException.of(error));
+    }
+  }
+}

@@ -1,0 +1,188 @@
+package winnow.query.sql;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Type;
+import winnow.query.plan.AggregateCall;
+import winnow.query.plan.Expr;
+import winnow.query.plan.Expr.Ref;
+import winnow.query.plan.SortKey;
+import winnow.query.plan.WindowCall;
+import winnow.query.sql.rel.Exprs;
+import winnow.query.sql.rel.Rel;
+import winnow.query.sql.rel.RelVariables;
+import winnow.query.sql.syntax.Term;
+
+/**
+ * What one SELECT's expressions need other operators to compute. Binding leaves a variable in the
+ * place of each aggregate, window function and subquery, and a {@link SelectStage} supplies it
+ * later.
+ */
+final class Block {
+  /** A value that an operator has yet to supply. */
+  sealed interface Wanted {}
+
+  /** The only value of a subquery. */
+  record Scalar(Rel rows, Expr value) implements Wanted {}
+
+  /** Whether a subquery has rows. */
+  record Exists(Rel rows) implements Wanted {}
+
+  /** The OR of a test over a subquery's rows. */
+  record Any(Rel rows, Expr test) implements Wanted {}
+
+  record Windowed(List<Expr> partition, List<SortKey> order, WindowCall call) implements Wanted {}
+
+  /** Each value of a function that returns rows. */
+  record Each(Rel rows, Expr value) implements Wanted {}
+
+  private record Repeat(Term written, Names names, @Nullable List<Expr> arguments, Expr value) {}
+
+  private final BindingContext statement;
+  private final int firstVariable;
+  private final Map<Integer, Wanted> wanted = new HashMap<>();
+  private final Map<Windowed, Ref> windowed = new HashMap<>();
+  private final Map<AggregateCall, Ref> aggregates = new LinkedHashMap<>();
+  private final Map<List<Expr>, Ref> groupings = new LinkedHashMap<>();
+  private final IdentityHashMap<Term, String> subqueryNames = new IdentityHashMap<>();
+  private final List<Repeat> subqueries = new ArrayList<>();
+  private final Map<String, Term.Window> windows;
+  private @Nullable Ref rowFunction;
+
+  Block(BindingContext statement) {
+    this(statement, Map.of());
+  }
+
+  Block(BindingContext statement, Map<String, Term.Window> windows) {
+    this.statement = statement;
+    this.firstVariable = statement.variables().next();
+    this.windows = windows;
+  }
+
+  BindingContext statement() {
+    return statement;
+  }
+
+  Term.@Nullable Window window(String name) {
+    return windows.get(name);
+  }
+
+  /** Whether these variables all belong to enclosing queries. */
+  boolean areOuter(BitSet variables) {
+    return !variables.isEmpty() && variables.length() <= firstVariable;
+  }
+
+  Ref want(Wanted value, Type type) {
+    Ref variable = statement.variables().fresh(type);
+    wanted.put(variable.index(), value);
+    rowFunction = value instanceof Each ? variable : rowFunction;
+    return variable;
+  }
+
+  Ref want(Windowed value) {
+    return windowed.computeIfAbsent(value, _ -> want(value, value.call().type()));
+  }
+
+  Ref want(AggregateCall call) {
+    return aggregates.computeIfAbsent(call, _ -> statement.variables().fresh(call.type()));
+  }
+
+  Ref wantGrouping(List<Expr> keys) {
+    return groupings.computeIfAbsent(keys, _ -> statement.variables().fresh(Type.INT4));
+  }
+
+  /** A subquery that is written twice is one value, so that GROUP BY and ORDER BY can repeat it. */
+  Expr once(Term written, Scope scope, Supplier<Expr> binding) {
+    // Not hashed: a term that is not yet bound may share its parts into a huge tree.
+    for (Repeat earlier : subqueries) {
+      if (earlier.names() == scope.names()
+          && earlier.arguments() == scope.arguments()
+          && earlier.written().equals(written)) {
+        if (written instanceof Term.Subquery) {
+          subqueryNames.put(written, subqueryNames.get(earlier.written()));
+        }
+        return earlier.value();
+      }
+    }
+    Expr value = binding.get();
+    if (subqueries.size() < RelVariables.MAX_JOINS) {
+      subqueries.add(new Repeat(written, scope.names(), scope.arguments(), value));
+    }
+    return value;
+  }
+
+  void nameColumn(Term.Subquery subquery, String name) {
+    subqueryNames.put(subquery, name);
+  }
+
+  @Nullable String columnName(Term.Subquery subquery) {
+    return subqueryNames.get(subquery);
+  }
+
+  @Nullable Wanted wanted(Expr expr) {
+    return expr instanceof Ref ref ? wanted.get(ref.index()) : null;
+  }
+
+  /** The values, not yet supplied, that an expression reads directly. */
+  List<Wanted> wantedBy(Expr expr) {
+    List<Wanted> found = new ArrayList<>();
+    if (!wanted.isEmpty()) {
+      Exprs.reads(expr).stream().mapToObj(wanted::get).filter(Objects::nonNull).forEach(found::add);
+    }
+    return found;
+  }
+
+  /** The variables that an expression reads, with those that its subqueries read. */
+  BitSet readBy(Expr expr) {
+    BitSet read = Exprs.reads(expr);
+    for (Wanted value : wantedBy(expr)) {
+      switch (value) {
+        case Scalar(Rel rows, Expr result) -> addReads(rows, result, read);
+        case Any(Rel rows, Expr test) -> addReads(rows, test, read);
+        case Exists(Rel rows) -> addReads(rows, Expr.Literal.TRUE, read);
+        case Windowed _, Each _ -> {}
+      }
+    }
+    return read;
+  }
+
+  private void addReads(Rel rows, Expr expr, BitSet into) {
+    into.or(readBy(expr));
+    rows.free().stream().forEach(free -> into.or(readBy(new Ref(free, Type.BOOL))));
+  }
+
+  boolean readsAggregate(Expr expr) {
+    return readBy(expr)
+        .intersects(Exprs.reads(Rel.concat(variables(aggregates), variables(groupings))));
+  }
+
+  boolean readsWindow(Expr expr) {
+    return readBy(expr).intersects(Exprs.reads(variables(windowed)));
+  }
+
+  /** The value of the select list's one function that returns rows, if it has one. */
+  @Nullable Ref rowFunction() {
+    return rowFunction;
+  }
+
+  private static List<Ref> variables(Map<?, Ref> map) {
+    return List.copyOf(map.values());
+  }
+
+  Map<AggregateCall, Ref> aggregates() {
+    return aggregates;
+  }
+
+  /** The arguments of each call of GROUPING. */
+  Map<List<Expr>, Ref> groupings() {
+    return groupings;
+  }
+}

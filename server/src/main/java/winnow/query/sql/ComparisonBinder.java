@@ -1,0 +1,191 @@
+package winnow.query.sql;
+
+import static winnow.query.sql.rel.Exprs.call;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import winnow.base.row.Type;
+import winnow.query.exec.Typing;
+import winnow.query.plan.Expr;
+import winnow.query.sql.rel.Exprs;
+import winnow.query.sql.rel.Rel;
+import winnow.query.sql.syntax.Term;
+import winnow.query.sql.syntax.Tokens;
+
+/** Binds operators, and their forms over rows, lists, arrays and subqueries. */
+record ComparisonBinder(TermBinder terms) {
+  private static final int MAX_ORDERED_FIELDS = 32;
+  private static final Map<String, String> OPPOSITES =
+      Map.of("=", "<>", "<>", "=", "<", ">=", ">=", "<", ">", "<=", "<=", ">");
+  private static final Map<String, String> PATTERN_MATCHES = Map.of("~~", "like", "~~*", "ilike");
+
+  Expr operator(Term.Operator operator) {
+    String name = operator.name();
+    List<Term> operands = operator.operands();
+    if (name.equals("not") && operands.getFirst() instanceof Term.Operator inner) {
+      String opposite = oppositeTest(inner.name());
+      if (!opposite.isEmpty() && !(inner.operands().getFirst() instanceof Term.Row)) {
+        return Typing.call(opposite, terms.bindAll(inner.operands()));
+      }
+    }
+    if (operands.size() == 2
+        && operands.getFirst() instanceof Term.Row
+        && operands.getLast() instanceof Term.Subquery) {
+      throw Tokens.unsupported("comparing a row with a subquery, other than by IN, ANY or ALL,");
+    }
+    if (operands.size() == 2 && operands.getFirst() instanceof Term.Row) {
+      return compare(name, fields(operands.getFirst()), fields(operands.getLast()));
+    }
+    return apply(name, terms.bindAll(operands));
+  }
+
+  private static String oppositeTest(String test) {
+    return test.equals("is null") || test.equals("is distinct from")
+        ? "is not" + test.substring("is".length())
+        : "";
+  }
+
+  private static Expr apply(String name, List<Expr> operands) {
+    if (name.startsWith("!~")) {
+      return call("not", apply(name.substring(1), operands));
+    }
+
+    return Typing.call(PATTERN_MATCHES.getOrDefault(name, name), operands);
+  }
+
+  private List<Expr> fields(Term term) {
+    return terms.bindAll(term instanceof Term.Row(List<Term> fields) ? fields : List.of(term));
+  }
+
+  /** Compares two rows of one or more fields. */
+  private Expr compare(String name, List<Expr> left, List<Expr> right) {
+    if (left.size() != right.size()) {
+      throw SqlErrors.syntax("unequal number of entries in row expressions");
+    }
+    List<Expr> pairs =
+        IntStream.range(0, left.size())
+            .mapToObj(i -> terms.learn(apply(name, List.of(left.get(i), right.get(i)))))
+            .toList();
+    if (pairs.size() == 1) {
+      return pairs.getFirst();
+    }
+    return switch (name) {
+      case "=" -> Expr.and(pairs);
+      case "<>", "is distinct from" -> Typing.call("or", pairs);
+      case "<", "<=", ">", ">=" -> ordered(name, left, right, pairs.getLast());
+      default -> throw Tokens.unsupported("operator " + name + " on rows");
+    };
+  }
+
+  /** The first pair that is not equal decides. */
+  private Expr ordered(String name, List<Expr> left, List<Expr> right, Expr lastPair) {
+    if (left.size() > MAX_ORDERED_FIELDS) {
+      throw Tokens.unsupported("ordering rows of more than " + MAX_ORDERED_FIELDS + " fields");
+    }
+    Expr rest = lastPair;
+    for (int i = left.size() - 2; i >= 0; i--) {
+      Expr decides = call(name.substring(0, 1), left.get(i), right.get(i));
+      rest = call("or", decides, call("and", copy(call("=", left.get(i), right.get(i))), rest));
+    }
+    return rest;
+  }
+
+  private Expr copy(Expr expr) {
+    return terms.block().statement().variables().copy(expr);
+  }
+
+  Expr in(Term.In in) {
+    if (in.operand() instanceof Term.Row) {
+      List<Expr> row = fields(in.operand());
+      return either(
+          in.values().stream()
+              .map(value -> compare("=", Expr.map(row, this::copy), fields(value)))
+              .toList());
+    }
+    return Typing.in(terms.bind(in.operand()), terms.bindAll(in.values()));
+  }
+
+  private static Expr either(List<Expr> tests) {
+    return switch (tests.size()) {
+      case 0 -> Expr.Literal.FALSE;
+      case 1 -> tests.getFirst();
+      default -> Typing.call("or", tests);
+    };
+  }
+
+  /** {@code x op ALL (values)} is {@code NOT (x opposite ANY (values))}. */
+  Expr quantified(Term.Quantified quantified) {
+    if (!quantified.all()) {
+      return any(quantified, quantified.operator(), false);
+    }
+    String opposite = OPPOSITES.get(quantified.operator());
+    return call(
+        "not",
+        any(quantified, opposite == null ? quantified.operator() : opposite, opposite == null));
+  }
+
+  private Expr any(Term.Quantified quantified, String operator, boolean negated) {
+    List<Expr> left = fields(quantified.left());
+    if (quantified.right() instanceof Term.Subquery subquery) {
+      Block block = terms.block();
+      Bound query = terms.subquery(subquery.query()).computed(block.statement().variables());
+      if (query.outputs().size() != left.size()) {
+        throw SqlErrors.syntax(
+            "subquery has too "
+                + (query.outputs().size() > left.size() ? "many" : "few")
+                + " columns");
+      }
+      Expr test = test(operator, negated, left, query.outputs());
+      return block.want(new Block.Any(query.rel(), test), Type.BOOL);
+    }
+    List<Term> written = ArrayTerms.elements(quantified.right());
+    if (left.size() != 1) {
+      throw Tokens.unsupported("an array of rows");
+    }
+    if (written == null) {
+      return anyOfText(left.getFirst(), operator, negated, quantified.right());
+    }
+    List<Expr> elements = terms.bindAll(written);
+    if (operator.equals("=") && !elements.isEmpty()) {
+      return Typing.in(left.getFirst(), elements);
+    }
+    List<Expr> tests = new ArrayList<>();
+    elements.forEach(
+        element ->
+            tests.add(test(operator, negated, Expr.map(left, this::copy), List.of(element))));
+    return either(tests);
+  }
+
+  private Expr test(String operator, boolean negated, List<Expr> left, List<Expr> right) {
+    Expr test = Typing.coerce(compare(operator, left, right), Type.BOOL);
+    return negated ? call("not", test) : test;
+  }
+
+  /** An array that arrives as a parameter is held as its text. */
+  private Expr anyOfText(Expr sought, String operator, boolean negated, Term array) {
+    Term bare = array instanceof Term.Cast cast && cast.type().array() ? cast.operand() : array;
+    Expr text = terms.bind(bare);
+    BindingContext statement = terms.block().statement();
+    if (text.type().element() != null && !statement.readsCatalog()) {
+      Bound elements = new RowFunctions(statement, terms.scope()).unnest(Rel.unit(), List.of(text));
+      Expr any =
+          terms
+              .block()
+              .want(
+                  new Block.Any(
+                      elements.rel(), test(operator, negated, List.of(sought), elements.outputs())),
+                  Type.BOOL);
+      return Typing.caseOf(
+          List.of(call("is not null", text)), List.of(any), new Expr.Untyped(null));
+    }
+    if (!operator.equals("=")) {
+      throw Tokens.unsupported("an array that is not written out, other than in = ANY and <> ALL,");
+    }
+    if (!Exprs.reads(text).isEmpty()) {
+      return new Introspection(terms).holds(text, sought);
+    }
+    return call("= any", Typing.typed(sought), Typing.coerce(text, Type.TEXT));
+  }
+}

@@ -1,0 +1,53 @@
+package winnow.query.sql;
+
+import static winnow.query.sql.rel.Exprs.call;
+
+import java.util.ArrayList;
+import java.util.List;
+import winnow.base.row.Type;
+import winnow.query.exec.Typing;
+import winnow.query.plan.Expr;
+import winnow.query.sql.syntax.Term;
+import winnow.query.sql.syntax.Tokens;
+
+/**
+ * There are no row values, but {@code count} needs only a value that is NULL and equal when they
+ * are.
+ */
+record CountedRows(TermBinder terms) {
+  Expr bind(Term argument) {
+    return switch (argument) {
+      case Term.Row(List<Term> fields) -> spelled(terms.bindAll(fields));
+      case Term.Star(List<String> table) -> sequenceNumber(table);
+      default -> terms.bind(argument);
+    };
+  }
+
+  /** Each winner has its own, and a row that an outer join pads has none. */
+  private Expr sequenceNumber(List<String> table) {
+    return terms.scope().columnsOf(table).stream()
+        .filter(Names.Column::hidden)
+        .map(Names.Column::value)
+        .findFirst()
+        .orElseThrow(() -> Tokens.unsupported("counting whole rows of anything but a table"));
+  }
+
+  private static Expr spelled(List<Expr> fields) {
+    List<Expr> parts = new ArrayList<>(List.of(Expr.Literal.of(",")));
+    for (Expr field : fields) {
+      Expr quoted = call("quote_literal", Typing.cast(canonical(field), Type.TEXT));
+      parts.add(call("coalesce", quoted, Expr.Literal.of("NULL")));
+    }
+    return Typing.call("concat_ws", parts);
+  }
+
+  /** Equal values must have one spelling: 1.0 and 1.00, 0 and -0. */
+  private static Expr canonical(Expr value) {
+    return switch (value.type().kind()) {
+      case NUMERIC -> call("trim_scale", value);
+      case FLOAT4, FLOAT8 -> call("+", value, Expr.Literal.of(0, Type.INT4));
+      case INTERVAL -> throw Tokens.unsupported("an interval in a row");
+      default -> value;
+    };
+  }
+}

@@ -1,0 +1,140 @@
+package winnow.query.sql;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import winnow.base.row.Type;
+import winnow.query.exec.Typing;
+import winnow.query.plan.AggregateCall;
+import winnow.query.plan.Expr;
+import winnow.query.plan.Expr.Ref;
+import winnow.query.sql.rel.Facts;
+import winnow.query.sql.rel.Rel;
+import winnow.query.sql.rel.Rel.Def;
+import winnow.query.sql.rel.RelVariables;
+
+/** Builds a SELECT's groups, and restates its later expressions over them. */
+final class Grouping {
+  private static final int MAX_GROUPING_ARGUMENTS = 31;
+
+  private final Block block;
+  private final RelVariables variables;
+  private final Names names;
+  private final Map<Expr, Ref> keys = new LinkedHashMap<>();
+  private final BitSet ungrouped = new BitSet();
+
+  Grouping(Block block, Names names) {
+    this.block = block;
+    this.variables = block.statement().variables();
+    this.names = names;
+  }
+
+  /** The stage after grouping by each of the sets. */
+  SelectStage group(SelectStage before, List<List<Expr>> sets) {
+    Rel from = before.rel();
+    ungrouped.or(from.yielded());
+    Map<Expr, Expr> taken = new LinkedHashMap<>();
+    for (List<Expr> set : sets) {
+      for (Expr key : set) {
+        keys.computeIfAbsent(key, _ -> variables.fresh(key.type()));
+        taken.computeIfAbsent(key, before::takeFixed);
+      }
+    }
+    List<Def<AggregateCall>> calls = new ArrayList<>();
+    block
+        .aggregates()
+        .forEach(
+            (call, name) -> calls.add(new Def<>(name, before.takeFixed(inOrderOf(from, call)))));
+    addDependentColumns(from, sets, calls);
+    Rel input = sets.size() == 1 ? before.rel() : variables.rereadable(before.rel());
+    List<Rel.Branch> branches = new ArrayList<>();
+    List<Ref> results = Def.variables(calls);
+    for (List<Expr> set : sets) {
+      List<Def<Expr>> own = new ArrayList<>();
+      List<Expr> values = new ArrayList<>();
+      taken.forEach(
+          (key, value) -> {
+            Ref variable = variableOf(key);
+            if (set.contains(key)) {
+              own.add(new Def<>(variable, value));
+            }
+            values.add(set.contains(key) ? variable : Expr.Literal.ofNull(key.type()));
+          });
+      values.addAll(results);
+      block.groupings().keySet().forEach(arguments -> values.add(mask(arguments, set)));
+      Rel rows = branches.isEmpty() ? input : variables.copy(input);
+      branches.add(new Rel.Branch(new Rel.Aggregate(rows, own, calls), values));
+    }
+    if (sets.size() == 1 && block.groupings().isEmpty()) {
+      return new SelectStage(block, branches.getFirst().input(), this::regroup);
+    }
+    List<Ref> outputs = new ArrayList<>(taken.keySet().stream().map(this::variableOf).toList());
+    outputs.addAll(results);
+    outputs.addAll(block.groupings().values());
+    return new SelectStage(block, new Rel.Union(branches, outputs), this::regroup);
+  }
+
+  /** PostgreSQL lists values in the order of a sorted subquery, and queries rely on that. */
+  private static AggregateCall inOrderOf(Rel rows, AggregateCall call) {
+    boolean lists = call.function().equals("string_agg") || call.function().equals("array_agg");
+    return lists && call.order().isEmpty()
+        ? Typing.aggregate(
+            call.function(), call.arguments(), false, call.filter(), Facts.order(rows))
+        : call;
+  }
+
+  private Ref variableOf(Expr key) {
+    return Objects.requireNonNull(keys.get(key));
+  }
+
+  /**
+   * Grouping by a table's key settles all its columns. Those that nothing reads are dropped later.
+   */
+  private void addDependentColumns(
+      Rel from, List<List<Expr>> sets, List<Def<AggregateCall>> calls) {
+    for (Rel.Scan scan : Facts.scans(from)) {
+      if (sets.stream().allMatch(set -> set.containsAll(scan.key()))) {
+        for (Ref column : scan.variables()) {
+          if (!keys.containsKey(column)) {
+            calls.add(variables.define(Typing.aggregate("any_value", column)));
+            keys.put(column, calls.getLast().variable());
+          }
+        }
+      }
+    }
+  }
+
+  /** GROUPING's value: a bit for each argument that the set lacks. */
+  private Expr mask(List<Expr> arguments, List<Expr> set) {
+    if (arguments.size() > MAX_GROUPING_ARGUMENTS || !keys.keySet().containsAll(arguments)) {
+      throw SqlErrors.grouping(
+          "arguments to GROUPING must be grouping expressions of the associated query level");
+    }
+    long mask = 0;
+    for (Expr argument : arguments) {
+      mask = mask << 1 | (set.contains(argument) ? 0 : 1);
+    }
+    return Expr.Literal.of(mask, Type.INT4);
+  }
+
+  private Expr regroup(Expr expr) {
+    Ref key = keys.get(Typing.typed(expr));
+    return key != null ? key : regroupOperand(expr);
+  }
+
+  private Expr regroupOperand(Expr expr) {
+    Ref key = expr instanceof Expr.Literal ? null : keys.get(expr);
+    if (key != null) {
+      return key;
+    }
+    if (expr instanceof Ref ref && ungrouped.get(ref.index())) {
+      throw SqlErrors.grouping(
+          "column \"%s\" must appear in the GROUP BY clause or be used in an aggregate function"
+              .formatted(names.describe(ref)));
+    }
+    return expr.mapOperands(this::regroupOperand);
+  }
+}

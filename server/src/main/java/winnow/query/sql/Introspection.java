@@ -1,0 +1,182 @@
+package winnow.query.sql;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Type;
+import winnow.query.exec.Typing;
+import winnow.query.plan.Expr;
+import winnow.query.sql.rel.Exprs;
+import winnow.query.sql.rel.Rel;
+import winnow.query.sql.syntax.QuerySyntax;
+import winnow.query.sql.syntax.Term;
+import winnow.query.sql.syntax.Term.Call;
+import winnow.query.sql.syntax.Term.TypeName;
+import winnow.query.sql.syntax.Tokens;
+
+/**
+ * The types and arrays that clients use on pg_catalog, stated in the types that Winnow has. The
+ * arrays stand in as text, so only a statement that reads the catalog may use them.
+ */
+record Introspection(TermBinder terms) {
+  /** No array of the catalog is longer than a table's key. */
+  private static final int MAX_ELEMENTS = 32;
+
+  private static final Map<String, Type> TYPES =
+      Map.of("oid", Type.INT8, "name", Type.TEXT, "char", Type.TEXT, "regproc", Type.TEXT);
+  private static final Set<String> NAMED_OIDS = Set.of("regclass", "regtype", "regnamespace");
+
+  static Type type(TypeName name) {
+    Type type = name.array() ? null : TYPES.get(name.name());
+    return type != null ? type : Types.resolve(name);
+  }
+
+  /** Any cast. A regclass is an oid if it was made from a name, and a name if from an oid. */
+  Expr cast(Term.Cast cast) {
+    Term operand = cast.operand();
+    String target = cast.type().name();
+    if (NAMED_OIDS.contains(target) && !cast.type().array()) {
+      Expr value = terms.bind(operand);
+      return apply(isName(value) ? "to_" + target : "_" + target + "_name", Typing.typed(value));
+    }
+    List<Term> elements = cast.type().array() && !readsCatalog() ? ArrayTerms.elements(cast) : null;
+    if (elements != null) {
+      return elements.isEmpty()
+          ? new Expr.Literal(
+              Expr.Literal.of("{}").value(), Type.arrayOf(type(TypeName.of(target)).kind()))
+          : array(new Term.Array(elements));
+    }
+    List<Integer> digits = cast.type().modifiers();
+    if (target.startsWith("timestamp") && digits.size() == 1 && !cast.type().array()) {
+      return apply(
+          "round time",
+          Typing.cast(terms.bind(operand), type(TypeName.of(target))),
+          Expr.Literal.of(digits.getFirst(), Type.INT4));
+    }
+    Type type = type(cast.type());
+    if (operand instanceof Term.Cast(Term inner, TypeName via) && NAMED_OIDS.contains(via.name())) {
+      Expr value = Typing.typed(terms.bind(inner));
+      Expr oid = isName(value) ? apply("to_" + via.name(), value) : value;
+      return Typing.cast(type.kind().isText() ? apply("_" + via.name() + "_name", oid) : oid, type);
+    }
+    return Typing.cast(terms.bind(operand), type);
+  }
+
+  private static boolean isName(Expr value) {
+    return value.type().kind().isText();
+  }
+
+  /** An expression that makes or reads an array. */
+  Expr array(Term term) {
+    if (term instanceof Term.ArrayOf(QuerySyntax query)) {
+      Expr array = terms.bind(ArrayTerms.aggregated(query));
+      return readsCatalog() ? Typing.cast(array, Type.TEXT) : array;
+    }
+    if (!readsCatalog() && term instanceof Term.Array(List<Term> elements) && !elements.isEmpty()) {
+      return Typing.call("array", terms.bindAll(elements));
+    }
+    if (!readsCatalog() && term instanceof Term.Subscript(Term array, Term index)) {
+      return Typing.call("subscript", terms.bindAll(List.of(array, index)));
+    }
+    requireCatalog();
+    return switch (term) {
+      case Term.Subscript(Term array, Term index) -> {
+        Expr element = apply("_subscript", terms.bind(array), terms.bind(index));
+        yield array instanceof Call ? element : number(element);
+      }
+
+      case Term.FieldOf(Call expanded, String field) when field.equals("n") ->
+          place(terms.bind(expanded.arguments().getFirst()));
+      case Term.FieldOf(Term expanded, String field) when field.equals("x") -> terms.bind(expanded);
+      default -> throw unsupported();
+    };
+  }
+
+  Expr holds(Expr array, Expr value) {
+    requireCatalog();
+    return apply("_holds", array, value);
+  }
+
+  /** A call of a function over arrays; null for any other function. */
+  @Nullable Expr call(Call call) {
+    if (call.arguments().isEmpty() || !readsCatalog()) {
+      return null;
+    }
+    Term first = call.arguments().getFirst();
+    return switch (call.name()) {
+      case "array_agg" -> aggregate(call, first);
+      case "array_to_string" ->
+          apply("_joined", terms.bind(first), terms.bind(call.arguments().getLast()));
+      case "unnest", "_pg_expandarray" -> {
+        if (ArrayTerms.elements(first) != null) {
+          yield null;
+        }
+        Expr array = terms.bind(first);
+        yield number(apply("_element", array, place(array)));
+      }
+      case "generate_subscripts" -> {
+        Expr array = terms.bind(first);
+        Expr before = Exprs.call("-", place(array), Expr.Literal.of(1, Type.INT4));
+        yield Exprs.call("+", before, apply("_first_index", array));
+      }
+      default -> null;
+    };
+  }
+
+  private Expr aggregate(Call call, Term element) {
+    List<Term> arguments = List.of(Call.of("_quoted", element), new Term.Text(","));
+    Term joined =
+        new Call(
+            "string_agg",
+            arguments,
+            call.distinct(),
+            call.order(),
+            false,
+            call.filter(),
+            call.over());
+    Expr opened = Exprs.call("||", Expr.Literal.of("{"), terms.bind(joined));
+    return new Expr.Call("||", List.of(opened, Expr.Literal.of("}")), Type.TEXT_ARRAY);
+  }
+
+  /** One row for each element, numbered from 1. All arrays of a select list advance together. */
+  private Expr place(Expr array) {
+    Expr known = terms.block().rowFunction();
+    if (known != null) {
+      return known;
+    }
+    Expr one = Expr.Literal.of(1, Type.INT4);
+    Expr.Ref place = terms.block().statement().variables().fresh(Type.INT4);
+    Rel places =
+        new Rel.Expand(
+            Rel.unit(),
+            "generate_series",
+            List.of(one, Expr.Literal.of(MAX_ELEMENTS, Type.INT4), one),
+            place,
+            terms.block().statement().variables().fresh(Type.INT8));
+    Expr within = Exprs.call("<=", place, apply("_count", array));
+    return terms.block().want(new Block.Each(new Rel.Filter(places, within), place), Type.INT4);
+  }
+
+  private static Expr number(Expr element) {
+    return Typing.cast(element, Type.INT4);
+  }
+
+  private Expr apply(String function, Expr... arguments) {
+    return new CallBinder(terms).apply(function, List.of(arguments));
+  }
+
+  private void requireCatalog() {
+    if (!readsCatalog()) {
+      throw unsupported();
+    }
+  }
+
+  private boolean readsCatalog() {
+    return terms.block().statement().readsCatalog();
+  }
+
+  private static RuntimeException unsupported() {
+    return Tokens.unsupported("a row as a value, or this use of an array,");
+  }
+}

@@ -1,0 +1,84 @@
+package winnow.query.sql;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import winnow.query.plan.Expr;
+import winnow.query.sql.rel.Rel;
+
+/**
+ * The names that a FROM clause brings.
+ *
+ * @param tables what a qualified name may start with
+ * @param columns what a bare name may be, in the order of {@code *}
+ */
+record Names(List<Names.Range> tables, List<Names.Column> columns) {
+  static final Names NONE = new Names(List.of(), List.of());
+
+  /** A hidden column can be named, but is not part of {@code *}. */
+  record Column(String name, Expr value, boolean hidden) {}
+
+  record Range(String name, List<Column> columns) {}
+
+  static Names of(Bound query) {
+    List<Column> columns = new ArrayList<>();
+    for (int i = 0; i < query.outputs().size(); i++) {
+      columns.add(new Column(query.names().get(i), query.outputs().get(i), false));
+    }
+    return new Names(List.of(), columns);
+  }
+
+  /** The same columns as one table, the first ones under new names. */
+  Names as(String table, List<String> renamed) {
+    List<Column> all = new ArrayList<>();
+    int next = 0;
+    for (Column column : columns) {
+      boolean renames = !column.hidden() && next < renamed.size();
+      all.add(renames ? new Column(renamed.get(next++), column.value(), false) : column);
+    }
+    if (next < renamed.size()) {
+      throw SqlErrors.badReference(
+          "table \"%s\" has %d columns available but %d columns specified"
+              .formatted(table, next, renamed.size()));
+    }
+    return new Names(List.of(new Range(table, all)), all);
+  }
+
+  Names and(Names other) {
+    for (Range range : other.tables) {
+      if (table(range.name()) != null) {
+        throw SqlErrors.repeated("table name \"" + range.name() + "\"");
+      }
+    }
+    return new Names(Rel.concat(tables, other.tables), Rel.concat(columns, other.columns));
+  }
+
+  @Nullable Range table(String name) {
+    return tables.stream().filter(range -> range.name().equals(name)).findAny().orElse(null);
+  }
+
+  static @Nullable Column find(List<Column> columns, String name) {
+    Column found = null;
+    for (Column column : columns) {
+      if (column.name().equals(name)) {
+        if (found != null) {
+          throw SqlErrors.ambiguous("column reference \"" + name + "\"");
+        }
+        found = column;
+      }
+    }
+    return found;
+  }
+
+  /** The name of a variable, for messages. */
+  String describe(Expr variable) {
+    for (Range range : tables) {
+      for (Column column : range.columns()) {
+        if (column.value().equals(variable)) {
+          return range.name() + "." + column.name();
+        }
+      }
+    }
+    return "?column?";
+  }
+}

@@ -1,0 +1,52 @@
+package winnow.query.sql;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Type;
+import winnow.query.plan.Expr;
+import winnow.query.sql.rel.Exprs;
+
+/** The types of $1, $2 and so on. An undeclared one takes the type that its first use asks for. */
+final class Parameters {
+  private final List<@Nullable Type> types;
+  private boolean inferred;
+
+  Parameters(List<@Nullable Type> declared) {
+    this.types = new ArrayList<>(declared);
+  }
+
+  Expr use(int index) {
+    while (types.size() <= index) {
+      types.add(null);
+    }
+    Type type = types.get(index);
+    inferred |= type == null;
+    return type == null ? new Expr.UntypedParameter(index) : new Expr.Parameter(index, type);
+  }
+
+  /** Notes the types that an expression has just given to its operands. */
+  Expr learnFrom(Expr expr) {
+    if (inferred) {
+      learn(expr, 3);
+    }
+    return expr;
+  }
+
+  private void learn(Expr expr, int levels) {
+    if (expr instanceof Expr.Parameter(int index, Type type) && types.get(index) == null) {
+      types.set(index, Type.of(type.kind()));
+    } else if (levels > 0 && !Exprs.isCall(expr, "is null") && !Exprs.isCall(expr, "is not null")) {
+      expr.operands().forEach(operand -> learn(operand, levels - 1));
+    }
+  }
+
+  boolean wereInferred() {
+    return inferred;
+  }
+
+  /** Text where nothing decided. */
+  List<Type> types() {
+    return types.stream().map(type -> type == null ? Type.TEXT : type).toList();
+  }
+}

@@ -1,0 +1,92 @@
+package winnow.query.sql;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Field;
+import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
+import winnow.query.exec.Typing;
+import winnow.query.plan.Expr;
+import winnow.query.plan.Plan;
+import winnow.query.sql.rel.Lowering;
+import winnow.query.sql.rel.PushDown;
+import winnow.query.sql.rel.Rel;
+import winnow.query.sql.syntax.QueryParser;
+import winnow.query.sql.syntax.QuerySyntax;
+import winnow.query.sql.syntax.Tokens;
+
+/**
+ * Turns the text of a query into a plan: parse it, bind names and types, turn subqueries into
+ * joins, push conditions down, order the joins, and drop unread columns.
+ */
+public final class Planner {
+  private static final Set<String> IDLE_EXPLAIN_OPTIONS =
+      Set.of("verbose", "costs", "buffers", "timing", "summary", "settings", "wal");
+
+  private static final List<Field> EXPLAIN_FIELDS =
+      List.of(new Field("QUERY PLAN", Type.TEXT, true));
+
+  private Planner() {}
+
+  /**
+   * Plans SELECT, VALUES, TABLE, WITH or EXPLAIN.
+   *
+   * @param declared the parameter types that the client gave; null or absent ones are inferred
+   * @throws WinnowException with PostgreSQL's code for the mistake
+   */
+  public static Planned plan(Schemas schemas, String sql, List<@Nullable Type> declared) {
+    Tokens in = new Tokens(sql);
+    Explain explain = explain(in);
+    QuerySyntax query = new QueryParser(in).statement();
+    BindingContext statement = new BindingContext(schemas, declared);
+    Bound bound = new QueryBinder(statement).bind(query, Scope.EMPTY);
+    if (statement.parameters().wereInferred()) {
+      // A parameter has one type, so uses that came before the deciding one are bound again.
+      statement = new BindingContext(schemas, new ArrayList<>(statement.parameters().types()));
+      bound = new QueryBinder(statement).bind(query, Scope.EMPTY);
+    }
+    List<Expr> outputs = Expr.map(bound.outputs(), Typing::typed);
+    Rel rel = PushDown.rewrite(bound.rel(), statement.variables(), schemas.tableRows());
+    Plan plan = Lowering.plan(rel, outputs);
+    if (!statement.readsCatalog()) {
+      Typing.checkArrays(plan);
+    }
+    List<Field> fields = new ArrayList<>();
+    for (int i = 0; i < outputs.size(); i++) {
+      fields.add(new Field(bound.names().get(i), outputs.get(i).type(), false));
+    }
+    return new Planned(
+        plan,
+        explain == Explain.NONE ? List.copyOf(fields) : EXPLAIN_FIELDS,
+        statement.parameters().types(),
+        explain);
+  }
+
+  private static Explain explain(Tokens in) {
+    if (!in.accept("explain")) {
+      return Explain.NONE;
+    }
+    boolean analyze;
+    if (in.sees("(") && in.peek(1).isName() && !in.peek(1).is("select")) {
+      analyze = in.inParentheses(() -> in.list(() -> asksToAnalyze(in))).contains(true);
+    } else {
+      analyze = in.accept("analyze") || in.accept("analyse");
+      in.accept("verbose");
+    }
+    return analyze ? Explain.ANALYZE : Explain.PLAN;
+  }
+
+  private static boolean asksToAnalyze(Tokens in) {
+    String option = in.label();
+    String value = in.sees(",") || in.sees(")") ? "true" : in.take().text();
+    if (option.equals("analyze") || option.equals("analyse")) {
+      return !Set.of("false", "off", "0").contains(value);
+    }
+    if (!IDLE_EXPLAIN_OPTIONS.contains(option) && !(option + " " + value).equals("format text")) {
+      throw Tokens.unsupported("EXPLAIN (" + option + " " + value + ")");
+    }
+    return false;
+  }
+}

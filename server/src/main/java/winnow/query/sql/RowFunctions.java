@@ -1,0 +1,168 @@
+package winnow.query.sql;
+
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Kind;
+import winnow.base.row.SqlState;
+import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
+import winnow.query.exec.Typing;
+import winnow.query.plan.Expr;
+import winnow.query.plan.Expr.Ref;
+import winnow.query.plan.WindowCall;
+import winnow.query.sql.rel.Exprs;
+import winnow.query.sql.rel.Rel;
+import winnow.query.sql.syntax.QuerySyntax;
+import winnow.query.sql.syntax.Term;
+import winnow.query.sql.syntax.Tokens;
+
+/** Binds the functions that return rows. */
+final class RowFunctions {
+  static final Set<String> NAMES =
+      Set.of("generate_series", "unnest", "string_to_table", "regexp_split_to_table");
+
+  private final BindingContext statement;
+  private final Scope scope;
+  private final @Nullable TermBinder selectList;
+
+  RowFunctions(BindingContext statement, Scope scope) {
+    this.statement = statement;
+    this.scope = scope;
+    this.selectList = null;
+  }
+
+  /** In a select list, the arguments may use that query's aggregates. */
+  RowFunctions(TermBinder selectList) {
+    this.statement = selectList.block().statement();
+    this.scope = selectList.scope();
+    this.selectList = selectList;
+  }
+
+  /** A function in FROM, with its column under this name. An ordinary function gives one row. */
+  Bound table(QuerySyntax.Function function, String name) {
+    QuerySyntax view = BuiltIns.view("pg_catalog", function.call().name());
+    if (view != null) {
+      return new QueryBinder(statement).bind(view, Scope.EMPTY).computed(statement.variables());
+    }
+    Bound rows = rows(function.call());
+    if (!function.ordinality()) {
+      return new Bound(rows.rel(), rows.outputs(), List.of(name));
+    }
+    if (rows.rel() instanceof Rel.Expand expand) {
+      return new Bound(
+          expand, List.of(rows.outputs().getFirst(), expand.number()), List.of(name, "ordinality"));
+    }
+    Rel.Def<WindowCall> number =
+        new Rel.Def<>(statement.variables().fresh(Type.INT8), Exprs.rowNumber());
+    return new Bound(
+        new Rel.Window(rows.rel(), List.of(), List.of(), List.of(number)),
+        List.of(rows.outputs().getFirst(), number.variable()),
+        List.of(name, "ordinality"));
+  }
+
+  Bound rows(Term.Call call) {
+    if (NAMES.contains(call.name()) && !call.name().equals("unnest")) {
+      return expand(call);
+    }
+
+    List<Term> values = List.of(call);
+    if (call.name().equals("unnest")) {
+      values =
+          call.arguments().size() == 1 ? ArrayTerms.elements(call.arguments().getFirst()) : null;
+      if (values == null && statement.readsCatalog()) {
+        return new QueryBinder(statement)
+            .bind(QuerySyntax.select(call), scope)
+            .computed(statement.variables());
+      }
+      if (values == null) {
+        return expand(call);
+      }
+      if (values.isEmpty()) {
+        throw Tokens.unsupported("unnest of an empty array");
+      }
+    }
+    return new QueryBinder(statement).values(values.stream().map(List::of).toList(), scope);
+  }
+
+  private Bound expand(Term.Call call) {
+    Block block = new Block(statement);
+    SelectStage stage = new SelectStage(block, Rel.unit());
+    TermBinder terms =
+        selectList != null ? selectList : new TermBinder(block, scope, "functions in FROM");
+    List<Expr> written = Expr.map(terms.bindAll(call.arguments()), stage::take);
+    return switch (call.name()) {
+      case "generate_series" -> expand(stage.rel(), call.name(), series(written));
+      case "unnest" -> unnest(stage.rel(), written);
+      default -> expand(stage.rel(), call.name(), split(call.name(), written));
+    };
+  }
+
+  private Bound expand(Rel input, String function, List<Expr> arguments) {
+    Ref value = statement.variables().fresh(arguments.getFirst().type());
+    Rel rows =
+        new Rel.Expand(input, function, arguments, value, statement.variables().fresh(Type.INT8));
+    return new Bound(rows, List.of(value), List.of(function));
+  }
+
+  /** The elements of an array that is computed for each of these rows. */
+  Bound unnest(Rel input, List<Expr> arguments) {
+    Type element = arguments.size() == 1 ? arguments.getFirst().type().element() : null;
+    if (element == null) {
+      throw Tokens.unsupported("unnest of anything but one array");
+    }
+    Bound texts = expand(input, "unnest", List.of(Typing.cast(arguments.getFirst(), Type.TEXT)));
+    return new Bound(
+        texts.rel(), List.of(Typing.cast(texts.outputs().getFirst(), element)), texts.names());
+  }
+
+  private List<Expr> split(String function, List<Expr> arguments) {
+    if (arguments.size() != 2 || arguments.getLast().equals(new Expr.Untyped(null))) {
+      throw Tokens.unsupported(function + " of anything but a text and a separator");
+    }
+    return Expr.map(arguments, text -> coerce(text, Type.TEXT));
+  }
+
+  private List<Expr> series(List<Expr> arguments) {
+    if (arguments.size() < 2 || arguments.size() > 3) {
+      throw noSuchSeries(arguments);
+    }
+    List<Expr> ends = arguments.subList(0, 2);
+    Kind kind = Typing.commonType(ends).kind();
+    boolean times =
+        kind == Kind.DATE
+            || kind == Kind.TIMESTAMP
+            || kind == Kind.TIMESTAMPTZ
+            || arguments.getLast().type().kind() == Kind.INTERVAL;
+    Type type =
+        times ? Type.of(kind == Kind.TIMESTAMP ? kind : Kind.TIMESTAMPTZ) : numberType(arguments);
+    if (times && arguments.size() < 3) {
+      throw noSuchSeries(arguments);
+    }
+    Expr step = arguments.size() == 3 ? arguments.getLast() : Expr.Literal.of(1, Type.INT4);
+    return List.of(
+        coerce(ends.getFirst(), type),
+        coerce(ends.getLast(), type),
+        coerce(step, times ? Type.INTERVAL : type));
+  }
+
+  private Expr coerce(Expr value, Type type) {
+    return statement.parameters().learnFrom(Typing.coerce(value, type));
+  }
+
+  private static Type numberType(List<Expr> arguments) {
+    return switch (Typing.commonType(arguments).kind()) {
+      case INT2, INT4 -> Type.INT4;
+      case INT8 -> Type.INT8;
+      case NUMERIC -> Type.NUMERIC;
+      default -> throw noSuchSeries(arguments);
+    };
+  }
+
+  private static WinnowException noSuchSeries(List<Expr> arguments) {
+    String types =
+        String.join(", ", arguments.stream().map(e -> e.type().kind().sqlName()).toList());
+    return new WinnowException(
+        SqlState.UNDEFINED_FUNCTION, "function generate_series(" + types + ") does not exist");
+  }
+}

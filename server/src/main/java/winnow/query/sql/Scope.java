@@ -1,0 +1,82 @@
+package winnow.query.sql;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.query.plan.Expr;
+import winnow.query.sql.syntax.Term;
+import winnow.query.sql.syntax.Tokens;
+
+/**
+ * The names that an expression can see, innermost first.
+ *
+ * @param arguments what $1, $2 and so on stand for inside a built-in function's body
+ * @param depth how many queries enclose it, counting those of the WITH entries that it is inside
+ */
+record Scope(
+    @Nullable Scope outer,
+    Names names,
+    @Nullable WithEntry with,
+    @Nullable List<Expr> arguments,
+    int depth) {
+  static final Scope EMPTY = new Scope(null, Names.NONE, null, null, 0);
+
+  /** The scope of a built-in view's or function's body, which sees nothing of the query. */
+  static Scope builtIn(List<Expr> arguments) {
+    return new Scope(null, Names.NONE, null, arguments, 0);
+  }
+
+  Scope inner(Names more) {
+    return new Scope(this, more, null, arguments, depth);
+  }
+
+  Scope inner(WithEntry entry) {
+    if (depth >= Tokens.MAX_DEPTH) {
+      throw Tokens.tooDeep();
+    }
+    return new Scope(this, Names.NONE, entry, arguments, depth + 1);
+  }
+
+  @Nullable WithEntry withEntry(String name) {
+    for (Scope scope = this; scope != null; scope = scope.outer) {
+      if (scope.with != null && scope.with.name().equals(name)) {
+        return scope.with;
+      }
+    }
+    return null;
+  }
+
+  Expr column(Term.Name name) {
+    List<String> parts = name.parts();
+    Names.Column found = null;
+    if (parts.size() > 1) {
+      found = Names.find(columnsOf(parts.subList(0, parts.size() - 1)), name.column());
+    } else {
+      for (Scope scope = this; scope != null && found == null; scope = scope.outer) {
+        found = Names.find(scope.names.columns(), name.column());
+      }
+    }
+    if (found != null) {
+      return found.value();
+    }
+    if (parts.size() == 1 && names.table(name.column()) != null) {
+      throw Tokens.unsupported("a whole row as a value");
+    }
+    String written = parts.size() == 1 ? '"' + name.column() + '"' : String.join(".", parts);
+    throw new WinnowException(SqlState.UNDEFINED_COLUMN, "column " + written + " does not exist");
+  }
+
+  /** The columns of the table with this name, which may follow its schema. */
+  List<Names.Column> columnsOf(List<String> table) {
+    for (Scope scope = this; scope != null; scope = scope.outer) {
+      Names.Range range = scope.names.table(table.getLast());
+      if (range != null) {
+        return range.columns();
+      }
+    }
+    throw new WinnowException(
+        SqlState.UNDEFINED_TABLE,
+        "missing FROM-clause entry for table \"" + table.getLast() + "\"");
+  }
+}

@@ -1,0 +1,146 @@
+package winnow.query.sql;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import winnow.query.exec.Typing;
+import winnow.query.plan.AggregateCall;
+import winnow.query.plan.Expr;
+import winnow.query.plan.Expr.Ref;
+import winnow.query.plan.Plan.JoinKind;
+import winnow.query.plan.SortKey;
+import winnow.query.plan.WindowCall;
+import winnow.query.sql.rel.Exprs;
+import winnow.query.sql.rel.Rel;
+import winnow.query.sql.rel.Rel.Def;
+import winnow.query.sql.rel.Subqueries;
+
+/**
+ * The rows at one point of a SELECT, before or after its grouping. It grows the operators that the
+ * expressions to be computed there are waiting for.
+ */
+final class SelectStage {
+  private final Block block;
+  private final Subqueries rows;
+  private final UnaryOperator<Expr> regroup;
+  private final Map<Expr, Expr> supplied = new HashMap<>();
+
+  SelectStage(Block block, Rel rel) {
+    this(block, rel, UnaryOperator.identity());
+  }
+
+  /** {@code regroup} restates an expression over the groups' keys. */
+  SelectStage(Block block, Rel rel, UnaryOperator<Expr> regroup) {
+    this.block = block;
+    this.rows = new Subqueries(block.statement().variables(), rel);
+    this.regroup = regroup;
+  }
+
+  Rel rel() {
+    return rows.rel();
+  }
+
+  /** The expression in a form that {@link #rel} can compute from now on. */
+  Expr take(Expr expr) {
+    Expr regrouped = regroup.apply(expr);
+    return block.wantedBy(regrouped).isEmpty() ? regrouped : supply(regrouped);
+  }
+
+  /** As {@link #take}, for an operator that may compute it more than once for a row. */
+  Expr takeFixed(Expr expr) {
+    return rows.fixed(take(expr));
+  }
+
+  /** An aggregate is computed in several parts, each of which evaluates its arguments. */
+  AggregateCall takeFixed(AggregateCall written) {
+    AggregateCall call = written.mapExprs(this::take);
+    Expr filter = rows.fixed(call.filter());
+    List<Expr> arguments = Expr.map(call.arguments(), value -> fixedIf(filter, value));
+    List<SortKey> order =
+        SortKey.map(
+            call.order(),
+            key ->
+                call.arguments().contains(key)
+                    ? arguments.get(call.arguments().indexOf(key))
+                    : fixedIf(filter, key));
+    return new AggregateCall(
+        call.function(), arguments, call.distinct(), filter, order, call.type(), call.state());
+  }
+
+  private Expr fixedIf(Expr filter, Expr value) {
+    return Typing.isVolatile(value) ? rows.fixed(Expr.onlyIf(filter, value)) : value;
+  }
+
+  /** What is sought among a subquery's rows is the same for all of them. */
+  private Expr fixedOutside(Rel subquery, Expr test) {
+    return Exprs.readsAny(test, subquery.yielded())
+        ? test.mapOperands(operand -> fixedOutside(subquery, operand))
+        : rows.fixed(test);
+  }
+
+  /** Keeps the rows that pass. The plain terms go first, to leave less for the subqueries. */
+  void filter(Expr condition) {
+    List<Expr> plain = new ArrayList<>();
+    List<Expr> waiting = new ArrayList<>();
+    for (Expr term : regroup.apply(condition).conjuncts()) {
+      (block.wantedBy(term).isEmpty() ? plain : waiting).add(term);
+    }
+    rows.filter(plain);
+    for (Expr term : waiting) {
+      boolean negated = Exprs.isCall(term, "not");
+      switch (block.wanted(negated ? term.operands().getFirst() : term)) {
+        case Block.Exists(Rel subquery) ->
+            rows.join(negated ? JoinKind.ANTI : JoinKind.SEMI, inside(subquery), Expr.Literal.TRUE);
+        case Block.Any(Rel subquery, Expr test) ->
+            rows.filterByAny(inside(subquery), fixedOutside(subquery, take(test)), negated);
+        case null, default -> rows.filter(List.of(supply(term)));
+      }
+    }
+  }
+
+  private Expr supply(Expr expr) {
+    Block.Wanted wanted = block.wanted(expr);
+    if (wanted == null) {
+      return expr.mapOperands(this::supply);
+    }
+    Expr value = supplied.get(expr);
+    if (value == null) {
+      value =
+          switch (wanted) {
+            case Block.Scalar(Rel subquery, Expr only) -> rows.scalar(inside(subquery), take(only));
+            case Block.Exists(Rel subquery) -> rows.exists(inside(subquery));
+            case Block.Any(Rel subquery, Expr test) ->
+                rows.any(inside(subquery), fixedOutside(subquery, take(test)));
+            case Block.Windowed windowed -> window((Ref) expr, windowed);
+            case Block.Each(Rel values, Expr each) -> {
+              rows.join(JoinKind.INNER, inside(values), Expr.Literal.TRUE);
+              yield each;
+            }
+          };
+      supplied.put(expr, value);
+    }
+    return block.statement().variables().copy(value);
+  }
+
+  /** A subquery reads this query's values as they are at this stage. */
+  private Rel inside(Rel subquery) {
+    return subquery.free().isEmpty() ? subquery : subquery.mapAllExprs(this::take);
+  }
+
+  private Expr window(Ref variable, Block.Windowed windowed) {
+    List<Expr> partition = Expr.map(windowed.partition(), this::takeFixed);
+    List<SortKey> order = SortKey.map(windowed.order(), this::takeFixed);
+    WindowCall call = windowed.call().mapExprs(this::take);
+    Expr filter = rows.fixed(call.filter());
+    List<Expr> arguments = Expr.map(call.arguments(), value -> fixedIf(filter, value));
+    rows.window(
+        partition,
+        order,
+        new Def<>(
+            variable,
+            new WindowCall(call.function(), arguments, filter, call.frame(), call.type())));
+    return variable;
+  }
+}

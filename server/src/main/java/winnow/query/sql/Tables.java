@@ -1,0 +1,103 @@
+package winnow.query.sql;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Field;
+import winnow.base.row.SqlState;
+import winnow.base.row.Table;
+import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
+import winnow.query.plan.Expr.Ref;
+import winnow.query.plan.Plan;
+import winnow.query.plan.Plan.Mode;
+import winnow.query.plan.Plan.Scan;
+import winnow.query.sql.FromBinder.Rows;
+import winnow.query.sql.rel.Rel;
+import winnow.query.sql.syntax.QuerySyntax;
+
+/** Finds what a table's name stands for. */
+final class Tables {
+  private static final Map<String, Mode> MODES =
+      Map.of("public", Mode.WINNERS, "raw", Mode.RAW, "excluded", Mode.EXCLUDED);
+
+  private final BindingContext statement;
+  private final Scope scope;
+
+  Tables(BindingContext statement, Scope scope) {
+    this.statement = statement;
+    this.scope = scope;
+  }
+
+  /** A name without a schema is a WITH entry, or else in pg_catalog, or else in public. */
+  Rows find(QuerySyntax.Named named) {
+    String name = named.name();
+    Rows rows;
+    if (named.schema() != null) {
+      rows = find(named.schema(), name);
+    } else {
+      WithEntry entry = scope.withEntry(name);
+      if (entry != null) {
+        return Rows.of(entry.use(statement.variables()));
+      }
+      rows = name.startsWith("pg_") ? find("pg_catalog", name) : null;
+      rows = rows != null ? rows : find("public", name);
+    }
+    if (rows == null) {
+      String written = named.schema() == null ? name : named.schema() + "." + name;
+      throw new WinnowException(
+          SqlState.UNDEFINED_TABLE, "relation \"" + written + "\" does not exist");
+    }
+    return rows;
+  }
+
+  private @Nullable Rows find(String schema, String name) {
+    Mode mode = MODES.get(schema);
+    if (mode != null) {
+      Table table = statement.schemas().catalog().tables().get(name);
+      return table == null ? null : scan(table, mode);
+    }
+    QuerySyntax view = BuiltIns.view(schema, name);
+    List<Field> empty = BuiltIns.emptyTable(schema, name);
+    if (view != null || empty != null) {
+      statement.noteCatalogRead();
+    }
+    if (view != null) {
+      return Rows.of(
+          new QueryBinder(statement).bind(view, Scope.EMPTY).computed(statement.variables()));
+    }
+    List<Field> fields = empty != null ? empty : statement.schemas().system().fields(schema, name);
+    if (fields == null) {
+      return null;
+    }
+    List<Type> types = fields.stream().map(Field::type).toList();
+    List<Ref> columns = statement.variables().fresh(types);
+    Plan plan =
+        empty != null
+            ? new Plan.Values(List.of(), types)
+            : new Plan.SystemScan(schema, name, types);
+    Rel rel = new Rel.Source(plan, columns);
+    return Rows.of(new Bound(rel, List.copyOf(columns), fields.stream().map(Field::name).toList()));
+  }
+
+  private Rows scan(Table table, Mode mode) {
+    List<Integer> added =
+        switch (mode) {
+          case WINNERS -> List.of(Scan.SEQ);
+          case RAW -> List.of(Scan.SEQ, Scan.EXCLUDED);
+          case EXCLUDED -> List.of(Scan.SEQ, Scan.WINNER_SEQ, Scan.DIFFERS);
+        };
+    List<Integer> columns =
+        Rel.concat(IntStream.range(0, table.fields().size()).boxed().toList(), added);
+    List<Ref> variables = new ArrayList<>();
+    List<Names.Column> names = new ArrayList<>();
+    for (int column : columns) {
+      variables.add(statement.variables().fresh(Scan.typeOf(table, column)));
+      boolean hidden = column < 0 && mode == Mode.WINNERS;
+      names.add(new Names.Column(PlanText.columnName(table, column), variables.getLast(), hidden));
+    }
+    return new Rows(new Rel.Scan(table, mode, columns, variables), new Names(List.of(), names));
+  }
+}

@@ -1,0 +1,267 @@
+package winnow.query.sql.rel;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import winnow.base.row.Type;
+import winnow.query.plan.AggregateCall;
+import winnow.query.plan.Expr;
+import winnow.query.plan.Expr.Ref;
+import winnow.query.plan.Plan.JoinKind;
+import winnow.query.plan.SortKey;
+import winnow.query.plan.WindowCall;
+import winnow.query.sql.rel.Rel.Def;
+import winnow.query.sql.syntax.Tokens;
+
+/**
+ * Turns a join whose right side reads the left side's variables into plain joins.
+ *
+ * <p>Conditions on those outer variables are lifted out of the right side, and an equality passes a
+ * grouping, a window or a limit as one more key. Whatever cannot be lifted is computed for each
+ * distinct value of the outer variables (their domain), after Neumann and Kemper's "Unnesting
+ * Arbitrary Queries".
+ */
+public final class Unnesting {
+  /** For each outer row, the subquery's rows are those of {@code rel} that pass the conditions. */
+  private record Lifted(Rel rel, List<Expr> conditions) {}
+
+  /** As Lifted, with conditions that read only {@code keys}, and outer variables' stand-ins. */
+  private record Keyed(
+      Rel rel, List<Ref> keys, List<Expr> conditions, Map<Integer, Expr> standIns) {
+    Expr local(Expr expr) {
+      return Exprs.replace(expr, standIns);
+    }
+  }
+
+  private final RelVariables variables;
+  private final BitSet outer;
+  private Rel left;
+
+  private Unnesting(RelVariables variables, Rel left, BitSet outer) {
+    this.variables = variables;
+    this.left = left;
+    this.outer = outer;
+  }
+
+  /** Joins each left row with the right side as computed for that row. */
+  public static Rel join(
+      RelVariables variables, JoinKind kind, Rel left, Rel right, Expr condition) {
+    variables.countJoin();
+    BitSet outer = right.free();
+    outer.and(left.yielded());
+    if (outer.isEmpty()) {
+      return new Rel.Join(kind, left, right, condition);
+    }
+    if (kind == JoinKind.FULL) {
+      throw Tokens.unsupported("a lateral reference in a FULL JOIN");
+    }
+    if (kind == JoinKind.INNER
+        && right instanceof Rel.Expand expand
+        && expand.input().equals(Rel.unit())) {
+      return Rel.filter(expand.map(_ -> left, expr -> expr), condition.conjuncts());
+    }
+    if (kind == JoinKind.INNER
+        && right instanceof Rel.Extend(Rel.Expand expand, List<Def<Expr>> defs)) {
+      return Rel.filter(
+          new Rel.Extend(join(variables, kind, left, expand, Expr.Literal.TRUE), defs),
+          condition.conjuncts());
+    }
+    Unnesting unnesting = new Unnesting(variables, left, outer);
+    if (kind == JoinKind.INNER && right instanceof Rel.Aggregate total && total.keys().isEmpty()) {
+      Lifted groups = unnesting.group(total);
+      return Rel.filter(unnesting.padded(unnesting.left, groups), condition.conjuncts());
+    }
+    Lifted lifted = unnesting.lift(right);
+    Expr both = Expr.and(Rel.concat(lifted.conditions(), condition.conjuncts()));
+    return new Rel.Join(kind, unnesting.left, lifted.rel(), both);
+  }
+
+  private Lifted lift(Rel rel) {
+    if (!rel.free().intersects(outer)) {
+      return new Lifted(rel, List.of());
+    }
+    return switch (rel) {
+      case Rel.Filter filter -> filter(lift(filter.input()), filter.condition());
+      case Rel.Sort sort -> lift(sort.input());
+      case Rel.Extend extend when !readsOuter(extend) -> {
+        Lifted input = lift(extend.input());
+        yield new Lifted(new Rel.Extend(input.rel(), extend.defs()), input.conditions());
+      }
+      case Rel.Extend _, Rel.Expand _ -> {
+        Keyed input = overDomain(lift(rel.inputs().getFirst()));
+        yield new Lifted(rel.map(_ -> input.rel(), input::local), input.conditions());
+      }
+      case Rel.Aggregate aggregate ->
+          aggregate.keys().isEmpty() ? total(aggregate) : group(aggregate);
+      case Rel.Window window -> window(window);
+      case Rel.Limit limit -> lift(numbered(limit));
+      case Rel.Join join -> liftJoin(join);
+      case Rel.Union union -> union(union);
+      case Rel.Scan _, Rel.Source _, Rel.Shared _, Rel.Recursion _ -> new Lifted(rel, List.of());
+    };
+  }
+
+  private boolean readsOuter(Rel rel) {
+    return Exprs.reads(rel.exprs()).intersects(outer);
+  }
+
+  private Lifted filter(Lifted input, Expr condition) {
+    List<Expr> lifted = new ArrayList<>(input.conditions());
+    List<Expr> kept = new ArrayList<>();
+    for (Expr term : condition.conjuncts()) {
+      (Exprs.readsAny(term, outer) ? lifted : kept).add(term);
+    }
+    return new Lifted(Rel.filter(input.rel(), kept), lifted);
+  }
+
+  /** The input of an operator that must treat the rows of each outer row apart. */
+  private Keyed keyedInput(Rel rel) {
+    Lifted input = lift(rel.inputs().getFirst());
+    if (readsOuter(rel)) {
+      return overDomain(input);
+    }
+    BitSet inner = input.rel().yielded();
+    List<Def<Expr>> keys = new ArrayList<>();
+    List<Expr> conditions = new ArrayList<>();
+    for (Expr condition : input.conditions()) {
+      Equality equality = Equality.between(condition, inner, outer);
+      if (equality != null) {
+        keys.add(variables.define(equality.left()));
+        Ref key = keys.getLast().variable();
+        conditions.add(new Equality(key, equality.right(), equality.nullsMatch()).condition());
+      } else if (Exprs.readsAny(condition, inner)) {
+        return overDomain(input);
+      } else {
+        conditions.add(condition);
+      }
+    }
+    return new Keyed(new Rel.Extend(input.rel(), keys), Def.variables(keys), conditions, Map.of());
+  }
+
+  /** Each distinct combination of the outer variables' values. */
+  private Keyed domain() {
+    left = variables.rereadable(left);
+    Rel source = left;
+    while (true) {
+      Rel first = source.inputs().isEmpty() ? source : source.inputs().getFirst();
+      boolean keepsAllRows =
+          source instanceof Rel.Extend
+              || (source instanceof Rel.Join join && join.kind() == JoinKind.LEFT);
+      BitSet missing = (BitSet) outer.clone();
+      missing.andNot(first.yielded());
+      if (!keepsAllRows || !missing.isEmpty()) {
+        break;
+      }
+      source = first;
+    }
+    List<Def<Expr>> keys = new ArrayList<>();
+    List<Expr> conditions = new ArrayList<>();
+    Map<Integer, Expr> standIns = new HashMap<>();
+    for (Ref variable : source.outputs()) {
+      if (outer.get(variable.index())) {
+        keys.add(variables.define(variable));
+        standIns.put(variable.index(), keys.getLast().variable());
+        conditions.add(Exprs.same(keys.getLast().variable(), variable));
+      }
+    }
+    Rel distinct = new Rel.Aggregate(variables.copy(source), keys, List.of());
+    return new Keyed(distinct, Def.variables(keys), conditions, standIns);
+  }
+
+  private Keyed overDomain(Lifted input) {
+    Keyed domain = domain();
+    Expr condition = domain.local(Expr.and(input.conditions()));
+    Rel joined = new Rel.Join(JoinKind.INNER, input.rel(), domain.rel(), condition);
+    return new Keyed(joined, domain.keys(), domain.conditions(), domain.standIns());
+  }
+
+  private Lifted group(Rel.Aggregate aggregate) {
+    Keyed input = keyedInput(aggregate);
+    Rel.Aggregate local = (Rel.Aggregate) aggregate.map(_ -> input.rel(), input::local);
+    List<Def<Expr>> keys = new ArrayList<>(local.keys());
+    input.keys().forEach(key -> keys.add(new Def<>(key, key)));
+    return new Lifted(new Rel.Aggregate(input.rel(), keys, local.calls()), input.conditions());
+  }
+
+  /** An aggregate without GROUP BY has a row also for outer values that nothing matches. */
+  private Lifted total(Rel.Aggregate aggregate) {
+    Lifted groups = group(aggregate);
+    Keyed domain = domain();
+    Lifted local = new Lifted(groups.rel(), Expr.map(groups.conditions(), domain::local));
+    return new Lifted(padded(domain.rel(), local), domain.conditions());
+  }
+
+  /** Each row beside its group. Over no rows a count is 0, and every other aggregate is NULL. */
+  private Rel padded(Rel rows, Lifted groups) {
+    Rel.Aggregate aggregate = (Rel.Aggregate) groups.rel();
+    List<Def<AggregateCall>> calls = new ArrayList<>();
+    List<Def<Expr>> counts = new ArrayList<>();
+    for (Def<AggregateCall> call : aggregate.calls()) {
+      if (call.value().function().endsWith("count")) {
+        calls.add(variables.define(call.value()));
+        Expr count = Exprs.call("coalesce", calls.getLast().variable(), Exprs.bigint(0));
+        counts.add(new Def<>(call.variable(), count));
+      } else {
+        calls.add(call);
+      }
+    }
+    Rel grouped = new Rel.Aggregate(aggregate.input(), aggregate.keys(), calls);
+    return new Rel.Extend(
+        new Rel.Join(JoinKind.LEFT, rows, grouped, Expr.and(groups.conditions())), counts);
+  }
+
+  private Lifted window(Rel.Window window) {
+    Keyed input = keyedInput(window);
+    Rel.Window local = (Rel.Window) window.map(_ -> input.rel(), input::local);
+    List<Expr> partition = Rel.concat(input.keys(), local.partition());
+    return new Lifted(
+        new Rel.Window(input.rel(), partition, local.order(), local.calls()), input.conditions());
+  }
+
+  /** A limit as a filter on row numbers, which can be taken for each outer row apart. */
+  private Rel numbered(Rel.Limit limit) {
+    Def<WindowCall> number = new Def<>(variables.fresh(Type.INT8), Exprs.rowNumber());
+    Expr kept =
+        Exprs.withinLimit(number.variable(), number.variable(), limit.count(), limit.offset());
+    List<SortKey> order = Facts.order(limit.input());
+    return new Rel.Filter(new Rel.Window(limit.input(), List.of(), order, List.of(number)), kept);
+  }
+
+  private Lifted liftJoin(Rel.Join join) {
+    Lifted first = lift(join.left());
+    Lifted second = lift(join.right());
+    if (join.kind() == JoinKind.INNER) {
+      Rel pairs = new Rel.Join(JoinKind.INNER, first.rel(), second.rel(), Expr.Literal.TRUE);
+      return filter(
+          new Lifted(pairs, Rel.concat(first.conditions(), second.conditions())), join.condition());
+    }
+    if (join.kind() == JoinKind.FULL) {
+      throw Tokens.unsupported("a FULL JOIN that reads columns of an outer query");
+    }
+    Expr condition = Expr.and(Rel.concat(second.conditions(), List.of(join.condition())));
+    if (!Exprs.readsAny(condition, outer)) {
+      return new Lifted(
+          new Rel.Join(join.kind(), first.rel(), second.rel(), condition), first.conditions());
+    }
+    Keyed keyed = overDomain(first);
+    return new Lifted(
+        new Rel.Join(join.kind(), keyed.rel(), second.rel(), keyed.local(condition)),
+        keyed.conditions());
+  }
+
+  private Lifted union(Rel.Union union) {
+    List<Rel.Branch> branches = new ArrayList<>();
+    Keyed last = null;
+    for (Rel.Branch branch : union.branches()) {
+      last = overDomain(lift(branch.input()));
+      List<Expr> values = Rel.concat(Expr.map(branch.values(), last::local), last.keys());
+      branches.add(new Rel.Branch(last.rel(), values));
+    }
+    Keyed named = Objects.requireNonNull(last);
+    return new Lifted(
+        new Rel.Union(branches, Rel.concat(union.variables(), named.keys())), named.conditions());
+  }
+}

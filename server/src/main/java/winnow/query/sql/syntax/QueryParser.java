@@ -1,0 +1,332 @@
+package winnow.query.sql.syntax;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.base.value.Identifiers;
+import winnow.query.sql.syntax.QuerySyntax.From;
+import winnow.query.sql.syntax.QuerySyntax.Item;
+import winnow.query.sql.syntax.Token.Sort;
+
+/** Reads a query by PostgreSQL's grammar. */
+public final class QueryParser {
+  private final Tokens in;
+  private final TermParser terms;
+
+  public QueryParser(Tokens in) {
+    this.in = in;
+    this.terms = new TermParser(in, this);
+  }
+
+  /** Reads a query that ends the statement. */
+  public QuerySyntax statement() {
+    QuerySyntax query = query();
+    while (in.sees(";")) {
+      in.take();
+    }
+    in.expect(Sort.END);
+    return query;
+  }
+
+  boolean seesQuery() {
+    return in.sees("select") || in.sees("with") || in.sees("values", "(") || in.sees("table");
+  }
+
+  /** Reads one expression. */
+  public Term term() {
+    return terms.term();
+  }
+
+  public QuerySyntax query() {
+    int level = in.descend();
+    List<QuerySyntax.With> with = List.of();
+    if (in.accept("with")) {
+      boolean recursive = in.accept("recursive");
+      with = in.list(() -> with(recursive));
+    }
+    QuerySyntax query = continued(primary());
+    in.ascend(level);
+    if (with.isEmpty()) {
+      return query;
+    }
+    QuerySyntax inner =
+        query.with().isEmpty() ? query : QuerySyntax.of(new QuerySyntax.Nested(query));
+    return new QuerySyntax(
+        with, inner.body(), inner.order(), inner.limit(), inner.offset(), inner.ties());
+  }
+
+  /** Reads the set operations and clauses that may follow a query's first part. */
+  QuerySyntax continued(QuerySyntax first) {
+    QuerySyntax query = intersections(first);
+    while (in.sees("union") || in.sees("except")) {
+      String operator = in.take().text();
+      boolean all = !in.accept("distinct") && in.accept("all");
+      List<QuerySyntax> inputs = new ArrayList<>(List.of(query));
+      do {
+        inputs.add(intersections(primary()));
+      } while (operator.equals("union") && acceptUnion(all));
+      query = QuerySyntax.of(new QuerySyntax.SetOperation(operator, all, inputs));
+      in.descend();
+    }
+    return clauses(query);
+  }
+
+  private boolean acceptUnion(boolean all) {
+    return all
+        ? in.accept("union", "all")
+        : !in.sees("union", "all") && (in.accept("union", "distinct") || in.accept("union"));
+  }
+
+  private QuerySyntax intersections(QuerySyntax first) {
+    QuerySyntax query = first;
+    while (in.accept("intersect")) {
+      boolean all = !in.accept("distinct") && in.accept("all");
+      query =
+          QuerySyntax.of(new QuerySyntax.SetOperation("intersect", all, List.of(query, primary())));
+      in.descend();
+    }
+    return query;
+  }
+
+  /** As in PostgreSQL, clauses after a parenthesis belong to the query inside it. */
+  private QuerySyntax clauses(QuerySyntax query) {
+    List<Term.Ordering> order = query.order();
+    if (in.sees("order")) {
+      once(!order.isEmpty(), "ORDER BY");
+      order = terms.orderBy();
+    }
+    Term limit = query.limit();
+    Term offset = query.offset();
+    boolean ties = query.ties();
+    while (in.sees("limit") || in.sees("fetch") || in.sees("offset")) {
+      if (in.accept("offset")) {
+        once(offset != null, "OFFSET");
+        offset = terms.term();
+        acceptRows();
+      } else {
+        once(limit != null, "LIMIT");
+        boolean fetch = in.sees("fetch");
+        limit = limit();
+        ties = fetch && acceptTies(order);
+      }
+    }
+    if (in.sees("for") && !in.accept("for", "read", "only")) {
+      throw Tokens.unsupported("a locking clause (FOR UPDATE, FOR SHARE)");
+    }
+    return new QuerySyntax(query.with(), query.body(), order, limit, offset, ties);
+  }
+
+  private boolean acceptTies(List<Term.Ordering> order) {
+    if (!in.accept("with", "ties")) {
+      in.expect("only");
+      return false;
+    }
+    if (order.isEmpty()) {
+      throw new WinnowException(
+          SqlState.SYNTAX_ERROR, "WITH TIES cannot be specified without ORDER BY clause");
+    }
+    return true;
+  }
+
+  private static void once(boolean seen, String clause) {
+    if (seen) {
+      throw new WinnowException(
+          SqlState.SYNTAX_ERROR, "multiple " + clause + " clauses not allowed");
+    }
+  }
+
+  private boolean acceptRows() {
+    return in.accept("rows") || in.accept("row");
+  }
+
+  private Term limit() {
+    if (in.accept("limit")) {
+      return in.accept("all") ? new Term.Null() : terms.term();
+    }
+    if (!in.accept("fetch", "next")) {
+      in.expect("fetch", "first");
+    }
+    Term count = in.sees("row") || in.sees("rows") ? new Term.Numeral("1") : terms.term();
+    if (!acceptRows()) {
+      throw in.unexpected();
+    }
+    return count;
+  }
+
+  private QuerySyntax.With with(boolean recursive) {
+    String name = in.name();
+    List<String> columns = columnNames();
+    in.expect("as");
+    if (!in.accept("not", "materialized")) {
+      in.accept("materialized");
+    }
+    return new QuerySyntax.With(name, columns, in.inParentheses(this::query), recursive);
+  }
+
+  private List<String> columnNames() {
+    return in.sees("(") ? in.inParentheses(() -> in.list(in::name)) : List.of();
+  }
+
+  private QuerySyntax primary() {
+    if (in.sees("(")) {
+      return in.inParentheses(this::query);
+    }
+    if (in.accept("values")) {
+      return QuerySyntax.of(new QuerySyntax.Values(in.list(() -> in.inParentheses(terms::terms))));
+    }
+    if (in.accept("table")) {
+      return QuerySyntax.select(new Term.Star(List.of()), table());
+    }
+    for (String change : List.of("insert", "update", "delete")) {
+      if (in.sees(change)) {
+        throw Tokens.unsupported(change + " inside a query");
+      }
+    }
+    in.expect("select");
+    return QuerySyntax.of(select());
+  }
+
+  private QuerySyntax.Select select() {
+    List<Term> distinctOn = null;
+    if (!in.accept("all") && in.accept("distinct")) {
+      distinctOn = in.accept("on") ? in.inParentheses(terms::terms) : List.of();
+    }
+    boolean noItems = distinctOn == null && (in.sees("from") || in.peek().sort() == Sort.END);
+    List<Item> items = noItems ? List.of() : in.list(this::item);
+    if (in.sees("into")) {
+      throw Tokens.unsupported("SELECT INTO");
+    }
+    List<From> from = in.accept("from") ? in.list(this::from) : List.of();
+    Term where = in.accept("where") ? terms.term() : null;
+    List<List<Term>> sets =
+        in.accept("group", "by") ? new GroupingParser(in, terms).sets() : List.of();
+    Term having = in.accept("having") ? terms.term() : null;
+    return new QuerySyntax.Select(distinctOn, items, from, where, sets, having, windows());
+  }
+
+  private Map<String, Term.Window> windows() {
+    if (!in.accept("window")) {
+      return Map.of();
+    }
+    Map<String, Term.Window> windows = new HashMap<>();
+    do {
+      String name = in.name();
+      in.expect("as");
+      if (windows.put(name, terms.calls().window()) != null) {
+        throw new WinnowException(
+            SqlState.BAD_WINDOW, "window \"" + name + "\" is already defined");
+      }
+    } while (in.accept(","));
+    return windows;
+  }
+
+  private Item item() {
+    if (in.accept("*")) {
+      return new Item(new Term.Star(List.of()), null);
+    }
+    Term term = terms.term();
+    Token next = in.peek();
+    boolean bare =
+        next.sort() == Sort.QUOTED_NAME
+            || (next.sort() == Sort.WORD && Identifiers.mayLabelWithoutAs(next.text()));
+    return new Item(term, bare || in.accept("as") ? in.label() : null);
+  }
+
+  private From from() {
+    int level = in.descend();
+    From from = joins(source());
+    in.ascend(level);
+    return from;
+  }
+
+  private From joins(From first) {
+    From left = first;
+    while (true) {
+      boolean cross = in.accept("cross");
+      boolean natural = !cross && in.accept("natural");
+      String kind = cross ? "inner" : joinKind();
+      if (kind == null && !natural) {
+        return left;
+      }
+      in.expect("join");
+      in.descend();
+      From right = cross || natural ? source() : from();
+      Term on = null;
+      List<String> using = List.of();
+      if (!cross && !natural) {
+        if (in.accept("using")) {
+          using = in.inParentheses(() -> in.list(in::name));
+        } else {
+          in.expect("on");
+          on = terms.term();
+        }
+      }
+      left = new QuerySyntax.Join(kind == null ? "inner" : kind, left, right, on, using, natural);
+    }
+  }
+
+  private @Nullable String joinKind() {
+    if (in.sees("join") || in.accept("inner")) {
+      return "inner";
+    }
+    if (in.sees("left") || in.sees("right") || in.sees("full")) {
+      String kind = in.take().text();
+      in.accept("outer");
+      return kind;
+    }
+    return null;
+  }
+
+  private From source() {
+    boolean lateral = in.accept("lateral");
+    From source;
+    if (in.sees("(")) {
+      source = in.inParentheses(() -> nested(lateral));
+    } else if (in.peek(1).is("(") || (in.peek(1).is(".") && in.peek(3).is("("))) {
+      List<String> name = new ArrayList<>(List.of(in.label()));
+      if (in.accept(".")) {
+        name.add(in.label());
+      }
+      source = new QuerySyntax.Function(terms.calls().call(name), in.accept("with", "ordinality"));
+    } else {
+      source = table();
+    }
+    if (in.accept("as") || in.seesName()) {
+      source = new QuerySyntax.Aliased(source, in.name(), columnNames());
+    }
+    if (in.sees("tablesample")) {
+      throw Tokens.unsupported("TABLESAMPLE");
+    }
+    return source;
+  }
+
+  private From nested(boolean lateral) {
+    if (seesQuery()) {
+      return new QuerySyntax.Derived(query(), lateral);
+    }
+    From inner = from();
+    if (inner instanceof QuerySyntax.Derived derived) {
+      return new QuerySyntax.Derived(continued(derived.query()), lateral);
+    }
+    if (!(inner instanceof QuerySyntax.Join)) {
+      throw in.unexpected();
+    }
+    return inner;
+  }
+
+  /** There is one database, so its name before a schema says nothing. */
+  private From table() {
+    in.accept("only");
+    String schema = null;
+    String name = in.name();
+    for (int dots = 0; dots < 2 && in.accept("."); dots++) {
+      schema = name;
+      name = in.label();
+    }
+    return new QuerySyntax.Named(schema, name);
+  }
+}

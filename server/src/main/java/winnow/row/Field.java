@@ -1,4 +1,0 @@
-package winnow.row;
-
-/** A named column of a table or a result. */
-public record Field(String name, Type type, boolean notNull) {}

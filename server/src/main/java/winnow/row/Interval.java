@@ -1,4 +1,0 @@
-package winnow.row;
-
-/** A span of time in PostgreSQL's three independent parts. */
-public record Interval(int months, int days, long micros) {}

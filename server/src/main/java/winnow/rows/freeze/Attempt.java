@@ -1,0 +1,67 @@
+package winnow.rows.freeze;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+import winnow.base.host.Network;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Extent;
+import winnow.cluster.ledger.ExtentCommand;
+import winnow.cluster.ledger.Ledger;
+import winnow.rows.store.FileId;
+
+/**
+ * One try at taking a built segment to its holders and into the ledger.
+ *
+ * @param index of the state that {@code extent} comes from
+ * @param onUnable hears, on any thread, of each holder that did not take it
+ */
+record Attempt(
+    Network network,
+    Ledger ledger,
+    long index,
+    Extent extent,
+    FileId segment,
+    IntConsumer onUnable) {
+  private static final long TIMEOUT_MILLIS = 15_000;
+
+  CompletableFuture<Long> run(List<Integer> holders) {
+    int self = ledger.self();
+    List<Integer> others = holders.stream().filter(holder -> holder != self).toList();
+    // The next holder round the set, so that checking is spread as evenly as building.
+    List<Integer> withLogs = others.stream().filter(extent.holders()::contains).toList();
+    int checker =
+        withLogs.stream()
+            .filter(holder -> holder > self)
+            .findFirst()
+            .orElse(withLogs.isEmpty() ? self : withLogs.getFirst());
+    CompletableFuture<Boolean> checked = CompletableFuture.completedFuture(false);
+    for (int holder : others) {
+      checked = checked.thenCombine(ask(holder, holder == checker), Boolean::logicalOr);
+    }
+    return checked
+        .thenCompose(done -> done ? CompletableFuture.completedFuture(true) : ask(self, true))
+        .thenCompose(done -> propose(done, holders));
+  }
+
+  private CompletableFuture<Boolean> ask(int holder, boolean check) {
+    return network
+        .call(holder, new Adopt(segment, index, check), TIMEOUT_MILLIS)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                onUnable.accept(holder);
+              }
+            });
+  }
+
+  private CompletableFuture<Long> propose(boolean checked, List<Integer> holders) {
+    if (!checked) {
+      throw new WinnowException(SqlState.WRONG_STATE, "no holder could check it against a log");
+    }
+    long losers = ExtentCommand.Freeze.checksumOf(extent.losers());
+    return ledger.propose(
+        new ExtentCommand.Freeze(extent.id(), holders, extent.rows(), losers, segment.checksum()));
+  }
+}

@@ -1,0 +1,239 @@
+package winnow.rows.freeze;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.base.host.Callbacks;
+import winnow.base.host.Host;
+import winnow.base.host.Loop;
+import winnow.base.host.Request;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Extent;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
+import winnow.rows.store.FileId;
+import winnow.rows.store.HolderPlacement;
+import winnow.rows.store.LocalStore;
+
+/**
+ * Turns the finished extents that this node holds into segments. The holders stand in a line, and
+ * one builds unless someone ahead of it says that it will. Two that build at once only waste work.
+ */
+public final class Freezer {
+  /** Asks a holder whether it means to freeze an extent, and has not failed at it. */
+  public record Intends(long extent) implements Request<Boolean> {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Freezer.class);
+  private static final long LOOK_MILLIS = 250;
+  private static final long ASK_MILLIS = 2_000;
+  private static final long RETRY_MILLIS = 250;
+  private static final int MAX_DOUBLINGS = 5;
+  private static final int MAX_SPREADING = 16;
+  private static final int FAILURES_BEFORE_AVOIDING = 2;
+
+  private static final class Job {
+    final Map<Integer, Integer> failuresByHolder = new HashMap<>();
+    long notBeforeMillis;
+    long askMillis;
+    int failures;
+    boolean mine;
+    boolean busy;
+    @Nullable FileId built;
+
+    Job(long nowMillis) {
+      notBeforeMillis = nowMillis;
+      askMillis = nowMillis + ASK_MILLIS;
+    }
+  }
+
+  private final Host host;
+  private final Ledger ledger;
+  private final LocalStore store;
+  private final Loop loop;
+  private final SegmentWorkers workshop;
+  private final TreeMap<Long, Job> jobs = new TreeMap<>();
+  private HolderPlacement placement;
+  private int building;
+  private int spreading;
+
+  private Freezer(Host host, Ledger ledger, LocalStore store) {
+    this.host = host;
+    this.ledger = ledger;
+    this.store = store;
+    this.loop = host.loop("freeze");
+    this.workshop = new SegmentWorkers(host, store);
+    this.placement = new HolderPlacement(ledger.state().cluster());
+  }
+
+  public static void start(Host host, Ledger ledger, LocalStore store) {
+    Freezer freezer = new Freezer(host, ledger, store);
+    Loop loop = freezer.loop;
+    host.network().serve(Adopt.class, loop, new Adoptions(ledger, store, freezer.workshop)::answer);
+    host.network()
+        .serve(
+            Intends.class,
+            loop,
+            (_, question) -> CompletableFuture.completedFuture(freezer.intends(question.extent)));
+    loop.every(LOOK_MILLIS, freezer::look);
+  }
+
+  private boolean intends(long extent) {
+    Job job = jobs.get(extent);
+    return job != null && job.mine && job.failures < FAILURES_BEFORE_AVOIDING;
+  }
+
+  private void look() {
+    LedgerState state = ledger.state();
+    placement = placement.of(state.cluster());
+    jobs.keySet().removeIf(id -> !isFinishedHere(state, state.extents().unfrozen().get(id)));
+    for (Extent extent : state.extents().unfrozen().values()) {
+      if (isFinishedHere(state, extent)) {
+        Job job = jobs.computeIfAbsent(extent.id(), _ -> new Job(host.nowMillis()));
+        if (!job.busy && host.nowMillis() >= job.notBeforeMillis) {
+          advance(state, extent, job);
+        }
+      }
+    }
+  }
+
+  private boolean isFinishedHere(LedgerState state, @Nullable Extent extent) {
+    return extent != null
+        && extent.closed()
+        && extent.holders().contains(ledger.self())
+        && extent.isCovered(state.watermark())
+        && state.catalog().table(extent.table()) != null;
+  }
+
+  private void advance(LedgerState state, Extent extent, Job job) {
+    if (!isUsable(ledger.self())
+        || !store.shelf().hasSound(FileId.log(extent.table(), extent.id()), extent.rows())) {
+      job.mine = false;
+      return;
+    }
+    if (!job.mine) {
+      claim(extent, job);
+    }
+    if (job.built != null && !store.shelf().hasSound(job.built, 0)) {
+      job.built = null;
+    }
+    if (job.mine && job.built == null && building < workshop.workers()) {
+      build(state, extent, job);
+    } else if (job.mine && job.built != null && spreading < MAX_SPREADING) {
+      spread(state, extent, job, job.built);
+    }
+  }
+
+  private void claim(Extent extent, Job job) {
+    List<Integer> line = new ArrayList<>(extent.holders());
+    Collections.rotate(line, Long.hashCode(extent.id() * 0x9E3779B97F4A7C15L) >>> 1);
+    List<Integer> ahead =
+        line.subList(0, line.indexOf(ledger.self())).stream().filter(this::isUsable).toList();
+    if (ahead.isEmpty()) {
+      job.mine = true;
+    } else if (host.nowMillis() >= job.askMillis + (ahead.size() - 1) * ASK_MILLIS) {
+      CompletableFuture<Boolean> anyone = CompletableFuture.completedFuture(false);
+      for (int holder : ahead) {
+        var answer = host.network().call(holder, new Intends(extent.id()), ASK_MILLIS);
+        anyone = anyone.thenCombine(answer.exceptionally(_ -> false), Boolean::logicalOr);
+      }
+      job.busy = true;
+      anyone.thenAcceptAsync(
+          taken -> {
+            job.busy = false;
+            job.mine = !taken;
+            job.askMillis = host.nowMillis() + ASK_MILLIS;
+          },
+          loop);
+    }
+  }
+
+  private void build(LedgerState state, Extent extent, Job job) {
+    job.busy = true;
+    building++;
+    Callbacks.on(
+        loop,
+        workshop.build(state, extent),
+        file -> {
+          building--;
+          job.busy = false;
+          job.built = file;
+          look();
+        },
+        failure -> {
+          building--;
+          retryLater(extent, job, failure);
+        });
+  }
+
+  private void spread(LedgerState state, Extent extent, Job job, FileId segment) {
+    List<Integer> holders = chooseHolders(extent, job);
+    if (holders.size() < placement.leastCopies()) {
+      job.failuresByHolder.clear();
+      return;
+    }
+    job.busy = true;
+    spreading++;
+    Attempt attempt =
+        new Attempt(
+            host.network(),
+            ledger,
+            state.index(),
+            extent,
+            segment,
+            holder -> loop.execute(() -> job.failuresByHolder.merge(holder, 1, Integer::sum)));
+    Callbacks.on(
+        loop,
+        attempt.run(holders),
+        _ -> {
+          spreading--;
+          job.busy = false;
+          look();
+        },
+        failure -> {
+          spreading--;
+          if (failure.state().equals(SqlState.INTERNAL)) {
+            job.built = null;
+          }
+          retryLater(extent, job, failure);
+        });
+  }
+
+  /** The log's holders, with others in place of those that cannot take the segment now. */
+  private List<Integer> chooseHolders(Extent extent, Job job) {
+    IntPredicate able =
+        id ->
+            isUsable(id)
+                && (id == ledger.self()
+                    || job.failuresByHolder.getOrDefault(id, 0) < FAILURES_BEFORE_AVOIDING);
+    List<Integer> staying = extent.holders().stream().filter(able::test).toList();
+    return placement.fill(staying, extent.writer(), placement.copies(), able);
+  }
+
+  private boolean isUsable(int id) {
+    return placement.takesCopies(id) && (id == ledger.self() || !host.network().suspects(id));
+  }
+
+  private void retryLater(Extent extent, Job job, WinnowException failure) {
+    if (isFinishedHere(ledger.state(), ledger.state().extents().unfrozen().get(extent.id()))) {
+      boolean unexpected = failure.state().equals(SqlState.INTERNAL);
+      LOG.warn(
+          "Extent {} is not frozen yet: {}",
+          extent.id(),
+          failure.getMessage(),
+          unexpected ? failure : null);
+    }
+    job.busy = false;
+    job.notBeforeMillis =
+        host.nowMillis() + (RETRY_MILLIS << Math.min(MAX_DOUBLINGS, job.failures++));
+    look();
+  }
+}

@@ -1,0 +1,123 @@
+package winnow.rows.freeze;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import winnow.base.host.Host;
+import winnow.base.host.Loop;
+import winnow.base.row.SqlState;
+import winnow.base.row.Table;
+import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Extent;
+import winnow.cluster.ledger.LedgerState;
+import winnow.rows.segment.Segment;
+import winnow.rows.segment.SegmentWriter;
+import winnow.rows.store.Copy;
+import winnow.rows.store.Draft;
+import winnow.rows.store.FileId;
+import winnow.rows.store.LocalStore;
+
+/** The heavy work of freezing, on as many threads as its share of memory and cores allows. */
+final class SegmentWorkers {
+  private static final long BYTES_PER_WORKER = 20 << 20;
+  private static final int MAX_WORKERS = 8;
+
+  private record Worker(Loop loop, AtomicInteger tasks) {}
+
+  private final LocalStore store;
+  private final List<Worker> workers = new ArrayList<>();
+
+  SegmentWorkers(Host host, LocalStore store) {
+    this.store = store;
+    long affordable = Math.min(host.cores() / 2, host.memoryBytes() * 8 / 100 / BYTES_PER_WORKER);
+    for (int i = 0; i < Math.clamp(affordable, 1, MAX_WORKERS); i++) {
+      workers.add(new Worker(host.loop("freeze-" + i), new AtomicInteger()));
+    }
+  }
+
+  int workers() {
+    return workers.size();
+  }
+
+  /** Builds a finished extent's segment from this node's log, and makes it durable. */
+  CompletableFuture<FileId> build(LedgerState state, Extent extent) {
+    return run(
+        () -> {
+          store.health().reserve(0);
+          try (Copy log = store.open(state, extent.table(), extent.id());
+              Draft draft = store.shelf().draft()) {
+            Table table = state.catalog().table(extent.table());
+            List<Type> types = table == null ? List.of() : table.types();
+            long checksum =
+                SegmentWriter.write(
+                    log.rows(),
+                    extent.rows(),
+                    types,
+                    extent.key(),
+                    log.seqs(),
+                    log.losers(),
+                    draft);
+            FileId file = FileId.segment(extent.table(), extent.id(), checksum);
+            store.shelf().install(draft, file);
+            return file;
+          } catch (UncheckedIOException failure) {
+            store.health().failed(failure);
+            throw failure;
+          } catch (WinnowException failure) {
+            findDamage(FileId.log(extent.table(), extent.id()), extent, failure);
+            throw failure;
+          }
+        });
+  }
+
+  /**
+   * Compares a segment with this node's log, and fails if they differ.
+   *
+   * @return false if there is no sound log to compare it with
+   */
+  CompletableFuture<Boolean> check(LedgerState state, FileId file) {
+    return run(
+        () -> {
+          Extent extent = state.extents().unfrozen().get(file.extent());
+          FileId logFile = FileId.log(file.table(), file.extent());
+          if (extent == null || !store.shelf().hasSound(logFile, extent.rows())) {
+            return false;
+          }
+          try (Copy log = store.open(state, file.table(), file.extent());
+              Copy segment = store.open(file)) {
+            if (log.rows() instanceof Segment) {
+              return false;
+            }
+            if (!Comparison.agree(log, segment)) {
+              throw new WinnowException(
+                  SqlState.INTERNAL, file.path() + " differs from the log it was built from");
+            }
+            return true;
+          } catch (WinnowException failure) {
+            findDamage(logFile, extent, failure);
+            findDamage(file, extent, failure);
+            throw failure;
+          }
+        });
+  }
+
+  private void findDamage(FileId file, Extent extent, WinnowException failure) {
+    if (failure.state().equals(SqlState.DATA_CORRUPTED)) {
+      store.shelf().scrub(file, extent.rows());
+    }
+  }
+
+  private <T> CompletableFuture<T> run(Supplier<T> work) {
+    Worker idlest = workers.getFirst();
+    for (Worker worker : workers) {
+      idlest = worker.tasks.get() < idlest.tasks.get() ? worker : idlest;
+    }
+    AtomicInteger tasks = idlest.tasks;
+    tasks.incrementAndGet();
+    return idlest.loop.submit(work).whenComplete((_, _) -> tasks.decrementAndGet());
+  }
+}

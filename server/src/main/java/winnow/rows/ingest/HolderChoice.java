@@ -1,0 +1,156 @@
+package winnow.rows.ingest;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import winnow.base.host.Host;
+import winnow.cluster.ledger.Ledger;
+import winnow.rows.store.HolderPlacement;
+import winnow.rows.store.Loads;
+import winnow.verdict.round.Pace;
+
+/** Where this writer puts new extents, given the ledger and its own bad experiences. */
+final class HolderChoice {
+  private static final long SHUN_MILLIS = 10_000;
+  private static final long MAX_SHUN_MILLIS = 80_000;
+  private static final int LAGS_REMEMBERED = 32;
+  private static final int MAX_PATIENCE_FACTOR = 4;
+  private static final long MAX_PATIENCE_MILLIS = 4_000;
+  private static final int PACES_OF_PATIENCE = 6;
+
+  private static final int SPARE_EXTENTS = 2;
+
+  private record Shunned(long untilMillis, long forMillis) {}
+
+  private final Host host;
+  private final Ledger ledger;
+
+  /** In the order of their last failures, which is the order in which they are fallen back on. */
+  private final Map<Integer, Shunned> shunned = new LinkedHashMap<>();
+
+  private final long slowMillis;
+  private final RandomGenerator random;
+  private HolderPlacement placement;
+  private double usualLagMillis;
+
+  HolderChoice(Host host, Ledger ledger, long slowMillis) {
+    this.slowMillis = slowMillis;
+    this.host = host;
+    this.ledger = ledger;
+    this.random = host.random();
+    this.placement = new HolderPlacement(ledger.state().cluster());
+  }
+
+  /**
+   * Holders for a new extent, or none if fewer than F + 1 nodes can take rows. They are the
+   * writer's own group until that has far more than its share, and then any group that has less. So
+   * a heavy feed's disk, freezing and scans are spread, and no new holder set arises.
+   */
+  List<Integer> choose(int extentRows) {
+    List<Integer> near = near();
+    List<List<Integer>> groups = placement.groups();
+    if (near.isEmpty() || groups.isEmpty()) {
+      return near;
+    }
+    Loads loads = Loads.ofAllExtents(ledger.state());
+    if (loads.mostHeld(near) <= loads.meanRows() * 3 / 2 + (long) SPARE_EXTENTS * extentRows) {
+      return near;
+    }
+    List<List<Integer>> light =
+        groups.stream()
+            .filter(group -> loads.mostHeld(group) <= loads.meanRows())
+            .filter(group -> group.stream().allMatch(id -> placement.takesCopies(id) && trusts(id)))
+            .toList();
+    if (light.isEmpty()) {
+      return near;
+    }
+    int anchor = light.get(random.nextInt(light.size())).getFirst();
+    return placement.fill(List.of(), anchor, placement.copies(), this::trusts);
+  }
+
+  private List<Integer> near() {
+    int least = placement().leastCopies();
+    List<Integer> holders = placement.forWriter(ledger.self(), this::trusts);
+    for (int holder : shunned.keySet()) {
+      holders = placement.fill(holders, holder, least, id -> id == holder && reaches(id));
+    }
+    return holders.size() >= least ? holders : List.of();
+  }
+
+  /** Whether rows on these holders may be acknowledged. */
+  boolean suffices(List<Integer> holders) {
+    return holders.size() >= placement().leastCopies()
+        && holders.stream().allMatch(placement::takesCopies);
+  }
+
+  /** Whether a new extent would get more copies than this one has, or in more zones. */
+  boolean couldImprove(List<Integer> holders) {
+    List<Integer> fresh = near();
+    return fresh.size() == holders.size()
+        ? placement.crowding(fresh) < placement.crowding(holders)
+        : fresh.size() > holders.size();
+  }
+
+  /** Avoids a holder for a while, and for longer if it fails again when it is given a chance. */
+  void shun(int holder) {
+    long now = host.nowMillis();
+    Shunned before = shunned.remove(holder);
+    long duration = SHUN_MILLIS;
+    if (before != null && now < before.untilMillis + before.forMillis) {
+      duration = Math.min(MAX_SHUN_MILLIS, before.forMillis * (now < before.untilMillis ? 1 : 2));
+    }
+    shunned.put(holder, new Shunned(now + duration, duration));
+  }
+
+  /** Notes how long after the first holder the last one stored an append. */
+  void noteLag(long millis) {
+    usualLagMillis += (millis - usualLagMillis) / LAGS_REMEMBERED;
+  }
+
+  /**
+   * How long one holder may lag. On a crowded machine, or when one holder after another is slow,
+   * moving on would only add to the load. A large cluster's rounds are long anyway.
+   */
+  long patienceMillis() {
+    long patience =
+        Math.min(
+            MAX_PATIENCE_FACTOR * slowMillis,
+            slowMillis + (long) (MAX_PATIENCE_FACTOR * usualLagMillis));
+    if (activeMembers() > Pace.LARGEST_SMALL_CLUSTER) {
+      patience += PACES_OF_PATIENCE * Pace.millis(ledger.state().cluster());
+    }
+    // One failure is one node's, and must not slow the answer to a second.
+    long doublings = Math.clamp(shunned.keySet().stream().filter(this::shuns).count() - 1, 0, 8);
+    return Math.max(patience, Math.min(MAX_PATIENCE_MILLIS, patience << doublings));
+  }
+
+  int activeMembers() {
+    return placement().size();
+  }
+
+  boolean shuns(int holder) {
+    Shunned entry = shunned.get(holder);
+    return entry != null && host.nowMillis() < entry.untilMillis;
+  }
+
+  /** How many of these holders are shunned or out of reach. */
+  long doubts(List<Integer> holders) {
+    return holders.stream().filter(holder -> !trusts(holder)).count();
+  }
+
+  private boolean trusts(int holder) {
+    return reaches(holder) && !shuns(holder);
+  }
+
+  private boolean reaches(int holder) {
+    return holder == ledger.self() || !host.network().suspects(holder);
+  }
+
+  private HolderPlacement placement() {
+    placement = placement.of(ledger.state().cluster());
+    // Shunning is for faults that the ledger misses. It says itself when the others are over.
+    shunned.keySet().removeIf(holder -> !placement.takesCopies(holder));
+    return placement;
+  }
+}

@@ -1,0 +1,251 @@
+package winnow.rows.ingest;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.base.host.Callbacks;
+import winnow.cluster.ledger.Extent;
+import winnow.cluster.ledger.ExtentCommand;
+import winnow.cluster.ledger.Frozen;
+import winnow.cluster.ledger.LedgerState;
+import winnow.rows.store.Append;
+import winnow.rows.store.LogBlock;
+import winnow.verdict.round.Report;
+
+/** An extent that this node writes: its pieces from being sent until they are numbered. */
+final class OpenExtent implements Replication.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(OpenExtent.class);
+
+  /** With one more block, a message still fits the buffers that the network pools. */
+  private static final int APPEND_BYTES = 256 << 10;
+
+  private static final long RETRY_MILLIS = 100;
+
+  private record Placed(StatementPiece piece, int endRow, long sentMillis) {}
+
+  private final WriterContext context;
+  private final long table;
+  private final long id;
+  private final List<Integer> holders;
+  private final long doubts;
+  private final Runnable onFailure;
+  private final Replication replication;
+  private final Deque<Placed> unnumbered = new ArrayDeque<>();
+  private long firstRowMillis;
+  private long bytes;
+  private int columns;
+  private int rows;
+  private int durableRows;
+  private int rounds;
+  private boolean closing;
+  private boolean ended;
+
+  /**
+   * @param doubts {@link HolderChoice#doubts} when the holders were chosen
+   */
+  OpenExtent(
+      WriterContext context,
+      long table,
+      long id,
+      List<Integer> holders,
+      long doubts,
+      Runnable onFailure) {
+    this.context = context;
+    this.table = table;
+    this.id = id;
+    this.holders = holders;
+    this.doubts = doubts;
+    this.onFailure = onFailure;
+    this.replication = new Replication(context, holders, this);
+  }
+
+  long id() {
+    return id;
+  }
+
+  List<Integer> holders() {
+    return holders;
+  }
+
+  /** Whether its holders are fit, and none has let the writer down since they were chosen. */
+  boolean hasGoodHolders() {
+    return context.holders().suffices(holders) && context.holders().doubts(holders) <= doubts;
+  }
+
+  boolean isIdle() {
+    return unnumbered.isEmpty();
+  }
+
+  /** Whether it is closed or soon will be. */
+  boolean isClosing() {
+    return closing;
+  }
+
+  /** Whether its final length is known, so that what is still unnumbered never will be. */
+  boolean hasEnded() {
+    return ended;
+  }
+
+  /** How near it is to its nearest limit; 1 or more when it is full. */
+  double fullness() {
+    Limits limits = context.limits();
+    double age = rows == 0 ? 0 : context.host().nowMillis() - firstRowMillis;
+    return Math.max(
+        Math.max((double) rows / limits.rows(), (double) bytes / limits.bytes()),
+        Math.max((double) rounds / limits.rounds(), age / limits.ageMillis()));
+  }
+
+  boolean takes(StatementPiece piece) {
+    return !closing && (rows == 0 || (piece.columns() == columns && fullness() < 1));
+  }
+
+  /** Sends pieces from the head of the queue until it is full, or one has rows of a barred feed. */
+  void send(Deque<StatementPiece> queue, Set<Long> barred) {
+    List<byte[]> blocks = new ArrayList<>();
+    long appendBytes = 0;
+    while (!queue.isEmpty() && takes(queue.getFirst()) && !queue.getFirst().isFromAny(barred)) {
+      StatementPiece piece = queue.removeFirst();
+      long waited = context.host().nowMillis() - piece.statements().getFirst().arrivalMillis();
+      context.waits().queued().record(waited, MILLISECONDS);
+      if (rows == 0) {
+        firstRowMillis = context.host().nowMillis();
+        columns = piece.columns();
+      }
+      for (byte[] encoded : piece.blocks()) {
+        LogBlock block = new LogBlock(encoded, 0);
+        block.place(id, rows);
+        blocks.add(encoded);
+        rows += block.rows();
+        bytes += block.plainBytes();
+        appendBytes += encoded.length;
+        if (appendBytes >= APPEND_BYTES) {
+          replication.send(new Append(table, id, blocks), rows);
+          blocks = new ArrayList<>();
+          appendBytes = 0;
+        }
+      }
+      unnumbered.add(new Placed(piece, rows, context.host().nowMillis()));
+    }
+    if (!blocks.isEmpty()) {
+      replication.send(new Append(table, id, blocks), rows);
+    }
+  }
+
+  /** Acknowledges what the ledger has numbered, and notes whether it has closed the extent. */
+  void follow(LedgerState state, Consumer<WriteStatement> released) {
+    if (state.index() < id) {
+      return;
+    }
+    Extent extent = state.extents().unfrozen().get(id);
+    if (extent != null) {
+      rounds = extent.seqs().runs();
+      acknowledge(extent.rows(), end -> extent.seqs().seqAt(end - 1) + 1, released);
+    } else {
+      Frozen segment = state.extents().frozenOf(table).get(id);
+      if (segment != null) {
+        // The state that numbered these rows was skipped. The extent's end is a safe bound.
+        acknowledge(segment.rows(), _ -> segment.endSeq(), released);
+      }
+    }
+    if (extent == null || extent.closed()) {
+      closing = true;
+      ended = true;
+      replication.stop();
+    }
+  }
+
+  /** The feeds that have unnumbered rows here. */
+  Set<Long> feeds() {
+    Set<Long> feeds = new HashSet<>();
+    unnumbered.forEach(placed -> placed.piece.statements().forEach(one -> feeds.add(one.feed())));
+    return feeds;
+  }
+
+  /** Takes back the pieces that are not numbered, in order. */
+  List<StatementPiece> withdraw() {
+    List<StatementPiece> pieces = unnumbered.stream().map(Placed::piece).toList();
+    unnumbered.clear();
+    return pieces;
+  }
+
+  void check() {
+    if (!isIdle() && !context.holders().suffices(holders)) {
+      close();
+    }
+    replication.blameLaggards();
+  }
+
+  /** Has the ledger close the extent, and insists for as long as pieces depend on the outcome. */
+  void close() {
+    if (!closing) {
+      closing = true;
+      replication.stop();
+      proposeClose();
+    }
+  }
+
+  @Override
+  public void durable(int length) {
+    int[] boundaries =
+        unnumbered.stream().mapToInt(Placed::endRow).takeWhile(end -> end <= length).toArray();
+    if (boundaries.length > 0 && boundaries[boundaries.length - 1] > durableRows) {
+      durableRows = boundaries[boundaries.length - 1];
+      context.reports().submit(new Report.Durable(id, boundaries));
+    }
+  }
+
+  @Override
+  public void failed(int holder, String reason) {
+    LOG.warn("Closing extent {} because of node {}: {}", id, holder, reason);
+    context.host().meters().counter("winnow.ingest.failovers").increment();
+    context.holders().shun(holder);
+    close();
+    context.loop().execute(onFailure);
+  }
+
+  private void proposeClose() {
+    Callbacks.on(
+        context.loop(),
+        context.ledger().propose(new ExtentCommand.Close(id)),
+        _ -> {},
+        _ -> {
+          if (!ended && !isIdle()) {
+            context.loop().after(RETRY_MILLIS, this::proposeClose);
+          }
+        });
+  }
+
+  private void acknowledge(
+      int length, IntToLongFunction seqAfter, Consumer<WriteStatement> released) {
+    if (length > durableRows) {
+      throw new IllegalStateException(
+          "extent " + id + " is numbered to " + length + " but durable to " + durableRows);
+    }
+    while (!unnumbered.isEmpty() && unnumbered.getFirst().endRow <= length) {
+      Placed placed = unnumbered.removeFirst();
+      context
+          .waits()
+          .numbered()
+          .record(context.host().nowMillis() - placed.sentMillis, MILLISECONDS);
+      int end = placed.endRow - placed.piece.rows();
+      for (WriteStatement statement : placed.piece.statements()) {
+        end += statement.rows();
+        released.accept(statement);
+        statement.acknowledgement().complete(seqAfter.applyAsLong(end));
+      }
+    }
+    if (!unnumbered.isEmpty()
+        && unnumbered.getFirst().endRow - unnumbered.getFirst().piece.rows() < length) {
+      throw new IllegalStateException("a round cut a statement of extent " + id);
+    }
+  }
+}

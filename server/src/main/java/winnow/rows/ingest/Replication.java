@@ -1,0 +1,167 @@
+package winnow.rows.ingest;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import winnow.base.host.Callbacks;
+import winnow.rows.store.Append;
+
+/** Carries one extent's blocks to all its holders, without waiting between appends. */
+final class Replication {
+  private static final long CALL_TIMEOUT_MILLIS = 5_000;
+  private static final long RESEND_MILLIS = 10;
+  private static final int MAX_LAG_IN_PATIENCES = 3;
+  private static final int PATIENCE_WITH_LAST_RESORT = 8;
+
+  /** Hears of progress and of trouble. */
+  interface Listener {
+    void durable(int rows);
+
+    void failed(int holder, String reason);
+  }
+
+  private static final class Sent {
+    final Append append;
+    final int endRow;
+    final long sentMillis;
+    boolean storedSomewhere;
+    long firstStoredMillis;
+
+    Sent(Append append, int endRow, long sentMillis) {
+      this.sentMillis = sentMillis;
+      this.append = append;
+      this.endRow = endRow;
+    }
+  }
+
+  private static final class Link {
+    final int holder;
+    final int patienceFactor;
+    int durableRows;
+    long progressMillis;
+    boolean resending;
+
+    Link(int holder, int patienceFactor, long nowMillis) {
+      this.holder = holder;
+      this.patienceFactor = patienceFactor;
+      this.progressMillis = nowMillis;
+    }
+  }
+
+  private final WriterContext context;
+  private final Listener listener;
+  private final List<Link> links = new ArrayList<>();
+  private final Deque<Sent> pending = new ArrayDeque<>();
+  private boolean stopped;
+
+  Replication(WriterContext context, List<Integer> holders, Listener listener) {
+    this.context = context;
+    this.listener = listener;
+    for (int holder : holders) {
+      // A holder that was chosen although it is shunned has no replacement.
+      int factor = context.holders().shuns(holder) ? PATIENCE_WITH_LAST_RESORT : 1;
+      links.add(new Link(holder, factor, now()));
+    }
+  }
+
+  void send(Append append, int endRow) {
+    Sent sent = new Sent(append, endRow, now());
+    pending.add(sent);
+    links.forEach(link -> call(link, sent));
+  }
+
+  /** Ignores all further answers. */
+  void stop() {
+    stopped = true;
+    pending.clear();
+  }
+
+  /**
+   * Slowness is measured against the other holders, so that general overload blames nobody. Being
+   * behind just one of several proves less, since the writer's own copy is nearly always first.
+   */
+  void blameLaggards() {
+    Sent oldest = pending.peekFirst();
+    if (oldest == null || !oldest.storedSomewhere) {
+      return;
+    }
+    List<Link> behind = links.stream().filter(link -> link.durableRows < oldest.endRow).toList();
+    boolean fewBehind = 2 * behind.size() <= links.size();
+    long lag = now() - oldest.firstStoredMillis;
+    for (Link link : behind) {
+      long patience = link.patienceFactor * context.holders().patienceMillis();
+      boolean stuck = fewBehind && Math.min(lag, now() - link.progressMillis) > patience;
+      if (stuck || lag > MAX_LAG_IN_PATIENCES * patience) {
+        listener.failed(link.holder, "it is " + lag + " ms behind");
+      }
+    }
+  }
+
+  private void call(Link link, Sent sent) {
+    Callbacks.on(
+        context.loop(),
+        context.host().network().call(link.holder, sent.append, CALL_TIMEOUT_MILLIS),
+        stored -> answered(link, sent, stored),
+        failure -> {
+          if (awaits(link, sent)) {
+            listener.failed(link.holder, failure.getMessage());
+          }
+        });
+  }
+
+  private boolean awaits(Link link, Sent sent) {
+    return !stopped && link.durableRows < sent.endRow;
+  }
+
+  private void answered(Link link, Sent sent, Append.Stored stored) {
+    if (!awaits(link, sent)) {
+      return;
+    }
+    if (stored.rows() >= sent.endRow) {
+      advance(link, stored.rows());
+    } else if (!link.resending) {
+      link.resending = true;
+      context.loop().after(RESEND_MILLIS, () -> resend(link));
+    }
+  }
+
+  private void resend(Link link) {
+    link.resending = false;
+    for (Sent sent : pending) {
+      if (sent.endRow > link.durableRows) {
+        call(link, sent);
+      }
+    }
+  }
+
+  private void advance(Link link, int rows) {
+    link.durableRows = rows;
+    link.progressMillis = now();
+    for (Sent sent : pending) {
+      if (sent.endRow <= rows && !sent.storedSomewhere) {
+        sent.storedSomewhere = true;
+        sent.firstStoredMillis = link.progressMillis;
+      }
+    }
+    int everywhere = rows;
+    for (Link other : links) {
+      everywhere = Math.min(everywhere, other.durableRows);
+    }
+    int before = pending.size();
+    while (!pending.isEmpty() && pending.getFirst().endRow <= everywhere) {
+      Sent stored = pending.removeFirst();
+      context.holders().noteLag(now() - stored.firstStoredMillis);
+      context.waits().durable().record(now() - stored.sentMillis, MILLISECONDS);
+    }
+    if (pending.size() < before) {
+      listener.durable(everywhere);
+    }
+  }
+
+  private long now() {
+    return context.host().nowMillis();
+  }
+}

@@ -1,0 +1,70 @@
+package winnow.rows.repair;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.Holding;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Member;
+
+/**
+ * How well the raw rows are copied, counted in extents of either form, as far as the ledger knows.
+ *
+ * @param underReplicated with fewer holders up than the cluster keeps copies
+ * @param missingCopies how many copies those lack in all
+ * @param unavailable with no holder up
+ * @param lost with every holder retired
+ * @param repairing being copied to a new holder or taken off an old one, without waiting for any
+ *     holder that is down
+ * @param tolerance how many more nodes could be destroyed without losing a row; F at most
+ */
+public record Redundancy(
+    int extents,
+    int underReplicated,
+    long missingCopies,
+    int unavailable,
+    int lost,
+    int repairing,
+    int tolerance) {
+  public static Redundancy of(LedgerState state) {
+    Cluster cluster = state.cluster();
+    Map<List<Integer>, Integer> extentsBySet = new HashMap<>();
+    Holding.forEach(
+        state,
+        holding -> {
+          if (holding.rows() > 0) {
+            extentsBySet.merge(holding.holders(), 1, Integer::sum);
+          }
+        });
+    RepairPlanner planner = new RepairPlanner(cluster, _ -> false, _ -> 0);
+    int copies = cluster.copies();
+    int extents = 0;
+    int underReplicated = 0;
+    long missingCopies = 0;
+    int unavailable = 0;
+    int lost = 0;
+    int repairing = 0;
+    int tolerance = cluster.tolerance();
+    for (var set : extentsBySet.entrySet()) {
+      List<Integer> holders = set.getKey();
+      int count = set.getValue();
+      long up = holders.stream().filter(cluster::isUp).count();
+      int existing = (int) holders.stream().filter(id -> exists(cluster.member(id))).count();
+      extents += count;
+      underReplicated += up < copies ? count : 0;
+      missingCopies += Math.max(0, copies - up) * count;
+      unavailable += up == 0 ? count : 0;
+      lost += existing == 0 ? count : 0;
+      repairing += planner.next(holders).isPresent() ? count : 0;
+      tolerance = Math.clamp(existing - 1, 0, tolerance);
+    }
+    return new Redundancy(
+        extents, underReplicated, missingCopies, unavailable, lost, repairing, tolerance);
+  }
+
+  private static boolean exists(@Nullable Member member) {
+    return member != null && member.phase() != Member.Phase.RETIRED;
+  }
+}

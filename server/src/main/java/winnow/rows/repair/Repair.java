@@ -1,0 +1,251 @@
+package winnow.rows.repair;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.base.host.Callbacks;
+import winnow.base.host.Host;
+import winnow.base.host.Loop;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.Holding;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
+import winnow.rows.store.FileId;
+import winnow.rows.store.LocalStore;
+import winnow.rows.store.Throttle;
+
+/**
+ * Keeps this node's files and the ledger in step. Again and again it compares the two, and does its
+ * own part of what is missing, so nobody hands out work and a crash loses none.
+ */
+public final class Repair {
+  private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
+  private static final long SURVEY_MILLIS = 1_000;
+  private static final long RETRY_MILLIS = 1_000;
+  private static final long MAX_RETRY_MILLIS = 16_000;
+
+  /**
+   * A tiny extent is mostly waiting, and takes one slot. Larger ones fill the links, and take more.
+   */
+  private static final int SLOTS = 32;
+
+  private static final int MAX_SLOTS_EACH = 8;
+  private static final int ROWS_PER_SLOT = 1 << 11;
+
+  private record Setback(long untilMillis, long forMillis) {}
+
+  private final Host host;
+  private final Ledger ledger;
+  private final LocalStore store;
+  private final Loop loop;
+  private final Janitor janitor;
+  private final Mender mender;
+  private final Throttle repairRate;
+  private final Throttle balanceRate;
+  private final long balanceRows;
+  private final long downMillis;
+  private final Map<Integer, Long> downSinceMillis = new HashMap<>();
+  private final Map<Long, Setback> setbacks = new HashMap<>();
+  private final Deque<Holding> queue = new ArrayDeque<>();
+  private final Set<Long> underWay = new HashSet<>();
+  private final Set<Long> lackedAtStart = new HashSet<>();
+  private volatile int lacking;
+  private int busySlots;
+  private boolean surveyed;
+  private Set<Holding> wanted = Set.of();
+  private RepairPlanner planner;
+
+  private Repair(Host host, Ledger ledger, LocalStore store) {
+    this.host = host;
+    this.ledger = ledger;
+    this.store = store;
+    this.loop = host.loop("repair");
+    this.janitor = new Janitor(host, ledger.self(), store);
+    this.mender = new Mender(host, ledger, store, loop, janitor);
+    this.repairRate = new Throttle(host.settings().getLong("repair.bytesPerSecond", 128 << 20));
+    this.balanceRate = new Throttle(host.settings().getLong("balance.bytesPerSecond", 32 << 20));
+    this.balanceRows = host.settings().getLong("balance.leastRows", 8 << 20);
+    this.downMillis = host.settings().getLong("repair.downMillis", 60_000);
+    this.planner = new RepairPlanner(ledger.state().cluster(), _ -> false, _ -> 0);
+  }
+
+  public static Repair start(Host host, Ledger ledger, LocalStore store) {
+    Repair repair = new Repair(host, ledger, store);
+    host.network()
+        .serve(Mender.Vouch.class, repair.loop, (_, request) -> repair.mender.vouch(request));
+    host.meters().gauge("winnow.repair.lacking", repair, Repair::lacking);
+    repair.loop.execute(repair::catchUp);
+    Scrubber.start(host, ledger, store.shelf());
+    // Unmapping is slow on a busy machine, and must not hold up repairs.
+    int openSegments = host.settings().getInt("store.openSegments", 2_048);
+    host.loop("unmap").every(SURVEY_MILLIS, () -> store.shelf().limitOpen(openSegments));
+    return repair;
+  }
+
+  /** How many of the copies that this node should hold are missing or damaged. */
+  public int lacking() {
+    return lacking;
+  }
+
+  /**
+   * The files may be newer than the state that the node starts with, so they wait for a fresh one.
+   */
+  private void catchUp() {
+    Callbacks.on(
+        loop,
+        ledger.read(),
+        _ -> {
+          survey();
+          loop.every(SURVEY_MILLIS, this::survey);
+        },
+        _ -> loop.after(SURVEY_MILLIS, this::catchUp));
+  }
+
+  private void survey() {
+    LedgerState state = ledger.state();
+    janitor.sweep(state);
+    Balance balance = new Balance(state, balanceRows);
+    planner = plannerFor(state.cluster(), balance);
+    List<Holding> lacked = new ArrayList<>();
+    List<Holding> moves = new ArrayList<>();
+    Holding.forEach(
+        state,
+        holding -> {
+          if (lacks(holding)) {
+            lacked.add(holding);
+          } else if (actsOn(holding)) {
+            moves.add(holding);
+          }
+        });
+    noteLacking(lacked);
+    moves.sort(
+        Comparator.comparingLong(h -> h.holders().stream().filter(state.cluster()::isUp).count()));
+    queue.clear();
+    queue.addAll(lacked);
+    queue.addAll(moves);
+    List<Holding> spare = queue.isEmpty() ? balance.wantedBy(ledger.self(), planner) : List.of();
+    wanted = spare.isEmpty() || !store.health().hasRoomToSpare() ? Set.of() : Set.copyOf(spare);
+    spare.stream().filter(wanted::contains).forEach(queue::add);
+    setbacks.values().removeIf(old -> old.untilMillis + MAX_RETRY_MILLIS < host.nowMillis());
+    dispatch();
+  }
+
+  private RepairPlanner plannerFor(Cluster cluster, Balance balance) {
+    long now = host.nowMillis();
+    for (int id : cluster.members().keySet()) {
+      if (cluster.isUp(id)) {
+        downSinceMillis.remove(id);
+      } else {
+        downSinceMillis.putIfAbsent(id, now);
+      }
+    }
+    return new RepairPlanner(
+        cluster,
+        id -> now - downSinceMillis.getOrDefault(id, now) >= downMillis,
+        balance::rowsHeld);
+  }
+
+  /** A node that starts without its rows counts as faulty until it has tried for each of them. */
+  private void noteLacking(List<Holding> lacked) {
+    lacking = lacked.size();
+    Set<Long> extents = new HashSet<>();
+    lacked.forEach(holding -> extents.add(holding.extent()));
+    if (!surveyed && lackedAtStart.addAll(extents)) {
+      LOG.warn("This node lacks {} extents that it should hold, and will fetch them", lacking);
+    }
+    surveyed = true;
+    lackedAtStart.retainAll(extents);
+    store.health().setRestoring(!lackedAtStart.isEmpty());
+  }
+
+  private boolean lacks(Holding holding) {
+    return holding.rows() > 0
+        && holding.holders().contains(ledger.self())
+        && !store.shelf().hasSound(FileId.of(holding), holding.rows());
+  }
+
+  private boolean actsOn(Holding holding) {
+    if (holding.form() == Holding.Form.OPEN_LOG) {
+      return holding.holders().contains(ledger.self()) && planner.isUnsafe(holding.holders());
+    }
+    var step = planner.next(holding.holders());
+    return step.isPresent() && step.get().actor() == ledger.self();
+  }
+
+  private void dispatch() {
+    while (busySlots < SLOTS && !queue.isEmpty()) {
+      Holding queued = queue.remove();
+      long extent = queued.extent();
+      Setback setback = setbacks.get(extent);
+      if (underWay.contains(extent)
+          || (setback != null && host.nowMillis() < setback.untilMillis)) {
+        continue;
+      }
+      CompletableFuture<?> work = begin(queued.table(), extent);
+      if (work != null) {
+        underWay.add(extent);
+        busySlots += slotsFor(queued);
+        Callbacks.on(loop, work, _ -> succeeded(queued), failure -> failed(queued, failure));
+      }
+    }
+  }
+
+  /** Decides afresh, since the survey may be a second old. Null if there is nothing to do. */
+  private @Nullable CompletableFuture<?> begin(long table, long extent) {
+    LedgerState state = ledger.state();
+    Holding holding = Holding.find(state, table, extent);
+    if (holding != null && wanted.contains(holding)) {
+      return mender.join(holding, Balance.with(holding.holders(), ledger.self()), balanceRate);
+    }
+    if (holding == null || !(lacks(holding) || actsOn(holding))) {
+      return null;
+    }
+    if (holding.form() == Holding.Form.OPEN_LOG) {
+      return mender.close(holding);
+    }
+    if (lacks(holding)) {
+      return mender.fetch(holding, repairRate);
+    }
+    RepairPlanner.Step step = planner.next(holding.holders()).orElseThrow();
+    return step.adds()
+        ? mender.join(holding, step.holders(), repairRate)
+        : mender.keepOnly(holding, step.holders(), state.index());
+  }
+
+  private static int slotsFor(Holding holding) {
+    return Math.clamp(holding.rows() / ROWS_PER_SLOT, 1, MAX_SLOTS_EACH);
+  }
+
+  private void ended(Holding holding) {
+    underWay.remove(holding.extent());
+    busySlots -= slotsFor(holding);
+  }
+
+  private void succeeded(Holding holding) {
+    host.meters().counter("winnow.repair.steps").increment();
+    ended(holding);
+    queue.addFirst(holding);
+    dispatch();
+  }
+
+  private void failed(Holding holding, WinnowException failure) {
+    LOG.warn("Extent {} is not repaired yet: {}", holding.extent(), failure.getMessage());
+    ended(holding);
+    lackedAtStart.remove(holding.extent());
+    Setback last = setbacks.get(holding.extent());
+    long pause = last == null ? RETRY_MILLIS : Math.min(MAX_RETRY_MILLIS, 2 * last.forMillis);
+    setbacks.put(holding.extent(), new Setback(host.nowMillis() + pause, pause));
+    dispatch();
+  }
+}

@@ -1,0 +1,57 @@
+package winnow.rows.repair;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import winnow.base.host.Host;
+import winnow.base.host.Loop;
+import winnow.cluster.ledger.Holding;
+import winnow.cluster.ledger.Ledger;
+import winnow.rows.store.FileId;
+import winnow.rows.store.Shelf;
+
+/** Slowly reads every file again, so that damage is mended while other copies are still good. */
+final class Scrubber {
+  private static final int REST_PER_WORK = 10;
+
+  private final Host host;
+  private final Ledger ledger;
+  private final Shelf shelf;
+  private final Loop loop;
+  private final long bytesPerSecond;
+  private final long pauseMillis;
+  private final Deque<FileId> left = new ArrayDeque<>();
+  private long passStartMillis;
+
+  private Scrubber(Host host, Ledger ledger, Shelf shelf) {
+    this.host = host;
+    this.ledger = ledger;
+    this.shelf = shelf;
+    this.loop = host.loop("scrub");
+    this.bytesPerSecond = Math.max(1, host.settings().getLong("scrub.bytesPerSecond", 32 << 20));
+    this.pauseMillis = host.settings().getLong("scrub.pauseMillis", 20_000);
+  }
+
+  static void start(Host host, Ledger ledger, Shelf shelf) {
+    Scrubber scrubber = new Scrubber(host, ledger, shelf);
+    scrubber.loop.after(scrubber.pauseMillis, scrubber::beginPass);
+  }
+
+  private void beginPass() {
+    passStartMillis = host.nowMillis();
+    left.addAll(shelf.files());
+    next();
+  }
+
+  private void next() {
+    FileId file = left.poll();
+    if (file == null) {
+      long rest = REST_PER_WORK * (host.nowMillis() - passStartMillis);
+      loop.after(Math.max(pauseMillis, rest), this::beginPass);
+      return;
+    }
+    Holding holding = Holding.find(ledger.state(), file.table(), file.extent());
+    long bytes =
+        holding != null && FileId.of(holding).equals(file) ? shelf.scrub(file, holding.rows()) : 0;
+    loop.after(1000 * bytes / bytesPerSecond, this::next);
+  }
+}

@@ -1,0 +1,233 @@
+package winnow.rows.segment;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.BytesColumn;
+import winnow.base.row.ColumnDecoder;
+
+/**
+ * Reads blocks of byte strings into one column.
+ *
+ * <pre>
+ * block = lengths:{@link LongBlock} (RAW bytes | WORDS count:byte words* | PACKED column)
+ * words = {@link WordPacking} packed
+ * column = values too long for words, as {@link winnow.base.row.ColumnEncoder} packs them
+ * </pre>
+ *
+ * <p>The n-th {@code words} holds the n-th 8 bytes of every row, each at the same width, so one row
+ * is read without its neighbours.
+ */
+final class BytesBlock {
+  static final byte RAW = 0;
+  static final byte WORDS = 1;
+  static final byte PACKED = 2;
+
+  private final Selection rows;
+  private final int[] starts;
+  private byte[] data = {};
+  private boolean @Nullable [] nulls;
+
+  /** Prepares to collect these rows, which the calls of {@link #add} then cover in order. */
+  BytesBlock(Selection rows) {
+    this.rows = rows;
+    this.starts = new int[rows.count() + 1];
+  }
+
+  /** Decodes the selection's places {@code [from, to)} from the block that starts at first. */
+  void add(byte[] block, int first, int blockRows, int from, int to) {
+    LongBlock header = new LongBlock(block, blockRows);
+    int[] offsets = rows.offsets();
+    nulls = header.markNulls(rows, from, to, first, nulls);
+    int[] lengths = new int[offsets[to - 1] - first + 1];
+    boolean raw = block[header.end()] == RAW;
+    int skipped = raw && !header.isConstant() ? 0 : offsets[from] - first;
+    header.unpack(skipped, lengths.length, lengths, skipped);
+    for (int i = from; i < to; i++) {
+      starts[i + 1] = Math.addExact(starts[i], lengths[offsets[i] - first]);
+    }
+    reserve(to);
+    if (raw) {
+      copyRaw(
+          block, header.end() + 1 + skipped * lengths[skipped], lengths, skipped, first, from, to);
+    } else if (block[header.end()] == PACKED) {
+      copyPacked(block, header.end() + 1, first, blockRows, from, to);
+    } else {
+      copyWords(block, header.end() + 1, first, blockRows, header.isConstant(), from, to);
+    }
+  }
+
+  /** Adds the selection's next place from a column that is decoded already. */
+  void add(int place, BytesColumn source, int row) {
+    starts[place + 1] = Math.addExact(starts[place], source.length(row));
+    reserve(place + 1);
+    System.arraycopy(source.data(), source.offsets()[row], data, starts[place], source.length(row));
+  }
+
+  void addNull(int place) {
+    nulls = nulls == null ? new boolean[rows.count()] : nulls;
+    nulls[place] = true;
+    starts[place + 1] = starts[place];
+  }
+
+  BytesColumn build() {
+    return new BytesColumn(data, starts, nulls, rows.count());
+  }
+
+  /** Makes room for the first places, and for the rest if they are alike. */
+  private void reserve(int places) {
+    int needed = starts[places] + BitPacking.SLACK_BYTES;
+    if (needed > data.length) {
+      long likely = (long) needed * rows.count() / places;
+      data =
+          Arrays.copyOf(
+              data, Math.clamp(likely + likely / 16, needed, needed + Math.max(needed, 1 << 20)));
+    }
+  }
+
+  private void copyRaw(
+      byte[] block, int start, int[] lengths, int startRow, int first, int from, int to) {
+    int[] offsets = rows.offsets();
+    int at = start;
+    int row = startRow;
+    for (int i = from; i < to; ) {
+      for (; row < offsets[i] - first; row++) {
+        at += lengths[row];
+      }
+      int end = i + 1;
+      while (end < to && offsets[end] == offsets[end - 1] + 1) {
+        end++;
+      }
+      System.arraycopy(block, at, data, starts[i], starts[end] - starts[i]);
+      i = end;
+    }
+  }
+
+  private void copyPacked(byte[] block, int start, int first, int blockRows, int from, int to) {
+    int[] offsets = rows.offsets();
+    ColumnDecoder decoder = new ColumnDecoder(to - from);
+    if (offsets[to - 1] - offsets[from] == to - 1 - from) {
+      decoder.add(block, start, blockRows, offsets[from] - first, offsets[to - 1] - first + 1);
+    } else {
+      decoder.pick(block, start, blockRows, offsets, from, to, first);
+    }
+    byte[] values = ((BytesColumn) decoder.build()).data();
+    System.arraycopy(values, 0, data, starts[from], starts[to] - starts[from]);
+  }
+
+  /** Last words first: what one spills into the next rows is then overwritten by their first. */
+  private void copyWords(
+      byte[] block, int start, int first, int blockRows, boolean isConstant, int from, int to) {
+    int[] offsets = rows.offsets();
+    boolean isEven = isConstant && offsets[to - 1] - offsets[from] == to - 1 - from;
+    int length = starts[from + 1] - starts[from];
+    int[] places = starts;
+    byte[] out = data;
+    int shortest = length;
+    for (int i = from; i < to && !isConstant; i++) {
+      shortest = Math.min(shortest, places[i + 1] - places[i]);
+    }
+    int[] words = locateWords(block, start, blockRows);
+    for (int word = words.length - 1; word >= 0; word--) {
+      WordPacking packing = WordPacking.get(block, words[word]);
+      int packed = words[word] + WordPacking.BYTES;
+      int width = packing.width();
+      int skipped = word * Long.BYTES;
+      if (isEven && skipped < length && width > 0) {
+        int bit = (offsets[from] - first) * width;
+        copyEven(block, packed, bit, packing, places[from] + skipped, length, to - from);
+        continue;
+      }
+      if (width == 0 && skipped < shortest) {
+        long shared = packing.unpack(0);
+        for (int i = from; i < to; i++) {
+          BitPacking.putWord(out, places[i] + skipped, shared);
+        }
+        continue;
+      }
+      boolean hex = packing.hex() != 0;
+      long varying = packing.varying();
+      long fixed = packing.template() & ~varying;
+      for (int i = from; i < to; i++) {
+        int at = places[i] + skipped;
+        if (at < places[i + 1]) {
+          long bits = BitPacking.bitsAt(block, packed, (offsets[i] - first) * width);
+          BitPacking.putWord(
+              out, at, hex ? packing.unpack(bits) : fixed | Long.expand(bits, varying));
+        }
+      }
+    }
+  }
+
+  /** One word of consecutive rows of one length. Plain words skip most of the work. */
+  private void copyEven(
+      byte[] block, int packed, int bit, WordPacking packing, int at, int length, int count) {
+    byte[] out = data;
+    int width = packing.width();
+    long varying = packing.varying();
+    if (packing.hex() == 0) {
+      long fixed = packing.template() & ~varying;
+      for (int i = 0; i < count; i++) {
+        long bits = BitPacking.bitsAt(block, packed, bit + i * width);
+        BitPacking.putWord(out, at + i * length, fixed | Long.expand(bits, varying));
+      }
+    } else {
+      for (int i = 0; i < count; i++) {
+        long bits = BitPacking.bitsAt(block, packed, bit + i * width);
+        BitPacking.putWord(out, at + i * length, packing.unpack(bits));
+      }
+    }
+  }
+
+  /**
+   * Narrows the rows of a block down to a few that may hold a value, by its most telling word.
+   *
+   * @param found has room for all of them
+   */
+  static Selection candidates(
+      byte[] block, int first, int blockRows, byte[] value, Selection rows, int[] found) {
+    int start = new LongBlock(block, blockRows).end();
+    if (block[start] != WORDS) {
+      return rows;
+    }
+    int[] words = locateWords(block, start + 1, blockRows);
+    int bestWidth = 0;
+    int packed = 0;
+    long wanted = 0;
+    long compared = 0;
+    for (int word = 0; word * Long.BYTES < value.length; word++) {
+      if (word == words.length) {
+        return Selection.NONE;
+      }
+      WordPacking packing = WordPacking.get(block, words[word]);
+      int left = Math.min(Long.BYTES, value.length - word * Long.BYTES);
+      long present = BitPacking.mask(Byte.SIZE * left);
+      long bytes = BitPacking.leading(value, word * Long.BYTES, left);
+      if ((packing.unpack(packing.pack(bytes)) & present) != bytes) {
+        return Selection.NONE;
+      }
+      long telling = Long.compress(present, packing.varying());
+      if (Long.bitCount(telling) > Long.bitCount(compared)) {
+        bestWidth = packing.width();
+        packed = words[word] + WordPacking.BYTES;
+        wanted = packing.pack(bytes) & telling;
+        compared = telling;
+      }
+    }
+    int count = 0;
+    for (int row = rows.first() - first, end = rows.end() - first; row < end; row++) {
+      if ((BitPacking.bitsAt(block, packed, row * bestWidth) & compared) == wanted) {
+        found[count++] = first + row;
+      }
+    }
+    return rows.only(found, 0, count);
+  }
+
+  private static int[] locateWords(byte[] block, int start, int blockRows) {
+    int[] words = new int[block[start]];
+    for (int word = 0, at = start + 1; word < words.length; word++) {
+      words[word] = at;
+      at += WordPacking.BYTES + BitPacking.bytesFor(blockRows, WordPacking.get(block, at).width());
+    }
+    return words;
+  }
+}

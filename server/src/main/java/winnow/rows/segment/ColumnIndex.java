@@ -1,0 +1,104 @@
+package winnow.rows.segment;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Where a column's parts are, and the summary of each block.
+ *
+ * <pre>
+ * index    = isBytes:byte codedBlocks:int entries:int ref(outliers)
+ *            count:int block* count:int ref(dictionary-page)* count:int ref(filter-page)*
+ * block    = ref end:int min:long max:long hasNulls:byte
+ * outliers = (offset:int value:long)*, those of all blocks again, to be tested in one read
+ * </pre>
+ *
+ * @param blocks none crosses a multiple of {@link Segment#WINDOW_ROWS}, and only blocks of bytes
+ *     end before one
+ * @param codedBlocks how many leading blocks of a column of bytes are {@link LongBlock}s of codes
+ * @param entries the size of the dictionary, whose pages are raw {@link BytesBlock}s
+ * @param filter the pages of a {@link ValueFilter} of the values that are not coded, or none
+ */
+record ColumnIndex(
+    boolean isBytes,
+    int codedBlocks,
+    int entries,
+    Chunk outliers,
+    List<Block> blocks,
+    List<Chunk> dictionary,
+    List<Chunk> filter) {
+  static final int PAGE_ENTRIES = 256;
+  static final int OUTLIER_BYTES = 12;
+
+  /** Rows {@code [first, end)}, with the range of their longs or codes, less NULLs and outliers. */
+  record Block(Chunk chunk, int first, int end, long min, long max, boolean hasNulls) {
+    int rows() {
+      return end - first;
+    }
+  }
+
+  static ColumnIndex read(ByteBuffer in) {
+    boolean isBytes = in.get() != 0;
+    int codedBlocks = in.getInt();
+    int entries = in.getInt();
+    Chunk outliers = Chunk.get(in);
+    int count = in.getInt();
+    List<Block> blocks = new ArrayList<>(count);
+    for (int first = 0; blocks.size() < count; first = blocks.getLast().end) {
+      blocks.add(
+          new Block(Chunk.get(in), first, in.getInt(), in.getLong(), in.getLong(), in.get() != 0));
+    }
+    return new ColumnIndex(
+        isBytes, codedBlocks, entries, outliers, blocks, readChunks(in), readChunks(in));
+  }
+
+  Chunk write(ChunkWriter out) {
+    int chunks = 1 + blocks.size() + dictionary.size() + filter.size();
+    ByteBuffer bytes = out.scratch(21 + 21 * blocks.size() + Chunk.BYTES * chunks);
+    bytes.put((byte) (isBytes ? 1 : 0)).putInt(codedBlocks).putInt(entries);
+    outliers.put(bytes);
+    bytes.putInt(blocks.size());
+    for (Block block : blocks) {
+      block.chunk.put(bytes);
+      bytes.putInt(block.end).putLong(block.min).putLong(block.max);
+      bytes.put((byte) (block.hasNulls ? 1 : 0));
+    }
+    for (List<Chunk> pages : List.of(dictionary, filter)) {
+      bytes.putInt(pages.size());
+      pages.forEach(page -> page.put(bytes));
+    }
+    return out.write(bytes);
+  }
+
+  /** The position in {@code blocks} of the one that holds this row. */
+  int blockAt(int offset) {
+    int low = offset / Segment.WINDOW_ROWS;
+    if (offset < blocks.get(low).end) {
+      return low;
+    }
+    for (int high = blocks.size() - 1; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (blocks.get(middle).end <= offset) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** How many leading rows are held as codes. */
+  int codedRows() {
+    return codedBlocks == 0 ? 0 : blocks.get(codedBlocks - 1).end;
+  }
+
+  private static List<Chunk> readChunks(ByteBuffer in) {
+    int count = in.getInt();
+    List<Chunk> chunks = new ArrayList<>(count);
+    while (chunks.size() < count) {
+      chunks.add(Chunk.get(in));
+    }
+    return chunks;
+  }
+}

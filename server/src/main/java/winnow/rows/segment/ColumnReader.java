@@ -1,0 +1,199 @@
+package winnow.rows.segment;
+
+import java.lang.ref.WeakReference;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.BytesColumn;
+import winnow.base.row.Column;
+import winnow.base.row.DictColumn;
+import winnow.base.row.LongColumn;
+import winnow.rows.segment.ColumnIndex.Block;
+
+/** Decodes selected rows of one column of a segment. Safe from any thread. */
+final class ColumnReader {
+  /** Fewer rows than this are looked up page by page, and returned as plain bytes. */
+  private static final int ROWS_WORTH_A_DICTIONARY = 32;
+
+  /** Gets the selection's places {@code [from, to)}, which all lie in the block. */
+  private interface BlockVisitor {
+    void visit(int position, Block block, int from, int to);
+  }
+
+  /** Gets a block's rows {@code [from, to)}, which start at this place of the selection. */
+  private interface RunVisitor {
+    void visit(LongBlock values, int from, int to, int place);
+  }
+
+  private final ChunkReader in;
+  private final ColumnIndex index;
+
+  /** Weak, since dictionaries load quickly, and those of all segments would fill the heap. */
+  private volatile WeakReference<BytesColumn> dictionary = new WeakReference<>(null);
+
+  ColumnReader(ChunkReader in, Chunk index) {
+    this.in = in;
+    this.index = ColumnIndex.read(in.borrowBuffer(index));
+  }
+
+  ColumnIndex index() {
+    return index;
+  }
+
+  ChunkReader chunks() {
+    return in;
+  }
+
+  Column read(Selection rows, Supply supply) {
+    if (!index.isBytes()) {
+      return readLongs(rows, supply);
+    }
+    if (rows.count() >= ROWS_WORTH_A_DICTIONARY
+        && rows.end() <= index.codedRows()
+        && index.entries() > 0) {
+      BytesColumn entries = dictionary();
+      int[] codes = supply.ints(rows.count());
+      return new DictColumn(codes, entries, readCodes(rows, codes), rows.count());
+    }
+    return readBytes(rows);
+  }
+
+  /** The values of a column of longs, or the codes of coded rows. */
+  LongColumn readLongs(Selection rows, Supply supply) {
+    long[] values = supply.longs(rows.count());
+    if (rows.isRuns()) {
+      boolean[] nulls =
+          forEachRun(rows, (block, from, to, at) -> block.unpack(from, to, values, at));
+      return new LongColumn(values, nulls, rows.count());
+    }
+    boolean[] nulls = null;
+    int[] offsets = rows.offsets();
+    for (int from = 0, to; from < rows.count(); from = to) {
+      Block block = index.blocks().get(index.blockAt(offsets[from]));
+      to = Selection.lowerBound(offsets, from, rows.count(), block.end());
+      LongBlock packed = load(block);
+      packed.gather(offsets, from, to, block.first(), values);
+      nulls = packed.markNulls(rows, from, to, block.first(), nulls);
+    }
+    return new LongColumn(values, nulls, rows.count());
+  }
+
+  LongBlock load(Block block) {
+    return new LongBlock(in.borrow(block.chunk()), block.rows());
+  }
+
+  BytesColumn dictionary() {
+    BytesColumn entries = dictionary.get();
+    return entries != null ? entries : loadDictionary();
+  }
+
+  void verify() {
+    index.blocks().forEach(block -> in.borrow(block.chunk()));
+    index.dictionary().forEach(in::borrow);
+    index.filter().forEach(in::borrow);
+    in.borrow(index.outliers());
+  }
+
+  /** Synchronized, so that the threads of one scan get the same object. */
+  private synchronized BytesColumn loadDictionary() {
+    BytesColumn entries = dictionary.get();
+    if (entries == null) {
+      entries = readEntries(Selection.range(0, index.entries()));
+      dictionary = new WeakReference<>(entries);
+    }
+    return entries;
+  }
+
+  private BytesColumn readEntries(Selection codes) {
+    BytesBlock entries = new BytesBlock(codes);
+    int[] wanted = codes.offsets();
+    for (int from = 0, to; from < codes.count(); from = to) {
+      int page = wanted[from] / ColumnIndex.PAGE_ENTRIES;
+      int first = page * ColumnIndex.PAGE_ENTRIES;
+      int size = Math.min(ColumnIndex.PAGE_ENTRIES, index.entries() - first);
+      to = Selection.lowerBound(wanted, from, codes.count(), first + size);
+      entries.add(in.borrow(index.dictionary().get(page)), first, size, from, to);
+    }
+    return entries.build();
+  }
+
+  private boolean @Nullable [] readCodes(Selection rows, int[] codes) {
+    if (rows.isRuns()) {
+      return forEachRun(rows, (block, from, to, at) -> block.unpack(from, to, codes, at));
+    }
+    boolean[][] nulls = {null};
+    forEachBlock(
+        rows,
+        (_, block, from, to) -> {
+          LongBlock packed = load(block);
+          packed.gather(rows.offsets(), from, to, block.first(), codes);
+          nulls[0] = packed.markNulls(rows, from, to, block.first(), nulls[0]);
+        });
+    return nulls[0];
+  }
+
+  private BytesColumn readBytes(Selection rows) {
+    BytesBlock values = new BytesBlock(rows);
+    forEachBlock(
+        rows,
+        (position, block, from, to) -> {
+          if (position < index.codedBlocks()) {
+            int[] offsets = Arrays.copyOfRange(rows.offsets(), from, to);
+            addCoded(readLongs(Selection.of(offsets, to - from), Supply.FRESH), values, from);
+          } else {
+            values.add(in.borrow(block.chunk()), block.first(), block.rows(), from, to);
+          }
+        });
+    return values.build();
+  }
+
+  private void addCoded(LongColumn codes, BytesBlock values, int place) {
+    BytesColumn whole = codes.size() >= ROWS_WORTH_A_DICTIONARY ? dictionary() : dictionary.get();
+    for (int i = 0; i < codes.size(); i++) {
+      int code = (int) codes.values()[i];
+      if (codes.isNull(i)) {
+        values.addNull(place + i);
+      } else if (whole != null) {
+        values.add(place + i, whole, code);
+      } else {
+        values.add(place + i, readEntries(Selection.range(code, code + 1)), 0);
+      }
+    }
+  }
+
+  private void forEachBlock(Selection rows, BlockVisitor visitor) {
+    int[] offsets = rows.offsets();
+    for (int from = 0, to; from < rows.count(); from = to) {
+      int position = index.blockAt(offsets[from]);
+      Block block = index.blocks().get(position);
+      to = Selection.lowerBound(offsets, from, rows.count(), block.end());
+      visitor.visit(position, block, from, to);
+    }
+  }
+
+  /** Returns the selection's NULLs. */
+  private boolean @Nullable [] forEachRun(Selection rows, RunVisitor visitor) {
+    List<Block> blocks = index.blocks();
+    int[] runs = rows.runs();
+    boolean[] nulls = null;
+    int place = 0;
+    int run = 0;
+    for (int offset = runs[0]; run < runs.length; ) {
+      Block block = blocks.get(index.blockAt(offset));
+      LongBlock packed = load(block);
+      int firstPlace = place;
+      while (run < runs.length && offset < block.end()) {
+        int end = Math.min(runs[run + 1], block.end());
+        visitor.visit(packed, offset - block.first(), end - block.first(), place);
+        place += end - offset;
+        offset = end;
+        if (end == runs[run + 1]) {
+          run += 2;
+          offset = run < runs.length ? runs[run] : end;
+        }
+      }
+      nulls = packed.markNulls(rows, firstPlace, place, block.first(), nulls);
+    }
+    return nulls;
+  }
+}

@@ -1,0 +1,197 @@
+package winnow.rows.segment;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.BytesColumn;
+import winnow.base.row.Column;
+import winnow.base.row.ColumnBuilder;
+import winnow.base.row.DictColumn;
+import winnow.base.row.LongColumn;
+import winnow.base.row.Type;
+
+/** Writes one column of a segment, in one pass over its values. */
+final class ColumnWriter {
+  /** A block of wide values ends at this size, so that fetching one of them stays cheap. */
+  private static final int BLOCK_BYTES = 512 << 10;
+
+  private static final int FIRST_READ_ROWS = 16;
+
+  /** What a column is to its table's key, which decides whether it gets a {@link ValueFilter}. */
+  enum Role {
+    /** The key index finds its values. */
+    WHOLE_KEY,
+    KEY_PART,
+    OTHER
+  }
+
+  private final Rows source;
+  private final int[] column;
+  private final int rows;
+  private final Role role;
+  private final ChunkWriter out;
+  private final LongEncoder longs;
+  private final BytesEncoder bytes;
+  private final List<ColumnIndex.Block> blocks = new ArrayList<>();
+  private final DictionaryBuilder dictionary = new DictionaryBuilder();
+  private final long[] codes = new long[Segment.WINDOW_ROWS];
+  private ByteBuffer outliers = SegmentFormat.buffer(0);
+  private @Nullable ValueFilter filter;
+  private int codedBlocks;
+  private int written;
+
+  private ColumnWriter(
+      Rows source,
+      int column,
+      int rows,
+      Role role,
+      ChunkWriter out,
+      LongEncoder longs,
+      BytesEncoder bytes) {
+    this.source = source;
+    this.column = new int[] {column};
+    this.rows = rows;
+    this.role = role;
+    this.out = out;
+    this.longs = longs;
+    this.bytes = bytes;
+  }
+
+  /** Writes the first rows of every column, and returns where their indexes are. */
+  static List<Chunk> writeAll(Rows source, int rows, IntFunction<Role> roles, ChunkWriter out) {
+    LongEncoder longs = new LongEncoder();
+    BytesEncoder bytes = new BytesEncoder(longs);
+    List<Chunk> indexes = new ArrayList<>();
+    for (int column = 0; column < source.columnCount(); column++) {
+      indexes.add(
+          new ColumnWriter(source, column, rows, roles.apply(column), out, longs, bytes).write());
+    }
+    return indexes;
+  }
+
+  private Chunk write() {
+    Column start = read(Math.min(rows, FIRST_READ_ROWS));
+    boolean isBytes = !(start instanceof LongColumn);
+    if (isBytes) {
+      writeBytes(normalized(start));
+    } else {
+      while (written < rows) {
+        writeLongs((LongColumn) read(windowEnd()));
+      }
+    }
+    List<Chunk> pages = new ArrayList<>();
+    for (int from = 0; from < dictionary.size(); from += ColumnIndex.PAGE_ENTRIES) {
+      BytesColumn page =
+          dictionary.entries(from, Math.min(dictionary.size(), from + ColumnIndex.PAGE_ENTRIES));
+      ByteBuffer buffer = out.scratch(BytesEncoder.maxBytes(page));
+      bytes.encodeRaw(page, buffer);
+      pages.add(out.write(buffer));
+    }
+    Chunk listed = out.write(outliers);
+    List<Chunk> filterPages = filter == null ? List.of() : filter.write(out);
+    return new ColumnIndex(
+            isBytes, codedBlocks, dictionary.size(), listed, blocks, pages, filterPages)
+        .write(out);
+  }
+
+  private Column read(int to) {
+    return source.read(column, written, to).column(0);
+  }
+
+  private int windowEnd() {
+    return Math.min(rows, (written / Segment.WINDOW_ROWS + 1) * Segment.WINDOW_ROWS);
+  }
+
+  private void writeLongs(LongColumn values) {
+    ByteBuffer buffer = out.scratch(LongEncoder.MAX_BYTES);
+    longs.encodeValues(values, buffer);
+    int needed = outliers.position() + longs.outliers() * ColumnIndex.OUTLIER_BYTES;
+    if (needed > outliers.capacity()) {
+      outliers = SegmentFormat.buffer(2 * needed).put(outliers.flip());
+    }
+    for (int i = 0; i < longs.outliers(); i++) {
+      outliers.putInt(written + longs.outlierRow(i)).putLong(values.values()[longs.outlierRow(i)]);
+    }
+    for (int row = 0; role == Role.KEY_PART && row < values.size(); row++) {
+      filter().add(ValueFilter.hash(values.values()[row]));
+    }
+    addBlock(buffer, values.size());
+  }
+
+  /** Each read is sized by the widths seen last, which bounds memory for all but wild columns. */
+  private void writeBytes(BytesColumn start) {
+    BytesColumn values = start;
+    while (written < rows) {
+      long fitting = (long) BLOCK_BYTES * values.size() / values.sizeBytes();
+      int wanted = Math.clamp(fitting, 1, Segment.WINDOW_ROWS);
+      values = normalized(read(Math.min(windowEnd(), written + wanted)));
+      for (int from = 0, to; from < values.size(); from = to) {
+        int[] offsets = values.offsets();
+        to = offsets[values.size()] - offsets[from] <= BLOCK_BYTES ? values.size() : from + 1;
+        while (to < values.size() && offsets[to + 1] - offsets[from] <= BLOCK_BYTES) {
+          to++;
+        }
+        writeBytesBlock(slice(values, from, to));
+      }
+    }
+  }
+
+  private void writeBytesBlock(BytesColumn values) {
+    ByteBuffer buffer = out.scratch(BytesEncoder.maxBytes(values));
+    if (codedBlocks == blocks.size() && dictionary.add(values, codes)) {
+      longs.encodeCodes(new LongColumn(codes, values.nulls(), values.size()), buffer);
+      codedBlocks++;
+    } else {
+      bytes.encode(values, buffer);
+      for (int row = 0; role != Role.WHOLE_KEY && row < values.size(); row++) {
+        filter().add(ValueFilter.hash(values.data(), values.offsets()[row], values.length(row)));
+      }
+    }
+    addBlock(buffer, values.size());
+  }
+
+  private void addBlock(ByteBuffer content, int count) {
+    blocks.add(
+        new ColumnIndex.Block(
+            out.write(content),
+            written,
+            written + count,
+            longs.min(),
+            longs.max(),
+            longs.hasNulls()));
+    written += count;
+  }
+
+  private ValueFilter filter() {
+    if (filter == null) {
+      filter = new ValueFilter(rows - written);
+    }
+    return filter;
+  }
+
+  /** Plain bytes in which a NULL has none, so that equal rows give equal files. */
+  private static BytesColumn normalized(Column values) {
+    BytesColumn plain = DictColumn.plain(values);
+    if (plain.nulls() == null) {
+      return plain;
+    }
+    ColumnBuilder builder = new ColumnBuilder(Type.Form.BYTES, plain.size());
+    builder.addAll(plain, 0, plain.size());
+    return (BytesColumn) builder.build();
+  }
+
+  private static BytesColumn slice(BytesColumn values, int from, int to) {
+    if (to - from == values.size()) {
+      return values;
+    }
+    boolean[] nulls = values.nulls();
+    return new BytesColumn(
+        values.data(),
+        Arrays.copyOfRange(values.offsets(), from, to + 1),
+        nulls == null ? null : Arrays.copyOfRange(nulls, from, to),
+        to - from);
+  }
+}

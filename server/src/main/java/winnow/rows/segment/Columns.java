@@ -1,0 +1,58 @@
+package winnow.rows.segment;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import winnow.base.row.Batch;
+import winnow.base.row.Column;
+
+/** Some equally long columns of a file, each opened at its first use. Safe from any thread. */
+final class Columns {
+  private final ChunkReader in;
+  private final List<Chunk> indexes;
+  private final int rows;
+  private final AtomicReferenceArray<ColumnReader> readers;
+
+  Columns(ChunkReader in, List<Chunk> indexes, int rows) {
+    this.in = in;
+    this.indexes = indexes;
+    this.rows = rows;
+    this.readers = new AtomicReferenceArray<>(indexes.size());
+  }
+
+  int rows() {
+    return rows;
+  }
+
+  int count() {
+    return indexes.size();
+  }
+
+  /** The rows of the window that starts here. */
+  Selection window(int start) {
+    return Selection.range(start, Math.min(rows, start + Segment.WINDOW_ROWS));
+  }
+
+  ColumnReader get(int position) {
+    if (readers.get(position) == null) {
+      readers.compareAndSet(position, null, new ColumnReader(in, indexes.get(position)));
+    }
+    return readers.get(position);
+  }
+
+  Batch read(int[] wanted, Selection selected, Supply supply) {
+    if (selected.count() > 0 && (selected.first() < 0 || selected.end() > rows)) {
+      throw new IllegalArgumentException("row " + (selected.end() - 1) + " of " + rows);
+    }
+    List<Column> values = new ArrayList<>(wanted.length);
+    for (int column : wanted) {
+      values.add(get(column).read(selected, supply));
+    }
+    return new Batch(selected.count(), values);
+  }
+
+  /** Reads every byte again, the indexes too. */
+  void verify() {
+    indexes.forEach(index -> new ColumnReader(in, index).verify());
+  }
+}

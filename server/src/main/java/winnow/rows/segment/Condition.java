@@ -1,0 +1,176 @@
+package winnow.rows.segment;
+
+import java.util.Arrays;
+import java.util.List;
+import winnow.base.row.BytesColumn;
+import winnow.base.row.Column;
+import winnow.base.row.DictColumn;
+import winnow.base.row.LongColumn;
+
+/** A test of one stored column that summaries can help with. NULL passes none. */
+public sealed interface Condition {
+  int column();
+
+  /** Lists the rows that pass in {@code places}, and returns their count. */
+  int test(Column values, int[] places);
+
+  /** One of these ascending, distinct longs. A range of one is the quickest to test. */
+  static OnLongs anyOf(int column, long[] values) {
+    return values.length == 1
+        ? new Between(column, values[0], values[0])
+        : new AnyLong(column, values);
+  }
+
+  /** A condition on longs. */
+  sealed interface OnLongs extends Condition {
+    boolean passes(long value);
+
+    boolean passesAny(long min, long max);
+
+    boolean passesAll(long min, long max);
+  }
+
+  /** From {@code low} to {@code high}, both included. None passes if low is the greater. */
+  record Between(int column, long low, long high) implements OnLongs {
+    @Override
+    public int test(Column tested, int[] places) {
+      long[] values = ((LongColumn) tested).values();
+      long shift = Long.MIN_VALUE - low;
+      long top = high + shift;
+      int count = 0;
+      for (int row = 0, rows = low <= high ? tested.size() : 0; row < rows; row++) {
+        places[count] = row;
+        count += greater(values[row] + shift, top) ^ 1;
+      }
+      return withoutNulls(tested, places, count);
+    }
+
+    /** 1 or 0, with no branch for the processor to guess at. */
+    private static int greater(long a, long b) {
+      long difference = b - a;
+      return (int) ((difference ^ ((b ^ a) & (difference ^ b))) >>> 63);
+    }
+
+    @Override
+    public boolean passes(long value) {
+      return low <= value && value <= high;
+    }
+
+    @Override
+    public boolean passesAny(long min, long max) {
+      return Math.max(low, min) <= Math.min(high, max);
+    }
+
+    @Override
+    public boolean passesAll(long min, long max) {
+      return low <= min && max <= high;
+    }
+  }
+
+  /** One of these ascending, distinct longs. */
+  record AnyLong(int column, long[] values) implements OnLongs {
+    @Override
+    public int test(Column tested, int[] places) {
+      long[] longs = ((LongColumn) tested).values();
+      long hashes = 0;
+      for (int i = 0; i < values.length && hashes != -1; i++) {
+        hashes |= bitOf(values[i]);
+      }
+      int count = 0;
+      for (int row = 0, rows = tested.size(); row < rows; row++) {
+        if ((hashes & bitOf(longs[row])) != 0 && passes(longs[row])) {
+          places[count++] = row;
+        }
+      }
+      return withoutNulls(tested, places, count);
+    }
+
+    private static long bitOf(long value) {
+      return 1L << ((value * 0x9E3779B97F4A7C15L) >>> 58);
+    }
+
+    @Override
+    public boolean passes(long value) {
+      return Arrays.binarySearch(values, value) >= 0;
+    }
+
+    @Override
+    public boolean passesAny(long min, long max) {
+      int found = Arrays.binarySearch(values, min);
+      int next = found >= 0 ? found : -found - 1;
+      return next < values.length && values[next] <= max;
+    }
+
+    @Override
+    public boolean passesAll(long min, long max) {
+      return min == max && passes(min);
+    }
+  }
+
+  /** One of these byte strings, which are distinct and in {@code Arrays.compareUnsigned} order. */
+  record AnyBytes(int column, List<byte[]> values) implements Condition {
+    @Override
+    public int test(Column tested, int[] places) {
+      BytesColumn bytes = DictColumn.plain(tested);
+      int count = 0;
+      if (values.size() == 1 && values.getFirst().length > 0) {
+        count = findOnly(bytes, values.getFirst(), places);
+      } else {
+        for (int row = 0; row < bytes.size(); row++) {
+          places[count] = row;
+          count += holds(bytes.data(), bytes.offsets()[row], bytes.offsets()[row + 1]) ? 1 : 0;
+        }
+      }
+      return withoutNulls(bytes, places, count);
+    }
+
+    /** Identifiers tend to differ in their last bytes, so those are compared first. */
+    private static int findOnly(BytesColumn bytes, byte[] wanted, int[] places) {
+      byte[] data = bytes.data();
+      int[] offsets = bytes.offsets();
+      int length = wanted.length;
+      int back = Math.min(2, length);
+      int count = 0;
+      for (int row = 0; row < bytes.size(); row++) {
+        int end = offsets[row + 1];
+        if (end - offsets[row] == length
+            && ((data[end - 1] ^ wanted[length - 1]) | (data[end - back] ^ wanted[length - back]))
+                == 0
+            && Arrays.equals(data, end - length, end, wanted, 0, length)) {
+          places[count++] = row;
+        }
+      }
+      return count;
+    }
+
+    private boolean holds(byte[] data, int from, int to) {
+      for (int low = 0, high = values.size() - 1; low <= high; ) {
+        int middle = (low + high) >>> 1;
+        byte[] value = values.get(middle);
+        int order = Arrays.compareUnsigned(value, 0, value.length, data, from, to);
+        if (order == 0) {
+          return true;
+        } else if (order < 0) {
+          low = middle + 1;
+        } else {
+          high = middle - 1;
+        }
+      }
+      return false;
+    }
+  }
+
+  private static int withoutNulls(Column values, int[] places, int count) {
+    boolean[] nulls =
+        values instanceof LongColumn longs ? longs.nulls() : ((BytesColumn) values).nulls();
+    if (nulls == null) {
+      return count;
+    }
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      places[kept] = places[i];
+      kept += nulls[places[i]] ? 0 : 1;
+    }
+    return kept;
+  }
+}

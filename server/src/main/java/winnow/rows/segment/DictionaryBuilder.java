@@ -1,0 +1,124 @@
+package winnow.rows.segment;
+
+import java.util.Arrays;
+import winnow.base.row.BytesColumn;
+
+/** Numbers a column's distinct values in the order in which they first appear. */
+final class DictionaryBuilder {
+  private static final int MAX_ENTRIES = 1 << 17;
+  private static final int MAX_BYTES = 4 << 20;
+  private static final int SHORT_BYTES = 12;
+  static final int MAX_PROBES = 256;
+  private static final int SLOT_LONGS = 2;
+
+  /**
+   * For each slot, the value's first 8 bytes and then, under its code + 1, 40 bits that stand for
+   * the rest. They are the rest itself for a value of up to 12 bytes, which so needs no comparison.
+   */
+  private long[] slots = new long[256 * SLOT_LONGS];
+
+  private int[] offsets = new int[256];
+  private byte[] data = new byte[4096];
+  private int size;
+  private long rowsSeen;
+
+  /**
+   * Puts each row's code in {@code codes}.
+   *
+   * @return false if the values repeat too rarely or no longer fit. They are then not added, and
+   *     nothing more may be.
+   */
+  boolean add(BytesColumn column, long[] codes) {
+    int before = size;
+    int present = 0;
+    boolean fits = true;
+    for (int row = 0; row < column.size() && fits; row++) {
+      if (!column.isNull(row)) {
+        codes[row] = codeOf(column.data(), column.offsets()[row], column.length(row));
+        fits = codes[row] >= 0;
+        present++;
+      }
+    }
+    rowsSeen += present;
+    long percentNew = rowsSeen > 8 * Segment.WINDOW_ROWS ? 90 : 99;
+    if (!fits || size * 100L > rowsSeen * percentNew) {
+      size = before;
+      return false;
+    }
+    return true;
+  }
+
+  int size() {
+    return size;
+  }
+
+  BytesColumn entries(int from, int to) {
+    return new BytesColumn(data, Arrays.copyOfRange(offsets, from, to + 1), null, to - from);
+  }
+
+  private int codeOf(byte[] source, int from, int length) {
+    long head = BitPacking.leading(source, from, length);
+    long tail =
+        length <= SHORT_BYTES
+            ? ((long) length << 32)
+                | BitPacking.leading(source, from + Long.BYTES, length - Long.BYTES)
+            : (0xFFL << 32) | (ValueFilter.hash(source, from, length) >>> 32);
+    int mask = slots.length - 1;
+    int slot = slotOf(head, tail) & mask;
+    for (int probes = 0; probes < MAX_PROBES; probes++, slot = (slot + SLOT_LONGS) & mask) {
+      long mark = slots[slot + 1];
+      if (mark == 0) {
+        return insert(slot, head, tail, source, from, length);
+      }
+      int code = (int) (mark >>> 40) - 1;
+      if (slots[slot] == head
+          && (mark & BitPacking.mask(40)) == tail
+          && (length <= SHORT_BYTES
+              || Arrays.equals(
+                  data, offsets[code], offsets[code + 1], source, from, from + length))) {
+        return code;
+      }
+    }
+    return -1;
+  }
+
+  private int insert(int slot, long head, long tail, byte[] source, int from, int length) {
+    if (size == MAX_ENTRIES || length > MAX_BYTES - offsets[size]) {
+      return -1;
+    }
+    int end = offsets[size] + length;
+    if (end > data.length) {
+      data = Arrays.copyOf(data, 2 * end);
+    }
+    if (size + 2 > offsets.length) {
+      offsets = Arrays.copyOf(offsets, 2 * offsets.length);
+    }
+    System.arraycopy(source, from, data, offsets[size], length);
+    offsets[++size] = end;
+    slots[slot] = head;
+    slots[slot + 1] = ((long) size << 40) | tail;
+    if (size * 2 * SLOT_LONGS > slots.length) {
+      grow();
+    }
+    return size - 1;
+  }
+
+  private void grow() {
+    long[] old = slots;
+    slots = new long[2 * old.length];
+    int mask = slots.length - 1;
+    for (int from = 0; from < old.length; from += SLOT_LONGS) {
+      if (old[from + 1] != 0) {
+        int slot = slotOf(old[from], old[from + 1] & BitPacking.mask(40)) & mask;
+        while (slots[slot + 1] != 0) {
+          slot = (slot + SLOT_LONGS) & mask;
+        }
+        System.arraycopy(old, from, slots, slot, SLOT_LONGS);
+      }
+    }
+  }
+
+  private static int slotOf(long head, long tail) {
+    return (int) (ValueFilter.hash(head + tail * 0x9E3779B97F4A7C15L) >>> 40) * SLOT_LONGS;
+  }
+}

@@ -1,0 +1,149 @@
+package winnow.rows.segment;
+
+import com.google.common.base.Suppliers;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+import winnow.base.host.DiskFile;
+import winnow.base.row.Batch;
+import winnow.base.row.SeqMap;
+
+/** An open segment file, laid out as {@link SegmentFormat} says. */
+public final class Segment implements Rows, AutoCloseable {
+  /** Rows are stored, summarised and scanned in windows that start at multiples of this. */
+  public static final int WINDOW_ROWS = 4096;
+
+  private final DiskFile file;
+  private final ChunkReader in;
+  private final SegmentFormat.Footer footer;
+  private final SeqMap seqs;
+  private final RoaringBitmap losers;
+  private final Columns columns;
+  private final Map<Integer, Reach> reaches = new ConcurrentHashMap<>();
+  private final Supplier<List<Totals>> totals = Suppliers.memoize(this::openTotals);
+
+  private Segment(DiskFile file) {
+    this.file = file;
+    in = new ChunkReader(file);
+    footer = SegmentFormat.readFooter(in);
+    seqs = SegmentFormat.readNumbers(in.borrowBuffer(footer.numbers()));
+    losers = SegmentFormat.readFrozen(in.borrowBuffer(footer.frozen()));
+    columns = new Columns(in, footer.columns(), footer.rows());
+  }
+
+  /**
+   * Takes the file over, also when it fails.
+   *
+   * @throws winnow.row.WinnowException DATA_CORRUPTED if the footer, the sequence numbers or the
+   *     frozen set are damaged
+   */
+  public static Segment open(DiskFile file) {
+    try {
+      return new Segment(file);
+    } catch (RuntimeException failure) {
+      file.close();
+      throw failure;
+    }
+  }
+
+  @Override
+  public int rows() {
+    return footer.rows();
+  }
+
+  @Override
+  public int columnCount() {
+    return columns.count();
+  }
+
+  public SeqMap seqs() {
+    return seqs;
+  }
+
+  /** The frozen set; never to be modified. */
+  public RoaringBitmap losers() {
+    return losers;
+  }
+
+  /** What {@link SegmentWriter#write} returned. */
+  public long checksum() {
+    return footer.checksum();
+  }
+
+  public long sizeBytes() {
+    return in.size();
+  }
+
+  @Override
+  public Batch read(int[] wanted, int from, int to) {
+    return read(wanted, Selection.range(from, to), Supply.FRESH);
+  }
+
+  @Override
+  public Batch fetch(int[] wanted, int[] offsets, int count) {
+    return read(wanted, Selection.of(offsets, count), Supply.FRESH);
+  }
+
+  /** Reads every byte of the file again, and raises DATA_CORRUPTED if any is wrong. */
+  public void verify() {
+    if (file.size() != in.size() || SegmentFormat.readFooter(in).checksum() != checksum()) {
+      throw SegmentFormat.damaged("it has changed since it was opened");
+    }
+    in.borrow(footer.numbers());
+    in.borrow(footer.frozen());
+    columns.verify();
+    openTotals().forEach(Totals::verify);
+  }
+
+  /** Those of the winners or the losers, by a column or {@link Totals#WHOLE}, if it has them. */
+  public @Nullable Totals totals(int by, boolean ofLosers) {
+    for (Totals table : totals.get()) {
+      if (table.entry().by() == by && table.entry().ofLosers() == ofLosers) {
+        return table;
+      }
+    }
+    return null;
+  }
+
+  /** Whether every group of every table of totals adds up to what its rows do. */
+  public boolean totalsAddUp() {
+    return TotalsCheck.agree(totals.get(), this, losers);
+  }
+
+  /** The rows that fail a condition, if the summaries show them to be a few; otherwise null. */
+  public int @Nullable [] fewFailing(Condition condition) {
+    return condition instanceof Condition.Between range && range.column() < columnCount()
+        ? ColumnSieve.fewFailing(column(range.column()), range)
+        : null;
+  }
+
+  /** False only if no winner meets the condition. After its first use for a column it is quick. */
+  public boolean anyWinnerMayPass(Condition condition) {
+    return !(condition instanceof Condition.OnLongs onLongs)
+        || reaches
+            .computeIfAbsent(condition.column(), position -> Reach.of(column(position), losers))
+            .mayPass(onLongs);
+  }
+
+  private List<Totals> openTotals() {
+    Chunk list = footer.totals();
+    return list == null ? List.of() : Totals.open(in, list, columns);
+  }
+
+  /** No read may be running. */
+  @Override
+  public void close() {
+    file.close();
+  }
+
+  Batch read(int[] wanted, Selection rows, Supply supply) {
+    return columns.read(wanted, rows, supply);
+  }
+
+  ColumnReader column(int position) {
+    return columns.get(position);
+  }
+}

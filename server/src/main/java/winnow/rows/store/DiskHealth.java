@@ -1,0 +1,131 @@
+package winnow.rows.store;
+
+import java.io.UncheckedIOException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.base.host.Callbacks;
+import winnow.base.host.Host;
+import winnow.base.host.Loop;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.MemberCommand;
+
+/**
+ * Decides whether this node takes new copies, and keeps the ledger told. It stops while some space
+ * is left, because the ledger and the key index share the disk. Safe from any thread.
+ */
+public final class DiskHealth {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskHealth.class);
+  private static final long CHECK_MILLIS = 1_000;
+  private static final long PROBE_AFTER_MILLIS = 10_000;
+  private static final long LEAST_RESERVE = 16 << 20;
+  private static final long MOST_RESERVE = 1 << 30;
+  private static final int SPARE_RESERVES = 4;
+  private static final int PROBE_BYTES = 4096;
+
+  private final Host host;
+  private final Ledger ledger;
+  private final Loop loop;
+  private final long reserveBytes;
+  private final AtomicLong sinceMeasured = new AtomicLong();
+  private volatile boolean full;
+  private volatile boolean failing;
+  private volatile boolean restoring;
+  private volatile long failedMillis;
+  private boolean proposing;
+
+  private DiskHealth(Host host, Ledger ledger) {
+    this.host = host;
+    this.ledger = ledger;
+    this.loop = host.loop("disk-health");
+    long share = Math.clamp(host.disk().freeBytes() / 8, LEAST_RESERVE, MOST_RESERVE);
+    this.reserveBytes = host.settings().getLong("store.reserveBytes", share);
+  }
+
+  static DiskHealth start(Host host, Ledger ledger) {
+    DiskHealth health = new DiskHealth(host, ledger);
+    health.measure();
+    health.loop.every(CHECK_MILLIS, health::check);
+    return health;
+  }
+
+  /** Asks leave to write this much. */
+  public void reserve(long bytes) {
+    if (sinceMeasured.addAndGet(bytes) > reserveBytes / 8) {
+      measure();
+    }
+    if (full || failing) {
+      throw new WinnowException(
+          SqlState.IO_ERROR,
+          "the disk of node " + ledger.self() + (full ? " is full" : " is failing"));
+    }
+  }
+
+  /** Whether there is space for copies that could as well stay where they are. */
+  public boolean hasRoomToSpare() {
+    return host.disk().freeBytes() > SPARE_RESERVES * reserveBytes;
+  }
+
+  /** Says that a write or an fsync failed. */
+  public void failed(RuntimeException failure) {
+    failedMillis = host.nowMillis();
+    if (!failing) {
+      failing = true;
+      LOG.error("Taking no rows until the disk works again", failure);
+      loop.execute(this::publish);
+    }
+  }
+
+  /** Says whether the node is fetching rows that it should have had when it started. */
+  public void setRestoring(boolean lacksRows) {
+    restoring = lacksRows;
+    loop.execute(this::publish);
+  }
+
+  private void measure() {
+    sinceMeasured.set(0);
+    try {
+      boolean nowFull = host.disk().freeBytes() < (full ? reserveBytes * 3 / 2 : reserveBytes);
+      if (nowFull && !full) {
+        LOG.error("Taking no rows: under {} MB of the disk are free", reserveBytes >> 20);
+        loop.execute(this::check);
+      }
+      full = nowFull;
+    } catch (UncheckedIOException failure) {
+      failed(failure);
+    }
+  }
+
+  private void check() {
+    if (failing && host.nowMillis() - failedMillis >= PROBE_AFTER_MILLIS) {
+      try {
+        host.disk().replace(Draft.FOLDER + "/probe", new byte[PROBE_BYTES]);
+        failing = false;
+        LOG.info("The disk works again");
+      } catch (UncheckedIOException failure) {
+        failed(failure);
+      }
+    }
+    measure();
+    publish();
+  }
+
+  private void publish() {
+    Member self = ledger.state().cluster().member(ledger.self());
+    boolean writable = !full && !failing && !restoring;
+    if (!proposing
+        && self != null
+        && self.phase() != Member.Phase.RETIRED
+        && self.writable() != writable) {
+      proposing = true;
+      Callbacks.on(
+          loop,
+          ledger.propose(new MemberCommand.SetWritable(self.id(), writable)),
+          _ -> proposing = false,
+          _ -> proposing = false);
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package winnow.rows.store;
+
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import winnow.base.host.Callbacks;
+import winnow.base.host.Host;
+import winnow.base.host.Loop;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+
+/**
+ * One file on its way to this node. A log goes on from the next source where the last one failed,
+ * so copies that are damaged in different blocks still yield a whole one. A segment starts again.
+ */
+final class Download {
+  private static final long TIMEOUT_MILLIS = 5_000;
+
+  record Order(FileId file, int rows, List<Integer> sources, Throttle throttle) {}
+
+  private final Host host;
+  private final Loop loop;
+  private final Shelf shelf;
+  private final DiskHealth health;
+  private final Order order;
+  private final CompletableFuture<Boolean> done = new CompletableFuture<>();
+  private @Nullable Draft draft;
+  private @Nullable ExtentLog log;
+  private long position;
+  private long askedAtMillis;
+  private int source;
+  private int failuresInARow;
+
+  Download(Host host, Loop loop, Shelf shelf, DiskHealth health, Order order) {
+    this.host = host;
+    this.loop = loop;
+    this.shelf = shelf;
+    this.health = health;
+    this.order = order;
+  }
+
+  CompletableFuture<Boolean> start() {
+    loop.execute(this::pull);
+    return done;
+  }
+
+  private void pull() {
+    askedAtMillis = host.nowMillis();
+    Transfers.Pull pull = new Transfers.Pull(order.file, position, order.rows);
+    Callbacks.on(
+        loop,
+        host.network().call(order.sources.get(source), pull, TIMEOUT_MILLIS),
+        this::receive,
+        this::tryNextSource);
+  }
+
+  private void receive(Transfers.Chunk chunk) {
+    try {
+      long length = chunk.parts().stream().mapToLong(part -> part.length).sum();
+      Draft target = store(chunk.parts(), length);
+      long pause = order.throttle.pauseAfter(length, askedAtMillis, host.nowMillis());
+      if (position < chunk.end()) {
+        loop.after(pause, this::pull);
+        return;
+      }
+      if (order.file.segment()) {
+        SharedFile.verifySegment(target.reopen(), order.file);
+      }
+      shelf.install(target, order.file);
+      discard();
+      loop.after(pause, () -> done.complete(true));
+    } catch (UncheckedIOException failure) {
+      health.failed(failure);
+      fail(WinnowException.of(failure));
+    } catch (WinnowException failure) {
+      tryNextSource(failure);
+    }
+  }
+
+  private Draft store(List<byte[]> parts, long length) {
+    health.reserve(length);
+    if (draft == null) {
+      draft = shelf.draft();
+      log = order.file.segment() ? null : ExtentLog.create(order.file.extent(), draft);
+    }
+    if (log == null) {
+      for (byte[] part : parts) {
+        draft.write(position, part, 0, part.length);
+        position += part.length;
+      }
+    } else {
+      log.append(parts);
+      if (log.rows() == position) {
+        throw new WinnowException(SqlState.DATA_CORRUPTED, "the source's log does not go on");
+      }
+      position = log.rows();
+      failuresInARow = 0;
+    }
+    return draft;
+  }
+
+  private void tryNextSource(WinnowException failure) {
+    if (++failuresInARow >= order.sources.size()) {
+      fail(failure);
+      return;
+    }
+    source = (source + 1) % order.sources.size();
+    if (order.file.segment()) {
+      discard();
+    }
+    pull();
+  }
+
+  private void fail(WinnowException failure) {
+    discard();
+    done.completeExceptionally(failure);
+  }
+
+  private void discard() {
+    if (draft != null) {
+      draft.close();
+    }
+    draft = null;
+    position = 0;
+  }
+}

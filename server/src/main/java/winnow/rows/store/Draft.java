@@ -1,0 +1,52 @@
+package winnow.rows.store;
+
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import org.slf4j.LoggerFactory;
+import winnow.base.host.Disk;
+import winnow.base.host.DiskFile;
+
+/**
+ * A file in the making, for one thread. Closing it discards it, unless {@link Shelf#install} has
+ * taken it.
+ */
+public final class Draft extends ForwardingFile {
+  static final String FOLDER = "drafts";
+
+  private final Disk disk;
+  private final String path;
+
+  Draft(Disk disk, long number) {
+    super(disk.create(pathOf(number)));
+    this.disk = disk;
+    this.path = pathOf(number);
+  }
+
+  private static String pathOf(long number) {
+    return FOLDER + "/" + number;
+  }
+
+  /** Another handle on the file, for the caller to close. */
+  DiskFile reopen() {
+    return disk.open(path);
+  }
+
+  String path() {
+    return path;
+  }
+
+  @Override
+  public MemorySegment map() {
+    return file.map();
+  }
+
+  @Override
+  public void close() {
+    try {
+      file.close();
+      disk.delete(path);
+    } catch (UncheckedIOException failure) {
+      LoggerFactory.getLogger(Draft.class).warn("{} stays until the next start", path, failure);
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package winnow.rows.store;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.Member;
+
+/**
+ * Chooses holders. The active members form a ring on which zones alternate, and a holder set is a
+ * stretch of it. A large ring is cut into fixed groups, so that there are few distinct sets: fewer
+ * ways to lose all copies of something, and fewer parts to a query.
+ */
+public final class HolderPlacement {
+  private static final int MIN_GROUPS = 4;
+
+  private final Cluster cluster;
+  private final int copies;
+  private final int tolerance;
+  private final List<Member> ring;
+  private final Map<Integer, Integer> positions = new HashMap<>();
+  private final Set<String> zones = new HashSet<>();
+
+  public HolderPlacement(Cluster cluster) {
+    this.cluster = cluster;
+    this.copies = cluster.copies();
+    this.tolerance = cluster.tolerance();
+    Map<String, Integer> seen = new HashMap<>();
+    Map<Integer, Integer> rankInZone = new HashMap<>();
+    ring = new ArrayList<>(cluster.active());
+    for (Member member : ring) {
+      rankInZone.put(member.id(), seen.merge(member.place().zone(), 1, Integer::sum));
+    }
+    ring.sort(
+        Comparator.comparing((Member member) -> rankInZone.getOrDefault(member.id(), 0))
+            .thenComparing(member -> member.place().zone()));
+    for (Member member : ring) {
+      positions.put(member.id(), positions.size());
+      zones.add(member.place().zone());
+    }
+  }
+
+  /** This placement, or a new one if the members have changed. */
+  public HolderPlacement of(Cluster current) {
+    return current.members() == cluster.members()
+            && current.chosenTolerance() == cluster.chosenTolerance()
+        ? this
+        : new HolderPlacement(current);
+  }
+
+  public int copies() {
+    return copies;
+  }
+
+  /** How many members are active. */
+  public int size() {
+    return ring.size();
+  }
+
+  /** The ring's whole groups, or none if it is too small to have them. */
+  public List<List<Integer>> groups() {
+    int grouped = isGrouped() ? ring.size() - ring.size() % copies : 0;
+    return Lists.partition(ring.stream().limit(grouped).map(Member::id).toList(), copies);
+  }
+
+  /** F + 1. */
+  public int leastCopies() {
+    return tolerance + 1;
+  }
+
+  public boolean takesCopies(int id) {
+    Member member = cluster.member(id);
+    return member != null && member.takesCopies();
+  }
+
+  /** Holders for a new extent: the writer if it can be one, and as many more as are usable. */
+  public List<Integer> forWriter(int writer, IntPredicate usable) {
+    boolean holds = takesCopies(writer) && usable.test(writer);
+    return fill(holds ? List.of(writer) : List.of(), writer, copies, usable);
+  }
+
+  /**
+   * The given holders, and usable members near {@code anchor} until there are {@code size}, from
+   * the zones with the fewest. Sorted, so that equal sets are equal lists.
+   */
+  public List<Integer> fill(List<Integer> given, int anchor, int size, IntPredicate usable) {
+    List<Integer> chosen = new ArrayList<>(given);
+    int start = groupStart(anchor);
+    while (chosen.size() < size) {
+      Member best = null;
+      int fewest = Integer.MAX_VALUE;
+      int least = fewestInAZone(chosen);
+      for (int step = 0; step < ring.size() && fewest > least; step++) {
+        Member member = ring.get((start + step) % ring.size());
+        if (member.takesCopies() && !chosen.contains(member.id()) && usable.test(member.id())) {
+          int neighbours = inZoneOf(member.id(), chosen);
+          if (neighbours < fewest) {
+            best = member;
+            fewest = neighbours;
+          }
+        }
+      }
+      if (best == null) {
+        break;
+      }
+      chosen.add(best.id());
+    }
+    chosen.sort(null);
+    return List.copyOf(chosen);
+  }
+
+  /** How many of the holders share this member's zone. */
+  public int inZoneOf(int id, List<Integer> holders) {
+    int count = 0;
+    for (int holder : holders) {
+      count += zone(holder).equals(zone(id)) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Lower when the holders are spread more evenly over zones. */
+  public int crowding(List<Integer> holders) {
+    return holders.stream().mapToInt(holder -> inZoneOf(holder, holders)).sum();
+  }
+
+  private int fewestInAZone(List<Integer> holders) {
+    if (zones.size() > holders.size()) {
+      return 0;
+    }
+    List<String> taken = holders.stream().map(this::zone).toList();
+    return zones.stream().mapToInt(zone -> Collections.frequency(taken, zone)).min().orElse(0);
+  }
+
+  private String zone(int id) {
+    Member member = cluster.member(id);
+    return member == null ? "" : member.place().zone();
+  }
+
+  private int groupStart(int anchor) {
+    int position = positions.getOrDefault(anchor, anchor % Math.max(1, ring.size()));
+    return isGrouped() ? position - position % copies : position;
+  }
+
+  private boolean isGrouped() {
+    return ring.size() >= MIN_GROUPS * copies;
+  }
+}

@@ -1,0 +1,101 @@
+package winnow.rows.store;
+
+import org.roaringbitmap.RoaringBitmap;
+import winnow.base.host.Host;
+import winnow.base.row.SeqMap;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Extent;
+import winnow.cluster.ledger.Frozen;
+import winnow.cluster.ledger.Holding;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
+import winnow.rows.segment.Rows;
+import winnow.rows.segment.Segment;
+
+/** This node as a holder: it takes appends, opens copies for readers, and lends them to others. */
+public final class LocalStore implements Store {
+  private record Opened(SharedFile.Lease lease, Rows rows, SeqMap seqs, RoaringBitmap losers)
+      implements Copy {
+    @Override
+    public void close() {
+      lease.close();
+    }
+  }
+
+  private final Ledger ledger;
+  private final Shelf shelf;
+  private final DiskHealth health;
+  private final Transfers transfers;
+
+  private LocalStore(Host host, Ledger ledger) {
+    this.ledger = ledger;
+    this.shelf = new Shelf(host.disk());
+    this.health = DiskHealth.start(host, ledger);
+    this.transfers = Transfers.start(host, shelf, health);
+    Appender.start(host, shelf, health);
+  }
+
+  public static LocalStore start(Host host, Ledger ledger) {
+    return new LocalStore(host, ledger);
+  }
+
+  public Shelf shelf() {
+    return shelf;
+  }
+
+  public DiskHealth health() {
+    return health;
+  }
+
+  public Transfers transfers() {
+    return transfers;
+  }
+
+  @Override
+  public Copy open(LedgerState state, long table, long extent) {
+    Extent unfrozen = state.extents().unfrozen().get(extent);
+    if (unfrozen == null) {
+      return openSegment(state, table, extent);
+    }
+    SharedFile.Lease lease = shelf.tryLease(FileId.log(table, extent));
+    if (lease != null) {
+      if (lease.rows().rows() >= unfrozen.rows()) {
+        return new Opened(lease, new LogReader(lease.log()), unfrozen.seqs(), unfrozen.losers());
+      }
+      lease.close();
+    }
+    return openSegment(ledger.state(), table, extent);
+  }
+
+  @Override
+  public void reportDamage(long table, long extent) {
+    Holding holding = Holding.find(ledger.state(), table, extent);
+    if (holding != null) {
+      shelf.markDamaged(FileId.of(holding), "a read failed");
+    }
+  }
+
+  /** Opens a segment, whether or not the ledger has it yet. */
+  public Copy open(FileId file) {
+    SharedFile.Lease lease = shelf.tryLease(file);
+    if (lease == null) {
+      throw lacks(file.extent());
+    }
+    Segment segment = (Segment) lease.rows();
+    return new Opened(lease, segment, segment.seqs(), segment.losers());
+  }
+
+  private Copy openSegment(LedgerState state, long table, long extent) {
+    Frozen frozen = state.extents().frozenOf(table).get(extent);
+    if (frozen == null) {
+      throw lacks(extent);
+    }
+    return open(FileId.segment(table, extent, frozen.checksum()));
+  }
+
+  private WinnowException lacks(long extent) {
+    return new WinnowException(
+        SqlState.UNAVAILABLE, "node " + ledger.self() + " lacks extent " + extent);
+  }
+}

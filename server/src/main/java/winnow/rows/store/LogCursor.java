@@ -1,0 +1,121 @@
+package winnow.rows.store;
+
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import winnow.base.host.DiskFile;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+
+/**
+ * Moves through a log's blocks, and checks all that it hands out. It keeps the last bytes of each
+ * column, since reads in windows cut across blocks. For one thread at a time, and not to be used
+ * again after a failure.
+ */
+final class LogCursor {
+  private static final byte[] NOTHING = {};
+
+  private final DiskFile file;
+  private final long extent;
+  private final LogIndex index;
+  private final byte[][] bodies;
+  private final int[] bodySpans;
+  private byte[] head = NOTHING;
+  private byte[] current = NOTHING;
+  private int span = -1;
+  private boolean run;
+  private int loaded;
+  private LogBlock block = new LogBlock(NOTHING, 0);
+
+  LogCursor(DiskFile file, long extent, LogIndex index) {
+    this.file = file;
+    this.extent = extent;
+    this.index = index;
+    this.bodies = new byte[index.columns()][];
+    this.bodySpans = new int[index.columns()];
+    Arrays.fill(bodies, NOTHING);
+    Arrays.fill(bodySpans, -1);
+  }
+
+  /** How many rows the log had when this cursor was made. */
+  int rows() {
+    return index.rows();
+  }
+
+  /** Moves to the block that holds this row. */
+  LogBlock seek(int row) {
+    if (row < 0 || row >= index.rows()) {
+      throw LogBlock.damaged(extent);
+    }
+    if (span < 0
+        || row < block.firstRow()
+        || (span + 1 < index.spans() && row >= index.firstRows()[span + 1])) {
+      span = index.spanOf(row);
+      run = index.spanBytes(span) <= LogIndex.MAX_RUN_BYTES;
+      loaded = run ? index.spanBytes(span) : LogBlock.headerBytes(index.columns());
+      head = read(head, 0, loaded);
+      enter(0, index.firstRows()[span]);
+    }
+    while (row >= block.endRow()) {
+      enter(block.at() + block.size(), block.endRow());
+    }
+    return block;
+  }
+
+  /** Brings a column of this block into {@link #bytes}, and returns its start there. */
+  int load(int column) {
+    if (column < 0 || column >= index.columns()) {
+      throw new IllegalArgumentException("extent " + extent + " has no column " + column);
+    }
+    int start = block.at() + block.columnStart(column);
+    if (run) {
+      current = head;
+      return checked(column, start);
+    }
+    if (bodySpans[column] == span) {
+      current = bodies[column];
+      return 0;
+    }
+    current = read(bodies[column], start, block.columnEnd(column) - start);
+    bodies[column] = current;
+    bodySpans[column] = span;
+    return checked(column, 0);
+  }
+
+  byte[] bytes() {
+    return current;
+  }
+
+  /** This block, in an array of its own. */
+  byte[] copy() {
+    byte[] whole =
+        run
+            ? Arrays.copyOfRange(head, block.at(), block.at() + block.size())
+            : read(NOTHING, 0, block.size());
+    return LogBlock.checked(extent, whole).bytes();
+  }
+
+  private int checked(int column, int start) {
+    if (!block.isSoundColumn(column, current, start)) {
+      throw LogBlock.damaged(extent);
+    }
+    return start;
+  }
+
+  private void enter(int at, int firstRow) {
+    block = new LogBlock(head, at);
+    if (!block.hasSoundHeader(extent, loaded) || block.firstRow() != firstRow) {
+      throw LogBlock.damaged(extent);
+    }
+  }
+
+  private byte[] read(byte[] reusable, int fromSpanStart, int length) {
+    byte[] into = reusable.length >= length ? reusable : new byte[length];
+    try {
+      file.read(index.positions()[span] + fromSpanStart, into, 0, length);
+    } catch (UncheckedIOException failure) {
+      throw new WinnowException(
+          SqlState.DATA_CORRUPTED, "cannot read the log of extent " + extent, null, failure);
+    }
+    return into;
+  }
+}

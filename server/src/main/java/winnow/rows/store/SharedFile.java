@@ -1,0 +1,137 @@
+package winnow.rows.store;
+
+import java.io.UncheckedIOException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import winnow.base.host.Disk;
+import winnow.base.host.DiskFile;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.rows.segment.Rows;
+import winnow.rows.segment.Segment;
+
+/** A log or a segment, opened when it is first used and never closed under a user. */
+final class SharedFile {
+  /** One use of the file. */
+  final class Lease implements AutoCloseable {
+    private final Rows rows;
+    private final AtomicBoolean released = new AtomicBoolean();
+
+    private Lease(Rows rows) {
+      this.rows = rows;
+    }
+
+    Rows rows() {
+      return rows;
+    }
+
+    ExtentLog log() {
+      return (ExtentLog) rows;
+    }
+
+    @Override
+    public void close() {
+      if (!released.getAndSet(true)) {
+        release();
+      }
+    }
+  }
+
+  private final Disk disk;
+  private final FileId id;
+  private @Nullable Rows open;
+  private int users;
+  private boolean retired;
+  private boolean usedLately;
+
+  SharedFile(Disk disk, FileId id, @Nullable Rows open) {
+    this.disk = disk;
+    this.id = id;
+    this.open = open;
+  }
+
+  /** Null once it is retired. */
+  synchronized @Nullable Lease lease() {
+    if (retired) {
+      return null;
+    }
+    if (open == null) {
+      open = open(disk, id);
+    }
+    users++;
+    usedLately = true;
+    return new Lease(open);
+  }
+
+  synchronized boolean isOpen() {
+    return open != null;
+  }
+
+  /** Closes it as soon as its users are done, for good. */
+  synchronized void retire() {
+    retired = true;
+    closeIfUnused();
+  }
+
+  /** Closes it until its next use, unless it was used since this was last called. */
+  synchronized void rest() {
+    if (!usedLately) {
+      closeIfUnused();
+    }
+    usedLately = false;
+  }
+
+  /** Opens the file that is on the disk now. */
+  private static Rows open(Disk disk, FileId id) {
+    try {
+      DiskFile file = disk.open(id.path());
+      try {
+        return id.segment() ? openSegment(file, id) : ExtentLog.recover(id.extent(), file);
+      } catch (RuntimeException failure) {
+        file.close();
+        throw failure;
+      }
+    } catch (UncheckedIOException failure) {
+      throw new WinnowException(SqlState.DATA_CORRUPTED, "cannot read " + id.path(), null, failure);
+    }
+  }
+
+  /** Checks every byte of a segment, and closes the file. */
+  static void verifySegment(DiskFile file, FileId id) {
+    try (file;
+        Segment segment = openSegment(LoadedFile.ifSmall(file), id)) {
+      segment.verify();
+    }
+  }
+
+  private static Segment openSegment(DiskFile file, FileId id) {
+    Segment segment = Segment.open(file);
+    if (segment.checksum() != id.checksum()) {
+      segment.close();
+      throw new WinnowException(SqlState.DATA_CORRUPTED, id.path() + " holds another segment");
+    }
+    return segment;
+  }
+
+  private static void close(Rows rows) {
+    if (rows instanceof Segment segment) {
+      segment.close();
+    } else {
+      ((ExtentLog) rows).close();
+    }
+  }
+
+  private synchronized void release() {
+    users--;
+    if (retired) {
+      closeIfUnused();
+    }
+  }
+
+  private void closeIfUnused() {
+    if (users == 0 && open != null) {
+      close(open);
+      open = null;
+    }
+  }
+}

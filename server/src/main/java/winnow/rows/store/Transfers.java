@@ -1,0 +1,94 @@
+package winnow.rows.store;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import winnow.base.host.DiskFile;
+import winnow.base.host.Host;
+import winnow.base.host.Loop;
+import winnow.base.host.Request;
+
+/** Copies logs and segments between nodes. The node that needs one pulls it. */
+public final class Transfers {
+  private static final int PART_BYTES = 256 << 10;
+  private static final int CHUNK_BYTES = 4 * PART_BYTES;
+
+  /** A small file is mostly two waits for the disk, which several files can share. */
+  private static final int LOOPS = 4;
+
+  /** Asks for a segment's bytes from a position, or for a log's blocks in a range of rows. */
+  public record Pull(FileId file, long from, long to) implements Request<Chunk> {
+    @Override
+    public Lane lane() {
+      return Lane.BULK;
+    }
+  }
+
+  /** Part of a file. Its end is the segment's size, or the row at which the pull was to end. */
+  public record Chunk(List<byte[]> parts, long end) {}
+
+  private final Host host;
+  private final List<Loop> loops;
+  private final Shelf shelf;
+  private final DiskHealth health;
+
+  private Transfers(Host host, Shelf shelf, DiskHealth health) {
+    this.host = host;
+    this.loops = IntStream.range(0, LOOPS).mapToObj(i -> host.loop("transfer-" + i)).toList();
+    this.shelf = shelf;
+    this.health = health;
+  }
+
+  static Transfers start(Host host, Shelf shelf, DiskHealth health) {
+    Transfers transfers = new Transfers(host, shelf, health);
+    host.network()
+        .serve(
+            Pull.class,
+            host.loop("lend"),
+            (_, pull) -> CompletableFuture.completedFuture(transfers.lend(pull)));
+    return transfers;
+  }
+
+  /**
+   * Fetches a file, checks all of it, and durably installs it.
+   *
+   * @param rows how many rows of a log are needed
+   * @param sources tried in turn; this node may be one
+   */
+  public CompletableFuture<Boolean> fetch(
+      FileId file, int rows, List<Integer> sources, Throttle throttle) {
+    // One file is always installed by the same loop.
+    Loop loop = loops.get(Math.floorMod(Long.hashCode(file.extent() * 0x9E3779B97F4A7C15L), LOOPS));
+    return new Download(
+            host, loop, shelf, health, new Download.Order(file, rows, sources, throttle))
+        .start();
+  }
+
+  /** The same, at a rate that it shares with no other file. */
+  public CompletableFuture<Boolean> fetch(
+      FileId file, int rows, List<Integer> sources, long bytesPerSecond) {
+    return fetch(file, rows, sources, new Throttle(bytesPerSecond));
+  }
+
+  private Chunk lend(Pull pull) {
+    if (!pull.file().segment()) {
+      try (SharedFile.Lease lease = shelf.lease(pull.file())) {
+        return new Chunk(
+            lease.log().blocks((int) pull.from(), (int) pull.to(), CHUNK_BYTES), pull.to());
+      }
+    }
+    try (DiskFile file = host.disk().open(pull.file().path())) {
+      long size = file.size();
+      List<byte[]> parts = new ArrayList<>();
+      for (long at = pull.from();
+          at < Math.min(size, pull.from() + CHUNK_BYTES);
+          at += PART_BYTES) {
+        byte[] part = new byte[(int) Math.min(PART_BYTES, size - at)];
+        file.read(at, part, 0, part.length);
+        parts.add(part);
+      }
+      return new Chunk(parts, size);
+    }
+  }
+}

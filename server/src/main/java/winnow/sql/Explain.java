@@ -1,8 +1,0 @@
-package winnow.sql;
-
-/** Whether a statement asks for a query's rows, its plan, or its plan and what running it took. */
-public enum Explain {
-  NONE,
-  PLAN,
-  ANALYZE
-}

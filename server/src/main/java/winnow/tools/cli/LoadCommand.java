@@ -1,0 +1,55 @@
+package winnow.tools.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import winnow.tools.files.Client;
+import winnow.tools.files.Loader;
+import winnow.tools.files.Progress;
+import winnow.tools.files.Reading;
+
+/** {@code winnow load}. */
+@Command(
+    name = "load",
+    description = "Loads CSV, TSV, JSON Lines or Parquet, also gzipped. Loading twice is safe.",
+    footer = {
+      "%nExamples:",
+      "  winnow load trades monday.csv tuesday.csv.gz",
+      "  winnow load trades trades.parquet --key venue,trade_id",
+      "  winnow load trades export.csv --date-order dmy --decimal-mark ,"
+    })
+final class LoadCommand implements Callable<Integer> {
+  @Spec CommandSpec spec = CommandSpec.create();
+  @Mixin Endpoint endpoint = new Endpoint();
+  @Mixin Reading reading = new Reading();
+
+  @Option(
+      names = "--key",
+      split = ",",
+      paramLabel = "COLUMN",
+      description = "Makes the table if it is missing, with this key.")
+  List<String> key = List.of();
+
+  @Parameters(index = "0", paramLabel = "TABLE")
+  String table = "";
+
+  @Parameters(index = "1..*", arity = "1..*", paramLabel = "FILE")
+  List<Path> files = List.of();
+
+  @Override
+  public Integer call() throws SQLException, IOException {
+    try (Client client = new Client(endpoint::connect, reading.zoneName())) {
+      Progress progress = new Progress(spec.commandLine().getErr());
+      new Loader(client, reading, progress, spec.commandLine().getOut()).load(table, files, key);
+    }
+    return 0;
+  }
+}

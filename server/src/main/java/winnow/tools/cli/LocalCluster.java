@@ -1,0 +1,273 @@
+package winnow.tools.cli;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import winnow.base.host.LocalDisk;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.node.NodeConfig;
+
+/**
+ * A cluster of processes on loopback. Its folder's {@code cluster.properties} remembers how they
+ * were started, and that the cluster exists, so that an emptied node never founds a second one.
+ */
+final class LocalCluster {
+  private static final String FILE = "cluster.properties";
+  private static final int DEFAULT_PORT = 5433;
+  private static final int MAX_SEEDS = 10;
+  private static final int NODES_SHARING_ALL_CORES = 10;
+  private static final Duration POLL = Duration.ofMillis(50);
+  private static final Duration UP_PATIENCE = Duration.ofMinutes(5);
+  private static final Duration START_PATIENCE = Duration.ofSeconds(30);
+
+  private final Path folder;
+  private final Properties saved = new Properties();
+  private List<String> forThisStart = List.of();
+
+  private LocalCluster(Path folder) throws IOException {
+    this.folder = folder.toRealPath();
+    if (Files.exists(folder.resolve(FILE))) {
+      saved.load(new StringReader(Files.readString(folder.resolve(FILE))));
+    }
+  }
+
+  static LocalCluster open(Path folder) throws IOException {
+    if (!Files.exists(folder.resolve(FILE))) {
+      throw refusal(folder + " holds no cluster", "Start one with 'winnow cluster up'.");
+    }
+    return new LocalCluster(folder);
+  }
+
+  /** The cluster in this folder, or a new one. What is not given stays as it was. */
+  static LocalCluster plan(
+      Path folder,
+      int nodes,
+      @Nullable Integer port,
+      @Nullable String memory,
+      List<String> settings)
+      throws IOException {
+    if (nodes < 1 || nodes > NodeConfig.LINK_PORT_OFFSET) {
+      throw refusal("--nodes takes 1 to " + NodeConfig.LINK_PORT_OFFSET, null);
+    }
+    LocalCluster cluster = new LocalCluster(Files.createDirectories(folder));
+    if (nodes < cluster.nodes() && cluster.isFounded()) {
+      throw refusal(
+          "the cluster in " + folder + " has " + cluster.nodes() + " nodes",
+          "To shrink it, run ALTER CLUSTER DRAIN NODE n while it serves.");
+    }
+    cluster.saved.setProperty("nodes", String.valueOf(nodes));
+    if (port != null) {
+      cluster.saved.setProperty("port", port.toString());
+    }
+    if (memory != null) {
+      NodeJvm.megabytes(memory);
+      cluster.saved.setProperty("memory", memory);
+    }
+    cluster.forThisStart = settings.stream().filter(LocalCluster::isForOneStart).toList();
+    if (settings.size() > cluster.forThisStart.size()) {
+      cluster.saved.setProperty("settings", String.join(" ", lasting(settings.stream())));
+    }
+    return cluster;
+  }
+
+  /** Those that its nodes are started with. */
+  List<String> settings() {
+    List<String> all = lasting(Stream.of(saved.getProperty("settings", "").split(" ")));
+    return Stream.concat(all.stream(), forThisStart.stream()).toList();
+  }
+
+  private static List<String> lasting(Stream<String> settings) {
+    return settings.filter(setting -> !setting.isEmpty() && !isForOneStart(setting)).toList();
+  }
+
+  /** Remembering it would let every later loss of entries go unnoticed. */
+  private static boolean isForOneStart(String setting) {
+    return setting.startsWith("ledger.accept_damage=");
+  }
+
+  String url(int node) {
+    return "postgresql://winnow@" + address(node) + "/winnow";
+  }
+
+  void up(@Nullable Integer tolerance) throws IOException {
+    if (isFounded() && tolerance != null) {
+      throw refusal("the cluster exists already", "Run ALTER CLUSTER SET TOLERATE n instead.");
+    }
+    save();
+    Map<Integer, Process> launched = new LinkedHashMap<>();
+    try {
+      for (int i = 0; i < nodes(); i++) {
+        if (node(i).process().isEmpty()) {
+          launched.put(i, launch(i, i == 0 && !isFounded(), tolerance));
+        }
+      }
+      int serving = -1;
+      for (int i = 0; i < nodes(); i++) {
+        if (awaitServing(i, launched.get(i), UP_PATIENCE)) {
+          serving = i;
+          saved.setProperty("founded", "true");
+          save();
+        } else if (node(i).process().isPresent()) {
+          throw node(i).failure("does not serve");
+        }
+      }
+      int asked = serving;
+      if (asked < 0 || !poll(() -> isSettled(asked), UP_PATIENCE)) {
+        throw node(Math.max(0, asked)).failure("does not see the cluster settle");
+      }
+    } catch (IOException | RuntimeException failure) {
+      launched.values().forEach(Process::destroyForcibly);
+      throw failure;
+    }
+  }
+
+  /** Starts one node, and tells whether it serves by now. */
+  boolean start(int position) throws IOException {
+    if (position < 0 || position > nodes()) {
+      throw refusal("--node takes 0 to " + nodes() + ", the last to add a node", null);
+    }
+    if (position == nodes()) {
+      saved.setProperty("nodes", String.valueOf(position + 1));
+      save();
+    }
+    Process process = node(position).process().isEmpty() ? launch(position, false, null) : null;
+    int running = 0;
+    for (int i = 0; i < nodes(); i++) {
+      running += node(i).process().isPresent() ? 1 : 0;
+    }
+    return 2 * running > nodes() && awaitServing(position, process, START_PATIENCE);
+  }
+
+  /** Kills the nodes, which loses nothing, and returns how many were running. */
+  int down() throws IOException {
+    List<ProcessHandle> processes = new ArrayList<>();
+    for (int i = 0; i < nodes(); i++) {
+      node(i).process().ifPresent(processes::add);
+    }
+    processes.forEach(ProcessHandle::destroyForcibly);
+    for (int i = 0; i < nodes(); i++) {
+      int position = i;
+      poll(() -> !listens(position), START_PATIENCE);
+      node(i).forgetProcess();
+    }
+    return processes.size();
+  }
+
+  private Process launch(int position, boolean found, @Nullable Integer tolerance)
+      throws IOException {
+    if (listens(position)) {
+      throw refusal("port " + (port() + position) + " is in use", "Choose another with --port.");
+    }
+    List<String> options = new ArrayList<>(List.of("--listen=" + address(position)));
+    if (found) {
+      options.add("--found");
+      if (tolerance != null) {
+        options.add("--tolerate=" + tolerance);
+      }
+    } else if (nodes() > 1) {
+      options.add(
+          IntStream.range(0, nodes())
+              .filter(i -> i != position)
+              .limit(MAX_SEEDS)
+              .mapToObj(this::address)
+              .collect(Collectors.joining(",", "--join=", "")));
+    }
+    settings().forEach(setting -> options.add("--set=" + setting));
+    int cores = Runtime.getRuntime().availableProcessors();
+    int share = nodes() <= NODES_SHARING_ALL_CORES ? cores : Math.max(2, 2 * cores / nodes());
+    String memory = saved.getProperty("memory", NodeJvm.DEFAULT_MEMORY);
+    return node(position).launch(NodeJvm.command(memory, share), options);
+  }
+
+  /** False at the timeout, or when the node ended because it was drained. */
+  private boolean awaitServing(int position, @Nullable Process process, Duration patience)
+      throws IOException {
+    poll(() -> listens(position) || (process != null && !process.isAlive()), patience);
+    if (process != null && !process.isAlive() && process.exitValue() != 0) {
+      throw node(position).failure("stopped");
+    }
+    return listens(position);
+  }
+
+  private boolean listens(int position) {
+    try (Socket _ = new Socket(InetAddress.getLoopbackAddress(), port() + position)) {
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private boolean isSettled(int position) {
+    try (Connection connection = new Endpoint(url(position)).connect();
+        Statement statement = connection.createStatement();
+        ResultSet coverage = statement.executeQuery("SELECT settled FROM sys.coverage")) {
+      return coverage.next() && coverage.getBoolean(1);
+    } catch (SQLException _) {
+      return false;
+    }
+  }
+
+  private static boolean poll(BooleanSupplier condition, Duration patience) {
+    long deadline = System.nanoTime() + patience.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() > deadline) {
+        return false;
+      }
+      Uninterruptibles.sleepUninterruptibly(POLL);
+    }
+    return true;
+  }
+
+  private void save() throws IOException {
+    StringWriter text = new StringWriter();
+    saved.setProperty("version", "1");
+    saved.store(text, null);
+    new LocalDisk(folder).replace(FILE, text.toString().getBytes(StandardCharsets.UTF_8));
+  }
+
+  private boolean isFounded() {
+    return saved.containsKey("founded");
+  }
+
+  private int nodes() {
+    return Integer.parseInt(saved.getProperty("nodes", "0"));
+  }
+
+  private int port() {
+    return Integer.parseInt(saved.getProperty("port", String.valueOf(DEFAULT_PORT)));
+  }
+
+  private String address(int position) {
+    return "127.0.0.1:" + (port() + position);
+  }
+
+  private LocalNode node(int position) {
+    return new LocalNode(folder, position);
+  }
+
+  private static WinnowException refusal(String message, @Nullable String hint) {
+    return new WinnowException(SqlState.INVALID_PARAMETER, message, hint);
+  }
+}

@@ -1,0 +1,80 @@
+package winnow.tools.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.sql.SQLException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+import winnow.base.row.WinnowException;
+
+/** The {@code winnow} command. */
+@Command(
+    name = "winnow",
+    description = "Duplicate-free SQL over append-only tables.",
+    subcommands = {
+      ClusterCommand.class,
+      NodeCommand.class,
+      LoadCommand.class,
+      ExportCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
+      SecretsCommand.class,
+      StatusCommand.class,
+      VerifyCommand.class
+    },
+    footer = {
+      "  demo      Streams trades into five nodes, kills one, and audits the result.",
+      "  bench     Runs the benchmarks.",
+      "  oracle    Compares the answers of queries with PostgreSQL's.",
+      "  promises  Checks the five promises while nodes fail under load.",
+      "  simulate  Runs seeded simulations of a whole cluster.",
+      "%nExamples:",
+      "  winnow cluster up --nodes 5 --dir data",
+      "  winnow load trades trades.csv",
+      "  psql postgresql://winnow@127.0.0.1:5433/winnow"
+    })
+public final class Main {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Shows this help.")
+  boolean help;
+
+  @Option(
+      names = {"-V", "--version"},
+      versionHelp = true,
+      description = "Shows the version.")
+  boolean version;
+
+  public static void main(String[] arguments) {
+    System.exit(commandLine().execute(arguments));
+  }
+
+  /** Expected failures are printed as one message, and anything else with its stack. */
+  public static CommandLine commandLine() {
+    CommandLine winnow = new CommandLine(new Main());
+    winnow.getCommandSpec().version("Winnow " + Main.class.getPackage().getImplementationVersion());
+    return winnow
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setExecutionExceptionHandler(
+            (failure, command, _) -> {
+              command.getErr().println("winnow: " + describe(failure));
+              return 1;
+            });
+  }
+
+  private static String describe(Exception failure) throws Exception {
+    return switch (failure) {
+      case WinnowException coded ->
+          coded.getMessage() + (coded.hint() == null ? "" : "\n" + coded.hint());
+      case SQLException refused -> String.valueOf(refused.getMessage());
+      case IOException io -> io.getClass().getSimpleName() + ": " + io.getMessage();
+      case UncheckedIOException io when io.getCause() != null -> describe(io.getCause());
+      default -> throw failure;
+    };
+  }
+}

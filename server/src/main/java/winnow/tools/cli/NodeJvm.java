@@ -1,0 +1,121 @@
+package winnow.tools.cli;
+
+import java.io.File;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+
+/** The JVM for one node, sized so that the whole process stays within {@code --memory}. */
+public final class NodeJvm {
+  static final String DEFAULT_MEMORY = "2g";
+
+  private static final Pattern SIZE = Pattern.compile("([0-9]{1,7})([mg])b?");
+  private static final long LEAST_MEGABYTES = 200;
+  private static final long SMALL_MEGABYTES = 512;
+
+  /** Classes, compiled code and stacks. The collector's own tables take what the shares leave. */
+  private static final long FIXED_MEGABYTES = 110;
+
+  private static final long ARENA_MEGABYTES = 480;
+  private static final double HEAP_SHARE = 0.66;
+  private static final double YOUNG_SHARE = 0.2;
+  private static final double DIRECT_SHARE = 0.17;
+
+  private NodeJvm() {}
+
+  /**
+   * Prints the command for {@code winnow node ARGUMENTS}, NUL after each word, for the launcher.
+   */
+  public static void main(String[] arguments) {
+    String memory = DEFAULT_MEMORY;
+    for (int i = 0; i < arguments.length; i++) {
+      if (arguments[i].startsWith("--memory=")) {
+        memory = arguments[i].substring("--memory=".length());
+      } else if (arguments[i].equals("--memory") && i + 1 < arguments.length) {
+        memory = arguments[i + 1];
+      }
+    }
+    try {
+      command(memory, Runtime.getRuntime().availableProcessors())
+          .forEach(word -> System.out.print(word + '\0'));
+    } catch (WinnowException refused) {
+      System.err.println("winnow: " + refused.getMessage());
+    }
+  }
+
+  /**
+   * The words up to the main class, which is found by CLASSPATH. WINNOW_JAVA_OPTS adds JVM options.
+   */
+  static List<String> command(String memory, int cores) {
+    long shared = megabytes(memory) - FIXED_MEGABYTES;
+    List<String> words = new ArrayList<>();
+    words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    words.add("-Xmx" + (long) (shared * HEAP_SHARE) + "m");
+    words.add("-XX:MaxDirectMemorySize=" + (long) (shared * DIRECT_SHARE) + "m");
+    words.add("-XX:ActiveProcessorCount=" + cores);
+    if (megabytes(memory) < SMALL_MEGABYTES) {
+      words.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms16m"));
+    } else {
+      words.addAll(
+          List.of(
+              "-XX:+UseG1GC",
+              "-XX:G1HeapRegionSize=8m",
+              "-XX:MaxGCPauseMillis=50",
+              // Memory that is given back has to be zeroed again in the next burst's pauses.
+              "-XX:MaxHeapFreeRatio=100",
+              // Left alone, garbage would fill the heap, which the page cache has better uses for.
+              "-XX:MaxNewSize=" + (long) (shared * YOUNG_SHARE) + "m",
+              // No classes are made for queries, and looking for dead ones is most of a pause.
+              "-XX:-ClassUnloadingWithConcurrentMark",
+              "-XX:+UseTransparentHugePages",
+              "-XX:ParallelGCThreads=" + Math.min(4, cores),
+              "-XX:CICompilerCount=" + Math.clamp(cores / 2, 2, 4),
+              // Less inlining saves two fifths of the compiling that a cold node does under load.
+              "-XX:FreqInlineSize=100",
+              "-XX:InlineSmallCode=1000",
+              "-XX:TrimNativeHeapInterval=5000"));
+    }
+    words.addAll(
+        List.of(
+            "-XX:+UseCompactObjectHeaders",
+            "-XX:+ExitOnOutOfMemoryError",
+            "-XX:-UsePerfData",
+            "--add-modules=jdk.incubator.vector",
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            // Netty's default allocator keeps megabytes for each thread, and a node has dozens.
+            "-Dio.netty.allocator.type=pooled",
+            "-Dio.netty.allocator.numDirectArenas=" + Math.clamp(shared / ARENA_MEGABYTES, 2, 8),
+            "-Dio.netty.leakDetection.level=disabled"));
+    Arrays.stream(System.getenv().getOrDefault("WINNOW_JAVA_OPTS", "").split("\\s+"))
+        .filter(word -> !word.isEmpty())
+        .forEach(words::add);
+    words.add(Main.class.getName());
+    return words;
+  }
+
+  static long megabytes(String memory) {
+    Matcher size = SIZE.matcher(memory.toLowerCase(Locale.ROOT));
+    long megabytes =
+        size.matches() ? Long.parseLong(size.group(1)) * (size.group(2).equals("g") ? 1024 : 1) : 0;
+    if (megabytes < LEAST_MEGABYTES) {
+      throw new WinnowException(
+          SqlState.INVALID_PARAMETER,
+          "--memory takes a size such as 512m or 2g, of at least " + LEAST_MEGABYTES + "m");
+    }
+    return megabytes;
+  }
+
+  static String classPath() {
+    return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+        .map(entry -> Path.of(entry).toAbsolutePath().toString())
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+}

@@ -1,0 +1,29 @@
+package winnow.tools.cli;
+
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+import winnow.base.net.Secrets;
+
+/** {@code winnow secrets}. */
+@Command(
+    name = "secrets",
+    description = "Makes a cluster's certificate authority and first password.",
+    footer = {"%nExample:", "  winnow secrets secrets"})
+final class SecretsCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "DIR", description = "The folder to make.")
+  Path folder = Path.of("");
+
+  @Override
+  public Integer call() throws Exception {
+    new Secrets(folder).create();
+    System.out.printf(
+        """
+        Copy %s to every node, and start each with --secrets.
+        The password of the user winnow is in %s. Clients need only %s.
+        """,
+        folder, folder.resolve("password"), folder.resolve("ca.crt"));
+    return 0;
+  }
+}

@@ -1,0 +1,166 @@
+package winnow.tools.files;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
+
+/** A connection that moves to another node, and does its work again, when its node fails. */
+public final class Client implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final Duration PAUSE = Duration.ofMillis(200);
+  private static final int COPY_BUFFER_BYTES = 1 << 18;
+  private static final List<String> WORTH_RETRYING = List.of("08", "57P0", "40003", "53300");
+
+  /** Opens a connection to any node that answers. */
+  public interface Connector {
+    Connection connect() throws SQLException;
+  }
+
+  /** Work that is safe to do more than once. */
+  interface Work<T> {
+    T on(Connection connection) throws SQLException, IOException;
+  }
+
+  interface RowReader<T> {
+    T read(ResultSet row) throws SQLException;
+  }
+
+  private final Connector connector;
+  private final String zone;
+  private @Nullable Connection connection;
+
+  /** Fails at once if no node answers. Times without an offset are in {@code zone}. */
+  public Client(Connector connector, String zone) throws SQLException {
+    this.connector = connector;
+    this.zone = zone;
+    try {
+      connection();
+    } catch (SQLException failure) {
+      if (!isLost()) {
+        throw failure;
+      }
+      // A node answered and then failed, which is left to the retries.
+      close();
+    }
+  }
+
+  private Client(Client model) {
+    this.connector = model.connector;
+    this.zone = model.zone;
+  }
+
+  private Connection connection() throws SQLException {
+    if (connection == null) {
+      connection = connector.connect();
+      execute(connection, "SET TIME ZONE " + literal(zone));
+    }
+    return connection;
+  }
+
+  private boolean isLost() throws SQLException {
+    return connection != null && connection.isClosed();
+  }
+
+  /** Another client like this one, which connects when it is first used. */
+  Client twin() {
+    return new Client(this);
+  }
+
+  <T> T once(Work<T> work) throws SQLException, IOException {
+    return work.on(connection());
+  }
+
+  <T> T retrying(Work<T> work) throws SQLException, IOException {
+    Long firstFailureNanos = null;
+    while (true) {
+      try {
+        return once(work);
+      } catch (SQLException failure) {
+        String state = String.valueOf(failure.getSQLState());
+        firstFailureNanos = firstFailureNanos == null ? System.nanoTime() : firstFailureNanos;
+        if (!(isLost() || WORTH_RETRYING.stream().anyMatch(state::startsWith))
+            || System.nanoTime() - firstFailureNanos > PATIENCE.toNanos()) {
+          throw failure;
+        }
+        close();
+        LockSupport.parkNanos(PAUSE.toNanos());
+      }
+    }
+  }
+
+  <T> List<T> query(String sql, RowReader<T> reader) throws SQLException, IOException {
+    return retrying(open -> query(open, sql, reader));
+  }
+
+  /** The answer of a query that gives one number. */
+  long number(String sql) throws SQLException, IOException {
+    return query(sql, row -> row.getLong(1)).getFirst();
+  }
+
+  static <T> List<T> query(Connection open, String sql, RowReader<T> reader) throws SQLException {
+    try (Statement statement = open.createStatement();
+        ResultSet rows = statement.executeQuery(sql)) {
+      List<T> read = new ArrayList<>();
+      while (rows.next()) {
+        read.add(reader.read(rows));
+      }
+      return read;
+    }
+  }
+
+  static void execute(Connection open, String sql) throws SQLException {
+    try (Statement statement = open.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  static CopyManager copies(Connection open) throws SQLException {
+    return open.unwrap(PGConnection.class).getCopyAPI();
+  }
+
+  /** Sends rows in COPY's text form. A frozen node sends no error, so there is a time limit. */
+  static long copyIn(Connection open, String target, InputStream rows, Duration limit)
+      throws SQLException, IOException {
+    CompletableFuture<Boolean> overdue =
+        new CompletableFuture<Boolean>()
+            .completeOnTimeout(true, limit.toMillis(), TimeUnit.MILLISECONDS);
+    overdue.thenRun(() -> abort(open));
+    try {
+      return copies(open).copyIn("COPY " + target + " FROM STDIN", rows, COPY_BUFFER_BYTES);
+    } finally {
+      overdue.cancel(false);
+    }
+  }
+
+  static String literal(String text) {
+    return "'" + text.replace("'", "''") + "'";
+  }
+
+  private static void abort(Connection open) {
+    try {
+      open.abort(Runnable::run);
+    } catch (SQLException refused) {
+      throw new IllegalStateException(refused);
+    }
+  }
+
+  @Override
+  public void close() {
+    if (connection != null) {
+      abort(connection);
+      connection = null;
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package winnow.tools.files;
+
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Locale;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a query's answer at one watermark to a file. A retry reads at the same watermark. */
+public final class Export {
+  private static final int BUFFER_BYTES = 1 << 18;
+
+  /** What was written. */
+  public record Done(long rows, long watermark) {}
+
+  private Export() {}
+
+  /** The file's name chooses the format. A lone name stands for all rows of that table. */
+  public static Done run(Client client, String source, Path file, @Nullable Long asOf)
+      throws SQLException, IOException {
+    String name = file.toString().toLowerCase(Locale.ROOT);
+    if (!name.matches(".*\\.(parquet|[ct]sv(\\.gz)?)")) {
+      throw Problems.of("the file's name should end in .csv, .tsv, .csv.gz, .tsv.gz or .parquet");
+    }
+    String bare = source.strip().replaceFirst(";\\s*$", "");
+    String query = (bare.matches("([\\w.]|\"[^\"]*\")+") ? "SELECT * FROM " + bare : bare) + "\n";
+    long watermark = asOf != null ? asOf : Watermarks.coveringAcknowledged(client);
+    try (DraftFile draft = new DraftFile(file)) {
+      long rows =
+          client.retrying(
+              open -> {
+                Client.execute(open, "SET winnow.as_of = " + watermark);
+                return name.endsWith(".parquet")
+                    ? ParquetExport.write(open, query, draft.path())
+                    : text(open, query, draft.path(), name);
+              });
+      draft.publish();
+      return new Done(rows, watermark);
+    }
+  }
+
+  private static long text(Connection open, String query, Path file, String name)
+      throws SQLException, IOException {
+    String delimiter = name.endsWith(".tsv") || name.endsWith(".tsv.gz") ? "\t" : ",";
+    try (OutputStream plain = Files.newOutputStream(file);
+        OutputStream out =
+            new BufferedOutputStream(
+                name.endsWith(".gz") ? new GZIPOutputStream(plain, BUFFER_BYTES) : plain,
+                BUFFER_BYTES)) {
+      return Client.copies(open)
+          .copyOut(
+              "COPY (" + query + ") TO STDOUT (FORMAT csv, HEADER, DELIMITER '" + delimiter + "')",
+              out);
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package winnow.tools.files;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Table;
+import winnow.tools.files.Records.Line;
+
+/** Finds a file's line of column names, and matches those names with a table's. */
+final class Headers {
+  private Headers() {}
+
+  /** The header among the first lines, perhaps under a title; null if the file has none. */
+  static @Nullable Line find(List<Line> lines, @Nullable Table table) {
+    long widest = lines.stream().mapToLong(Headers::filled).max().orElse(0);
+    for (Line line : lines) {
+      if (table == null
+          ? filled(line) == widest && looksLikeNames(line)
+          : namesColumns(line, table)) {
+        return line;
+      }
+      if (!isTitle(line, widest, table)) {
+        break;
+      }
+    }
+    if (table != null && table.types().stream().allMatch(type -> type.kind().isText())) {
+      throw Problems.of(
+          "the first line names no column of table " + table.name(),
+          "If it is a row and not a header, say --no-header.");
+    }
+    return null;
+  }
+
+  /** Only a line that could not be a row is passed over. */
+  private static boolean isTitle(Line line, long widest, @Nullable Table table) {
+    return filled(line) < widest && filled(line) <= (table == null ? 1 : 2);
+  }
+
+  private static boolean namesColumns(Line line, Table table) {
+    long matches = names(line).stream().filter(name -> column(table, name) >= 0).count();
+    return matches * 2 > filled(line)
+        || table.key().stream()
+            .allMatch(key -> names(line).stream().anyMatch(name -> column(table, name) == key));
+  }
+
+  private static boolean looksLikeNames(Line line) {
+    return names(line).stream().noneMatch(name -> name.matches("\\s*[-+]?\\.?\\d.*"));
+  }
+
+  private static long filled(Line line) {
+    return names(line).stream().filter(name -> !name.isBlank()).count();
+  }
+
+  static List<String> names(Line line) {
+    return Arrays.stream(line.cells()).map(cell -> Objects.requireNonNullElse(cell, "")).toList();
+  }
+
+  /** The column with exactly this name, or else the only one spelled like it, or -1. */
+  static int column(Table table, String name) {
+    int[] alike =
+        IntStream.range(0, table.fields().size())
+            .filter(
+                i ->
+                    !plain(name).isEmpty()
+                        && letters(table.fields().get(i).name()).equals(letters(name)))
+            .toArray();
+    return table.indexOf(name) < 0 && alike.length == 1 ? alike[0] : table.indexOf(name);
+  }
+
+  /** "Trade ID" is trade_id. */
+  static String plain(String name) {
+    return name.toLowerCase(Locale.ROOT)
+        .replaceAll("[^\\p{L}\\p{N}]+", " ")
+        .strip()
+        .replace(' ', '_');
+  }
+
+  private static String letters(String name) {
+    return plain(name).replace("_", "");
+  }
+}

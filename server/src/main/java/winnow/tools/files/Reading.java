@@ -1,0 +1,101 @@
+package winnow.tools.files;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.charset.Charset;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** What a user says about a file where the file alone does not tell. */
+public final class Reading {
+  /** The kinds of file. TSV is CSV with tabs. */
+  public enum Format {
+    CSV,
+    JSONL,
+    PARQUET
+  }
+
+  /** Which of day and month comes first in 01/02/2026. */
+  public enum DateOrder {
+    DMY,
+    MDY
+  }
+
+  /** What a time written as a number counts, since 1970. */
+  public enum Epoch {
+    SECONDS,
+    MILLIS,
+    MICROS
+  }
+
+  @Option(
+      names = "--format",
+      description = "csv (also TSV), jsonl or parquet. Default: by content.")
+  @Nullable Format format;
+
+  @Option(
+      names = "--encoding",
+      description = "Of a text file without a byte order mark. Default: UTF-8.")
+  Charset encoding = UTF_8;
+
+  @Option(names = "--delimiter", description = "Default: whichever of , ; | and tab the file uses.")
+  @Nullable Character delimiter;
+
+  @Option(
+      names = "--no-header",
+      description = "The first line is a row, in the table's column order.")
+  boolean noHeader;
+
+  @Option(
+      names = "--null",
+      paramLabel = "TEXT",
+      description = "Unquoted text that means NULL, besides none.")
+  @Nullable String nullText;
+
+  @Option(
+      names = "--skip-unknown-columns",
+      description = "Leaves out columns that the table lacks.")
+  boolean skipUnknownColumns;
+
+  @Option(
+      names = "--decimal-mark",
+      paramLabel = ".|,",
+      description = "Settles numbers such as 1,234.")
+  @Nullable Character decimalMark;
+
+  @Option(
+      names = "--round",
+      description = "Rounds numbers and times that have more decimals than their column.")
+  boolean round;
+
+  @Option(
+      names = "--date-order",
+      paramLabel = "dmy|mdy",
+      description = "Settles dates such as 01/02/2026.")
+  @Nullable DateOrder dateOrder;
+
+  @Option(
+      names = "--epoch",
+      paramLabel = "UNIT",
+      description = "Times are seconds, millis or micros since 1970.")
+  @Nullable Epoch epoch;
+
+  @Option(
+      names = "--time-zone",
+      paramLabel = "ZONE",
+      description = "Of times that name none, in a timestamptz column. Default: UTC.")
+  ZoneId zone = ZoneOffset.UTC.normalized();
+
+  /** The zone under a name that SQL reads the same way. */
+  public String zoneName() {
+    if (zone.equals(ZoneOffset.UTC)) {
+      return "UTC";
+    }
+    if (zone.normalized() instanceof ZoneOffset && zone.getId().matches(".*[-+].*:.*")) {
+      throw Problems.of("--time-zone takes a name such as Europe/London, not an offset");
+    }
+    return zone.getId();
+  }
+}

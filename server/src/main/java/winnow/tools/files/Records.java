@@ -1,0 +1,45 @@
+package winnow.tools.files;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Type;
+
+/** The rows of a file, each value as text. */
+interface Records extends Closeable {
+  /** One row as values, or several that are ready to be sent. */
+  sealed interface Rows {}
+
+  /** Rows of one line each, in COPY's text form. */
+  record Encoded(long firstLine, int rows, byte[] text) implements Rows {}
+
+  /**
+   * One row.
+   *
+   * @param line where it starts, counted from 1; in a Parquet file, the row's number
+   * @param cells one for each name; null is NULL
+   */
+  record Line(long line, @Nullable String[] cells) implements Rows {}
+
+  /** The columns' names as the file spells them; none if the file goes by position. */
+  List<String> names();
+
+  /** The type that the file declares for a column, if it declares types. */
+  default @Nullable Type type(int column) {
+    return null;
+  }
+
+  /** The decimal mark that the format dictates (.), or that its delimiter hints at (,), or 0. */
+  char decimalMark();
+
+  @Nullable Line next() throws IOException;
+
+  /** The next row, or several if the format can tell that {@code encoder} would only copy them. */
+  default @Nullable Rows next(RowEncoder encoder) throws IOException {
+    return next();
+  }
+
+  /** How much of the file has been read, from 0 to 1. */
+  double progress();
+}

@@ -1,0 +1,105 @@
+package winnow.tools.files;
+
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import winnow.base.row.Field;
+import winnow.base.row.Kind;
+import winnow.base.row.Table;
+import winnow.base.row.Type;
+import winnow.base.value.Identifiers;
+
+/** Tables' definitions, as a client reads and writes them. */
+final class Schema {
+  private record Column(long table, String tableName, Field field, int keyPosition) {}
+
+  private Schema() {}
+
+  static List<Table> tables(Client client) throws SQLException, IOException {
+    Map<Long, List<Column>> tables =
+        client
+            .query("SELECT * FROM sys.columns ORDER BY table_id, position", Schema::column)
+            .stream()
+            .collect(Collectors.groupingBy(Column::table, LinkedHashMap::new, Collectors.toList()));
+    return tables.values().stream().map(Schema::table).toList();
+  }
+
+  private static Column column(ResultSet row) throws SQLException {
+    Type type =
+        new Type(kind(row.getInt("type_oid")), row.getInt("precision"), row.getInt("scale"));
+    Field field = new Field(row.getString("name"), type, row.getBoolean("not_null"));
+    return new Column(
+        row.getLong("table_id"), row.getString("table_name"), field, row.getInt("key_position"));
+  }
+
+  private static Kind kind(int oid) {
+    return Arrays.stream(Kind.values()).filter(kind -> kind.oid() == oid).findAny().orElseThrow();
+  }
+
+  private static Table table(List<Column> columns) {
+    List<Integer> key =
+        IntStream.range(0, columns.size())
+            .filter(i -> columns.get(i).keyPosition() > 0)
+            .boxed()
+            .sorted(Comparator.comparingInt(i -> columns.get(i).keyPosition()))
+            .toList();
+    Column first = columns.getFirst();
+    return new Table(
+        first.table(), first.tableName(), columns.stream().map(Column::field).toList(), key);
+  }
+
+  /** A try whose answer was lost may have made it already. */
+  static void create(Client client, Table table) throws SQLException, IOException {
+    client.retrying(
+        open -> {
+          Client.execute(open, definition(table).replaceFirst("TABLE", "TABLE IF NOT EXISTS"));
+          return true;
+        });
+  }
+
+  /** Without a key, the statement has a blank for the user to fill in. */
+  static String definition(Table table) {
+    String columns =
+        table.fields().stream()
+            .map(
+                f ->
+                    "  "
+                        + Identifiers.quoteIfNeeded(f.name())
+                        + " "
+                        + f.type()
+                        + (f.notNull() ? " NOT NULL" : "")
+                        + ",\n")
+            .collect(joining());
+    String key =
+        table.key().isEmpty()
+            ? "<the columns that make a row the same row>"
+            : names(table.key().stream().map(table.fields()::get).toList());
+    return "CREATE TABLE "
+        + Identifiers.quoteIfNeeded(table.name())
+        + " (\n"
+        + columns
+        + "  PRIMARY KEY ("
+        + key
+        + "))";
+  }
+
+  /** What follows COPY. */
+  static String target(Table table, List<Field> fields) {
+    return Identifiers.quoteIfNeeded(table.name()) + " (" + names(fields) + ")";
+  }
+
+  static String names(List<Field> fields) {
+    return fields.stream()
+        .map(field -> Identifiers.quoteIfNeeded(field.name()))
+        .collect(joining(", "));
+  }
+}

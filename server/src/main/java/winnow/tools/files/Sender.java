@@ -1,0 +1,159 @@
+package winnow.tools.files;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.base.value.ByteSink;
+import winnow.tools.files.Records.Encoded;
+import winnow.tools.files.Records.Line;
+import winnow.tools.files.Records.Rows;
+
+/**
+ * Sends a file's rows in statements of a few megabytes, over two connections in turn. A statement
+ * is sent while the one before it is being stored, but ends only once that is acknowledged, so the
+ * first row of a key in the file wins.
+ */
+final class Sender implements AutoCloseable {
+  private static final int STATEMENT_BYTES = 8 << 20;
+  private static final Duration STATEMENT_LIMIT = Duration.ofSeconds(30);
+  private static final Pattern PLACE =
+      Pattern.compile("(?s)(.*) \\(COPY .*, line (\\d+)(, column .*)?\\)");
+
+  private final Client client;
+  private final Client twin;
+  private final String target;
+  private final RowEncoder encoder;
+  private ByteSink rows = new ByteSink(1 << 16);
+  private long[] lines = new long[1 << 10];
+  private int count;
+  private CompletableFuture<Long> acknowledged = CompletableFuture.completedFuture(0L);
+  private CompletableFuture<Long> earlier = acknowledged;
+  private int statements;
+  private volatile long stored;
+
+  Sender(Client client, String target, RowEncoder encoder) {
+    this.client = client;
+    this.twin = client.twin();
+    this.target = target;
+    this.encoder = encoder;
+  }
+
+  /** How many rows have been acknowledged. */
+  long stored() {
+    return stored;
+  }
+
+  void add(Rows more) {
+    switch (more) {
+      case Line line -> {
+        encoder.write(line, rows);
+        number(line.line(), 1);
+      }
+      case Encoded encoded -> {
+        rows.put(encoded.text());
+        number(encoded.firstLine(), encoded.rows());
+      }
+    }
+    if (rows.size() >= STATEMENT_BYTES) {
+      flush();
+    }
+  }
+
+  private void number(long firstLine, int added) {
+    lines = count + added <= lines.length ? lines : Arrays.copyOf(lines, 2 * (count + added));
+    for (int row = 0; row < added; row++) {
+      lines[count++] = firstLine + row;
+    }
+  }
+
+  void flush() {
+    WinnowException.await(earlier);
+    if (count == 0) {
+      return;
+    }
+    ByteSink full = rows;
+    long[] numbers = Arrays.copyOf(lines, count);
+    rows = new ByteSink(Math.min(full.array().length, STATEMENT_BYTES + STATEMENT_BYTES / 16));
+    count = 0;
+    Client free = statements++ % 2 == 0 ? client : twin;
+    CompletableFuture<Long> before = acknowledged;
+    earlier = before;
+    acknowledged =
+        CompletableFuture.supplyAsync(
+            () -> send(free, full, numbers, before), Thread::startVirtualThread);
+  }
+
+  /** Waits for the statements that are under way. The client's next read then shows them all. */
+  @Override
+  public void close() throws SQLException, IOException {
+    try (twin) {
+      WinnowException.await(acknowledged);
+      if (statements > 0 && statements % 2 == 0) {
+        twin.number("SELECT watermark()");
+      }
+    }
+  }
+
+  private long send(Client free, ByteSink text, long[] numbers, CompletableFuture<Long> before) {
+    try {
+      Client.Work<Long> copy =
+          open -> Client.copyIn(open, target, endingAfter(before, text), STATEMENT_LIMIT);
+      long sent;
+      try {
+        sent = free.once(copy);
+      } catch (SQLException perhapsFromWaiting) {
+        free.close();
+        WinnowException.await(before);
+        sent = free.retrying(copy);
+      }
+      stored = WinnowException.await(before) + sent;
+      return stored;
+    } catch (SQLException refused) {
+      throw inFileTerms(refused, numbers);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** The text, whose end comes only if and when the earlier statement succeeds. */
+  private static InputStream endingAfter(CompletableFuture<Long> before, ByteSink text) {
+    return new ByteArrayInputStream(text.array(), 0, text.size()) {
+      @Override
+      public synchronized int read(byte[] into, int from, int length) {
+        if (available() == 0) {
+          WinnowException.await(before);
+        }
+        return super.read(into, from, length);
+      }
+    };
+  }
+
+  /** The server counts the lines of the statement, and the user those of the file. */
+  private static WinnowException inFileTerms(SQLException refused, long[] numbers) {
+    ServerErrorMessage detail =
+        refused instanceof PSQLException coded ? coded.getServerErrorMessage() : null;
+    String message = String.valueOf(detail == null ? refused.getMessage() : detail.getMessage());
+    Matcher place = PLACE.matcher(message);
+    if (place.matches()) {
+      String column = place.group(3) == null ? "" : place.group(3);
+      message =
+          "line " + numbers[Integer.parseInt(place.group(2)) - 1] + column + ": " + place.group(1);
+    }
+    return new WinnowException(
+        new SqlState(String.valueOf(refused.getSQLState())),
+        message,
+        detail == null ? null : detail.getHint(),
+        refused);
+  }
+}

@@ -1,0 +1,91 @@
+package winnow.verdict.index;
+
+import java.util.List;
+
+/** How an index spends its memory, and how it trades merging against probing. */
+record Budget(long bytes) {
+
+  private static final int MAX_MEMTABLE_BYTES = 4 << 20;
+  private static final long MIN_FILTER_BYTES = 64 << 10;
+
+  /** A filter grows when it has fewer bytes a key than this, to {@link #FILTER_GROWTH} times it. */
+  private static final double FILTER_BYTES_PER_KEY = 2;
+
+  private static final int FILTER_GROWTH = 3;
+
+  /** Below this, so many new keys pass the filter that fewer runs are worth more merging. */
+  private static final double WEAK_FILTER_BYTES_PER_KEY = 0.4;
+
+  private static final double WEAK_FILTER_EAGERNESS = 7;
+  private static final double YOUNG_TIMES = 2.9;
+  private static final double LEAST_OLD_TIMES = 3.5;
+  private static final int LEAST_YOUNG_MEMTABLES = 7;
+
+  int memtableBytes() {
+    int wanted = Math.clamp(bytes / 16, Memtable.MIN_BYTES, MAX_MEMTABLE_BYTES);
+    return wanted - wanted % Memtable.MIN_BYTES;
+  }
+
+  /**
+   * The size the filter should have, which is the present size unless a new one is worth its build.
+   */
+  Filter.Size filterSize(Filter.Size present, long keys) {
+    long wanted = filterBytes(present.bytes(), keys);
+    boolean fits = Filter.Size.tuned(wanted, keys).probes() * 4 >= present.probes() * 3;
+    return wanted == present.bytes() && fits ? present : Filter.Size.tuned(wanted, keys * 3 / 2);
+  }
+
+  private long filterBytes(long presentBytes, long keys) {
+    // One more part exists while a filter is built.
+    long room = (bytes - memtableBytes()) * Filter.PARTS / (Filter.PARTS + 1);
+    long limit = Math.max(Long.BYTES, room & -Long.BYTES);
+    boolean crowded = presentBytes < keys * FILTER_BYTES_PER_KEY && presentBytes * 5 / 4 < limit;
+    if (presentBytes > 0 && presentBytes <= limit && !crowded) {
+      return presentBytes;
+    }
+    long roomy = Math.max(MIN_FILTER_BYTES, (long) (keys * FILTER_BYTES_PER_KEY * FILTER_GROWTH));
+    return roomy > limit / 2 ? limit : roomy & -Long.BYTES;
+  }
+
+  /**
+   * Where the runs to merge start, or -1. Runs are oldest first, and a run is merged with all after
+   * it once those together are some times its size.
+   */
+  int firstToMerge(List<Run> runs, long keys, boolean young) {
+    double eagerness = bytes < keys * WEAK_FILTER_BYTES_PER_KEY ? WEAK_FILTER_EAGERNESS : 1;
+    int first = -1;
+    long newer = 0;
+    for (int i = runs.size() - 1; i >= 0; i--) {
+      Run run = runs.get(i);
+      double times = young ? YOUNG_TIMES : LEAST_OLD_TIMES * patience(run);
+      if (newer * eagerness >= run.count() * times) {
+        first = i;
+      }
+      newer += run.count();
+    }
+    return first;
+  }
+
+  /** Whether young runs have grown so large that they should become one run on the disk. */
+  boolean isWorthWriting(List<Run> young) {
+    long entries = young.stream().mapToLong(Run::count).sum();
+    return entries >= memtableSlots() * LEAST_YOUNG_MEMTABLES * patience(young.getFirst());
+  }
+
+  /** How many entries a merge writes in a step, even if no keys arrive. */
+  long leastMergeStep() {
+    return memtableSlots() / 16;
+  }
+
+  private long memtableSlots() {
+    return memtableBytes() / Long.BYTES;
+  }
+
+  /**
+   * From 1 to 2, by the run's salt. All shards and their copies grow in step, and would otherwise
+   * reach each merge at the same row.
+   */
+  private static double patience(Run run) {
+    return 1 + (RunEntry.scatter(run.shape().salt()) >>> 11) * 0x1p-53;
+  }
+}

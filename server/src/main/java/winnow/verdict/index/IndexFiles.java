@@ -1,0 +1,45 @@
+package winnow.verdict.index;
+
+import java.util.List;
+import java.util.function.Predicate;
+import winnow.base.host.Disk;
+
+/** The files of one index, which all indexes of a node keep in one folder. */
+public record IndexFiles(Disk disk, String stem) {
+  private static final String FOLDER = "keys";
+
+  /** The stems of all indexes that have any file on this disk. */
+  public static List<String> stems(Disk disk) {
+    return disk.list(FOLDER).stream().map(file -> file.split("\\.")[0]).distinct().toList();
+  }
+
+  /** Deletes the index. Its manifest goes first, so a crash leaves nothing that looks whole. */
+  public void delete() {
+    disk.delete(manifest());
+    deleteIf(_ -> true);
+  }
+
+  String manifest() {
+    return FOLDER + "/" + stem + ".manifest";
+  }
+
+  String log() {
+    return FOLDER + "/" + stem + ".log";
+  }
+
+  String run(int id) {
+    return FOLDER + "/" + stem + "." + id + ".run";
+  }
+
+  void syncFolder() {
+    disk.syncFolder(FOLDER);
+  }
+
+  void deleteIf(Predicate<String> unwanted) {
+    for (String file : disk.list(FOLDER)) {
+      if (file.startsWith(stem + ".") && unwanted.test(FOLDER + "/" + file)) {
+        disk.delete(FOLDER + "/" + file);
+      }
+    }
+  }
+}

@@ -1,0 +1,241 @@
+package winnow.verdict.index;
+
+import static winnow.verdict.index.KeyLog.FIRST_PAGE;
+import static winnow.verdict.index.KeyLog.HEADER_BYTES;
+import static winnow.verdict.index.KeyLog.MAX_BLOCK_PAGES;
+import static winnow.verdict.index.KeyLog.PAGE_BYTES;
+import static winnow.verdict.index.KeyLog.pagesOf;
+
+import java.util.zip.CRC32C;
+import winnow.base.row.LittleEndian;
+
+/**
+ * Reads a key log's records, a block at a time, for one thread that need not hold the index's lock.
+ * Its fields describe the record that it is on.
+ */
+final class KeyCursor {
+  static final int WINDOW_PAGES = 32;
+
+  final byte[] key = new byte[PackedKeys.MAX_BYTES + Long.BYTES];
+  int keyLength;
+  long table;
+  long extent;
+  long seqBase;
+  int offset;
+
+  /** Whether to read through the log's mapping. */
+  boolean cached;
+
+  private final KeyLog log;
+  private final CRC32C crc = new CRC32C();
+
+  /** The file's pages {@code [windowPage, windowEndPage)}, or a block that is not written yet. */
+  private final byte[] window = new byte[WINDOW_PAGES * PAGE_BYTES + Long.BYTES];
+
+  private int windowPage;
+  private int windowEndPage;
+  private int page;
+  private int nextPage;
+  private boolean sealed;
+  private int at;
+  private int end;
+
+  KeyCursor(KeyLog log) {
+    this.log = log;
+  }
+
+  long seq() {
+    return seqBase + offset;
+  }
+
+  int page() {
+    return page;
+  }
+
+  /**
+   * Moves to before the first record of the block at this page.
+   *
+   * @param lastPage the last that is worth reading along with it
+   */
+  void load(int blockPage, int lastPage) {
+    if (!tryLoad(blockPage, lastPage)) {
+      throw log.damaged(blockPage);
+    }
+  }
+
+  /** Checks the sealed blocks that start in {@code [from, to)}, and returns the page after them. */
+  int verify(int from, int to) {
+    windowEndPage = 0;
+    for (nextPage = from; nextPage < to; ) {
+      load(nextPage, to - 1);
+    }
+    return nextPage;
+  }
+
+  /** Moves to the start of a block before which every record is numbered below {@code seq}. */
+  void seek(long seq) {
+    int low = FIRST_PAGE;
+    int high = log.writtenPages();
+    while (high - low > MAX_BLOCK_PAGES * 2) {
+      int middle = (low + high) >>> 1;
+      int earliest = middle - MAX_BLOCK_PAGES + 1;
+      while (middle > earliest && !tryLoad(middle, middle)) {
+        middle--;
+      }
+      load(middle, middle);
+      if (nextInBlock() && seq() <= seq) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+    load(low, RunEntry.MAX_PAGE);
+  }
+
+  /** Moves to the next record of the log. Returns false at the end of what it has loaded. */
+  boolean next() {
+    while (!nextInBlock()) {
+      if (!sealed) {
+        return false;
+      }
+      load(nextPage, RunEntry.MAX_PAGE);
+    }
+    return true;
+  }
+
+  boolean nextInBlock() {
+    if (at >= end) {
+      return false;
+    }
+    readRow();
+    int shared = (int) readNumber();
+    int rest = (int) readNumber();
+    if (rest <= Long.BYTES) {
+      LittleEndian.putLong(key, shared, LittleEndian.getLong(window, at));
+    } else {
+      System.arraycopy(window, at, key, shared, rest);
+    }
+    keyLength = shared + rest;
+    at += rest;
+    return true;
+  }
+
+  /**
+   * Moves to the record of the loaded block that has this key. Afterwards only the row's fields
+   * hold, and the cursor has to be loaded again.
+   *
+   * <p>Keys are not put together on the way: it is enough to know how many leading bytes of each
+   * equal the wanted key's.
+   */
+  boolean find(long wantedTable, byte[] keys, int from, int to) {
+    int matched = 0;
+    while (skipSharing(matched + 1)) {
+      readRow();
+      int shared = (int) readNumber();
+      int rest = (int) readNumber();
+      if (shared <= matched) {
+        int limit = Math.min(rest, to - from - shared);
+        int same = 0;
+        while (same < limit && window[at + same] == keys[from + shared + same]) {
+          same++;
+        }
+        matched = shared + same;
+      }
+      at += rest;
+      if (matched == to - from && matched == shared + rest && table == wantedTable) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Passes the records that share this many bytes or more with the key before, while their three
+   * numbers are a byte each. Returns whether the block has more.
+   */
+  private boolean skipSharing(int bytes) {
+    int next = at;
+    int skippedRows = 0;
+    while (next < end) {
+      int numbers = (int) LittleEndian.getLong(window, next);
+      int step = numbers & 0xFF;
+      if ((numbers & 0x808080) != 0 || step == 0 || (numbers >>> 8 & 0xFF) < bytes) {
+        break;
+      }
+      skippedRows += step;
+      next += 4;
+      // Where keys count up this branch is predicted, so the next load need not wait for this one.
+      if ((numbers & 0xFF0000) != 1 << 16) {
+        next += (numbers >>> 16 & 0xFF) - 1;
+      }
+    }
+    offset += skippedRows;
+    at = next;
+    return next < end;
+  }
+
+  private boolean tryLoad(int blockPage, int lastPage) {
+    if (blockPage < windowPage || blockPage >= windowEndPage) {
+      windowEndPage = 0;
+      KeyLog.Unwritten unwritten = log.copyIfUnwritten(blockPage, window);
+      if (unwritten != null) {
+        enter(blockPage, 0, unwritten.length(), unwritten.sealed());
+        return true;
+      }
+      fill(blockPage, lastPage);
+    }
+    int length = KeyLog.blockLength(window, (blockPage - windowPage) * PAGE_BYTES);
+    int endPage = blockPage + pagesOf(length);
+    if (length <= HEADER_BYTES || pagesOf(length) > MAX_BLOCK_PAGES) {
+      return false;
+    }
+    if (endPage > windowEndPage) {
+      fill(blockPage, Math.max(lastPage, endPage - 1));
+    }
+    int start = (blockPage - windowPage) * PAGE_BYTES;
+    if (endPage > windowEndPage || !log.isIntact(crc, window, start, length, blockPage)) {
+      return false;
+    }
+    enter(blockPage, start, length, true);
+    return true;
+  }
+
+  private void fill(int firstPage, int lastPage) {
+    int endPage = Math.min(Math.min(lastPage + 1, firstPage + WINDOW_PAGES), log.writtenPages());
+    windowEndPage = 0;
+    log.read(firstPage, endPage, cached, window);
+    windowPage = firstPage;
+    windowEndPage = endPage;
+  }
+
+  private void enter(int blockPage, int start, int length, boolean isSealed) {
+    page = blockPage;
+    nextPage = blockPage + pagesOf(length);
+    sealed = isSealed;
+    at = start + HEADER_BYTES;
+    end = start + length;
+  }
+
+  private void readRow() {
+    int step = (int) readNumber();
+    if (step != 0) {
+      offset += step;
+      return;
+    }
+    table = readNumber();
+    extent = readNumber();
+    long seq = readNumber();
+    offset = (int) readNumber();
+    seqBase = seq - offset;
+  }
+
+  private long readNumber() {
+    byte next = window[at++];
+    long number = next & 0x7F;
+    for (int shift = 7; next < 0; shift += 7) {
+      next = window[at++];
+      number |= (long) (next & 0x7F) << shift;
+    }
+    return number;
+  }
+}

@@ -1,0 +1,47 @@
+package winnow.verdict.index;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import winnow.base.row.BytesColumn;
+
+/**
+ * A cluster's hash of (table id, key bytes). Its top 32 bits place a key in a range, and its low
+ * bits are the fingerprint, so a change here is a change of the index's format.
+ */
+public final class KeyHash {
+  private final long seed;
+  private final Hasher64 hasher;
+
+  public KeyHash(long seed) {
+    this.seed = seed;
+    this.hasher = Hashing.komihash5_0(seed);
+  }
+
+  long seed() {
+    return seed;
+  }
+
+  long of(long table, byte[] data, int from, int length) {
+    long hash = (hasher.hashBytesToLong(data, from, length) ^ table) * 0x9E3779B97F4A7C15L;
+    return hash ^ (hash >>> 32);
+  }
+
+  long of(long table, BytesColumn keys, int row) {
+    return of(table, keys.data(), keys.offsets()[row], keys.length(row));
+  }
+
+  void all(long table, BytesColumn keys, long[] into, int at) {
+    for (int row = 0; row < keys.size(); row++) {
+      into[at + row] = of(table, keys, row);
+    }
+  }
+
+  /** The key's place in the hash space. */
+  public long place(long table, BytesColumn keys, int row) {
+    return of(table, keys, row) >>> 32;
+  }
+
+  long place(long table, byte[] key, int length) {
+    return of(table, key, 0, length) >>> 32;
+  }
+}

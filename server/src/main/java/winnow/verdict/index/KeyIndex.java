@@ -1,0 +1,443 @@
+package winnow.verdict.index;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.BytesColumn;
+import winnow.base.row.WinnowException;
+
+/**
+ * The exact index of the winners in one range of hashes, on disk and within a memory budget.
+ *
+ * <p>One thread at a time judges, one does the upkeep (tidying, scrubbing and checkpoints), and any
+ * may read. The lock is fair, held for a few hundred keys at most and not while files are read, so
+ * none waits long. After any failure, above all DATA_CORRUPTED, every call fails until the index is
+ * opened again.
+ */
+public final class KeyIndex implements AutoCloseable {
+  /** Look-ups of more keys than this wait for each other, but hold up no smaller one. */
+  public static final int FEW_KEYS = 64;
+
+  /** The time to leave between calls of {@link #tidy} while it {@link #isMerging}. */
+  public static final long MERGE_STEP_MILLIS = 100;
+
+  private static final int CHUNK_ROWS = 512;
+  private static final int BATCH_ROWS = 1 << 16;
+  private static final int MAX_STRETCH_RECORDS = 1 << 20;
+
+  private final IndexFiles files;
+  private final KeyHash hash;
+  private final int fingerprintBits;
+  private final long salt;
+  private final KeyLog log;
+  private final Runs runs;
+  private final Guard guard;
+  private final Upkeep upkeep;
+  private final Search judging;
+  private final Search fewKeys;
+  private final Search manyKeys;
+  private final Map<Long, Long> keysByTable = new ConcurrentSkipListMap<>();
+
+  private volatile Budget budget;
+  private volatile long judged;
+  private volatile long checkpointed;
+  private volatile long logBytes;
+  private volatile boolean untidy = true;
+  private volatile boolean merging;
+
+  private KeyIndex(
+      IndexFiles files,
+      KeyHash hash,
+      int bits,
+      long salt,
+      Guard guard,
+      KeyLog log,
+      long memoryBytes) {
+    this.guard = guard;
+    this.files = files;
+    this.hash = hash;
+    this.fingerprintBits = bits;
+    this.salt = salt;
+    this.log = log;
+    this.budget = new Budget(memoryBytes);
+    this.runs = new Runs(files, salt, budget);
+    this.judging = new Search(guard, runs, log, hash);
+    this.fewKeys = new Search(guard, runs, log, hash);
+    this.manyKeys = new Search(guard, runs, log, hash);
+    this.upkeep = new Upkeep(guard, runs, log, judging, List.of(fewKeys, manyKeys));
+  }
+
+  /**
+   * Opens an index at its last checkpoint, or an empty one if it has none.
+   *
+   * @param fingerprintBits from 8 to 64; entries have room for 36, and more are not used
+   * @param salt a random number, which a new index seals its blocks with
+   * @throws WinnowException DATA_CORRUPTED if the files are damaged, or were made for another hash
+   */
+  public static KeyIndex open(
+      IndexFiles files, KeyHash hash, int fingerprintBits, long memoryBytes, long salt) {
+    int bits = Math.min(fingerprintBits, RunEntry.FINGERPRINT_BITS);
+    Guard guard = new Guard();
+    if (!files.disk().exists(files.manifest())) {
+      files.delete();
+      KeyLog log = KeyLog.create(guard, files.disk(), files.log(), salt);
+      KeyIndex index = new KeyIndex(files, hash, bits, salt, guard, log, memoryBytes);
+      index.tidy();
+      return index;
+    }
+    Manifest manifest = Manifest.read(files.disk(), files.manifest());
+    if (manifest.hashSeed() != hash.seed() || manifest.fingerprintBits() != bits) {
+      throw Damage.in(files.manifest(), "it was made for another hash");
+    }
+    KeyLog log = KeyLog.open(guard, files.disk(), files.log(), manifest.salt(), manifest.endPage());
+    KeyIndex index = new KeyIndex(files, hash, bits, manifest.salt(), guard, log, memoryBytes);
+    try {
+      index.recover(manifest);
+    } catch (RuntimeException failure) {
+      index.close();
+      throw failure;
+    }
+    return index;
+  }
+
+  /** Every row numbered below this has been judged. */
+  public long judged() {
+    return judged;
+  }
+
+  public long keys() {
+    return keysByTable.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** How many keys it holds, by table id. It never waits for the lock. */
+  public Map<Long, Long> keysByTable() {
+    return Collections.unmodifiableMap(keysByTable);
+  }
+
+  /** The size of the key log when keys were last judged. It never waits for the lock. */
+  public long logBytes() {
+    return logBytes;
+  }
+
+  public long memoryBytes() {
+    return guard.get(runs::memoryBytes);
+  }
+
+  /** Changes the budget, which the next {@link #tidy} keeps to. */
+  public void limitMemory(long bytes) {
+    if (bytes != budget.bytes()) {
+      budget = new Budget(bytes);
+      untidy = true;
+    }
+  }
+
+  /** What stopped this index, if anything has. */
+  public @Nullable WinnowException failure() {
+    return guard.failure();
+  }
+
+  /**
+   * Judges rows. The caller has passed every earlier row of the range, and may pass any again.
+   *
+   * @param pieces in sequence order; the more at once, the fewer reads and waits for each row
+   * @param losers takes, in order, the number of each row whose key is held at a lower number
+   * @return the tables with a row that was passed before and has no winner at or below its number.
+   *     Unless they were dropped, the index is then not of this sequence, and must not be used.
+   */
+  public Set<Long> judge(List<KeyPiece> pieces, LongConsumer losers) {
+    Set<Long> inconsistent = new TreeSet<>();
+    for (KeyBatch batch : KeyBatch.of(pieces, BATCH_ROWS, hash)) {
+      judging.inTurn(() -> guard.unlocked(() -> judge(batch, losers, inconsistent)));
+    }
+    return inconsistent;
+  }
+
+  /** As {@link #judge(List, LongConsumer)}, for one piece. Returns whether it was consistent. */
+  public boolean judge(KeyPiece piece, LongConsumer losers) {
+    return judge(List.of(piece), losers).isEmpty();
+  }
+
+  /**
+   * Takes in another index's {@link #winners} from {@link #judged} on. They are known to be first
+   * with their keys, so nothing is searched.
+   */
+  public void adopt(Stretch winners) {
+    for (KeyBatch batch : KeyBatch.of(winners.pieces(), BATCH_ROWS, hash)) {
+      judging.inTurn(
+          () -> {
+            screen(batch);
+            enterAll(batch, chunk -> adopt(batch, chunk));
+          });
+    }
+    advance(winners.endSeq());
+  }
+
+  /** Notes that the range has no more rows below this number. */
+  public void advance(long seq) {
+    guard.locked(() -> judged = Math.max(judged, seq));
+  }
+
+  /** The winner of one key, whatever its number, or null if none is judged yet. */
+  public @Nullable Winner find(long table, BytesColumn keys, int row) {
+    return find(table, keys, row, row + 1).getFirst();
+  }
+
+  /** As {@link #find(long, BytesColumn, int)}, for rows {@code [from, to)} in one search. */
+  public List<@Nullable Winner> find(long table, BytesColumn keys, int from, int to) {
+    Wanted wanted = new Wanted(to - from, fingerprintBits);
+    int[] numbers = new int[to - from];
+    guard.locked(
+        () -> {
+          for (int row = from; row < to; row++) {
+            long keyHash = hash.of(table, keys, row);
+            boolean passes = runs.filter().mayContain(fingerprint(keyHash));
+            numbers[row - from] = passes ? wanted.add(keyHash, table, keys, row) : Wanted.NONE;
+          }
+        });
+    Search search = to - from <= FEW_KEYS ? fewKeys : manyKeys;
+    search.inTurn(() -> guard.unlocked(() -> search.find(wanted, false)));
+    List<@Nullable Winner> winners = new ArrayList<>(numbers.length);
+    for (int number : numbers) {
+      winners.add(number == Wanted.NONE ? null : wanted.winner(number));
+    }
+    return winners;
+  }
+
+  /**
+   * The winners of a range from {@code fromSeq} on, for another index to catch up with.
+   *
+   * @param untilSeq where to stop, unless judging or {@code maxBytes} stops it sooner
+   * @param tables which tables to include
+   */
+  public Stretch winners(
+      HashRange range, long fromSeq, long untilSeq, long maxBytes, LongPredicate tables) {
+    long endSeq = Math.min(untilSeq, judged);
+    return guard.watch(() -> copy(range, fromSeq, endSeq, maxBytes, tables));
+  }
+
+  /** Whether {@link #tidy} may have something to do. */
+  public boolean isUntidy() {
+    return untidy;
+  }
+
+  /** Whether {@link #tidy} has left a merge unfinished. */
+  public boolean isMerging() {
+    return merging;
+  }
+
+  /** Whether a crash now would lose some judging. */
+  public boolean isAheadOfCheckpoint() {
+    return judged > checkpointed;
+  }
+
+  /**
+   * Sizes the filter and merges runs, as far as the keys since the last call pay for. Judging goes
+   * on meanwhile.
+   */
+  public void tidy() {
+    untidy = false;
+    guard.unlocked(
+        () -> {
+          upkeep.resizeFilter(budget, keys());
+          List<Run> replaced = upkeep.mergeRuns(budget, keys());
+          merging = upkeep.isMerging();
+          if (!replaced.isEmpty()) {
+            untidy = true;
+          }
+          if (replaced.stream().anyMatch(Run::isSynced)) {
+            checkpoint();
+          }
+          replaced.forEach(run -> files.disk().delete(run.name()));
+        });
+  }
+
+  /**
+   * Checks a little more of the files, so that damage is found before the other copies have any.
+   */
+  public void scrub() {
+    guard.unlocked(() -> upkeep.scrub(keys()));
+  }
+
+  /** Makes everything judged so far survive a crash. */
+  public void checkpoint() {
+    List<Run> named = new ArrayList<>();
+    Manifest manifest =
+        guard.get(
+            () -> {
+              log.flush();
+              Runs.Prefix kept = runs.worthKeeping();
+              named.addAll(kept.runs());
+              return new Manifest(
+                  hash.seed(),
+                  fingerprintBits,
+                  salt,
+                  judged,
+                  log.openPage(),
+                  kept.indexedPage(),
+                  named.stream().map(Run::shape).toList(),
+                  new TreeMap<>(keysByTable));
+            });
+    guard.unlocked(
+        () -> {
+          log.sync();
+          named.forEach(Run::sync);
+          files.syncFolder();
+          manifest.write(files.disk(), files.manifest());
+          checkpointed = manifest.judged();
+        });
+  }
+
+  /** Closes the files, without a checkpoint. No upkeep may be running. */
+  @Override
+  public void close() {
+    guard.always(
+        () -> {
+          guard.close();
+          upkeep.close();
+          runs.close();
+          log.close();
+        });
+  }
+
+  private void recover(Manifest manifest) {
+    runs.open(manifest.runs(), manifest.indexedPage());
+    List<String> kept = new ArrayList<>(List.of(files.manifest(), files.log()));
+    runs.list().forEach(run -> kept.add(run.name()));
+    files.deleteIf(file -> !kept.contains(file));
+    judged = manifest.judged();
+    checkpointed = manifest.judged();
+    keysByTable.putAll(manifest.keysByTable());
+    KeyCursor at = new KeyCursor(log);
+    for (at.load(manifest.indexedPage(), RunEntry.MAX_PAGE); at.next(); ) {
+      enter(hash.of(at.table, at.key, 0, at.keyLength), at.page());
+      makeRoom();
+    }
+  }
+
+  private void judge(KeyBatch batch, LongConsumer losers, Set<Long> inconsistent) {
+    screen(batch);
+    Wanted wanted = batch.passers(fingerprintBits);
+    judging.find(wanted, batch.hasStreak());
+    enterAll(batch, chunk -> decide(batch, chunk, wanted, losers, inconsistent));
+  }
+
+  private void screen(KeyBatch batch) {
+    for (int from = 0; from < batch.hashes.length; from += CHUNK_ROWS) {
+      int first = from;
+      int end = Math.min(batch.hashes.length, from + CHUNK_ROWS);
+      guard.locked(
+          () -> runs.filter().screen(batch.hashes, first, end, fingerprintBits, batch.passed));
+    }
+  }
+
+  /** Runs work under the lock, a chunk at a time. It stops short when the memtable is full. */
+  private void enterAll(KeyBatch batch, ToIntFunction<KeyBatch.Chunk> work) {
+    batch.inChunks(
+        CHUNK_ROWS,
+        chunk -> {
+          int end = guard.get(() -> work.applyAsInt(chunk));
+          makeRoom();
+          return end;
+        });
+  }
+
+  /** A row that did not pass the filter is new, but a later one of the batch may repeat it. */
+  private int decide(
+      KeyBatch batch,
+      KeyBatch.Chunk chunk,
+      Wanted wanted,
+      LongConsumer losers,
+      Set<Long> inconsistent) {
+    KeyPiece piece = chunk.piece();
+    long judgedBefore = judged;
+    long added = 0;
+    int row = chunk.from();
+    for (boolean room = true; room && row < chunk.to(); row++) {
+      long seq = piece.seq(row);
+      int key = batch.numberIn(wanted, piece, chunk.base(), row);
+      boolean found = key != Wanted.NONE && wanted.isFound(key);
+      if (!found && seq >= judgedBefore) {
+        room = enter(batch.hashes[chunk.base() + row], log.append(piece, row));
+        added++;
+        if (key != Wanted.NONE) {
+          wanted.found(key, seq, piece.extent(), piece.offsets()[row]);
+        }
+      } else if (!found || wanted.winnerSeq(key) > seq) {
+        inconsistent.add(piece.table());
+      } else if (wanted.winnerSeq(key) < seq) {
+        losers.accept(seq);
+      }
+    }
+    return finish(piece, row, added);
+  }
+
+  private int adopt(KeyBatch batch, KeyBatch.Chunk chunk) {
+    if (chunk.piece().seq(chunk.from()) < judged) {
+      throw new IllegalStateException("a key index was given winners that it has");
+    }
+    int row = chunk.from();
+    for (boolean room = true; room && row < chunk.to(); row++) {
+      room = enter(batch.hashes[chunk.base() + row], log.append(chunk.piece(), row));
+    }
+    return finish(chunk.piece(), row, row - chunk.from());
+  }
+
+  private int finish(KeyPiece piece, int endRow, long added) {
+    keysByTable.merge(piece.table(), added, Long::sum);
+    logBytes = log.sizeBytes();
+    judged = Math.max(judged, piece.seq(endRow - 1) + 1);
+    return endRow;
+  }
+
+  private boolean enter(long keyHash, int page) {
+    return runs.add(RunEntry.of(fingerprint(keyHash), page));
+  }
+
+  /** Turns a full memtable into a run, while look-ups go on reading it. */
+  private void makeRoom() {
+    if (runs.memtable().isFull()) {
+      int id = guard.get(runs::takeId);
+      Run run = guard.watch(() -> runs.writeMemtable(id));
+      guard.always(() -> runs.replaceMemtable(run, budget));
+      untidy = true;
+    }
+  }
+
+  private Stretch copy(
+      HashRange range, long fromSeq, long endSeq, long maxBytes, LongPredicate tables) {
+    StretchBuilder stretch = new StretchBuilder();
+    KeyCursor at = new KeyCursor(log);
+    long table = -1;
+    boolean included = false;
+    int scanned = 0;
+    for (at.seek(fromSeq); at.next() && at.seq() < endSeq; ) {
+      if (at.seq() < fromSeq) {
+        continue;
+      }
+      if (at.table != table) {
+        table = at.table;
+        included = tables.test(table);
+      }
+      if (included && range.contains(hash.place(at.table, at.key, at.keyLength))) {
+        stretch.add(at);
+      }
+      if (stretch.sizeBytes() >= maxBytes || ++scanned >= MAX_STRETCH_RECORDS) {
+        return stretch.build(at.seq() + 1);
+      }
+    }
+    return stretch.build(endSeq);
+  }
+
+  private long fingerprint(long keyHash) {
+    return RunEntry.fingerprintOfHash(keyHash, fingerprintBits);
+  }
+}

@@ -1,0 +1,328 @@
+package winnow.verdict.index;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import winnow.base.host.Advice;
+import winnow.base.host.Disk;
+import winnow.base.host.DiskFile;
+import winnow.base.row.WinnowException;
+
+/**
+ * The winners' full keys, in sequence order. Changed only under its index's lock, and read by any
+ * {@link KeyCursor}.
+ *
+ * <p>The file is pages of 1 KiB, counted from 1. A block is one page, or as many as its only record
+ * needs, and is read on its own. The manifest holds the version, the salt and the length.
+ *
+ * <pre>
+ * block  = CRC32C of the rest, xor salt and page (4 bytes)   length with header (2 bytes)   record...
+ * record = row   bytes shared with the key before   bytes that follow   those bytes
+ * row    = offset less the offset before  |  0  table  extent  seq  offset
+ * </pre>
+ *
+ * The header is little-endian, and the other numbers are unsigned LEB128.
+ */
+final class KeyLog implements AutoCloseable {
+  /** A block that was copied from memory, and may still be growing. */
+  record Unwritten(int length, boolean sealed) {}
+
+  static final int FIRST_PAGE = 1;
+
+  static final int PAGE_BYTES = 1024;
+  private static final int LENGTH_AT = 4;
+  static final int HEADER_BYTES = 6;
+  private static final int MAX_ROW_BYTES = 1 + 10 + 10 + 10 + 5;
+  static final int MAX_BLOCK_PAGES =
+      pagesOf(HEADER_BYTES + MAX_ROW_BYTES + 4 + PackedKeys.MAX_BYTES);
+  private static final int MAX_BLOCK_BYTES = MAX_BLOCK_PAGES * PAGE_BYTES;
+  private static final int BUFFER_BYTES = 64 * PAGE_BYTES;
+  private static final int MIN_MAPPED_BYTES = 1 << 20;
+
+  /** Processors fetch cache lines in pairs. */
+  private static final int TOUCH_STRIDE = 128;
+
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle CHARS =
+      MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private final Guard guard;
+  private final String name;
+  private final DiskFile file;
+  private final int salt;
+  private final CRC32C sealing = new CRC32C();
+
+  /** Pages from {@code bufferedPage} on. The open block is {@code [blockStart, end)} of it. */
+  private final byte[] buffer = new byte[BUFFER_BYTES + 2 * MAX_BLOCK_BYTES];
+
+  /** Most of the file, mapped for hints to the kernel and for many reads at once. */
+  private volatile MemorySegment mapped = MemorySegment.NULL;
+
+  private final Warmth warmth = new Warmth();
+  private volatile int bufferedPage;
+  private int blockStart;
+  private int end = HEADER_BYTES;
+
+  private byte[] lastKeys = new byte[0];
+  private int lastKeyFrom;
+  private int lastKeyLength;
+  private long lastExtent = -1;
+  private long lastSeqBase;
+  private int lastOffset;
+
+  private KeyLog(Guard guard, String name, DiskFile file, long salt, int endPage) {
+    this.guard = guard;
+    this.name = name;
+    this.file = file;
+    this.salt = (int) salt;
+    this.bufferedPage = endPage;
+  }
+
+  static KeyLog create(Guard guard, Disk disk, String name, long salt) {
+    return new KeyLog(guard, name, disk.create(name), salt, FIRST_PAGE);
+  }
+
+  /** Opens the pages below {@code endPage}, and drops any after them. */
+  static KeyLog open(Guard guard, Disk disk, String name, long salt, int endPage) {
+    if (!disk.exists(name)) {
+      throw Damage.in(name, "it is missing");
+    }
+    DiskFile file = disk.open(name);
+    if (file.size() < position(endPage)) {
+      file.close();
+      throw Damage.in(name, "it is cut short");
+    }
+    file.truncate(position(endPage));
+    return new KeyLog(guard, name, file, salt, endPage);
+  }
+
+  /** The page of the block that is being filled. All before it are sealed. */
+  int openPage() {
+    return bufferedPage + blockStart / PAGE_BYTES;
+  }
+
+  long sizeBytes() {
+    return position(openPage());
+  }
+
+  /** Appends one row of a piece, and returns the page of its block. */
+  int append(KeyPiece piece, int row) {
+    byte[] keys = piece.keys().data();
+    int from = piece.keys().offsets()[row];
+    int length = piece.keys().length(row);
+    int recordEnd = put(piece, row, keys, from, length);
+    if (recordEnd - blockStart > PAGE_BYTES && end > blockStart + HEADER_BYTES) {
+      seal();
+      recordEnd = put(piece, row, keys, from, length);
+    }
+    int page = openPage();
+    end = recordEnd;
+    if (lastKeys != keys) {
+      lastKeys = keys;
+    }
+    lastKeyFrom = from;
+    lastKeyLength = length;
+    lastExtent = piece.extent();
+    lastSeqBase = piece.seqBase();
+    lastOffset = piece.offsets()[row];
+    if (end - blockStart >= PAGE_BYTES) {
+      seal();
+    }
+    return page;
+  }
+
+  /** Ends the open block, unless it is empty. */
+  void seal() {
+    int length = end - blockStart;
+    if (length == HEADER_BYTES) {
+      return;
+    }
+    int page = openPage();
+    if (page >= RunEntry.MAX_PAGE - 2 * MAX_BLOCK_PAGES) {
+      throw new IllegalStateException("key log " + name + " has reached 128 GiB");
+    }
+    CHARS.set(buffer, blockStart + LENGTH_AT, (char) length);
+    INTS.set(buffer, blockStart, checksum(sealing, buffer, blockStart, length, page));
+    blockStart += pagesOf(length) * PAGE_BYTES;
+    Arrays.fill(buffer, end, blockStart, (byte) 0);
+    end = blockStart + HEADER_BYTES;
+    lastExtent = -1;
+    lastKeyLength = 0;
+    if (blockStart >= BUFFER_BYTES) {
+      drain();
+    }
+  }
+
+  /** Seals and writes everything, so that {@link #sync} makes all below the open page durable. */
+  void flush() {
+    seal();
+    drain();
+  }
+
+  /** The pages below this one are in the file, and never change. */
+  int writtenPages() {
+    return bufferedPage;
+  }
+
+  /**
+   * @param cached whether to spare the system call, at the risk of a page fault
+   */
+  void read(int firstPage, int endPage, boolean cached, byte[] into) {
+    MemorySegment written = mapped;
+    int bytes = (endPage - firstPage) * PAGE_BYTES;
+    if (cached && position(endPage) <= written.byteSize()) {
+      MemorySegment.copy(written, ValueLayout.JAVA_BYTE, position(firstPage), into, 0, bytes);
+    } else {
+      file.read(position(firstPage), into, 0, bytes);
+    }
+  }
+
+  /** Copies the block at this page, unless it has to be read from the file. */
+  @Nullable Unwritten copyIfUnwritten(int page, byte[] into) {
+    return page < bufferedPage
+        ? null
+        : guard.get(() -> Optional.ofNullable(copyBuffered(page, into))).orElse(null);
+  }
+
+  static int blockLength(byte[] bytes, int start) {
+    return (char) CHARS.get(bytes, start + LENGTH_AT);
+  }
+
+  boolean isIntact(CRC32C crc, byte[] bytes, int start, int length, int page) {
+    return (int) INTS.get(bytes, start) == checksum(crc, bytes, start, length, page);
+  }
+
+  WinnowException damaged(int page) {
+    return Damage.in(name, "page " + page + " fails its checksum");
+  }
+
+  /** Whether reads of these blocks are likely to wait for the disk. */
+  boolean isCold(Nominations nominated, int blocks) {
+    return warmth.isCold(written(), blocks, i -> position(nominated.page(i)));
+  }
+
+  /** Reads into a cached page, so that many cache misses can overlap. */
+  long touch(int page) {
+    MemorySegment written = mapped;
+    long read = 0;
+    long end = Math.min(written.byteSize(), position(page + 1));
+    for (long at = position(page); at < end; at += TOUCH_STRIDE) {
+      read += written.get(ValueLayout.JAVA_BYTE, at);
+    }
+    return read;
+  }
+
+  /** Asks the disk for some pages and no others, without waiting for them. */
+  void willRead(int firstPage, int lastPage) {
+    MemorySegment written = mapped;
+    if (position(firstPage) < written.byteSize()) {
+      long from = position(firstPage);
+      Advice.prefetch(written, from, position(lastPage + 1) - from);
+    }
+  }
+
+  void sync() {
+    file.sync();
+  }
+
+  @Override
+  public void close() {
+    file.close();
+  }
+
+  /** Mappings last until the file is closed, so a new one is made only for a sixteenth more. */
+  private MemorySegment written() {
+    if (position(bufferedPage) > mapped.byteSize() * 17 / 16 + MIN_MAPPED_BYTES) {
+      mapped = file.mapForProbes();
+    }
+    return mapped;
+  }
+
+  private @Nullable Unwritten copyBuffered(int page, byte[] into) {
+    if (page < bufferedPage) {
+      return null;
+    }
+    int from = (page - bufferedPage) * PAGE_BYTES;
+    boolean sealed = page < openPage();
+    int length = sealed ? blockLength(buffer, from) : end - blockStart;
+    System.arraycopy(buffer, from, into, 0, length);
+    return new Unwritten(length, sealed);
+  }
+
+  private void drain() {
+    file.write(position(bufferedPage), buffer, 0, blockStart);
+    bufferedPage = openPage();
+    blockStart = 0;
+    end = HEADER_BYTES;
+  }
+
+  /** Writes a record after the open block's last, and returns where it ends. */
+  private int put(KeyPiece piece, int row, byte[] keys, int from, int length) {
+    int offset = piece.offsets()[row];
+    int at = end;
+    if (piece.extent() == lastExtent && piece.seqBase() == lastSeqBase) {
+      at = putNumber(at, offset - lastOffset);
+    } else {
+      buffer[at] = 0;
+      at = putNumber(putNumber(at + 1, piece.table()), piece.extent());
+      at = putNumber(putNumber(at, piece.seq(row)), offset);
+    }
+    int shared = sharedBytes(keys, from, Math.min(length, lastKeyLength));
+    at = putNumber(putNumber(at, shared), length - shared);
+    if (length - shared <= Long.BYTES && from + shared + Long.BYTES <= keys.length) {
+      LONGS.set(buffer, at, (long) LONGS.get(keys, from + shared));
+    } else {
+      System.arraycopy(keys, from + shared, buffer, at, length - shared);
+    }
+    return at + length - shared;
+  }
+
+  /** Compares a word at a time, which for short keys is cheaper than the library's call. */
+  private int sharedBytes(byte[] keys, int from, int limit) {
+    int shared = 0;
+    for (; shared + Long.BYTES <= limit; shared += Long.BYTES) {
+      long difference =
+          (long) LONGS.get(keys, from + shared) ^ (long) LONGS.get(lastKeys, lastKeyFrom + shared);
+      if (difference != 0) {
+        return shared + Long.numberOfTrailingZeros(difference) / Byte.SIZE;
+      }
+    }
+    while (shared < limit && keys[from + shared] == lastKeys[lastKeyFrom + shared]) {
+      shared++;
+    }
+    return shared;
+  }
+
+  private int putNumber(int from, long number) {
+    int at = from;
+    long rest = number;
+    for (; rest >>> 7 != 0; rest >>>= 7) {
+      buffer[at++] = (byte) (rest | 0x80);
+    }
+    buffer[at] = (byte) rest;
+    return at + 1;
+  }
+
+  private int checksum(CRC32C crc, byte[] bytes, int from, int length, int page) {
+    crc.reset();
+    crc.update(bytes, from + LENGTH_AT, length - LENGTH_AT);
+    return (int) crc.getValue() ^ salt ^ page;
+  }
+
+  static int pagesOf(int bytes) {
+    return Math.ceilDiv(bytes, PAGE_BYTES);
+  }
+
+  private static long position(int page) {
+    return (long) (page - FIRST_PAGE) * PAGE_BYTES;
+  }
+}

@@ -1,0 +1,72 @@
+package winnow.verdict.index;
+
+import java.util.List;
+import java.util.Map;
+import winnow.base.host.Disk;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.base.wire.Envelope;
+
+/**
+ * A checkpoint, stored in an envelope whose version stands for all of the index's files. It names
+ * only bytes that were synced before it was written.
+ *
+ * @param salt of the key log
+ * @param judged every winner numbered below it is in the key log, and no other
+ * @param endPage the key log's length
+ * @param indexedPage the runs have every key of the blocks before it
+ * @param keysByTable how many keys the log holds, by table id
+ */
+record Manifest(
+    long hashSeed,
+    int fingerprintBits,
+    long salt,
+    long judged,
+    int endPage,
+    int indexedPage,
+    List<Run.Shape> runs,
+    Map<Long, Long> keysByTable) {
+  private static final String NAME = "key-index";
+  private static final Envelope<Manifest> FORMAT = new Envelope<>(NAME, 2, Manifest.class);
+  private static final Envelope<Version1> FORMAT_1 = new Envelope<>(NAME, 1, Version1.class);
+
+  /** Its runs have no sieves, and are otherwise the same. */
+  record Version1(
+      long hashSeed,
+      int fingerprintBits,
+      long salt,
+      long judged,
+      int endPage,
+      int indexedPage,
+      List<Shape1> runs,
+      Map<Long, Long> keysByTable) {
+    Manifest upgrade() {
+      List<Run.Shape> shapes = runs.stream().map(Shape1::upgrade).toList();
+      return new Manifest(
+          hashSeed, fingerprintBits, salt, judged, endPage, indexedPage, shapes, keysByTable);
+    }
+  }
+
+  /** A run in {@link Version1}. */
+  record Shape1(int id, long salt, long entries, long homes, long blocks) {
+    Run.Shape upgrade() {
+      return new Run.Shape(id, salt, entries, homes, blocks, 0);
+    }
+  }
+
+  static Manifest read(Disk disk, String name) {
+    byte[] bytes = disk.readAll(name);
+    try {
+      return FORMAT.open(bytes);
+    } catch (WinnowException refusal) {
+      if (!refusal.state().equals(SqlState.NOT_SUPPORTED)) {
+        throw refusal;
+      }
+      return FORMAT_1.open(bytes).upgrade();
+    }
+  }
+
+  void write(Disk disk, String name) {
+    disk.replace(name, FORMAT.seal(this));
+  }
+}

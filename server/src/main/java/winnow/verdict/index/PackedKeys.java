@@ -1,0 +1,91 @@
+package winnow.verdict.index;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import winnow.base.row.BytesColumn;
+import winnow.base.row.KeyEncoding;
+
+/**
+ * The form in which keys are hashed, sent and stored. Many ids end in random hexadecimal digits,
+ * which share no prefix with their neighbours, so those are packed two to a byte.
+ *
+ * <p>A key that ends in groups of 16 lower-case digits, or starts with the mark, becomes: the mark,
+ * the number of groups, the bytes before them, and 8 bytes a group. Any other key stays as it is.
+ * So different keys stay different. The mark is a byte that UTF-8 never has.
+ */
+public final class PackedKeys {
+  static final int MAX_BYTES = KeyEncoding.MAX_KEY_BYTES + 2;
+
+  private static final byte MARK = (byte) 0xF9;
+  private static final int GROUP = 16;
+  private static final int MAX_GROUPS = 255;
+  private static final long ONES = 0x0101010101010101L;
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private PackedKeys() {}
+
+  /** Packs keys as {@link KeyEncoding} gives them. */
+  public static BytesColumn of(BytesColumn keys) {
+    byte[] data = keys.data();
+    int[] starts = keys.offsets();
+    for (int row = 0; row < keys.size(); row++) {
+      if (groups(data, starts[row], starts[row + 1]) > 0 || isMarked(keys, row)) {
+        return pack(keys);
+      }
+    }
+    return keys;
+  }
+
+  private static BytesColumn pack(BytesColumn keys) {
+    byte[] data = keys.data();
+    int[] starts = keys.offsets();
+    byte[] packed = new byte[starts[keys.size()] - starts[0] + 2 * keys.size()];
+    int[] ends = new int[keys.size() + 1];
+    int at = 0;
+    for (int row = 0; row < keys.size(); row++) {
+      int groups = groups(data, starts[row], starts[row + 1]);
+      if (groups > 0 || isMarked(keys, row)) {
+        packed[at++] = MARK;
+        packed[at++] = (byte) groups;
+      }
+      int plain = keys.length(row) - groups * GROUP;
+      System.arraycopy(data, starts[row], packed, at, plain);
+      at += plain;
+      for (int from = starts[row] + plain; from < starts[row + 1]; from += GROUP) {
+        long first = values((long) LONGS.get(data, from));
+        LONGS.set(packed, at, first << 4 | values((long) LONGS.get(data, from + Long.BYTES)));
+        at += Long.BYTES;
+      }
+      ends[row + 1] = at;
+    }
+    return new BytesColumn(packed, ends, null, keys.size());
+  }
+
+  private static boolean isMarked(BytesColumn keys, int row) {
+    return keys.length(row) > 0 && keys.data()[keys.offsets()[row]] == MARK;
+  }
+
+  private static int groups(byte[] data, int from, int to) {
+    int groups = 0;
+    for (int at = to - GROUP; at >= from && groups < MAX_GROUPS; at -= GROUP, groups++) {
+      if (!isHex((long) LONGS.get(data, at)) || !isHex((long) LONGS.get(data, at + Long.BYTES))) {
+        break;
+      }
+    }
+    return groups;
+  }
+
+  /** Eight bytes are digits if spelling their values gives the same bytes back. */
+  private static boolean isHex(long bytes) {
+    long values = values(bytes);
+    long letters = ((values + 6 * ONES) >>> 4) & ONES;
+    return values + '0' * ONES + letters * ('a' - '0' - 10) == bytes;
+  }
+
+  /** Each byte's value as a digit, from 0 to 15. */
+  private static long values(long bytes) {
+    return ((bytes & 15 * ONES) + ((bytes >>> 6) & ONES) * 9) & 15 * ONES;
+  }
+}

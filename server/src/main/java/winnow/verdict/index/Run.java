@@ -1,0 +1,341 @@
+package winnow.verdict.index;
+
+import java.util.Arrays;
+import java.util.function.IntConsumer;
+import java.util.function.IntToLongFunction;
+import winnow.base.host.Disk;
+import winnow.base.host.DiskFile;
+
+/**
+ * An immutable file of sorted entries, laid out as an ordered hash table so that it is searched
+ * with one read and no index in memory.
+ *
+ * <p>The file is two sections of {@link Blocks}: a {@link RunSieve}, which may be empty, and the
+ * slots. A slot is one word, an {@link RunEntry} or zero. An entry lies in its home slot, or right
+ * after the entry before it if that is later. The manifest holds the version and the {@link Shape}.
+ */
+final class Run implements AutoCloseable {
+  /**
+   * What the manifest knows of a run.
+   *
+   * @param salt tells its blocks from those of any other run
+   * @param homes the number of home slots
+   * @param blocks of slots
+   */
+  record Shape(int id, long salt, long entries, long homes, long blocks, long sieveBlocks) {}
+
+  private static final int SLOTS = Blocks.WORDS;
+  private static final int PROBED_BLOCKS = 2;
+  private static final int SAMPLED_KEYS = 24;
+  private static final double LOAD = 0.9;
+
+  /** How many reads from memory are started together. */
+  static final int TOUCHED_KEYS = 32;
+
+  /** How many reads from the disk are started together, while as many before them are used. */
+  static final int FETCHED_PAGES = 1024;
+
+  private final String name;
+  private final Shape shape;
+  private final DiskFile file;
+  private final Blocks sieve;
+  private final Blocks slots;
+  private boolean synced;
+
+  private Run(String name, Shape shape, DiskFile file, boolean synced) {
+    this.name = name;
+    this.shape = shape;
+    this.file = file;
+    this.synced = synced;
+    this.sieve = new Blocks(name, file, shape.salt, 0, shape.sieveBlocks);
+    this.slots = new Blocks(name, file, shape.salt, shape.sieveBlocks, shape.blocks);
+  }
+
+  static Run open(Disk disk, String name, Shape shape) {
+    if (!disk.exists(name)) {
+      throw Damage.in(name, "it is missing");
+    }
+    DiskFile file = disk.open(name);
+    if (file.size() != (shape.sieveBlocks + shape.blocks) * Blocks.BYTES) {
+      file.close();
+      throw Damage.in(name, "it has the wrong length");
+    }
+    return new Run(name, shape, file, true);
+  }
+
+  /** Writes a whole run at once, as a {@link Draft} does in steps. */
+  static Run write(
+      Disk disk, String name, int id, long salt, Entries entries, long count, boolean young) {
+    try (Draft draft = new Draft(disk, name, id, salt, entries, count, young)) {
+      draft.advance(count);
+      return draft.finish();
+    }
+  }
+
+  String name() {
+    return name;
+  }
+
+  Shape shape() {
+    return shape;
+  }
+
+  long count() {
+    return shape.entries;
+  }
+
+  /** Only a synced run can be named by a checkpoint. */
+  boolean isSynced() {
+    return synced;
+  }
+
+  void sync() {
+    if (!synced) {
+      file.sync();
+      synced = true;
+    }
+  }
+
+  /** Adds the blocks of the key log that the fingerprints of the first keys nominate. */
+  void nominate(Wanted wanted, int[] keys, int count, Nominations into) {
+    int[] passed = keys;
+    int passers = count;
+    if (sieve.count() > 0 && !hasMost(wanted, keys, count)) {
+      passed = new int[count];
+      passers = sift(wanted, keys, count, passed);
+    }
+    if (passers > 0) {
+      probe(wanted, passed, passers, into);
+    }
+  }
+
+  /** The entries of fingerprints {@code [from, to)}, checked as they are read, for any thread. */
+  Entries entries(long from, long to) {
+    return new Reader(from, to);
+  }
+
+  /** Checks every block that a search for the fingerprints {@code [from, to)} may read. */
+  void verify(long from, long to) {
+    Entries entries = entries(from, to);
+    for (long[] chunk = new long[Entries.CHUNK]; entries.next(chunk) > 0; ) {
+      // Reading is what checks them.
+    }
+    long first = sieveBlock(from);
+    long end = Math.min(sieve.count(), sieveBlock(to - 1) + 1);
+    Blocks.Cursor cursor = sieve.scan(first, end);
+    for (long block = first; block < end; block++) {
+      cursor.enter(block);
+    }
+  }
+
+  @Override
+  public void close() {
+    file.close();
+  }
+
+  /** Judged by a sample of many keys. The sieve would then add more reads than it spares. */
+  private boolean hasMost(Wanted wanted, int[] keys, int count) {
+    if (count < SAMPLED_KEYS * 10) {
+      return false;
+    }
+    int[] sample = new int[SAMPLED_KEYS];
+    Arrays.setAll(sample, i -> keys[count / SAMPLED_KEYS * i]);
+    return sift(wanted, sample, SAMPLED_KEYS, new int[SAMPLED_KEYS]) > SAMPLED_KEYS * 2 / 3;
+  }
+
+  private int sift(Wanted wanted, int[] keys, int count, int[] passed) {
+    IntToLongFunction home = i -> sieveBlock(wanted.fingerprint(keys[i]));
+    boolean cold = sieve.areCold(count, home);
+    Blocks.Cursor cursor = sieve.probe(cold, 1);
+    int[] passers = {0};
+    readingAhead(
+        cursor,
+        cold,
+        count,
+        home,
+        i -> {
+          cursor.enter(home.applyAsLong(i));
+          passed[passers[0]] = keys[i];
+          passers[0] += RunSieve.passes(cursor, wanted.fingerprint(keys[i])) ? 1 : 0;
+        });
+    return passers[0];
+  }
+
+  private void probe(Wanted wanted, int[] keys, int count, Nominations into) {
+    IntToLongFunction home = i -> homeBlock(wanted.fingerprint(keys[i]));
+    boolean cold = slots.areCold(count, home);
+    Probe probe = new Probe(cold);
+    readingAhead(
+        probe.cursor,
+        cold,
+        count,
+        home,
+        i -> probe.nominate(wanted.fingerprint(keys[i]), keys[i], into));
+  }
+
+  private static void readingAhead(
+      Blocks.Cursor cursor, boolean cold, int count, IntToLongFunction home, IntConsumer search) {
+    int ahead = cold ? FETCHED_PAGES : TOUCHED_KEYS;
+    for (int i = 0, started = 0; i < count; i++) {
+      if ((i & (ahead - 1)) == 0) {
+        for (int end = Math.min(count, i + 2 * ahead); started < end; started++) {
+          cursor.expect(home.applyAsLong(started));
+        }
+      }
+      search.accept(i);
+    }
+  }
+
+  private long sieveBlock(long fingerprint) {
+    return RunEntry.home(fingerprint, shape.sieveBlocks);
+  }
+
+  private long homeBlock(long fingerprint) {
+    return RunEntry.home(fingerprint, shape.homes) / SLOTS;
+  }
+
+  /** One thread's means to search the slots. */
+  final class Probe {
+    private final Blocks.Cursor cursor;
+
+    Probe(boolean cold) {
+      cursor = slots.probe(cold, PROBED_BLOCKS);
+    }
+
+    /** Adds the blocks that a key's fingerprint nominates. */
+    void nominate(long fingerprint, int key, Nominations into) {
+      long home = RunEntry.home(fingerprint, shape.homes);
+      int slot = (int) (home % SLOTS);
+      for (long block = home / SLOTS; block < shape.blocks; block++, slot = 0) {
+        cursor.enter(block);
+        for (; slot < SLOTS; slot++) {
+          long entry = cursor.word(slot);
+          if (entry == RunEntry.NONE || RunEntry.fingerprint(entry) > fingerprint) {
+            return;
+          }
+          if (RunEntry.fingerprint(entry) == fingerprint) {
+            into.add(RunEntry.page(entry), key);
+          }
+        }
+      }
+    }
+  }
+
+  private final class Reader implements Entries {
+    private final long lowest;
+    private final long highest;
+    private final long lastHomeBlock;
+    private final Blocks.Cursor cursor;
+    private long block;
+    private boolean ended;
+
+    Reader(long from, long to) {
+      lowest = RunEntry.of(from, KeyLog.FIRST_PAGE);
+      highest = RunEntry.of(to - 1, RunEntry.MAX_PAGE);
+      block = homeBlock(from);
+      lastHomeBlock = homeBlock(to - 1);
+      cursor = slots.scan(block, lastHomeBlock + PROBED_BLOCKS);
+    }
+
+    @Override
+    public int next(long[] into) {
+      int count = 0;
+      for (; count + SLOTS <= CHUNK && block < shape.blocks && !ended; block++) {
+        cursor.enter(block);
+        long entry = RunEntry.NONE;
+        for (int slot = 0; slot < SLOTS; slot++) {
+          entry = cursor.word(slot);
+          into[count] = entry;
+          count += (int) (~((entry - lowest) | (highest - entry)) >>> 63);
+        }
+        ended = block >= lastHomeBlock && (entry == RunEntry.NONE || entry > highest);
+      }
+      return count;
+    }
+  }
+
+  /** A run that is being written, a step at a time, and is not synced. */
+  static final class Draft implements AutoCloseable {
+    private final String name;
+    private final Shape planned;
+    private final DiskFile file;
+    private final Entries entries;
+    private final Blocks.Writer sieve;
+    private final Blocks.Writer slots;
+    private final long[] chunk = new long[Entries.CHUNK];
+    private long free;
+    private boolean finished;
+
+    /**
+     * @param count how many entries there are
+     * @param young whether it is likely to be merged away before it is synced. It then has no
+     *     sieve, and is not sent to the disk early.
+     */
+    Draft(Disk disk, String name, int id, long salt, Entries entries, long count, boolean young) {
+      long homes = (long) (count / LOAD) + 1;
+      long sieveBlocks = young ? 0 : RunSieve.blocksFor(count);
+      this.name = name;
+      this.planned = new Shape(id, salt, count, homes, Math.ceilDiv(homes, SLOTS), sieveBlocks);
+      this.entries = entries;
+      this.file = disk.create(name);
+      Blocks.Output output = young ? file::writeLazily : file::write;
+      this.sieve = new Blocks.Writer(output, salt, 0, sieveBlocks);
+      this.slots = new Blocks.Writer(output, salt, sieveBlocks, planned.blocks);
+    }
+
+    /** Writes more than this many entries, or all that are left. Returns whether all are in. */
+    boolean advance(long wanted) {
+      for (long taken = 0; taken <= wanted; ) {
+        int count = entries.next(chunk);
+        if (count == 0) {
+          return true;
+        }
+        place(count);
+        if (planned.sieveBlocks > 0) {
+          RunSieve.add(sieve, planned.sieveBlocks, chunk, count);
+        }
+        taken += count;
+      }
+      return false;
+    }
+
+    /** Once all entries are in. The run takes over the file. */
+    Run finish() {
+      long blocks = Math.max(planned.blocks, Math.ceilDiv(free, SLOTS));
+      sieve.finish(planned.sieveBlocks);
+      slots.finish(blocks);
+      Shape shape =
+          new Shape(
+              planned.id,
+              planned.salt,
+              planned.entries,
+              planned.homes,
+              blocks,
+              planned.sieveBlocks);
+      Run run = new Run(name, shape, file, false);
+      finished = true;
+      return run;
+    }
+
+    /** An unfinished file stays until its index is next opened. */
+    @Override
+    public void close() {
+      if (!finished) {
+        file.close();
+      }
+    }
+
+    private void place(int count) {
+      long[] words = slots.words;
+      long homes = planned.homes;
+      long next = free;
+      for (int i = 0; i < count; i++) {
+        long ahead = RunEntry.home(RunEntry.fingerprint(chunk[i]), homes) - next;
+        long slot = next + (ahead & ~(ahead >> 63));
+        words[slots.reach(slot)] = chunk[i];
+        next = slot + 1;
+      }
+      free = next;
+    }
+  }
+}

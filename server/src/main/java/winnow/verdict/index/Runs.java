@@ -1,0 +1,158 @@
+package winnow.verdict.index;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Everything that leads from a fingerprint to blocks of the key log: the filter, the memtable and
+ * the runs. Guarded by its index's lock, except where it says otherwise.
+ */
+final class Runs implements AutoCloseable {
+  /** The runs that a checkpoint names, which have every key of the blocks before a page. */
+  record Prefix(List<Run> runs, int indexedPage) {}
+
+  /** The runs, oldest first, in two lists. */
+  record Ages(List<Run> old, List<Run> young) {}
+
+  /** A run with fewer is within one page of the disk, so leaving it out saves nothing. */
+  private static final int MIN_YOUNG_ENTRIES = 400;
+
+  private final IndexFiles files;
+  private final long salt;
+  private List<Run> runs = List.of();
+  private final Filter filter = new Filter();
+  private int nextId;
+  private int lastPage;
+  private int indexedPage = KeyLog.FIRST_PAGE;
+
+  /**
+   * One number for each of the newest runs, which no checkpoint names: where the key log's indexed
+   * part ended before it.
+   */
+  private final List<Integer> youngFromPages = new ArrayList<>();
+
+  private Memtable memtable;
+
+  Runs(IndexFiles files, long salt, Budget budget) {
+    this.files = files;
+    this.salt = salt;
+    this.memtable = new Memtable(budget.memtableBytes() / 16);
+  }
+
+  void open(List<Run.Shape> shapes, int endPage) {
+    indexedPage = endPage;
+    for (Run.Shape shape : shapes) {
+      splice(runs.size(), 0, Run.open(files.disk(), files.run(shape.id()), shape));
+      nextId = Math.max(nextId, shape.id() + 1);
+    }
+  }
+
+  /** Oldest first. The list never changes. */
+  List<Run> list() {
+    return runs;
+  }
+
+  /**
+   * All but the young runs. Those are cheaper to make again from the key log after a crash than to
+   * write to the disk.
+   */
+  Prefix worthKeeping() {
+    return new Prefix(
+        ages().old, youngFromPages.isEmpty() ? indexedPage : youngFromPages.getFirst());
+  }
+
+  Ages ages() {
+    int old = runs.size() - youngFromPages.size();
+    return new Ages(runs.subList(0, old), runs.subList(old, runs.size()));
+  }
+
+  long memoryBytes() {
+    return filter.bytes() + memtable.bytes();
+  }
+
+  Filter filter() {
+    return filter;
+  }
+
+  Memtable memtable() {
+    return memtable;
+  }
+
+  /** Adds an entry, which the filter must have. Returns whether there is room for another. */
+  boolean add(long entry) {
+    memtable.add(entry);
+    lastPage = RunEntry.page(entry);
+    return !memtable.isFull();
+  }
+
+  /** Writes the run that stands for the memtable. Needs no lock, so long as nothing is added. */
+  Run writeMemtable(int id) {
+    return Run.write(
+        files.disk(), files.run(id), id, saltOf(id), memtable.sorted(), memtable.count(), true);
+  }
+
+  void replaceMemtable(Run run, Budget budget) {
+    splice(runs.size(), 0, run);
+    youngFromPages.add(indexedPage);
+    if (run.count() < MIN_YOUNG_ENTRIES) {
+      youngFromPages.clear();
+    }
+    indexedPage = lastPage;
+    int bytes = Math.min(budget.memtableBytes(), memtable.bytes() * 4);
+    if (bytes == memtable.bytes()) {
+      memtable.clear();
+    } else {
+      memtable = new Memtable(bytes);
+    }
+  }
+
+  int takeId() {
+    return nextId++;
+  }
+
+  /** Begins the run that stands for these. Needs no lock. */
+  Run.Draft merge(int id, List<Run> inputs, boolean young) {
+    Entries merged =
+        Entries.merge(inputs.stream().map(run -> run.entries(0, RunEntry.FINGERPRINTS)).toList());
+    long count = inputs.stream().mapToLong(Run::count).sum();
+    return new Run.Draft(files.disk(), files.run(id), id, saltOf(id), merged, count, young);
+  }
+
+  /** Puts a run in the place of some neighbours. Once it is not young, no earlier one is. */
+  void replace(List<Run> inputs, Run merged, boolean young) {
+    int first = runs.indexOf(inputs.getFirst());
+    int firstYoung = first - (runs.size() - youngFromPages.size());
+    int from = young && firstYoung >= 0 ? firstYoung + 1 : 0;
+    youngFromPages.subList(from, Math.max(0, firstYoung + inputs.size())).clear();
+    splice(first, inputs.size(), merged);
+  }
+
+  /**
+   * Completes a part of the filter that has the first {@code included} runs, and starts to use it.
+   */
+  void install(int part, Filter.Part built, int included) {
+    long from = Filter.start(part);
+    long to = Filter.start(part + 1);
+    for (Run run : runs.subList(included, runs.size())) {
+      built.addAll(run.entries(from, to));
+    }
+    memtable.addTo(built, from, to);
+    filter.replace(part, built);
+  }
+
+  @Override
+  public void close() {
+    runs.forEach(Run::close);
+  }
+
+  private void splice(int first, int count, Run replacement) {
+    List<Run> changed = new ArrayList<>(runs);
+    changed.subList(first, first + count).clear();
+    changed.add(first, replacement);
+    runs = List.copyOf(changed);
+  }
+
+  private long saltOf(int id) {
+    return salt + id + 1;
+  }
+}

@@ -1,0 +1,125 @@
+package winnow.verdict.index;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.BytesColumn;
+
+/** The distinct keys that one search looks for, numbered as they were added, and their winners. */
+final class Wanted {
+  static final int NONE = -1;
+
+  /** Most keys that are tested are absent. In a sparse table they seldom cost a missed branch. */
+  private static final int SPARSE_SLOTS_PER_KEY = 64;
+
+  private static final int MAX_SPARSE_SLOTS = 1 << 14;
+  private static final int SLOTS_PER_KEY = 4;
+
+  private final int fingerprintBits;
+
+  /** A key's number plus one, or zero. */
+  private final int[] slots;
+
+  private final long[] fingerprints;
+  private final long[] tables;
+  private final BytesColumn[] columns;
+  private final int[] rows;
+  private final long[] seqs;
+  private final long[] extents;
+  private final int[] offsets;
+  private int count;
+  private @Nullable Endings endings;
+
+  Wanted(int capacity, int fingerprintBits) {
+    this.fingerprintBits = fingerprintBits;
+    int sparse = Math.clamp((long) capacity * SPARSE_SLOTS_PER_KEY, 1, MAX_SPARSE_SLOTS);
+    slots = new int[Integer.highestOneBit(Math.max(sparse, capacity * SLOTS_PER_KEY))];
+    fingerprints = new long[capacity];
+    tables = new long[capacity];
+    columns = new BytesColumn[capacity];
+    rows = new int[capacity];
+    seqs = new long[capacity];
+    extents = new long[capacity];
+    offsets = new int[capacity];
+    Arrays.fill(seqs, NONE);
+  }
+
+  int count() {
+    return count;
+  }
+
+  /** Adds a key unless it is here, and returns its number. */
+  int add(long hash, long table, BytesColumn keys, int row) {
+    int slot = slot(hash, table, keys.data(), keys.offsets()[row], keys.offsets()[row + 1]);
+    if (slots[slot] == 0) {
+      fingerprints[count] = RunEntry.fingerprintOfHash(hash, fingerprintBits);
+      tables[count] = table;
+      columns[count] = keys;
+      rows[count] = row;
+      slots[slot] = ++count;
+    }
+    return slots[slot] - 1;
+  }
+
+  /** The number of the key with this table and these bytes, or {@link #NONE}. */
+  int numberOf(long hash, long table, byte[] data, int from, int to) {
+    return slots[slot(hash, table, data, from, to)] - 1;
+  }
+
+  /** No key may be added after this. */
+  Endings endings() {
+    if (endings == null) {
+      endings = new Endings(count);
+      for (int key = 0; key < count; key++) {
+        int[] starts = columns[key].offsets();
+        endings.add(columns[key].data(), starts[rows[key]], starts[rows[key] + 1]);
+      }
+    }
+    return endings;
+  }
+
+  long fingerprint(int key) {
+    return fingerprints[key];
+  }
+
+  /** Moves the cursor through its block to this key's record, if the block has one. */
+  boolean isIn(KeyCursor block, int key) {
+    int[] starts = columns[key].offsets();
+    return block.find(tables[key], columns[key].data(), starts[rows[key]], starts[rows[key] + 1]);
+  }
+
+  boolean isFound(int key) {
+    return seqs[key] != NONE;
+  }
+
+  long winnerSeq(int key) {
+    return seqs[key];
+  }
+
+  @Nullable Winner winner(int key) {
+    return isFound(key) ? new Winner(seqs[key], extents[key], offsets[key]) : null;
+  }
+
+  void found(int key, long seq, long extent, int offset) {
+    seqs[key] = seq;
+    extents[key] = extent;
+    offsets[key] = offset;
+  }
+
+  private int slot(long hash, long table, byte[] data, int from, int to) {
+    for (int slot = (int) hash & (slots.length - 1); ; slot = (slot + 1) & (slots.length - 1)) {
+      if (slots[slot] == 0 || equals(slots[slot] - 1, hash, table, data, from, to)) {
+        return slot;
+      }
+    }
+  }
+
+  private boolean equals(int key, long hash, long table, byte[] data, int from, int to) {
+    if (fingerprints[key] != RunEntry.fingerprintOfHash(hash, fingerprintBits)) {
+      return false;
+    }
+    int[] starts = columns[key].offsets();
+    return tables[key] == table
+        && Arrays.equals(
+            columns[key].data(), starts[rows[key]], starts[rows[key] + 1], data, from, to);
+  }
+}

@@ -1,0 +1,52 @@
+package winnow.verdict.round;
+
+import java.util.List;
+import winnow.base.host.Settings;
+import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.Round;
+
+/**
+ * The rhythm of rounds, which follows the cluster's size.
+ *
+ * @param leastMillis between two of the leader's entries
+ * @param mostMillis between them, however many writers there are
+ * @param openRounds how many may await their answers. In a large cluster a round's messages cost
+ *     more than its rows, so one that is short of processor time must make fewer, not queue them.
+ */
+public record Pace(long leastMillis, long mostMillis, int openRounds) {
+  public static final int LARGEST_SMALL_CLUSTER = 16;
+
+  private static final int SHORTEST_MILLIS = 2;
+  private static final int LONGEST_MILLIS = 200;
+  private static final int LOADED_MILLIS = 16;
+  private static final int MILLIS_PER_SLICE = 2;
+  private static final int LARGE_SLICE_ROWS = 16_384;
+  private static final int OPEN_ROUNDS = 2;
+
+  /** The least time between two of the leader's entries, by default. */
+  public static long millis(Cluster cluster) {
+    return Math.clamp(cluster.active().size() / 2, SHORTEST_MILLIS, LONGEST_MILLIS);
+  }
+
+  static Pace of(Cluster cluster, Settings settings) {
+    int nodes = cluster.active().size();
+    long leastMillis = settings.getLong("order.paceMillis", millis(cluster));
+    return new Pace(
+        leastMillis,
+        Math.max(leastMillis, Math.clamp(2L * nodes, LOADED_MILLIS, LONGEST_MILLIS)),
+        nodes > LARGEST_SMALL_CLUSTER ? OPEN_ROUNDS : Integer.MAX_VALUE);
+  }
+
+  /**
+   * The time to the next entry. A round has a fixed cost on every node, so many writers share
+   * longer rounds, while a lone client keeps short ones. A large slice repays that cost itself.
+   */
+  long millisAfter(List<Round> uncovered) {
+    if (uncovered.isEmpty()) {
+      return leastMillis;
+    }
+    long small =
+        uncovered.getLast().slices().stream().filter(one -> one.rows() < LARGE_SLICE_ROWS).count();
+    return Math.clamp(leastMillis + MILLIS_PER_SLICE * (small - 1), leastMillis, mostMillis);
+  }
+}

@@ -1,0 +1,52 @@
+package winnow.verdict.round;
+
+import com.google.common.primitives.Ints;
+import java.util.Arrays;
+import org.roaringbitmap.RoaringBitmap;
+import winnow.cluster.ledger.Extent;
+import winnow.cluster.ledger.LedgerState;
+
+/** What writers and key shards tell the ledger's leader. */
+public sealed interface Report {
+  /**
+   * From a writer: an extent is durable on all its holders.
+   *
+   * @param boundaries ascending row counts, each at the end of a statement, past the numbered rows.
+   *     A round may stop at any of them. The last is the durable length.
+   */
+  record Durable(long extent, int[] boundaries) implements Report {
+    int rows() {
+      return boundaries[boundaries.length - 1];
+    }
+
+    /** The boundaries of both reports that lie past the numbered rows, and at least the last. */
+    Durable merge(Durable other, int numbered) {
+      int[] both = Ints.concat(boundaries, other.boundaries);
+      Arrays.sort(both);
+      int kept = 0;
+      for (int i = 0; i < both.length; i++) {
+        if (i == both.length - 1 || (both[i] > numbered && both[i] != both[i + 1])) {
+          both[kept++] = both[i];
+        }
+      }
+      return new Durable(extent, Arrays.copyOf(both, kept));
+    }
+
+    /** Whether its rows are numbered, or never will be. */
+    boolean isSettled(LedgerState state) {
+      Extent known = state.extents().unfrozen().get(extent);
+      return known == null ? extent <= state.index() : known.closed() || known.rows() >= rows();
+    }
+  }
+
+  /**
+   * From a copy of a key shard: its answer for one round. A copy sends one for every round it
+   * judges, covered or not, since intake is paced by them and later answers check the first.
+   *
+   * @param hashFrom with {@code hashTo}, exactly one range of the round's key map
+   * @param rows how many of the round's rows fall in that range
+   * @param losers sequence numbers of the losing rows, less the round's first
+   */
+  record Verdict(int node, long round, long hashFrom, long hashTo, int rows, RoaringBitmap losers)
+      implements Report {}
+}

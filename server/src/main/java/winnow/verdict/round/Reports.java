@@ -1,0 +1,10 @@
+package winnow.verdict.round;
+
+/** The way to the sequencer on the ledger's leader. */
+public interface Reports {
+  /**
+   * Passes a report on, from any thread. It is repeated, also to a new leader, until the ledger
+   * shows its effect or it is void, so the caller submits it once.
+   */
+  void submit(Report report);
+}

@@ -1,0 +1,284 @@
+package winnow.verdict.round;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.base.host.Host;
+import winnow.base.host.Loop;
+import winnow.base.host.Request;
+import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.KeyMap;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Order;
+import winnow.cluster.ledger.OrderCommand;
+import winnow.cluster.ledger.Round;
+
+/**
+ * On the ledger's leader, turns reports into paced entries: the losers of finished rounds, and the
+ * rows of the next. It keeps nothing that a new leader cannot learn from repeated reports.
+ */
+public final class Sequencer {
+  /** Asks the leader what the watermark waits for. The answer is empty if nothing. */
+  public record AskHoldup() implements Request<String> {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
+
+  /** No rows are numbered while a round has waited this long, since they would wait longer. */
+  private static final long STALL_MILLIS = 500;
+
+  private static final long TIE_MILLIS = 2_000;
+  private static final long COMPARE_MILLIS = 10_000;
+  private static final long PROPOSAL_PATIENCE_MILLIS = 500;
+  private static final long RECHECK_MILLIS = 20;
+
+  private static final class Entry {
+    final VerdictTally tally = new VerdictTally();
+    final long sinceMillis;
+    @Nullable Round round;
+
+    Entry(long sinceMillis) {
+      this.sinceMillis = sinceMillis;
+    }
+  }
+
+  private final Host host;
+  private final Ledger ledger;
+  private final Loop loop;
+  private final Window window;
+  private final Intake intake = new Intake();
+  private final CopyProgress progress = new CopyProgress();
+  private final TreeMap<Long, Entry> rounds = new TreeMap<>();
+  private LedgerState state;
+  private @Nullable Cluster sized;
+  private Pace pace;
+  private long nextEntryMillis;
+  private @Nullable CompletableFuture<Long> proposal;
+  private long proposedMillis;
+  private Loop.@Nullable Timer wakeUp;
+  private long wakeUpMillis;
+
+  private Sequencer(Host host, Ledger ledger, Loop loop) {
+    this.host = host;
+    this.ledger = ledger;
+    this.loop = loop;
+    this.state = ledger.state();
+    this.pace = Pace.of(state.cluster(), host.settings());
+    this.window = new Window(host.settings().getLong("order.windowRows", 200_000));
+  }
+
+  /** Starts this node's sequencer, which acts while it leads, and returns the way to the leader. */
+  public static Reports start(Host host, Ledger ledger) {
+    Loop loop = host.loop("order");
+    Sequencer sequencer = new Sequencer(host, ledger, loop);
+    host.network()
+        .listen(Bundle.ToLeader.class, loop, (_, bundle) -> sequencer.take(bundle.reports()));
+    host.network()
+        .serve(
+            AskHoldup.class, loop, (_, _) -> CompletableFuture.completedFuture(sequencer.holdup()));
+    return new Reporter(host, ledger, loop);
+  }
+
+  private void take(List<Report> reports) {
+    refresh();
+    for (Report report : reports) {
+      switch (report) {
+        case Report.Durable durable -> intake.add(durable, state);
+        case Report.Verdict verdict -> count(verdict);
+      }
+    }
+    wakeAt(nextEntryMillis);
+  }
+
+  private void count(Report.Verdict verdict) {
+    Entry entry =
+        verdict.round() >= state.order().firstUncoveredRound()
+            ? entry(verdict.round())
+            : rounds.get(verdict.round());
+    if (entry == null) {
+      return;
+    }
+    Round round = entry.round;
+    if (round != null) {
+      progress.record(verdict, round.endSeq(), host.nowMillis());
+      if (entry.tally.isAnswered(verdict.hashFrom()) && touchesDroppedTable(round)) {
+        return;
+      }
+    }
+    entry.tally.add(verdict);
+    if (round != null) {
+      raiseAlarm(round, entry.tally.misjudged(verdict.hashFrom()));
+    }
+    entry.tally.takeOutvoted(verdict.hashFrom()).forEach(this::orderRebuild);
+  }
+
+  /** Copies forget a dropped table's keys at different times, so their answers may differ. */
+  private boolean touchesDroppedTable(Round round) {
+    Catalog catalog = state.catalog();
+    return round.slices().stream()
+        .anyMatch(s -> s.extent() < catalog.version() && catalog.table(s.table()) == null);
+  }
+
+  private void raiseAlarm(Round round, RoaringBitmap misjudged) {
+    for (int i = 0; !misjudged.isEmpty() && i < round.slices().size(); i++) {
+      Round.Slice slice = round.slices().get(i);
+      long start = slice.firstSeq() - round.firstSeq();
+      if (misjudged.intersects(start, start + slice.rows())) {
+        LOG.error("ALARM: the committed verdicts of round {} were outvoted", round.number());
+        doubt(new OrderCommand.Doubt(slice.table(), round.firstSeq()));
+      }
+    }
+  }
+
+  private void doubt(OrderCommand.Doubt alarm) {
+    ledger
+        .propose(alarm)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                loop.after(PROPOSAL_PATIENCE_MILLIS, () -> doubt(alarm));
+              }
+            });
+  }
+
+  private void orderRebuild(Report.Verdict wrong) {
+    LOG.warn("Node {} disagrees with its siblings on round {}", wrong.node(), wrong.round());
+    host.network()
+        .send(wrong.node(), new Outvoted(wrong.round(), wrong.hashFrom(), wrong.hashTo()));
+  }
+
+  private void refresh() {
+    LedgerState latest = ledger.state();
+    if (sized != latest.cluster()) {
+      sized = latest.cluster();
+      pace = Pace.of(sized, host.settings());
+      window.resize(sized, pace);
+    } else if (latest.order() == state.order()) {
+      state = latest;
+      return;
+    }
+    state = latest;
+    for (Round round : state.order().uncovered()) {
+      entry(round.number()).round = round;
+    }
+    while (!rounds.isEmpty()
+        && rounds.firstKey() < state.order().firstUncoveredRound()
+        && host.nowMillis() - rounds.firstEntry().getValue().sinceMillis > COMPARE_MILLIS) {
+      rounds.pollFirstEntry();
+    }
+  }
+
+  private Entry entry(long round) {
+    return rounds.computeIfAbsent(round, _ -> new Entry(host.nowMillis()));
+  }
+
+  private void wakeAt(long millis) {
+    if (wakeUp != null) {
+      if (wakeUpMillis <= millis) {
+        return;
+      }
+      wakeUp.cancel();
+    }
+    wakeUpMillis = millis;
+    wakeUp =
+        loop.after(
+            Math.max(0, millis - host.nowMillis()),
+            () -> {
+              wakeUp = null;
+              advance();
+            });
+  }
+
+  private void advance() {
+    long now = host.nowMillis();
+    if (!ledger.leads()) {
+      intake.clear();
+      return;
+    }
+    if (proposal != null && !proposal.isDone() && now < proposedMillis + PROPOSAL_PATIENCE_MILLIS) {
+      wakeAt(proposedMillis + PROPOSAL_PATIENCE_MILLIS);
+      return;
+    }
+    refresh();
+    List<OrderCommand.Coverage> coverage = finishedRounds(now);
+    List<OrderCommand.Length> lengths = intake.choose(state, allowance(coverage.size(), now));
+    if (coverage.isEmpty() && lengths.isEmpty()) {
+      if (!intake.isEmpty() || !state.order().uncovered().isEmpty()) {
+        wakeAt(now + RECHECK_MILLIS);
+      }
+      return;
+    }
+    List<Round> uncovered = state.order().uncovered();
+    proposedMillis = now;
+    nextEntryMillis = now + pace.millisAfter(uncovered);
+    proposal = ledger.propose(new OrderCommand.Advance(coverage, lengths));
+    proposal.whenComplete((_, _) -> loop.execute(() -> wakeAt(nextEntryMillis)));
+    wakeAt(now + PROPOSAL_PATIENCE_MILLIS);
+  }
+
+  private List<OrderCommand.Coverage> finishedRounds(long now) {
+    List<OrderCommand.Coverage> coverage = new ArrayList<>();
+    for (Round round : state.order().uncovered()) {
+      Entry entry = entry(round.number());
+      RoaringBitmap losers = entry.tally.losers(round);
+      if (losers == null) {
+        if (now - entry.sinceMillis > TIE_MILLIS) {
+          entry.tally.takeTied().forEach(this::orderRebuild);
+        }
+        break;
+      }
+      coverage.add(new OrderCommand.Coverage(round.number(), losers));
+    }
+    return coverage;
+  }
+
+  /** How many rows may be numbered in an entry that also covers this many rounds. */
+  private long allowance(int covering, long now) {
+    Order order = state.order();
+    long watermark = order.numbered();
+    if (covering < order.uncovered().size()) {
+      Round oldest = order.uncovered().get(covering);
+      if (order.uncovered().size() - covering >= pace.openRounds()
+          || now - entry(oldest.number()).sinceMillis > STALL_MILLIS + 2 * pace.leastMillis()) {
+        return 0;
+      }
+      watermark = oldest.firstSeq();
+    }
+    long windowRows = window.rows(watermark, now);
+    long second = progress.secondFastest(state, watermark - 4 * windowRows, now, pace.mostMillis());
+    long base = second < watermark ? Math.min(watermark, second + windowRows) : watermark;
+    // A round that filled the window would be shuffled, judged and covered with nothing behind it.
+    return Math.min(Math.ceilDiv(windowRows, 2), base + windowRows - order.numbered());
+  }
+
+  private String holdup() {
+    refresh();
+    for (Round round : state.order().uncovered()) {
+      Entry entry = entry(round.number());
+      if (entry.tally.losers(round) == null) {
+        List<KeyMap.Range> ranges = entry.tally.unanswered(round);
+        if (ranges.isEmpty()) {
+          return "round " + round.number() + ": the key shards' row counts do not add up";
+        }
+        String nodes =
+            ranges.stream()
+                .flatMap(range -> range.copies().stream())
+                .distinct()
+                .sorted()
+                .limit(12)
+                .map(node -> node + (state.cluster().isUp(node) ? "" : " (down)"))
+                .collect(Collectors.joining(", "));
+        return "round %d awaits %d of %d key shards, on nodes %s"
+            .formatted(round.number(), ranges.size(), round.keyMap().ranges().size(), nodes);
+      }
+    }
+    return "";
+  }
+}

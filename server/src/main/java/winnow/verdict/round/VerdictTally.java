@@ -1,0 +1,116 @@
+package winnow.verdict.round;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+import winnow.cluster.ledger.KeyMap;
+import winnow.cluster.ledger.Round;
+import winnow.verdict.round.Report.Verdict;
+
+/** The answers for one round: when they cover it, and which of them were outvoted. */
+final class VerdictTally {
+  /** By the start of the range, each copy's latest answer. */
+  private final Map<Long, List<Verdict>> answers = new TreeMap<>();
+
+  /** By the start of the range, the answer that was proposed to the ledger. */
+  private final Map<Long, Verdict> proposed = new HashMap<>();
+
+  private @Nullable RoaringBitmap losers;
+
+  void add(Verdict verdict) {
+    List<Verdict> ofRange = answers.computeIfAbsent(verdict.hashFrom(), _ -> new ArrayList<>());
+    ofRange.removeIf(old -> old.node() == verdict.node());
+    ofRange.add(verdict);
+  }
+
+  /**
+   * The round's losers, once every range has an undisputed answer and their counts add up to the
+   * round's rows. They do not change afterwards.
+   */
+  @Nullable RoaringBitmap losers(Round round) {
+    if (losers != null || answers.size() < round.keyMap().ranges().size()) {
+      return losers;
+    }
+    List<Verdict> accepted = new ArrayList<>();
+    long rows = 0;
+    for (KeyMap.Range range : round.keyMap().ranges()) {
+      Verdict verdict = majority(range.from());
+      if (verdict == null || verdict.hashTo() != range.to()) {
+        return null;
+      }
+      accepted.add(verdict);
+      rows += verdict.rows();
+    }
+    if (rows == round.rows()) {
+      accepted.forEach(verdict -> proposed.put(verdict.hashFrom(), verdict));
+      losers = RoaringBitmap.or(accepted.stream().map(Verdict::losers).iterator());
+    }
+    return losers;
+  }
+
+  boolean isAnswered(long hashFrom) {
+    return majority(hashFrom) != null;
+  }
+
+  /** The ranges without an undisputed answer. */
+  List<KeyMap.Range> unanswered(Round round) {
+    return round.keyMap().ranges().stream().filter(r -> majority(r.from()) == null).toList();
+  }
+
+  /** Removes and returns the answers for this range that most of its copies contradict. */
+  List<Verdict> takeOutvoted(long hashFrom) {
+    Verdict majority = majority(hashFrom);
+    List<Verdict> ofRange = answers.get(hashFrom);
+    if (majority == null || ofRange == null) {
+      return List.of();
+    }
+    List<Verdict> outvoted = ofRange.stream().filter(other -> !agree(other, majority)).toList();
+    ofRange.removeAll(outvoted);
+    return outvoted;
+  }
+
+  /** Removes and returns the answers of ranges whose copies disagree without a majority. */
+  List<Verdict> takeTied() {
+    List<Verdict> tied = new ArrayList<>();
+    answers.forEach(
+        (hashFrom, ofRange) -> {
+          if (majority(hashFrom) == null) {
+            tied.addAll(ofRange);
+            ofRange.clear();
+          }
+        });
+    return tied;
+  }
+
+  /** The rows, as positions in the round, on which the proposal differs from the majority. */
+  RoaringBitmap misjudged(long hashFrom) {
+    Verdict majority = majority(hashFrom);
+    Verdict committed = proposed.get(hashFrom);
+    return majority == null || committed == null
+        ? new RoaringBitmap()
+        : RoaringBitmap.xor(majority.losers(), committed.losers());
+  }
+
+  private @Nullable Verdict majority(long hashFrom) {
+    List<Verdict> ofRange = answers.getOrDefault(hashFrom, List.of());
+    for (Verdict candidate : ofRange) {
+      int votes = 0;
+      for (Verdict other : ofRange) {
+        votes += agree(candidate, other) ? 1 : 0;
+      }
+      if (2 * votes > ofRange.size()) {
+        return candidate;
+      }
+    }
+    return null;
+  }
+
+  private static boolean agree(Verdict a, Verdict b) {
+    return a == b
+        || (a.hashTo() == b.hashTo() && a.rows() == b.rows() && a.losers().equals(b.losers()));
+  }
+}

@@ -1,0 +1,146 @@
+package winnow.verdict.shard;
+
+import io.micrometer.core.instrument.Counter;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import winnow.base.host.Callbacks;
+import winnow.cluster.ledger.Extent;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Round;
+import winnow.verdict.index.HashRange;
+import winnow.verdict.shard.Messages.ReadKeys;
+import winnow.verdict.shard.SliceInbox.Arrivals;
+
+/**
+ * Asks holders for the slices that one shard lacks, a different holder each time. An answer costs
+ * as much as sending the slice to every shard, so asking holders that are merely busy would make
+ * them busier. It is slow to ask for a slice that may still be on its way.
+ */
+final class Chaser {
+  private static final int MAX_IN_FLIGHT = 32;
+  private static final long TIMEOUT_MILLIS = 5000;
+  private static final long RETRY_MILLIS = 50;
+  private static final int MAX_DOUBLINGS = 3;
+
+  /** How many overdue times a slice may take while a holder seems to be sending it. */
+  private static final int PATIENCE = 5;
+
+  private static final int ROWS_PER_MILLI = 50;
+  private static final long MAX_ROWS_MILLIS = 2000;
+
+  private static final class Chase {
+    int attempts;
+    long againMillis;
+  }
+
+  private final ShardContext context;
+  private final SliceInbox inbox;
+  private final HashRange range;
+  private final Runnable onArrival;
+  private final Counter chased;
+
+  /** By the slice's first sequence number. */
+  private final TreeMap<Long, Chase> chases = new TreeMap<>();
+
+  private int inFlight;
+
+  Chaser(ShardContext context, SliceInbox inbox, HashRange range, Runnable onArrival) {
+    this.context = context;
+    this.inbox = inbox;
+    this.range = range;
+    this.onArrival = onArrival;
+    this.chased = context.host().meters().counter("winnow.judge.slices.chased");
+  }
+
+  /** Entries reach the nodes of a large cluster further apart, and keys take two hops there. */
+  static long overdueMillis(ShardContext context, LedgerState state) {
+    return context.tuning().overdueMillis() + state.keyMap().ranges().size() / 3;
+  }
+
+  /** Chases what is overdue of the rounds from {@code head} on that the shard has to judge. */
+  void chase(LedgerState state, Arrivals head, Predicate<Round> judged) {
+    chases.headMap(head.round.firstSeq()).clear();
+    long dueBefore = context.now() - overdueMillis(context, state);
+    for (Arrivals arrivals : inbox.from(head)) {
+      if (arrivals.seenMillis > dueBefore || (arrivals != head && !inbox.hasRoom())) {
+        return;
+      }
+      if (!arrivals.isComplete(range) && judged.test(arrivals.round)) {
+        for (int slice = 0; slice < arrivals.round.slices().size(); slice++) {
+          // The head round is never held up by the requests of later ones.
+          if (inFlight >= (arrivals == head ? 2 * MAX_IN_FLIGHT : MAX_IN_FLIGHT)) {
+            return;
+          }
+          if (!arrivals.has(range, slice) && !mayBeComing(state, arrivals, slice)) {
+            ask(state, arrivals, slice);
+          }
+        }
+      }
+    }
+  }
+
+  private boolean mayBeComing(LedgerState state, Arrivals arrivals, int slice) {
+    long patienceMillis = PATIENCE * overdueMillis(context, state) + rowsMillis(arrivals.round);
+    if (context.now() - arrivals.seenMillis >= patienceMillis || !arrivals.expects(slice)) {
+      return false;
+    }
+    Extent log = state.extents().unfrozen().get(arrivals.round.slices().get(slice).extent());
+    return log != null
+        && Shuffle.inOrderOfDuty(log).stream()
+            .limit(2)
+            .anyMatch(node -> context.seemsUp(state, node));
+  }
+
+  /** What a busy holder may need on top for a round of this size. */
+  private static long rowsMillis(Round round) {
+    return Math.min(MAX_ROWS_MILLIS, round.rows() / ROWS_PER_MILLI);
+  }
+
+  private void ask(LedgerState state, Arrivals arrivals, int position) {
+    Round.Slice slice = arrivals.round.slices().get(position);
+    Chase chase = chases.computeIfAbsent(slice.firstSeq(), _ -> new Chase());
+    Source source = context.now() < chase.againMillis ? null : Source.of(state, slice);
+    if (source == null) {
+      return;
+    }
+    List<Integer> holders = candidates(state, source);
+    int holder = holders.get(chase.attempts++ % holders.size());
+    int attempt = chase.attempts;
+    long waitMillis = overdueMillis(context, state) + rowsMillis(arrivals.round);
+    chase.againMillis =
+        context.now()
+            + Math.min(TIMEOUT_MILLIS, waitMillis << Math.min(attempt - 1, MAX_DOUBLINGS));
+    inFlight++;
+    chased.increment();
+    ReadKeys request = new ReadKeys(state.index(), source.span(), range, ReadKeys.WHOLE);
+    Callbacks.on(
+        context.loop(),
+        context.network().call(holder, request, TIMEOUT_MILLIS),
+        stretch -> {
+          inFlight--;
+          arrivals.put(range, position, stretch.pieces());
+          onArrival.run();
+        },
+        _ -> {
+          inFlight--;
+          if (attempt == chase.attempts && attempt < holders.size()) {
+            chase.againMillis = Math.min(chase.againMillis, context.now() + RETRY_MILLIS);
+          }
+        });
+  }
+
+  /** The holder that should have sent the slice comes last. */
+  private List<Integer> candidates(LedgerState state, Source source) {
+    List<Integer> holders = context.byPromise(state, source.holders());
+    Extent log = state.extents().unfrozen().get(source.span().extent());
+    if (log != null) {
+      Integer sender = Shuffle.senders(context, state, log).getFirst();
+      int live = (int) holders.stream().filter(node -> context.seemsUp(state, node)).count();
+      if (sender != context.self() && live > 0 && holders.remove(/* element */ sender)) {
+        holders.add(live - 1, sender);
+      }
+    }
+    return holders;
+  }
+}

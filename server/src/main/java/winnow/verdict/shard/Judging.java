@@ -1,0 +1,32 @@
+package winnow.verdict.shard;
+
+import io.micrometer.core.instrument.Gauge;
+import winnow.base.host.Host;
+import winnow.base.host.Loop;
+import winnow.cluster.ledger.Ledger;
+import winnow.rows.store.Store;
+import winnow.verdict.round.Reports;
+
+/** One node's part in giving every row its verdict. */
+public final class Judging {
+  private Judging() {}
+
+  /** Starts the shuffle, this node's key shards and, whenever it leads, their placement. */
+  public static KeyLookup start(Host host, Ledger ledger, Store store, Reports reports) {
+    ShardContext context =
+        new ShardContext(host, ledger, reports, Tuning.of(host), host.loop("judge"));
+    KeyReader reader = new KeyReader(store);
+    Loop sending = host.loop("judge-shuffle");
+    Shards shards = new Shards(context);
+    Lookups lookups = new Lookups(context, shards);
+    Router router = new Router(context, shards::deliver);
+    shards.start();
+    router.start();
+    lookups.start();
+    new Shuffle(context, reader, router, shards, sending).start();
+    new KeySupply(context, reader, shards).start();
+    new Placer(context, host.loop("judge-placer")).start();
+    Gauge.builder("winnow.judge.keys", shards::keys).register(host.meters());
+    return lookups;
+  }
+}

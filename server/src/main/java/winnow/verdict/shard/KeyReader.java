@@ -1,0 +1,144 @@
+package winnow.verdict.shard;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import winnow.base.row.BytesColumn;
+import winnow.base.row.KeyEncoding;
+import winnow.base.row.SeqMap;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Round;
+import winnow.rows.store.Copy;
+import winnow.rows.store.Store;
+import winnow.verdict.index.HashRange;
+import winnow.verdict.index.KeyHash;
+import winnow.verdict.index.KeyPiece;
+import winnow.verdict.index.PackedKeys;
+import winnow.verdict.index.Stretch;
+import winnow.verdict.shard.Messages.Span;
+
+/** Reads keys from this node's raw rows, and sorts them by hash. Safe from any thread. */
+record KeyReader(Store store) {
+  static final int CHUNK_ROWS = 8192;
+  private static final int MAX_SCAN_ROWS = 1 << 20;
+
+  /** The keys of a slice's rows at offsets {@code [first, end)}, for each range of a layout. */
+  List<List<KeyPiece>> split(
+      LedgerState state,
+      Round.Slice slice,
+      int first,
+      int end,
+      List<Integer> key,
+      KeyLayout layout) {
+    KeyHash hash = new KeyHash(state.cluster().hashSeed());
+    long seqBase = slice.firstSeq() - slice.from();
+    List<List<KeyPiece>> byRange = new ArrayList<>();
+    for (int range = 0; range < layout.ranges(); range++) {
+      byRange.add(new ArrayList<>(0));
+    }
+    return withCopy(
+        state,
+        slice.table(),
+        slice.extent(),
+        copy -> {
+          for (int from = first, to; from < end; from = to) {
+            to = chunkEnd(from, end);
+            BytesColumn keys = keys(copy, key, from, to);
+            int[][] picked = layout.rowsByRange(hash, slice.table(), keys);
+            for (int range = 0; range < picked.length; range++) {
+              if (picked[range].length > 0) {
+                KeyPiece piece =
+                    piece(slice.table(), slice.extent(), seqBase, from, keys, picked[range]);
+                byRange.get(range).add(piece);
+              }
+            }
+          }
+          return byRange;
+        });
+  }
+
+  /** The keys of a span in one range. It stops early, and says where, at about {@code maxBytes}. */
+  Stretch read(LedgerState state, Span span, HashRange range, long maxBytes) {
+    KeyHash hash = new KeyHash(state.cluster().hashSeed());
+    return withCopy(
+        state,
+        span.table(),
+        span.extent(),
+        copy -> {
+          SeqMap seqs = copy.seqs();
+          List<KeyPiece> pieces = new ArrayList<>();
+          long bytes = 0;
+          int first = seqs.rowsBelow(span.firstSeq());
+          int end = seqs.rowsBelow(span.endSeq());
+          for (int from = first, to; from < end; from = to) {
+            boolean longScan = from - first >= MAX_SCAN_ROWS && maxBytes != Messages.ReadKeys.WHOLE;
+            if (bytes >= maxBytes || longScan) {
+              return new Stretch(pieces, seqs.seqAt(from));
+            }
+            to = chunkEnd(from, end);
+            BytesColumn keys = keys(copy, span.key(), from, to);
+            for (KeyPiece piece : select(hash, span, range, from, keys, seqs.seqs(from, to))) {
+              pieces.add(piece);
+              bytes += piece.sizeBytes();
+            }
+          }
+          return new Stretch(pieces, span.endSeq());
+        });
+  }
+
+  /** One piece for each stretch of consecutive numbers that has keys in the range. */
+  private static List<KeyPiece> select(
+      KeyHash hash, Span span, HashRange range, int firstOffset, BytesColumn keys, long[] seqs) {
+    List<KeyPiece> pieces = new ArrayList<>();
+    int[] picked = new int[seqs.length];
+    int count = 0;
+    for (int row = 0; row < seqs.length; row++) {
+      picked[count] = row;
+      count += range.contains(hash.place(span.table(), keys, row)) ? 1 : 0;
+      if (count > 0 && (row + 1 == seqs.length || seqs[row + 1] != seqs[row] + 1)) {
+        long seqBase = seqs[row] - firstOffset - row;
+        int[] rows = Arrays.copyOf(picked, count);
+        pieces.add(piece(span.table(), span.extent(), seqBase, firstOffset, keys, rows));
+        count = 0;
+      }
+    }
+    return pieces;
+  }
+
+  /** Turns {@code rows} into the piece's offsets. */
+  private static KeyPiece piece(
+      long table, long extent, long seqBase, int firstOffset, BytesColumn keys, int[] rows) {
+    BytesColumn gathered = keys.gather(rows, rows.length);
+    for (int i = 0; i < rows.length; i++) {
+      rows[i] += firstOffset;
+    }
+    return new KeyPiece(table, extent, seqBase, rows, gathered);
+  }
+
+  /** Chunks are aligned, as a segment's blocks are. */
+  private static int chunkEnd(int from, int end) {
+    return (int) Math.min(end, (from / CHUNK_ROWS + 1L) * CHUNK_ROWS);
+  }
+
+  private static BytesColumn keys(Copy copy, List<Integer> key, int from, int to) {
+    int[] columns = new int[key.size()];
+    Arrays.setAll(columns, key::get);
+    return PackedKeys.of(KeyEncoding.encode(copy.rows().read(columns, from, to)));
+  }
+
+  private <T> T withCopy(LedgerState state, long table, long extent, Function<Copy, T> work) {
+    try (Copy copy = store.open(state, table, extent)) {
+      try {
+        return work.apply(copy);
+      } catch (WinnowException failure) {
+        if (failure.state().equals(SqlState.DATA_CORRUPTED)) {
+          store.reportDamage(table, extent);
+        }
+        throw failure;
+      }
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package winnow.verdict.shard;
+
+import java.util.List;
+import winnow.base.host.Message;
+import winnow.base.host.Request;
+import winnow.base.row.BytesColumn;
+import winnow.verdict.index.HashRange;
+import winnow.verdict.index.KeyPiece;
+import winnow.verdict.index.Stretch;
+
+/** What the judging parts of different nodes say to each other. */
+final class Messages {
+  private Messages() {}
+
+  /** Keys for the range of the round's key map that starts at {@code hashFrom}. */
+  record Part(long hashFrom, KeyPiece piece) {}
+
+  /**
+   * All the keys of one slice for every range that {@code node} is a copy of in the round. So it
+   * also says which of those ranges have none.
+   *
+   * @param slice its position in the round
+   */
+  record Delivery(int node, long round, int slice, List<Part> parts) {
+    long sizeBytes() {
+      long bytes = 64;
+      for (Part part : parts) {
+        bytes += part.piece.sizeBytes();
+      }
+      return bytes;
+    }
+  }
+
+  /** Deliveries for the node that gets them, or for it to pass on. */
+  record Parcel(List<Delivery> deliveries) implements Message {
+    @Override
+    public Lane lane() {
+      return Lane.INGEST;
+    }
+  }
+
+  /**
+   * An extent's raw rows with numbers in {@code [firstSeq, endSeq)}.
+   *
+   * @param key positions of the key's columns
+   */
+  record Span(long table, long extent, List<Integer> key, long firstSeq, long endSeq) {}
+
+  /**
+   * Asks a holder for the keys of a span that fall in a range.
+   *
+   * @param ledgerIndex an entry by which the span was numbered
+   * @param maxBytes about where the answer may stop short; {@link #WHOLE} for an overdue slice
+   */
+  record ReadKeys(long ledgerIndex, Span span, HashRange range, long maxBytes)
+      implements Request<Stretch> {
+    static final long WHOLE = Long.MAX_VALUE;
+
+    @Override
+    public Lane lane() {
+      return maxBytes == WHOLE ? Lane.INGEST : Lane.BULK;
+    }
+  }
+
+  /** Asks a node for the winners of a range, from any shard of its own that has them. */
+  record ReadWinners(HashRange range, long fromSeq, long untilSeq, long maxBytes)
+      implements Request<Donation> {
+    @Override
+    public Lane lane() {
+      return Lane.BULK;
+    }
+  }
+
+  /** Winners, without those of tables that were dropped by this version of the catalog. */
+  record Donation(long catalogVersion, Stretch stretch) {}
+
+  /** Looks up keys that all fall in one range. */
+  record FindWinners(HashRange range, long watermark, long table, BytesColumn keys)
+      implements Request<KeyLookup.Winners> {
+    @Override
+    public Lane lane() {
+      return keys.sizeBytes() < 16 << 10 ? Lane.CONTROL : Lane.BULK;
+    }
+  }
+
+  /**
+   * Tells the leader what a node's shards need of it.
+   *
+   * @param learned ranges that it is a learner of, and has caught up with
+   * @param large ranges whose key logs are large enough to split
+   * @param struggling whether one of its copies stays behind
+   */
+  record Progress(List<HashRange> learned, List<HashRange> large, boolean struggling)
+      implements Message {}
+}

@@ -1,0 +1,297 @@
+package winnow.verdict.shard;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.base.host.Callbacks;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.KeyMap;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Round;
+import winnow.verdict.index.HashRange;
+import winnow.verdict.index.IndexFiles;
+import winnow.verdict.index.KeyHash;
+import winnow.verdict.index.KeyIndex;
+import winnow.verdict.index.KeyPiece;
+import winnow.verdict.round.Report;
+import winnow.verdict.shard.SliceInbox.Arrivals;
+
+/**
+ * This node's copy of one range, whose bounds never change. It judges rounds in order once it has
+ * every slice, and catches up over covered rounds that it has no keys for. It lives on the
+ * context's loop.
+ */
+final class Shard {
+  private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
+  private static final int MAX_BATCH_ROUNDS = 256;
+  private static final long MAX_BATCH_BYTES = 1 << 20;
+  private static final long RETRY_MILLIS = 200;
+  private static final long CAUGHT_UP_MILLIS = 500;
+
+  /** After this many overdue times, a covered round is fetched from a sibling instead. */
+  private static final int PATIENCE = 3;
+
+  /** What a shard is for. */
+  enum Role {
+    /** A copy, now or in an uncovered round; or a learner. */
+    SERVING,
+    /** Being filled from the serving shard, to replace it without the keys of dropped tables. */
+    SUCCESSOR,
+    /** No longer needed, but kept a little for others to catch up from. */
+    LINGERING,
+    DISCARDED
+  }
+
+  /** A range, and which of this node's indexes of it. */
+  record Name(HashRange range, int generation) {
+    static @Nullable Name parse(String stem) {
+      String[] parts = stem.split("-");
+      try {
+        return parts.length != 3
+            ? null
+            : new Name(
+                new HashRange(Long.parseLong(parts[0], 16), Long.parseLong(parts[1], 16) + 1),
+                Integer.parseInt(parts[2]));
+      } catch (NumberFormatException _) {
+        return null;
+      }
+    }
+
+    String stem() {
+      return range + "-" + generation;
+    }
+  }
+
+  private record Work(Round round, List<KeyPiece> pieces) {}
+
+  final Name name;
+  final Keeper keeper;
+  private final ShardContext context;
+  private final SliceInbox inbox;
+  private final HashRange range;
+  private final Chaser chaser;
+  private final CatchUp catchUp;
+  private final Runnable onChange;
+
+  private Role role = Role.LINGERING;
+  private long roleMillis;
+
+  /** The index that {@code next} speaks of. */
+  private @Nullable KeyIndex current;
+
+  /** Every round before this number is answered, being judged, or covered and in the index. */
+  private long next;
+
+  private boolean fetching;
+  private long fetchAfterMillis = Long.MIN_VALUE;
+  private long caughtUpUntilMillis = Long.MIN_VALUE;
+  private long emptiedAtRound;
+
+  Shard(
+      ShardContext context,
+      SliceInbox inbox,
+      Name name,
+      KeyHash hash,
+      Keeper.Workers workers,
+      Runnable onChange) {
+    this.context = context;
+    this.inbox = inbox;
+    this.name = name;
+    this.range = name.range;
+    this.onChange = onChange;
+    IndexFiles files = new IndexFiles(context.host().disk(), name.stem());
+    this.keeper = new Keeper(context, files, hash, workers, onChange);
+    this.chaser = new Chaser(context, inbox, range, onChange);
+    this.catchUp = new CatchUp(context, range);
+    this.roleMillis = context.now();
+  }
+
+  Role role() {
+    return role;
+  }
+
+  long millisInRole() {
+    return context.now() - roleMillis;
+  }
+
+  void become(Role changed) {
+    if (role != changed) {
+      role = changed;
+      roleMillis = context.now();
+      if (changed == Role.DISCARDED) {
+        keeper.discard();
+      }
+    }
+  }
+
+  long next() {
+    return next;
+  }
+
+  /** Whether it is at the watermark, or was a moment ago. */
+  boolean isCaughtUp(LedgerState state) {
+    return keeper.index() != null
+        && (next >= state.watermark() || context.now() < caughtUpUntilMillis);
+  }
+
+  /** Starts again from nothing, unless it has since it gave the answer. */
+  void outvoted(LedgerState state, long round) {
+    if (round >= emptiedAtRound) {
+      LOG.error("key shard {} was outvoted in round {}, and will be rebuilt", name.stem(), round);
+      emptiedAtRound = state.order().nextRound();
+      keeper.empty();
+    }
+  }
+
+  /** Does whatever can be done now. Returns whether it waits for something that needs a timer. */
+  boolean step(LedgerState state) {
+    keeper.step();
+    KeyIndex index = keeper.index();
+    if (index != current) {
+      current = index;
+      next = 0;
+      caughtUpUntilMillis = Long.MIN_VALUE;
+    }
+    if (index == null || role == Role.LINGERING) {
+      return false;
+    }
+    // An uncovered round is answered even if the index has it: the first answer may have been lost.
+    next = Math.max(next, Math.min(index.judged(), state.watermark()));
+    if (!keeper.isWorking() && !fetching) {
+      advance(state, index);
+    }
+    Arrivals head = inbox.at(next);
+    if (head != null && !fetching) {
+      chaser.chase(state, head, round -> judges(state, round));
+    }
+    return head != null || next < state.watermark();
+  }
+
+  private void advance(LedgerState state, KeyIndex index) {
+    List<Work> batch = new ArrayList<>();
+    long bytes = 0;
+    Arrivals head = inbox.at(next);
+    while (head != null
+        && batch.size() < MAX_BATCH_ROUNDS
+        && bytes < MAX_BATCH_BYTES
+        && judges(state, head.round)
+        && head.isComplete(range)) {
+      List<KeyPiece> pieces = head.take(range);
+      for (KeyPiece piece : pieces) {
+        bytes += piece.sizeBytes();
+      }
+      batch.add(new Work(head.round, pieces));
+      next = head.round.endSeq();
+      head = inbox.at(next);
+    }
+    if (!batch.isEmpty()) {
+      keeper.work(index, open -> judge(open, batch));
+    } else if (next < state.watermark() && !isExpected(state, head)) {
+      fetch(state, index);
+    }
+  }
+
+  private boolean isExpected(LedgerState state, @Nullable Arrivals covered) {
+    return covered != null
+        && judges(state, covered.round)
+        && context.now() - covered.seenMillis < PATIENCE * Chaser.overdueMillis(context, state);
+  }
+
+  /**
+   * Whether to judge a round from its slices. Besides its own rounds, a shard takes on uncovered
+   * ones from before it was a copy, since the copies of that time may all be gone.
+   */
+  private boolean judges(LedgerState state, Round round) {
+    KeyMap.Range then = round.keyMap().exactly(range.from(), range.to());
+    if (role != Role.SERVING || then == null) {
+      return false;
+    }
+    if (then.copies().contains(context.self())) {
+      return true;
+    }
+    KeyMap.Range now = state.keyMap().exactly(range.from(), range.to());
+    return round.firstSeq() >= state.watermark()
+        && (now == null || now.copies().contains(context.self()));
+  }
+
+  /** Runs on the judging thread. */
+  private void judge(KeyIndex index, List<Work> batch) {
+    List<KeyPiece> pieces = new ArrayList<>();
+    batch.forEach(work -> pieces.addAll(work.pieces));
+    RoaringBitmap[] losers = new RoaringBitmap[batch.size()];
+    Arrays.setAll(losers, _ -> new RoaringBitmap());
+    int[] at = {0};
+    LongConsumer lose =
+        seq -> {
+          while (seq >= batch.get(at[0]).round.endSeq()) {
+            at[0]++;
+          }
+          losers[at[0]].add((int) (seq - batch.get(at[0]).round.firstSeq()));
+        };
+    for (long table : index.judge(pieces, lose)) {
+      if (!Shards.isDropped(context.ledger().state(), table)) {
+        throw new WinnowException(
+            SqlState.DATA_CORRUPTED,
+            "the index differs from the rounds up to " + batch.getLast().round.number());
+      }
+    }
+    index.advance(batch.getLast().round.endSeq());
+    for (int i = 0; i < losers.length && keeper.index() == index; i++) {
+      report(batch.get(i), losers[i]);
+    }
+  }
+
+  private void report(Work work, RoaringBitmap losers) {
+    int rows = 0;
+    for (KeyPiece piece : work.pieces) {
+      rows += piece.rows();
+    }
+    losers.runOptimize();
+    context
+        .reports()
+        .submit(
+            new Report.Verdict(
+                context.self(), work.round.number(), range.from(), range.to(), rows, losers));
+  }
+
+  private void fetch(LedgerState state, KeyIndex index) {
+    long startMillis = context.now();
+    if (startMillis < fetchAfterMillis) {
+      return;
+    }
+    fetching = true;
+    Callbacks.on(
+        context.loop(),
+        catchUp.fetch(state, index.judged()),
+        step -> {
+          fetching = false;
+          if (keeper.index() == index) {
+            if (step.stretch().endSeq() >= state.watermark()) {
+              caughtUpUntilMillis = startMillis + CAUGHT_UP_MILLIS;
+            }
+            keeper.work(index, open -> absorb(open, step));
+          }
+          onChange.run();
+        },
+        failure -> {
+          LOG.debug("key shard {} cannot catch up: {}", name.stem(), failure.getMessage());
+          fetching = false;
+          fetchAfterMillis = context.now() + RETRY_MILLIS;
+        });
+  }
+
+  private static void absorb(KeyIndex index, CatchUp.Step step) {
+    if (step.winnersOnly()) {
+      index.adopt(step.stretch());
+    } else {
+      index.judge(step.stretch().pieces(), _ -> {});
+      index.advance(step.stretch().endSeq());
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package winnow.verdict.shard;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import winnow.base.host.Host;
+import winnow.base.host.Loop;
+import winnow.base.host.Network;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Routes;
+import winnow.verdict.round.Reports;
+
+/**
+ * What the parts of one node's judging share.
+ *
+ * @param loop directs the shards, and never waits for the disk
+ */
+record ShardContext(Host host, Ledger ledger, Reports reports, Tuning tuning, Loop loop) {
+  int self() {
+    return ledger.self();
+  }
+
+  Network network() {
+    return host.network();
+  }
+
+  long now() {
+    return host.nowMillis();
+  }
+
+  boolean seemsUp(LedgerState state, int node) {
+    return node == self() || Routes.seemsUp(state.cluster(), network(), node);
+  }
+
+  /** The nodes in the order in which to ask them: this one first, and those that seem down last. */
+  List<Integer> byPromise(LedgerState state, List<Integer> nodes) {
+    List<Integer> near = new ArrayList<>(nodes.size());
+    List<Integer> far = new ArrayList<>();
+    for (int i = 0; i < nodes.size(); i++) {
+      int node = nodes.get((i + self()) % nodes.size());
+      (seemsUp(state, node) ? near : far).add(node);
+    }
+    near.sort(Comparator.comparing(node -> node != self()));
+    near.addAll(far);
+    return near;
+  }
+}

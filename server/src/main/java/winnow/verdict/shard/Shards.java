@@ -1,0 +1,386 @@
+package winnow.verdict.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import winnow.base.host.Network;
+import winnow.cluster.ledger.KeyMap;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Round;
+import winnow.verdict.index.HashRange;
+import winnow.verdict.index.IndexFiles;
+import winnow.verdict.index.KeyHash;
+import winnow.verdict.index.KeyIndex;
+import winnow.verdict.round.Outvoted;
+import winnow.verdict.shard.Messages.Delivery;
+import winnow.verdict.shard.Messages.Progress;
+import winnow.verdict.shard.Shard.Role;
+
+/** Keeps the shards that the ledger gives this node, and no others, and drives them. */
+final class Shards {
+  private static final long TICK_MILLIS = 500;
+  private static final long LINGER_MILLIS = 10_000;
+
+  /** How far a shard was behind the watermark at the last look. */
+  private record Lag(long watermark, long rows, boolean losing) {}
+
+  private final ShardContext context;
+  private final SliceInbox inbox;
+  private final List<Keeper.Workers> workers = new ArrayList<>();
+  private final List<String> stemsAtStart;
+
+  /** Replaced whole, so that any thread may read it. */
+  private volatile List<Shard> shards = List.of();
+
+  private LedgerState state = LedgerState.EMPTY;
+  private @Nullable KeyHash hash;
+  private long arrangedVersion = -1;
+  private long arrangedOldestVersion = -1;
+  private boolean stepQueued;
+  private boolean timerSet;
+
+  /** Whether the state is known to be no older than this process. Until then nothing is deleted. */
+  private boolean stateIsFresh;
+
+  private boolean checkingState;
+  private Map<HashRange, Lag> lags = new TreeMap<>();
+  private boolean struggling;
+
+  Shards(ShardContext context) {
+    this.context = context;
+    this.inbox = new SliceInbox(context);
+    this.stemsAtStart = IndexFiles.stems(context.host().disk());
+  }
+
+  void start() {
+    context.ledger().subscribe(context.loop(), this::observe);
+    context.network().listen(Outvoted.class, context.loop(), (_, message) -> outvoted(message));
+    context.loop().every(TICK_MILLIS, this::tick);
+    context
+        .loop()
+        .every(Math.max(TICK_MILLIS, context.tuning().replaceAfterMillis() / 2), this::weighLags);
+  }
+
+  /** The open index that has all of a range and has judged the most. Safe from any thread. */
+  @Nullable KeyIndex furthest(HashRange range) {
+    KeyIndex best = null;
+    for (Shard shard : shards) {
+      KeyIndex index = shard.name.range().contains(range) ? shard.keeper.index() : null;
+      if (index != null && (best == null || index.judged() > best.judged())) {
+        best = index;
+      }
+    }
+    return best;
+  }
+
+  /** How many keys this node's indexes hold. Safe from any thread. */
+  long keys() {
+    long keys = 0;
+    for (Shard shard : shards) {
+      KeyIndex index = shard.keeper.index();
+      keys += index == null ? 0 : index.keys();
+    }
+    return keys;
+  }
+
+  /** Whether this node is still waiting for a slice to be delivered. */
+  boolean awaits(Round round, int slice) {
+    SliceInbox.Arrivals arrivals = inbox.at(round.firstSeq());
+    return arrivals != null && arrivals.awaits(slice);
+  }
+
+  void deliver(List<Delivery> deliveries) {
+    deliveries.forEach(inbox::add);
+    stepSoon();
+  }
+
+  private void observe(LedgerState next) {
+    if (next.keyMap().ranges().isEmpty()) {
+      return;
+    }
+    state = next;
+    inbox.observe(next);
+    if (hash == null) {
+      hash = new KeyHash(next.cluster().hashSeed());
+      adoptFiles();
+    }
+    stepSoon();
+  }
+
+  /** Of two generations of a range, the older is the one known to be whole. */
+  private void adoptFiles() {
+    List<Shard.Name> names = new ArrayList<>();
+    for (String stem : stemsAtStart) {
+      Shard.Name name = Shard.Name.parse(stem);
+      if (name != null) {
+        names.add(name);
+      }
+    }
+    names.sort(Comparator.comparingInt(Shard.Name::generation));
+    for (Shard.Name name : names) {
+      boolean second = find(name.range(), Role.SERVING) != null;
+      add(name).become(second ? Role.DISCARDED : Role.SERVING);
+    }
+  }
+
+  private void outvoted(Outvoted message) {
+    HashRange range = new HashRange(message.hashFrom(), message.hashTo());
+    for (Shard shard : shards) {
+      if (shard.name.range().equals(range)) {
+        shard.outvoted(state, message.round());
+      }
+    }
+    stepSoon();
+  }
+
+  /** Many events that are queued together share one step. */
+  private void stepSoon() {
+    if (!stepQueued) {
+      stepQueued = true;
+      context.loop().execute(this::step);
+    }
+  }
+
+  private void step() {
+    stepQueued = false;
+    if (hash == null) {
+      return;
+    }
+    arrange();
+    boolean waiting = false;
+    long needed = Long.MAX_VALUE;
+    for (Shard shard : shards) {
+      waiting |= shard.step(state);
+      needed = shard.role() == Role.SERVING ? Math.min(needed, shard.next()) : needed;
+    }
+    inbox.prune(needed);
+    if (waiting && !timerSet) {
+      timerSet = true;
+      context
+          .loop()
+          .after(
+              Math.max(1, context.tuning().overdueMillis() / 3),
+              () -> {
+                timerSet = false;
+                stepSoon();
+              });
+    }
+  }
+
+  /** Follows a change of the key map, or the covering of the last round with an older one. */
+  private void arrange() {
+    List<Round> uncovered = state.order().uncovered();
+    long version = state.keyMap().version();
+    long oldestVersion = uncovered.isEmpty() ? version : uncovered.getFirst().keyMap().version();
+    if (version == arrangedVersion && oldestVersion == arrangedOldestVersion) {
+      return;
+    }
+    arrangedVersion = version;
+    arrangedOldestVersion = oldestVersion;
+    SortedSet<HashRange> wanted = learning();
+    addCopies(state.keyMap(), wanted);
+    for (Round round : uncovered) {
+      if (round.keyMap().version() != version) {
+        addCopies(round.keyMap(), wanted);
+      }
+    }
+    for (Shard shard : shards) {
+      boolean isWanted = wanted.contains(shard.name.range());
+      shard.become(
+          switch (shard.role()) {
+            case SERVING, LINGERING -> isWanted ? Role.SERVING : Role.LINGERING;
+            case SUCCESSOR -> isWanted ? Role.SUCCESSOR : Role.DISCARDED;
+            case DISCARDED -> Role.DISCARDED;
+          });
+    }
+    for (HashRange range : wanted) {
+      if (find(range, Role.SERVING) == null) {
+        addGeneration(range).become(Role.SERVING);
+      }
+    }
+    shareMemory();
+  }
+
+  private SortedSet<HashRange> learning() {
+    SortedSet<HashRange> ranges = new TreeSet<>();
+    for (KeyMap.Learner learner : state.keyMap().learners()) {
+      if (learner.node() == context.self()) {
+        ranges.add(new HashRange(learner.from(), learner.to()));
+      }
+    }
+    return ranges;
+  }
+
+  private void addCopies(KeyMap map, SortedSet<HashRange> into) {
+    for (KeyMap.Range range : map.ranges()) {
+      if (range.copies().contains(context.self())) {
+        into.add(new HashRange(range.from(), range.to()));
+      }
+    }
+  }
+
+  private void shareMemory() {
+    long total = shards.stream().mapToLong(Shards::weight).sum();
+    for (Shard shard : shards) {
+      double share = (double) weight(shard) / Math.max(1, total);
+      shard.keeper.limitMemory((long) (context.tuning().indexBytes() * share));
+    }
+  }
+
+  /** A lingering shard keeps a little, so that its filter is cheap to make. */
+  private static long weight(Shard shard) {
+    long width = shard.name.range().width();
+    return shard.role() == Role.SERVING || shard.role() == Role.SUCCESSOR ? width : width / 64;
+  }
+
+  private void tick() {
+    if (hash == null) {
+      return;
+    }
+    for (Shard shard : shards) {
+      if (shard.role() == Role.LINGERING && shard.millisInRole() > LINGER_MILLIS) {
+        discardOnceSure(shard);
+      } else if (shard.role() == Role.SERVING) {
+        shedDroppedTables(shard);
+      }
+    }
+    shards = shards.stream().filter(shard -> !shard.keeper.isGone()).toList();
+    shareMemory();
+    reportProgress();
+    stepSoon();
+  }
+
+  private void discardOnceSure(Shard shard) {
+    if (stateIsFresh) {
+      shard.become(Role.DISCARDED);
+    } else if (!checkingState) {
+      checkingState = true;
+      context
+          .ledger()
+          .read()
+          .whenCompleteAsync(
+              (fresh, failure) -> {
+                checkingState = false;
+                stateIsFresh = failure == null && state.index() >= fresh.index();
+              },
+              context.loop());
+    }
+  }
+
+  /** Replaces a shard that is mostly keys of dropped tables by a copy without them. */
+  private void shedDroppedTables(Shard shard) {
+    Shard successor = find(shard.name.range(), Role.SUCCESSOR);
+    KeyIndex index = shard.keeper.index();
+    if (successor != null && successor.isCaughtUp(state)) {
+      successor.become(Role.SERVING);
+      shard.become(Role.DISCARDED);
+    } else if (successor == null && index != null) {
+      long balance = 0;
+      for (Map.Entry<Long, Long> held : index.keysByTable().entrySet()) {
+        balance += isDropped(state, held.getKey()) ? held.getValue() : -held.getValue();
+      }
+      if (balance > 0) {
+        addGeneration(shard.name.range()).become(Role.SUCCESSOR);
+      }
+    }
+  }
+
+  /** A table's id is the index of the entry that made it, so a later id is not known yet. */
+  static boolean isDropped(LedgerState state, long table) {
+    return table <= state.index() && state.catalog().table(table) == null;
+  }
+
+  /**
+   * A shard is losing if it is short of the last look's watermark and has not gained. Once may be a
+   * moment's trouble; twice running, it struggles.
+   */
+  private void weighLags() {
+    Map<HashRange, Lag> latest = new TreeMap<>();
+    struggling = false;
+    for (Shard shard : shards) {
+      if (shard.role() == Role.SERVING) {
+        long rows = state.watermark() - shard.next();
+        Lag before = lags.get(shard.name.range());
+        boolean losing = before != null && shard.next() < before.watermark && rows >= before.rows;
+        struggling |= losing && before != null && before.losing;
+        latest.put(shard.name.range(), new Lag(state.watermark(), rows, losing));
+      }
+    }
+    lags = latest;
+  }
+
+  private void reportProgress() {
+    List<HashRange> learned = new ArrayList<>();
+    for (HashRange range : learning()) {
+      Shard shard = find(range, Role.SERVING);
+      if (shard != null && shard.isCaughtUp(state)) {
+        learned.add(range);
+      }
+    }
+    List<HashRange> large = new ArrayList<>();
+    for (Shard shard : shards) {
+      KeyIndex index = shard.role() == Role.SERVING ? shard.keeper.index() : null;
+      if (index != null && index.logBytes() > context.tuning().splitBytes()) {
+        large.add(shard.name.range());
+      }
+    }
+    int leader = context.ledger().leader();
+    if ((struggling || !learned.isEmpty() || !large.isEmpty()) && leader != Network.NOBODY) {
+      context.network().send(leader, new Progress(learned, large, struggling));
+    }
+  }
+
+  private @Nullable Shard find(HashRange range, Role role) {
+    for (Shard shard : shards) {
+      if (shard.role() == role && shard.name.range().equals(range)) {
+        return shard;
+      }
+    }
+    return null;
+  }
+
+  private Shard addGeneration(HashRange range) {
+    int generation = 0;
+    for (Shard shard : shards) {
+      if (shard.name.range().equals(range)) {
+        generation = Math.max(generation, shard.name.generation() + 1);
+      }
+    }
+    return add(new Shard.Name(range, generation));
+  }
+
+  private Shard add(Shard.Name name) {
+    Shard shard =
+        new Shard(context, inbox, name, requireNonNull(hash), idlestWorkers(), this::stepSoon);
+    List<Shard> more = new ArrayList<>(shards);
+    more.add(shard);
+    shards = List.copyOf(more);
+    return shard;
+  }
+
+  private Keeper.Workers idlestWorkers() {
+    Keeper.Workers idlest = workers.stream().min(Comparator.comparingLong(this::load)).orElse(null);
+    if (idlest == null || (load(idlest) > 0 && workers.size() < context.tuning().threads())) {
+      int number = workers.size();
+      idlest =
+          new Keeper.Workers(
+              context.host().loop("judge-" + number), context.host().loop("index-" + number));
+      workers.add(idlest);
+    }
+    return idlest;
+  }
+
+  private long load(Keeper.Workers pair) {
+    return shards.stream()
+        .filter(shard -> shard.keeper.workers() == pair && shard.role() == Role.SERVING)
+        .mapToLong(shard -> shard.name.range().width())
+        .sum();
+  }
+}

@@ -1,0 +1,236 @@
+package winnow.verdict.shard;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import winnow.cluster.ledger.KeyMap;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Round;
+import winnow.verdict.index.HashRange;
+import winnow.verdict.index.KeyPiece;
+import winnow.verdict.shard.Messages.Delivery;
+import winnow.verdict.shard.Messages.Part;
+
+/**
+ * The recent rounds, and the keys that have arrived for this node's shards. When it is full it
+ * forgets covered rounds, oldest first, and then refuses what was not asked for.
+ */
+final class SliceInbox {
+  private static final long KEEP_COVERED_MILLIS = 5000;
+  private static final int KEEP_COVERED_ROUNDS = 4096;
+
+  /** One round's keys so far. Slices are named by their position in the round. */
+  final class Arrivals {
+    final Round round;
+    final long seenMillis;
+    private final Map<Long, Slots> byRange = new HashMap<>();
+
+    /** Of the ranges that this node is a copy of in the round, which deliveries are for. */
+    private final List<Slots> own = new ArrayList<>();
+
+    private final BitSet delivered = new BitSet();
+    private long heldBytes;
+
+    private Arrivals(Round round, List<KeyMap.Range> ownRanges) {
+      this.round = round;
+      this.seenMillis = context.now();
+      ownRanges.forEach(range -> own.add(of(range.from())));
+    }
+
+    boolean has(HashRange range, int slice) {
+      return of(range.from()).present.get(slice);
+    }
+
+    boolean isComplete(HashRange range) {
+      return of(range.from()).present.cardinality() == round.slices().size();
+    }
+
+    /** Whether a slice should have been delivered to this node, and has not been. */
+    boolean awaits(int slice) {
+      return !own.isEmpty() && !delivered.get(slice);
+    }
+
+    /** Whether it {@link #awaits} a slice, and cannot have refused it for lack of room. */
+    boolean expects(int slice) {
+      return awaits(slice) && round.number() > lastRefusedRound;
+    }
+
+    /** Adds all of a slice's keys in a range, unless they are here already. */
+    void put(HashRange range, int slice, List<KeyPiece> pieces) {
+      Slots slots = of(range.from());
+      if (rounds.get(round.firstSeq()) == this && !slots.present.get(slice)) {
+        slots.present.set(slice);
+        pieces.forEach(piece -> hold(slots, piece));
+      }
+    }
+
+    /** Removes a complete range's keys, and returns them in sequence order. */
+    List<KeyPiece> take(HashRange range) {
+      if (!isComplete(range)) {
+        throw new IllegalStateException("round " + round.number() + " lacks a slice");
+      }
+      Slots slots = of(range.from());
+      List<KeyPiece> pieces = slots.pieces;
+      slots.pieces = new ArrayList<>(0);
+      slots.present.clear();
+      pieces.sort(Comparator.comparingLong(piece -> piece.seq(0)));
+      pieces.forEach(piece -> count(-piece.sizeBytes()));
+      return pieces;
+    }
+
+    private void put(Delivery delivery) {
+      if (delivered.get(delivery.slice())) {
+        return;
+      }
+      delivered.set(delivery.slice());
+      for (Slots slots : own) {
+        if (!slots.present.get(delivery.slice())) {
+          slots.present.set(delivery.slice());
+          for (Part part : delivery.parts()) {
+            if (part.hashFrom() == slots.hashFrom) {
+              hold(slots, part.piece());
+            }
+          }
+        }
+      }
+    }
+
+    private Slots of(long hashFrom) {
+      return byRange.computeIfAbsent(hashFrom, Slots::new);
+    }
+
+    private void hold(Slots slots, KeyPiece piece) {
+      slots.pieces.add(piece);
+      count(piece.sizeBytes());
+    }
+
+    private void count(long change) {
+      heldBytes += change;
+      bytes += change;
+    }
+  }
+
+  /** One range's keys of one round, and the slices that are here, with keys or without. */
+  private static final class Slots {
+    final long hashFrom;
+    final BitSet present = new BitSet();
+    List<KeyPiece> pieces = new ArrayList<>();
+
+    Slots(long hashFrom) {
+      this.hashFrom = hashFrom;
+    }
+  }
+
+  private final ShardContext context;
+
+  /** By first sequence number. */
+  private final TreeMap<Long, Arrivals> rounds = new TreeMap<>();
+
+  private final Map<Long, Arrivals> roundsByNumber = new HashMap<>();
+
+  /** Deliveries that came before this node's ledger had their round, by round. */
+  private final TreeMap<Long, List<Delivery>> early = new TreeMap<>();
+
+  private long nextRound;
+  private long lastRefusedRound = -1;
+  private long watermark;
+  private long bytes;
+  private long ownRangesVersion = -1;
+  private List<KeyMap.Range> ownRanges = List.of();
+
+  SliceInbox(ShardContext context) {
+    this.context = context;
+  }
+
+  void observe(LedgerState state) {
+    for (Round round : state.order().uncovered()) {
+      if (round.number() >= nextRound) {
+        Arrivals arrivals = new Arrivals(round, ownRanges(round.keyMap()));
+        rounds.put(round.firstSeq(), arrivals);
+        roundsByNumber.put(round.number(), arrivals);
+      }
+    }
+    nextRound = state.order().nextRound();
+    watermark = state.watermark();
+    while (!early.isEmpty() && early.firstKey() < nextRound) {
+      for (Delivery delivery : early.pollFirstEntry().getValue()) {
+        bytes -= delivery.sizeBytes();
+        unpack(delivery);
+      }
+    }
+  }
+
+  void add(Delivery delivery) {
+    while (!hasRoom() && oldestCovered() != null) {
+      forgetOldest();
+    }
+    if (!hasRoom()) {
+      lastRefusedRound = Math.max(lastRefusedRound, delivery.round());
+      return;
+    }
+    if (delivery.round() < nextRound) {
+      unpack(delivery);
+    } else {
+      early.computeIfAbsent(delivery.round(), _ -> new ArrayList<>()).add(delivery);
+      bytes += delivery.sizeBytes();
+    }
+  }
+
+  boolean hasRoom() {
+    return bytes < context.tuning().inboxBytes();
+  }
+
+  /** The round that numbered this row, if it is still known. */
+  @Nullable Arrivals at(long seq) {
+    Map.Entry<Long, Arrivals> floor = rounds.floorEntry(seq);
+    return floor != null && seq < floor.getValue().round.endSeq() ? floor.getValue() : null;
+  }
+
+  /** This round and all known after it. */
+  Collection<Arrivals> from(Arrivals first) {
+    return rounds.tailMap(first.round.firstSeq()).values();
+  }
+
+  /** Forgets covered rounds that end by {@code seq}, or that are old. */
+  void prune(long seq) {
+    for (Arrivals oldest; (oldest = oldestCovered()) != null; forgetOldest()) {
+      if (oldest.round.endSeq() > seq
+          && context.now() - oldest.seenMillis < KEEP_COVERED_MILLIS
+          && rounds.size() < KEEP_COVERED_ROUNDS) {
+        return;
+      }
+    }
+  }
+
+  private @Nullable Arrivals oldestCovered() {
+    Map.Entry<Long, Arrivals> oldest = rounds.firstEntry();
+    return oldest != null && oldest.getKey() < watermark ? oldest.getValue() : null;
+  }
+
+  private void forgetOldest() {
+    Arrivals oldest = rounds.pollFirstEntry().getValue();
+    roundsByNumber.remove(oldest.round.number());
+    bytes -= oldest.heldBytes;
+  }
+
+  private void unpack(Delivery delivery) {
+    Arrivals arrivals = roundsByNumber.get(delivery.round());
+    if (arrivals != null) {
+      arrivals.put(delivery);
+    }
+  }
+
+  private List<KeyMap.Range> ownRanges(KeyMap map) {
+    if (map.version() != ownRangesVersion) {
+      ownRangesVersion = map.version();
+      ownRanges = map.ranges().stream().filter(r -> r.copies().contains(context.self())).toList();
+    }
+    return ownRanges;
+  }
+}

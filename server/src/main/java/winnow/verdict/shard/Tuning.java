@@ -1,0 +1,49 @@
+package winnow.verdict.shard;
+
+import winnow.base.host.Host;
+import winnow.base.host.Settings;
+
+/** The settings of judging, which docs/judging.md describes. */
+record Tuning(
+    long indexBytes,
+    int fingerprintBits,
+    long checkpointMillis,
+    long scrubMillis,
+    long inboxBytes,
+    long overdueMillis,
+    long replaceAfterMillis,
+    long splitBytes,
+    int threads) {
+  private static final int MIN_FINGERPRINT_BITS = 8;
+  private static final int MAX_THREADS = 8;
+
+  Tuning {
+    if (fingerprintBits < MIN_FINGERPRINT_BITS || fingerprintBits > Long.SIZE) {
+      throw new IllegalArgumentException("index.fingerprintBits must be from 8 to 64");
+    }
+    if (indexBytes <= 0 || inboxBytes <= 0 || overdueMillis <= 0 || threads <= 0) {
+      throw new IllegalArgumentException(
+          "index.memoryBytes, judge.inboxBytes, judge.overdueMillis and judge.threads must be"
+              + " positive");
+    }
+  }
+
+  static Tuning of(Host host) {
+    Settings settings = host.settings();
+    return new Tuning(
+        settings.getLong("index.memoryBytes", host.memoryBytes() / 4),
+        settings.getInt("index.fingerprintBits", Long.SIZE),
+        settings.getLong("index.checkpointMillis", 5000),
+        settings.getLong("index.scrubMillis", 10_000),
+        settings.getLong("judge.inboxBytes", host.memoryBytes() * 4 / 100),
+        settings.getLong("judge.overdueMillis", 150),
+        settings.getLong("judge.replaceAfterMillis", 30_000),
+        settings.getLong("judge.splitBytes", 32L << 30),
+        settings.getInt("judge.threads", Math.min(MAX_THREADS, host.cores())));
+  }
+
+  /** How many bytes of keys a copy that is catching up asks for at once. */
+  long stretchBytes() {
+    return Math.clamp(inboxBytes / 16, 4 << 10, 2 << 20);
+  }
+}

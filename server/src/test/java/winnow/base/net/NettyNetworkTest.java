@@ -1,0 +1,120 @@
+package winnow.base.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static winnow.base.row.WinnowException.await;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.base.host.Request;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+
+@Timeout(60)
+class NettyNetworkTest {
+  record Measure(byte[] bytes) implements Request<Integer> {}
+
+  private static final Measure SMALL = new Measure(new byte[3]);
+  private static final long PATIENCE_MILLIS = 20_000;
+
+  private final Map<Integer, String> addresses = new HashMap<>();
+  private final List<NettyNetwork> networks = new ArrayList<>();
+  @TempDir Path folder;
+
+  @AfterEach
+  void close() {
+    networks.forEach(NettyNetwork::close);
+  }
+
+  @Test
+  void answersAndCodedErrorsCrossAnEncryptedLink() throws Exception {
+    Secrets secrets = secrets("ours");
+    NettyNetwork caller = node(1, secrets.issue(List.of("127.0.0.1")));
+    node(2, secrets.issue(List.of("localhost")));
+    assertThat(await(caller.call(2, new Measure(new byte[5 << 20]), PATIENCE_MILLIS)))
+        .isEqualTo(5 << 20);
+    assertThatThrownBy(() -> await(caller.call(2, new Measure(new byte[0]), PATIENCE_MILLIS)))
+        .isInstanceOfSatisfying(
+            WinnowException.class, e -> assertThat(e.state()).isEqualTo(SqlState.OUT_OF_RANGE));
+  }
+
+  @Test
+  void aNodeWithoutTheClustersSecretsIsNotHeard() throws Exception {
+    Credentials ours = secrets("ours").issue(List.of("localhost"));
+    Credentials theirs = secrets("theirs").issue(List.of("localhost"));
+    node(1, ours);
+    NettyNetwork foreign =
+        node(2, new Credentials(ours.authority(), theirs.key(), theirs.certificate()));
+    NettyNetwork plain = node(3, null);
+    for (NettyNetwork stranger : List.of(foreign, plain)) {
+      assertThatThrownBy(() -> await(stranger.call(1, SMALL, PATIENCE_MILLIS)))
+          .hasMessageContaining("cannot be reached");
+    }
+  }
+
+  @Test
+  void aMessageForTheLastOwnerOfAnAddressIsRefused() throws IOException {
+    NettyNetwork caller = node(1, null);
+    node(3, null);
+    addresses.put(2, addresses.get(3));
+    assertThatThrownBy(() -> await(caller.call(2, SMALL, PATIENCE_MILLIS)))
+        .hasMessageContaining("not at its address");
+  }
+
+  @Test
+  void anAbsentNodeIsSuspectedUntilItReturns() throws Exception {
+    NettyNetwork caller = node(1, null);
+    addresses.put(2, freeAddress());
+    assertThatThrownBy(() -> await(caller.call(2, SMALL, PATIENCE_MILLIS)))
+        .hasMessageContaining("cannot be reached");
+    assertThat(caller.suspects(2)).isTrue();
+    node(2, null);
+    while (caller.suspects(2)) {
+      Thread.sleep(10);
+    }
+    assertThat(await(caller.call(2, SMALL, PATIENCE_MILLIS))).isEqualTo(3);
+  }
+
+  private Secrets secrets(String name) throws Exception {
+    Secrets secrets = new Secrets(folder.resolve(name));
+    secrets.create();
+    return secrets;
+  }
+
+  private NettyNetwork node(int id, Credentials credentials) throws IOException {
+    addresses.putIfAbsent(id, freeAddress());
+    NettyNetwork network =
+        new NettyNetwork(addresses.get(id), credentials, new SimpleMeterRegistry());
+    networks.add(network);
+    network.identify(9, id, node -> Optional.ofNullable(addresses.get(node)));
+    network.serve(
+        Measure.class,
+        Runnable::run,
+        (_, request) -> {
+          if (request.bytes.length == 0) {
+            throw new WinnowException(SqlState.OUT_OF_RANGE, "nothing to measure");
+          }
+          return CompletableFuture.completedFuture(request.bytes.length);
+        });
+    return network;
+  }
+
+  static String freeAddress() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return "127.0.0.1:" + socket.getLocalPort();
+    }
+  }
+}

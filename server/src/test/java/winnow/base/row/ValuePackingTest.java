@@ -1,0 +1,141 @@
+package winnow.base.row;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class ValuePackingTest {
+  private static final List<String> ALPHABETS =
+      List.of(
+          "-",
+          "x",
+          "01",
+          "0123456789",
+          "0123456789abcdef",
+          "0123456789ABCDEF",
+          "abcdef",
+          "ABCDEF",
+          "09afAF",
+          "0123456789abcdefg",
+          "/0:9@AFG`af",
+          "PQRSTUVWXYZ",
+          "\0\1\177\200\377\260\341");
+
+  @Test
+  void anyRangeOrChoiceOfPatternedValuesReadsBack() {
+    Random random = new Random(1);
+    Set<Integer> forms = new HashSet<>();
+    for (int trial = 0; trial < 3000; trial++) {
+      BytesColumn column = patterned(random, 1 + random.nextInt(400));
+      int first = random.nextInt(Math.min(3, column.size()));
+      int rows = column.size() - first;
+      byte[] encoded = encode(column, first);
+      forms.add(encoded[0] & (ColumnEncoder.HAS_NULLS - 1));
+
+      int from = random.nextInt(rows + 1);
+      int to = random.nextInt(from, rows + 1);
+      int[] picked = random.ints(random.nextInt(9), 0, rows).sorted().toArray();
+      ColumnDecoder decoder = new ColumnDecoder(to - from + picked.length + rows);
+      decoder.add(encoded, 0, rows, from, to);
+      decoder.pick(encoded, 0, rows, picked, 0, picked.length, 0);
+      decoder.add(encoded, 0, rows, 0, rows);
+      int[] expected =
+          IntStream.concat(
+                  IntStream.concat(IntStream.range(from, to), IntStream.of(picked)),
+                  IntStream.range(0, rows))
+              .map(row -> first + row)
+              .toArray();
+      assertThat(text((BytesColumn) decoder.build()))
+          .isEqualTo(text(column.gather(expected, expected.length)));
+    }
+    assertThat(forms)
+        .containsExactlyInAnyOrder(
+            ColumnEncoder.BYTES, ColumnEncoder.PLANES, ColumnEncoder.COMPRESSED);
+  }
+
+  @Test
+  void identifiersAndProseShrinkButNoiseDoesNotGrow() {
+    Random random = new Random(2);
+    assertThat(bytesPerRow(row -> "XLON-20260105-%010d".formatted(70_000 + row))).isLessThan(2.2);
+    assertThat(bytesPerRow(_ -> HexFormat.of().toHexDigits(random.nextLong()))).isLessThan(8.1);
+    assertThat(bytesPerRow(_ -> new UUID(random.nextLong(), random.nextLong()).toString()))
+        .isLessThan(18.2);
+    assertThat(bytesPerRow(row -> "{\"n\": " + row * row + ", \"status\": \"settled in full\"}"))
+        .isLessThan(16);
+    byte[] noise = new byte[40];
+    assertThat(
+            bytesPerRow(
+                _ -> {
+                  random.nextBytes(noise);
+                  return new String(noise, ISO_8859_1);
+                }))
+        .isLessThan(40.1);
+  }
+
+  private static double bytesPerRow(IntFunction<String> values) {
+    ColumnBuilder builder = new ColumnBuilder(Type.Form.BYTES, 1000);
+    for (int row = 0; row < 1000; row++) {
+      byte[] value = values.apply(row).getBytes(ISO_8859_1);
+      builder.addBytes(value, 0, value.length);
+    }
+    return encode((BytesColumn) builder.build(), 0).length / 1000.0;
+  }
+
+  private static byte[] encode(BytesColumn column, int from) {
+    ColumnEncoder encoder = ColumnEncoder.tight(column, from, column.size());
+    byte[] bytes = new byte[encoder.sizeBytes()];
+    assertThat(encoder.write(bytes, 0)).isEqualTo(bytes.length);
+    return bytes;
+  }
+
+  /** Each stretch of positions has its alphabet. Some values are short, NULL or out of pattern. */
+  private static BytesColumn patterned(Random random, int rows) {
+    String[] alphabets = new String[1 + random.nextInt(90)];
+    int kinds = 1 + random.nextInt(ALPHABETS.size());
+    for (int at = 0; at < alphabets.length; at++) {
+      boolean goesOn = at > 0 && random.nextInt(6) > 0;
+      alphabets[at] = goesOn ? alphabets[at - 1] : ALPHABETS.get(random.nextInt(kinds));
+    }
+    int shortening = random.nextBoolean() ? 0 : random.nextInt(alphabets.length + 1);
+    boolean odd = random.nextInt(3) == 0;
+    boolean shifted = random.nextInt(5) == 0;
+    ColumnBuilder builder = new ColumnBuilder(Type.Form.BYTES, 1);
+    for (int row = 0; row < rows; row++) {
+      byte[] value = new byte[alphabets.length - random.nextInt(shortening + 1)];
+      int shift = shifted ? random.nextInt(8) : 0;
+      for (int at = 0; at < value.length; at++) {
+        String alphabet = alphabets[(at + shift) % alphabets.length];
+        value[at] = (byte) alphabet.charAt(random.nextInt(alphabet.length()));
+      }
+      if (odd && value.length > 0 && random.nextInt(rows) == 0) {
+        value[random.nextInt(value.length)] = (byte) random.nextInt();
+      }
+      if (odd && random.nextInt(10) == 0) {
+        builder.addNull();
+      } else {
+        builder.addBytes(value, 0, value.length);
+      }
+    }
+    // Gathering leaves no room after the last value.
+    return ((BytesColumn) builder.build()).gather(IntStream.range(0, rows).toArray(), rows);
+  }
+
+  private static List<@Nullable String> text(BytesColumn column) {
+    List<@Nullable String> values = new ArrayList<>();
+    for (int row = 0; row < column.size(); row++) {
+      values.add(column.isNull(row) ? null : HexFormat.of().formatHex(column.copy(row)));
+    }
+    return values;
+  }
+}

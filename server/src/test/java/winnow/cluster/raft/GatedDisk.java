@@ -1,0 +1,51 @@
+package winnow.cluster.raft;
+
+import java.util.List;
+import winnow.base.host.Disk;
+import winnow.base.host.DiskFile;
+
+/** A disk that passes a gate when the Raft log's folder is listed, as it is before each sync. */
+record GatedDisk(Disk real, Runnable gate) implements Disk {
+  @Override
+  public List<String> list(String folder) {
+    if (folder.equals(RaftFolder.LOG)) {
+      gate.run();
+    }
+    return real.list(folder);
+  }
+
+  @Override
+  public DiskFile create(String name) {
+    return real.create(name);
+  }
+
+  @Override
+  public DiskFile open(String name) {
+    return real.open(name);
+  }
+
+  @Override
+  public boolean exists(String name) {
+    return real.exists(name);
+  }
+
+  @Override
+  public void rename(String from, String to) {
+    real.rename(from, to);
+  }
+
+  @Override
+  public void delete(String name) {
+    real.delete(name);
+  }
+
+  @Override
+  public void syncFolder(String folder) {
+    real.syncFolder(folder);
+  }
+
+  @Override
+  public long freeBytes() {
+    return real.freeBytes();
+  }
+}

@@ -1,0 +1,106 @@
+package winnow.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import winnow.base.wire.Codec;
+import winnow.cluster.ledger.Command;
+import winnow.cluster.ledger.MemberCommand;
+
+class HistoryTest {
+  private static final Reign FIRST = new Reign(11, 1, Lineage.Tip.NONE);
+  private static final Command FOUND = new MemberCommand.Found(7, 7, 0, 1, TestNode.place("a", ""));
+
+  private final History history = founded();
+
+  private static History founded() {
+    History history = new History(1000, _ -> {});
+    history.offer(entry(FIRST, 0, new Proposal.Decree(FOUND)));
+    return history;
+  }
+
+  private static LedgerEntry entry(Reign reign, long index, Proposal proposal) {
+    return new LedgerEntry(reign.term(), index, LedgerEntry.seal(reign, proposal.encode()));
+  }
+
+  private static LedgerEntry begin(Reign reign, long index) {
+    return entry(reign, index, new Proposal.Begin());
+  }
+
+  private static Proposal setUp(long number, long oldestPending, boolean up) {
+    byte[] command = Codec.encode(Command.class, new MemberCommand.SetUp(1, up));
+    return new Proposal.Submission(5, number, oldestPending, command);
+  }
+
+  @Test
+  void aRepeatedProposalIsAppliedOnceEvenAfterItsOutcomeIsForgotten() {
+    history.offer(entry(FIRST, 1, setUp(0, 0, false)));
+    history.offer(entry(FIRST, 2, setUp(1, 0, true)));
+    history.offer(entry(FIRST, 3, setUp(0, 0, false)));
+    assertThat(history.image().sessions().get(5L).outcomes().get(0L).index()).isEqualTo(1);
+    history.offer(entry(FIRST, 4, setUp(2, 2, true)));
+    history.offer(entry(FIRST, 5, setUp(0, 0, false)));
+
+    assertThat(history.index()).isEqualTo(5);
+    assertThat(history.image().state().cluster().isUp(1)).isTrue();
+    assertThat(history.image().sessions().get(5L).outcomes()).containsOnlyKeys(2L);
+  }
+
+  @Test
+  void raftsOwnEntriesAndThoseOfAnEndedReignOnlyAdvanceTheIndex() {
+    history.offer(new LedgerEntry(2, 1, new byte[0]));
+    history.offer(new LedgerEntry(2, 2, LedgerEntry.seal(FIRST, setUp(0, 0, false).encode())));
+
+    assertThat(history.index()).isEqualTo(2);
+    assertThat(history.image().state().cluster().isUp(1)).isTrue();
+    assertThat(history.isContradicted()).isFalse();
+  }
+
+  @Test
+  void entriesMayComeTwiceOrEarly() {
+    LedgerEntry second = begin(new Reign(22, 2, new Lineage.Tip(11, 1)), 2);
+    List.of(second, begin(FIRST, 1), second, begin(FIRST, 1)).forEach(history::offer);
+
+    assertThat(history.index()).isEqualTo(2);
+    assertThat(history.isContradicted()).isFalse();
+  }
+
+  @Test
+  void aLeaderThatLacksAnAppliedEntryIsFoundOutEvenInTheSameTerm() {
+    Reign amnesiac = new Reign(22, 1, new Lineage.Tip(11, 0));
+    for (int index = 1; index <= 2; index++) {
+      History ahead = founded();
+      ahead.offer(begin(FIRST, 1));
+      ahead.offer(begin(amnesiac, index));
+
+      assertThat(ahead.isContradicted()).isTrue();
+      assertThat(ahead.index()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aSnapshotThatLacksAnAppliedEntryIsNotInstalled() {
+    History other = founded();
+    Reign amnesiac = new Reign(22, 2, new Lineage.Tip(11, 0));
+    other.offer(begin(amnesiac, 1));
+    other.offer(begin(amnesiac, 2));
+    history.offer(begin(FIRST, 1));
+    history.install(other.image());
+
+    assertThat(history.isContradicted()).isTrue();
+    assertThat(history.index()).isEqualTo(1);
+  }
+
+  @Test
+  void recentEntriesAreKeptWithinTheirBudget() {
+    for (int index = 1; index <= 100; index++) {
+      history.offer(begin(FIRST, index));
+    }
+
+    List<LedgerEntry> kept = history.after(history.reach());
+    assertThat(kept.stream().mapToInt(entry -> entry.bytes().length).sum()).isBetween(900, 1000);
+    assertThat(kept.getFirst().index()).isEqualTo(history.reach() + 1);
+    assertThat(kept.getLast().index()).isEqualTo(100);
+  }
+}

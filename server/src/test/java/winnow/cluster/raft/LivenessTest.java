@@ -1,0 +1,85 @@
+package winnow.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import winnow.base.host.Network;
+import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.MemberCommand.SetTolerance;
+import winnow.cluster.ledger.MemberCommand.SetUp;
+
+class LivenessTest {
+  private static final Voters VOTERS = Voters.of(List.of(1, 2, 3));
+
+  private final Liveness liveness = new Liveness(1, 0);
+  private Cluster cluster = Clusters.inZones("aaa").cluster();
+  private long now;
+
+  /** Runs some beats in which these members are heard, and returns who was pinged. */
+  private List<Integer> beats(int count, int... heard) {
+    List<Integer> pinged = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      now += Pulse.BEAT_MILLIS;
+      pinged.addAll(liveness.beat(cluster, Network.NOBODY, now));
+      for (int member : heard) {
+        liveness.heard(member, now);
+      }
+    }
+    return pinged;
+  }
+
+  private List<SetUp> corrections() {
+    return liveness.corrections(cluster, VOTERS, now);
+  }
+
+  @Test
+  void aSilentMemberIsDownOnceItMissesAPingAndUpOnceItIsHeard() {
+    assertThat(beats(4, 2)).containsExactly(3);
+    assertThat(corrections()).isEmpty();
+    liveness.pinged(3, false, now);
+    assertThat(corrections()).containsExactly(new SetUp(3, false));
+
+    cluster = Clusters.after(Clusters.inZones("aaa"), new SetUp(3, false));
+    beats(1, 2, 3);
+    assertThat(corrections()).containsExactly(new SetUp(3, true));
+  }
+
+  @Test
+  void aMemberBehindADeadRelayStaysUp() {
+    beats(4, 2);
+    liveness.pinged(3, true, now);
+
+    assertThat(corrections()).isEmpty();
+  }
+
+  @Test
+  void moreThanFMembersThatFallSilentAtOnceAreGivenLonger() {
+    cluster = Clusters.after(Clusters.inZones("aaaaa"), new SetTolerance(1));
+    beats(4, 2, 3).forEach(member -> liveness.pinged(member, false, now));
+    assertThat(corrections()).isEmpty();
+    beats(25, 2, 3);
+
+    assertThat(corrections()).containsExactly(new SetUp(4, false), new SetUp(5, false));
+  }
+
+  @Test
+  void aLeaderThatHearsNobodyMarksNobodyDown() {
+    assertThat(beats(4)).containsExactly(2, 3);
+    liveness.pinged(2, false, now);
+    liveness.pinged(3, false, now);
+
+    assertThat(corrections()).isEmpty();
+  }
+
+  @Test
+  void aLeaderDoesNotBlameOthersForItsOwnPause() {
+    beats(4, 2);
+    now += 1000;
+    liveness.pinged(3, false, now);
+    beats(1, 2);
+
+    assertThat(corrections()).isEmpty();
+  }
+}

@@ -1,0 +1,208 @@
+package winnow.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import winnow.base.host.Disk;
+import winnow.base.host.LocalDisk;
+import winnow.base.host.Machine;
+import winnow.base.net.NettyNetwork;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Member;
+
+/** One node of a {@link TestCluster}: a real ledger, disk and socket, in the test's process. */
+final class TestNode {
+  /** Below the ephemeral range, so that no connection takes a stopped node's port. */
+  private static final AtomicInteger PORTS =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(20_000, 31_000));
+
+  final Path folder;
+  private final TestCluster cluster;
+  private final String zone;
+  private String link = freeAddress();
+  private NettyNetwork network;
+  private CutNetwork cuts;
+  private Machine machine;
+  private Thread starter;
+  private volatile boolean hitGate;
+  private volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
+  private volatile CompletableFuture<RaftLedger> ledger;
+
+  TestNode(TestCluster cluster, Path folder, String zone) {
+    this.cluster = cluster;
+    this.folder = folder;
+    this.zone = zone;
+  }
+
+  /**
+   * Holds up every sync of the Raft log until the result is completed, and fails it if that fails.
+   */
+  CompletableFuture<Void> stallDisk() {
+    gate = new CompletableFuture<>();
+    return gate;
+  }
+
+  private void passGate() {
+    try {
+      gate.join();
+    } catch (CompletionException failed) {
+      hitGate = true;
+      throw new UncheckedIOException((IOException) failed.getCause());
+    }
+  }
+
+  boolean hasHitGate() {
+    return hitGate;
+  }
+
+  String link() {
+    return link;
+  }
+
+  void move() {
+    link = freeAddress();
+  }
+
+  /** Returns at once, as the node may need others to start too. */
+  void start(List<String> seeds, RaftLedger.Founding founding) {
+    SimpleMeterRegistry meters = new SimpleMeterRegistry();
+    network = new NettyNetwork(link, null, meters);
+    cuts = new CutNetwork(network, cluster);
+    Machine host =
+        new Machine(
+            new GatedDisk(new LocalDisk(folder), this::passGate),
+            cuts,
+            cluster.settings,
+            meters,
+            cluster.broken::add);
+    machine = host;
+    Member.Place place = place(link, zone);
+    CompletableFuture<RaftLedger> started = new CompletableFuture<>();
+    ledger = started;
+    starter =
+        Thread.ofPlatform()
+            .daemon()
+            .start(
+                () -> {
+                  try {
+                    started.complete(RaftLedger.start(host, folder, place, seeds, founding));
+                  } catch (RuntimeException failure) {
+                    started.completeExceptionally(failure);
+                  }
+                });
+  }
+
+  void start() {
+    start(List.of(), null);
+  }
+
+  static Member.Place place(String link, String zone) {
+    return new Member.Place("sql", link, "http", zone);
+  }
+
+  boolean serves() {
+    CompletableFuture<RaftLedger> now = ledger;
+    return now != null && now.isDone() && !now.isCompletedExceptionally();
+  }
+
+  RaftLedger ledger() {
+    return WinnowException.await(ledger.copy().orTimeout(60, TimeUnit.SECONDS));
+  }
+
+  int id() {
+    return NodeIdentity.load(new LocalDisk(folder)).member();
+  }
+
+  /** The network goes first, so that the others see a crash. */
+  void stop() {
+    if (ledger == null) {
+      return;
+    }
+    CompletableFuture<RaftLedger> stopping = ledger;
+    ledger = null;
+    gate.complete(null);
+    cuts.unplug();
+    starter.interrupt();
+    stopping.thenAccept(RaftLedger::close).exceptionally(_ -> null).join();
+    machine.close();
+    network.close();
+  }
+
+  Path backUp() {
+    Path copy = folder.resolveSibling(folder.getFileName() + "-copy-" + PORTS.incrementAndGet());
+    copy(folder, copy);
+    return copy;
+  }
+
+  void restore(Path copy) {
+    wipe();
+    copy(copy, folder);
+  }
+
+  void wipe() {
+    try (Stream<Path> paths = Files.walk(folder)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** The ledger's files whose names start so, oldest first. */
+  List<Path> files(String prefix) {
+    Disk disk = new LocalDisk(folder);
+    return Stream.of("ledger", RaftFolder.LOG, RaftFolder.SNAPSHOTS)
+        .flatMap(
+            parent ->
+                disk.list(parent).stream()
+                    .filter(name -> name.startsWith(prefix))
+                    .map(folder.resolve(parent)::resolve))
+        .sorted(Comparator.comparingLong(path -> path.toFile().lastModified()))
+        .toList();
+  }
+
+  /** A running node may rename a file in the meantime. */
+  private static void copy(Path from, Path to) {
+    try {
+      Files.copy(from, to);
+      for (String name : Objects.requireNonNullElse(from.toFile().list(), new String[0])) {
+        copy(from.resolve(name), to.resolve(name));
+      }
+    } catch (NoSuchFileException gone) {
+      assertThat(from).doesNotExist();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private static String freeAddress() {
+    while (true) {
+      int port = PORTS.incrementAndGet();
+      try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        return "127.0.0.1:" + port;
+      } catch (BindException taken) {
+        // Try the next port.
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+    }
+  }
+}

@@ -1,0 +1,206 @@
+package winnow.door.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.GZIPOutputStream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.base.net.Credentials;
+import winnow.base.net.Secrets;
+import winnow.door.session.LoneNode;
+import winnow.door.session.Roles;
+import winnow.door.session.door.Door;
+
+class HttpTest {
+  private static final String ROWS = "/tables/t/rows";
+  private static final String TYPE = "Content-Type";
+  private static final String JSON_LINES = "application/x-ndjson";
+
+  @TempDir Path folder;
+  private LoneNode node;
+  private Door door;
+  private HttpClient client = HttpClient.newHttpClient();
+  private String scheme = "http";
+
+  @BeforeEach
+  void start() throws Exception {
+    node = new LoneNode(folder, Map.of(), null);
+    door = HttpServer.start(node.host(), node.sessions, LoneNode.anyLoopbackPort(), null);
+    assertThat(post("/query", "CREATE TABLE t (k int PRIMARY KEY, n numeric(20,2), s text)"))
+        .isEqualTo("200 {\"tag\":\"CREATE TABLE\",\"notices\":[]}");
+  }
+
+  @AfterEach
+  void stop() {
+    client.close();
+    door.close();
+    node.close();
+  }
+
+  @Test
+  void storesJsonAndCsvByColumnName() throws Exception {
+    String lines =
+        "{\"n\":123456789012345678.91,\"k\":1}\n{\"K\":\"2\",\"s\":\"é\\\"\",\"n\":null}";
+    assertThat(post(ROWS, lines, TYPE, JSON_LINES)).isEqualTo("200 {\"rows\":2}");
+    assertThat(post(ROWS, "[{\"k\":3}]", TYPE, "application/json")).startsWith("200");
+    assertThat(post(ROWS + "?delimiter=%3B", "s;k\nx;4\n", TYPE, "text/csv")).startsWith("200");
+    String insert =
+        "{\"sql\":\"INSERT INTO t VALUES ($1, $2)\",\"parameters\":[5, 99999999999999999.99]}";
+    assertThat(post("/query", insert, TYPE, "application/json")).contains("INSERT 0 1");
+    assertThat(post("/query", "TABLE t"))
+        .contains(
+            "[[1,\"123456789012345678.91\",null],[2,null,\"é\\\"\"],[3,null,null],[4,null,\"x\"],"
+                + "[5,\"99999999999999999.99\",null]]");
+  }
+
+  @Test
+  void streamsLargeBodiesBothWays() throws Exception {
+    StringBuilder csv = new StringBuilder("k,n,s\n");
+    for (int k = 0; k < 100_000; k++) {
+      csv.append(k).append(",1.50,text\n");
+    }
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (OutputStream out = new GZIPOutputStream(packed)) {
+      out.write(csv.toString().getBytes(UTF_8));
+    }
+    byte[] cut = Arrays.copyOf(packed.toByteArray(), packed.size() - 100);
+    assertThat(post(ROWS, cut, TYPE, "text/csv", "Content-Encoding", "gzip")).startsWith("400");
+    assertThat(post(ROWS, packed.toByteArray(), TYPE, "text/csv", "Content-Encoding", "gzip"))
+        .isEqualTo("200 {\"rows\":100000}");
+    assertThat(post("/query", "TABLE t", "Accept", "text/csv"))
+        .isEqualTo("200 " + csv.toString().strip());
+  }
+
+  @Test
+  void aBadOrCutOffBodyStoresNothing() throws Exception {
+    assertThat(post(ROWS, "{\"k\":1}\n{\"k\":\"x\"}", TYPE, JSON_LINES))
+        .startsWith("400")
+        .contains("22P02", "line 2, column k");
+    for (String bad :
+        List.of(
+            "{\"k\":1,\"z\":2}",
+            "{\"k\":1,\"k\":2}",
+            "{\"k\":[1]}",
+            "{\"k\":1",
+            "[{\"k\":1}",
+            "{}",
+            "7",
+            "{\"k\":1,\"s\":\"\\ud800\"}")) {
+      assertThat(post(ROWS, bad, TYPE, JSON_LINES)).as(bad).startsWith("400");
+    }
+    assertThat(post("/tables/none/rows", "k\n1\n", TYPE, "text/csv")).startsWith("404");
+    assertThat(post("/query", "BEGIN")).startsWith("400");
+    String head = "POST " + ROWS + " HTTP/1.1\r\nHost: localhost\r\nContent-Type: text/csv\r\n";
+    assertThat(raw(head + "Content-Length: 99\r\n\r\nk\n1\n")).doesNotContain("200 OK");
+    assertThat(raw(head + "Transfer-Encoding: chunked\r\n\r\n4\r\nk\n1\n\r\n"))
+        .doesNotContain("200 OK");
+    assertThat(node.writes).isEmpty();
+    node.writesAllowed = 0;
+    assertThat(post(ROWS, "k\n1\n", TYPE, "text/csv")).startsWith("503");
+  }
+
+  @Test
+  void otherSitesPagesCannotUseAPasswordlessNode() throws Exception {
+    assertThat(post("/query", "DROP TABLE t", "Origin", "http://site.invalid")).startsWith("403");
+    assertThat(post("/query", "DROP TABLE t", "Origin", "null")).startsWith("403");
+    assertThat(post("/query", "DROP TABLE t", "Sec-Fetch-Site", "same-site")).startsWith("403");
+    assertThat(raw("GET /metrics HTTP/1.1\r\nHost: localhost.site.invalid\r\n\r\n"))
+        .contains("403");
+    assertThat(node.state().catalog().tables()).containsKey("t");
+  }
+
+  @Test
+  void withTlsEverythingButTheProbesNeedsARole() throws Exception {
+    post("/query", "CREATE ROLE r PASSWORD 'pass:word' IN ROLE reader");
+    Roles.ensureAdmin(node, "never set, as there is a role");
+    useTls();
+    String basic = "Basic " + Base64.getEncoder().encodeToString("r:pass:word".getBytes(UTF_8));
+    assertThat(get("/health")).isEqualTo("200 up");
+    assertThat(get("/ready")).isEqualTo("200 ready");
+    assertThat(get("/metrics")).startsWith("401");
+    assertThat(get("/metrics", "Authorization", basic)).contains("winnow_client_statements_total");
+    assertThat(post("/query", "TABLE t", "Authorization", basic)).startsWith("200");
+    assertThat(post("/query", "TABLE t")).startsWith("401");
+    assertThat(post("/query", "TABLE t", "Authorization", "Basic cjp4")).startsWith("401");
+    assertThat(post(ROWS, "k\n1\n", TYPE, "text/csv", "Authorization", basic)).startsWith("403");
+    assertThat(Roles.list(node.state().catalog())).containsExactly(Map.entry("r", "reader"));
+  }
+
+  private void useTls() throws Exception {
+    Secrets secrets = new Secrets(folder.resolve("secrets"));
+    secrets.create();
+    Credentials credentials = secrets.issue(List.of("127.0.0.1"));
+    KeyStore trusted = KeyStore.getInstance("PKCS12");
+    trusted.load(null, null);
+    trusted.setCertificateEntry("authority", credentials.authority());
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(trusted);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, trust.getTrustManagers(), null);
+    client.close();
+    door.close();
+    client = HttpClient.newBuilder().sslContext(context).build();
+    door =
+        HttpServer.start(
+            node.host(),
+            node.sessions,
+            LoneNode.anyLoopbackPort(),
+            credentials.forAcceptingClients());
+    scheme = "https";
+  }
+
+  private String get(String path, String... headers) throws Exception {
+    return send(HttpRequest.newBuilder(), path, headers);
+  }
+
+  private String post(String path, String body, String... headers) throws Exception {
+    return post(path, body.getBytes(UTF_8), headers);
+  }
+
+  private String post(String path, byte[] body, String... headers) throws Exception {
+    return send(
+        HttpRequest.newBuilder().POST(HttpRequest.BodyPublishers.ofByteArray(body)), path, headers);
+  }
+
+  private String send(HttpRequest.Builder request, String path, String... headers)
+      throws Exception {
+    request.uri(URI.create(scheme + "://127.0.0.1:" + door.port() + path));
+    if (headers.length > 0) {
+      request.headers(headers);
+    }
+    HttpResponse<String> response =
+        client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    return response.statusCode() + " " + response.body().strip();
+  }
+
+  /** Sends a request, hanging up after a POST, and returns all that comes back. */
+  private String raw(String request) throws IOException {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), door.port())) {
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      if (request.startsWith("POST")) {
+        socket.shutdownOutput();
+      }
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+}

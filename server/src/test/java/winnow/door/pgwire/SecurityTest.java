@@ -1,0 +1,113 @@
+package winnow.door.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static winnow.door.session.Jdbc.copy;
+import static winnow.door.session.Jdbc.firstColumn;
+import static winnow.door.session.Jdbc.refused;
+import static winnow.door.session.Jdbc.run;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.base.net.Secrets;
+import winnow.door.session.LoneNode;
+import winnow.door.session.Roles;
+
+class SecurityTest {
+  private LoneNode node;
+  private Connection admin;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws Exception {
+    Secrets secrets = new Secrets(folder.resolve("secrets"));
+    secrets.create();
+    node =
+        new LoneNode(folder, Map.of(), secrets.issue(List.of("127.0.0.1")).forAcceptingClients());
+    Roles.ensureAdmin(node, "open-sesame");
+    admin = node.connect("password=open-sesame&sslmode=require&channelBinding=require");
+    run(admin, "CREATE TABLE t (k int PRIMARY KEY)");
+  }
+
+  @AfterEach
+  void stop() throws SQLException {
+    admin.close();
+    node.close();
+  }
+
+  @Test
+  void onlyTheRightPasswordOverTlsGetsIn() throws SQLException {
+    refused("28P01", () -> node.connect("password=wrong"));
+    refused("28P01", () -> node.connect("user=nobody&password=open-sesame"));
+    refused("28000", () -> node.connect("password=open-sesame&sslmode=disable"));
+    run(admin, "ALTER ROLE winnow PASSWORD 'changed'");
+    refused("28P01", () -> node.connect("password=open-sesame"));
+    node.connect("password=changed&channelBinding=disable").close();
+    assertThat(node.state().catalog().properties().toString()).doesNotContain("changed");
+  }
+
+  @Test
+  void eachRoleDoesOnlyItsOwnWork() throws Exception {
+    run(admin, "CREATE ROLE f LOGIN PASSWORD 'f' IN ROLE feed", "CREATE USER r PASSWORD 'r'");
+    run(admin, "GRANT reader TO r");
+    try (Connection feed = node.connect("user=f&password=f");
+        Connection reader = node.connect("user=r&password=r")) {
+      copy(feed, "t", "1\n");
+      refused("42501", feed, "TABLE t");
+      refused("42501", feed, "INSERT INTO t TABLE t");
+      refused("42501", feed, "DROP TABLE t");
+      refused("42501", feed, "GRANT admin TO f");
+      refused("42501", feed, "ALTER ROLE winnow PASSWORD 'mine'");
+      refused("42501", reader, "INSERT INTO t VALUES (2)");
+      refused("42501", () -> copy(reader, "t", "2\n"));
+      assertThat(firstColumn(reader, "TABLE t")).containsExactly("1");
+
+      run(admin, "REVOKE reader FROM r", "DROP ROLE f");
+      refused("42501", reader, "TABLE t");
+      refused("42501", feed, "INSERT INTO t VALUES (3)");
+    }
+    refused("55006", admin, "REVOKE admin FROM winnow");
+    refused("55006", admin, "DROP ROLE winnow");
+  }
+
+  @Test
+  void aDroppedRolesConnectionCannotGetBackIn() throws SQLException {
+    run(admin, "CREATE ROLE r PASSWORD 'old' IN ROLE reader");
+    try (Connection old = node.connect("user=r&password=old")) {
+      run(old, "BEGIN", "ALTER ROLE r PASSWORD 'mine'");
+      run(admin, "DROP ROLE r", "CREATE ROLE r PASSWORD 'new' IN ROLE reader");
+      run(old, "COMMIT");
+      refused("42501", old, "TABLE t");
+      refused("42501", old, "ALTER ROLE r PASSWORD 'mine'");
+    }
+    refused("28P01", () -> node.connect("user=r&password=mine"));
+    node.connect("user=r&password=new").close();
+  }
+
+  @Test
+  void bytesSentBeforeTlsBeginsAreNeverRead() throws Exception {
+    byte[] request = RawClient.message(0, 80877103);
+    byte[] startup = RawClient.startup();
+    byte[] both = Arrays.copyOf(request, request.length + startup.length);
+    System.arraycopy(startup, 0, both, request.length, startup.length);
+    try (RawClient client = new RawClient(node.port())) {
+      client.send(both);
+      assertThat(client.readUntil('E')).isEqualTo("E(08P01)");
+    }
+  }
+
+  @Test
+  void withoutPasswordsOnlyLoopbackIsAllowed() {
+    InetSocketAddress elsewhere = InetSocketAddress.createUnresolved("elsewhere.invalid", 0);
+    assertThatThrownBy(() -> PgServer.start(node.host(), node.sessions, elsewhere, null))
+        .hasMessageContaining("without passwords");
+  }
+}

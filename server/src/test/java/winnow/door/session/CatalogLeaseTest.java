@@ -1,0 +1,69 @@
+package winnow.door.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.door.session.Jdbc.firstColumn;
+import static winnow.door.session.Jdbc.run;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CatalogLeaseTest {
+  private static final int STATEMENTS = 200;
+
+  private LoneNode node;
+  private Connection db;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws SQLException {
+    node = new LoneNode(folder, Map.of(), null);
+    db = node.connect("preferQueryMode=simple");
+    run(db, "CREATE TABLE t (k int PRIMARY KEY)");
+    node.reads.set(0);
+  }
+
+  @AfterEach
+  void stop() throws SQLException {
+    db.close();
+    node.close();
+  }
+
+  @Test
+  void writesShareOneReadOfTheLedgerForEachLease() throws SQLException {
+    long startMillis = node.host().nowMillis();
+    for (int i = 0; i < STATEMENTS; i++) {
+      run(db, "INSERT INTO t VALUES (1)");
+    }
+    long leases = (node.host().nowMillis() - startMillis) / CatalogLease.MILLIS;
+    assertThat(node.reads.longValue()).isBetween(1L, 1 + leases);
+  }
+
+  @Test
+  void noLeaseOutlivesTheAcknowledgementOfAChange() throws SQLException {
+    for (int i = 0; i < 10; i++) {
+      run(db, "INSERT INTO t VALUES (1)", "ALTER TABLE t ADD COLUMN c" + i + " int");
+      assertThat(node.sessions.lease().holds()).isFalse();
+    }
+  }
+
+  @Test
+  void norThatOfAChangeWhichWasFoundDoneAlready() throws SQLException {
+    for (int i = 0; i < 10; i++) {
+      run(db, "INSERT INTO t VALUES (1)", "DROP TABLE IF EXISTS gone");
+      assertThat(node.sessions.lease().holds()).isFalse();
+    }
+  }
+
+  @Test
+  void everyQueryReadsTheLedgerItself() throws SQLException {
+    for (int i = 0; i < STATEMENTS; i++) {
+      firstColumn(db, "SELECT watermark()");
+    }
+    assertThat(node.reads.get()).isGreaterThanOrEqualTo(STATEMENTS);
+  }
+}

@@ -1,0 +1,226 @@
+package winnow.door.session;
+
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.handler.ssl.SslContext;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import winnow.base.host.Host;
+import winnow.base.host.LocalDisk;
+import winnow.base.host.Machine;
+import winnow.base.host.Settings;
+import winnow.base.row.Batch;
+import winnow.base.row.Batches;
+import winnow.base.row.Column;
+import winnow.base.row.Field;
+import winnow.base.row.Joining;
+import winnow.base.row.LongColumn;
+import winnow.base.row.SqlState;
+import winnow.base.row.Table;
+import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
+import winnow.base.value.ValueWriter;
+import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.Command;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Order;
+import winnow.cluster.ledger.Replica;
+import winnow.door.pgwire.PgServer;
+import winnow.door.session.door.Door;
+import winnow.query.engine.QueryEngine;
+import winnow.rows.ingest.Ingest;
+import winnow.rows.store.LogBlock;
+import winnow.verdict.round.Lag;
+
+/**
+ * A real front door with nothing behind it but a list, so that tests see each write as it was made.
+ * Its queries are {@code TABLE name}, {@code SELECT watermark()} and {@code SELECT forever()}.
+ */
+public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseable {
+  public record Write(Table table, Batch rows) {}
+
+  private record Plan(String sql, List<Field> fields, long catalogVersion, Set<Long> tables)
+      implements QueryEngine.Prepared {
+    @Override
+    public List<Type> parameters() {
+      return List.of();
+    }
+
+    @Override
+    public boolean needsWatermark() {
+      return true;
+    }
+  }
+
+  public final List<Write> writes = new CopyOnWriteArrayList<>();
+  public final AtomicInteger reads = new AtomicInteger();
+  public final Sessions sessions;
+
+  /** The number of writes after which all fail. */
+  public volatile int writesAllowed = Integer.MAX_VALUE;
+
+  private final Machine machine;
+  private final Replica replica;
+  private final Door door;
+  private boolean judging = true;
+
+  public LoneNode(Path folder, Map<String, String> settings, SslContext tls) {
+    machine =
+        new Machine(
+            new LocalDisk(folder),
+            null,
+            new Settings(settings),
+            new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
+            Throwable::printStackTrace);
+    replica = new Replica(machine.loop("ledger"));
+    sessions = Sessions.start(machine, this, new Lag(machine, this), this, this);
+    door = PgServer.start(machine, sessions, anyLoopbackPort(), tls);
+  }
+
+  public static InetSocketAddress anyLoopbackPort() {
+    return new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+  }
+
+  public Host host() {
+    return machine;
+  }
+
+  public int port() {
+    return door.port();
+  }
+
+  public Connection connect(String options) throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://127.0.0.1:" + port() + "/winnow?user=winnow&" + options);
+  }
+
+  /** Every written row as its values' texts, joined by bars. */
+  public List<String> rows() {
+    List<String> rows = new ArrayList<>();
+    for (Write write : writes) {
+      List<Type> types = write.table().types();
+      for (int row = 0; row < write.rows().rows(); row++) {
+        StringJoiner line = new StringJoiner("|");
+        for (int position = 0; position < types.size(); position++) {
+          Column column = write.rows().column(position);
+          ValueWriter writer = ValueWriter.text(types.get(position), ZoneOffset.UTC);
+          line.add(column.isNull(row) ? "NULL" : writer.string(column, row));
+        }
+        rows.add(line.toString());
+      }
+    }
+    return rows;
+  }
+
+  @Override
+  public synchronized CompletableFuture<Long> write(long feed, Table table, Batch rows) {
+    if (writes.size() >= writesAllowed) {
+      return CompletableFuture.failedFuture(
+          new WinnowException(SqlState.UNAVAILABLE, "no majority"));
+    }
+    writes.add(new Write(table, rows));
+    long end = state().order().numbered() + rows.rows();
+    advance(end, judging ? end : state().watermark());
+    return CompletableFuture.completedFuture(end);
+  }
+
+  @Override
+  public CompletableFuture<Long> write(long feed, Table table, List<byte[]> blocks) {
+    List<Batch> parts = blocks.stream().map(block -> new LogBlock(block, 0).decode()).toList();
+    return write(feed, table, Joining.join(parts));
+  }
+
+  /** Stops the watermark, or lets it catch up. */
+  public synchronized void judge(boolean on) {
+    judging = on;
+    long numbered = state().order().numbered();
+    advance(numbered, on ? numbered : state().watermark());
+  }
+
+  private void advance(long numbered, long watermark) {
+    Order order = new Order(numbered, watermark, 0, 0, List.of(), state().order().doubted());
+    replica.install(state().at(state().index() + 1).with(order));
+  }
+
+  @Override
+  public QueryEngine.Prepared prepare(Catalog catalog, String sql, List<Type> parameters) {
+    if (sql.startsWith("SELECT")) {
+      return new Plan(
+          sql, List.of(new Field("value", Type.INT8, true)), catalog.version(), Set.of());
+    }
+    Table table = catalog.tables().get(sql.replace("TABLE ", ""));
+    if (table == null) {
+      throw new WinnowException(SqlState.UNDEFINED_TABLE, "no such table");
+    }
+    return new Plan(sql, table.fields(), catalog.version(), Set.of(table.id()));
+  }
+
+  @Override
+  public Batches execute(QueryEngine.Prepared query, Batch arguments, Context context) {
+    String sql = ((Plan) query).sql();
+    if (sql.equals("SELECT forever()")) {
+      return () -> WinnowException.await(new CompletableFuture<Batch>());
+    }
+    if (sql.startsWith("SELECT")) {
+      return Batches.of(List.of(Batch.of(LongColumn.of(context.watermark()))));
+    }
+    return Batches.of(
+        writes.stream()
+            .filter(w -> sql.equals("TABLE " + w.table().name()))
+            .map(Write::rows)
+            .toList());
+  }
+
+  @Override
+  public int self() {
+    return 1;
+  }
+
+  @Override
+  public int leader() {
+    return 1;
+  }
+
+  @Override
+  public Replica replica() {
+    return replica;
+  }
+
+  @Override
+  public CompletableFuture<LedgerState> read() {
+    reads.incrementAndGet();
+    return CompletableFuture.completedFuture(state());
+  }
+
+  @Override
+  public synchronized CompletableFuture<Long> propose(Command command) {
+    LedgerState before = state().at(state().index() + 1);
+    try {
+      replica.install(command.apply(before));
+      return CompletableFuture.completedFuture(before.index());
+    } catch (WinnowException rejection) {
+      replica.install(before);
+      return CompletableFuture.failedFuture(rejection);
+    }
+  }
+
+  @Override
+  public void close() {
+    door.close();
+    machine.close();
+  }
+}

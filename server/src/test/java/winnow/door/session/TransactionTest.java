@@ -1,0 +1,77 @@
+package winnow.door.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static winnow.door.session.Jdbc.firstColumn;
+import static winnow.door.session.Jdbc.refused;
+import static winnow.door.session.Jdbc.run;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Where a transaction cannot behave as PostgreSQL's does, it says so. */
+class TransactionTest {
+  private LoneNode node;
+  private Connection db;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws SQLException {
+    node = new LoneNode(folder, Map.of(), null);
+    db = node.connect("preferQueryMode=simple");
+    run(db, "CREATE TABLE t (k int PRIMARY KEY)", "CREATE TABLE stage (k int PRIMARY KEY)");
+  }
+
+  @AfterEach
+  void stop() throws SQLException {
+    db.close();
+    node.close();
+  }
+
+  @Test
+  void aReadThatWouldMissTheTransactionsOwnRowsIsRefused() throws SQLException {
+    run(db, "BEGIN", "INSERT INTO stage VALUES (1)");
+    assertThat(refused("0A000", db, "INSERT INTO t TABLE stage")).contains("own rows");
+    run(db, "COMMIT");
+    assertThat(node.rows()).isEmpty();
+  }
+
+  @Test
+  void otherTablesThePastAndRowsThatWereRolledBackDoNotStopARead() throws SQLException {
+    run(db, "INSERT INTO t VALUES (7)", "BEGIN", "INSERT INTO stage TABLE t", "SAVEPOINT s");
+    run(db, "INSERT INTO t TABLE t", "ROLLBACK TO s");
+    assertThat(firstColumn(db, "TABLE t")).containsExactly("7");
+    run(db, "SET LOCAL winnow.as_of = 1");
+    assertThat(firstColumn(db, "TABLE stage")).isEmpty();
+  }
+
+  @Test
+  void aCommitThatFailsAfterADropDoesNotClaimThatNothingHappened() throws SQLException {
+    node.writesAllowed = 0;
+    refused("57P03", db, "INSERT INTO t VALUES (1)");
+    run(db, "BEGIN", "DROP TABLE t", "CREATE TABLE t (k text PRIMARY KEY)");
+    run(db, "INSERT INTO t VALUES ('a')");
+    refused("40003", db, "COMMIT");
+  }
+
+  @Test
+  void aReadInTheSameQueryStringDoesNotCommitADrop() {
+    refused("42P01", db, "DROP TABLE stage; TABLE t; TABLE missing");
+    assertThat(node.state().catalog().tables()).containsKey("stage");
+  }
+
+  @Test
+  void rowsThatAReadCommittedAreReportedWhenTheRestFails() throws SQLException {
+    try (Statement statement = db.createStatement()) {
+      assertThatThrownBy(
+          () -> statement.execute("INSERT INTO t VALUES (1); TABLE t; TABLE missing"));
+      assertThat(statement.getWarnings().getMessage()).contains("already committed");
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package winnow.tools.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.door.session.LoneNode;
+
+class ClientTest {
+  @TempDir Path folder;
+
+  @Test
+  void aConnectionThatIsLostJustAfterTheFirstLoginIsMadeAgain() throws Exception {
+    AtomicInteger logins = new AtomicInteger();
+    try (LoneNode node = new LoneNode(folder, Map.of(), null)) {
+      Client.Connector failingOnce =
+          () -> {
+            Connection connection = node.connect("");
+            if (logins.incrementAndGet() == 1) {
+              connection.close();
+            }
+            return connection;
+          };
+      try (Client client = new Client(failingOnce, "Asia/Tokyo")) {
+        assertThat(client.query("SHOW TimeZone", row -> row.getString(1)))
+            .containsExactly("Asia/Tokyo");
+      }
+    }
+  }
+
+  @Test
+  void anUnknownZoneIsRefusedAtOnce() {
+    try (LoneNode node = new LoneNode(folder, Map.of(), null)) {
+      assertThatThrownBy(() -> new Client(() -> node.connect(""), "Nowhere/Special"))
+          .hasMessageContaining("Nowhere/Special");
+    }
+  }
+}

@@ -1,0 +1,157 @@
+package winnow.verdict.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.base.host.Disk;
+import winnow.base.host.DiskFile;
+import winnow.base.host.LocalDisk;
+import winnow.base.row.BytesColumn;
+
+class MergesTest {
+  private static final long TABLE = 7;
+  private static final long MEMORY = 400 << 10;
+  private static final int PIECE_ROWS = 2000;
+  private static final int PIECES = 150;
+
+  @TempDir Path folder;
+
+  @Test
+  void noStepWritesMuchHoweverLargeTheMerge() {
+    Map<String, Long> sizes = new HashMap<>();
+    long largestStep = 0;
+    try (KeyIndex index = open(1)) {
+      for (int piece = 0; piece < PIECES; piece++) {
+        grow(index);
+        growthOfRuns(sizes);
+        index.tidy();
+        largestStep = Math.max(largestStep, growthOfRuns(sizes));
+      }
+    }
+    long largestRun = sizes.values().stream().max(Long::compare).orElseThrow();
+    assertThat(largestRun).isGreaterThan(1 << 20);
+    assertThat(largestStep).isLessThan(largestRun / 3);
+  }
+
+  @Test
+  void copiesOfOneShardMergeAtDifferentRows() {
+    List<List<Integer>> busyPieces = new ArrayList<>();
+    for (long salt : new long[] {1000, 2000, 3000}) {
+      busyPieces.add(new ArrayList<>());
+      try (KeyIndex index = open(salt)) {
+        for (int piece = 0; piece < PIECES / 3; piece++) {
+          grow(index);
+          index.tidy();
+          if (index.isMerging()) {
+            busyPieces.getLast().add(piece);
+          }
+        }
+      }
+    }
+    assertThat(busyPieces).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aMergeEndsWithoutNewKeys() {
+    try (KeyIndex index = open(1)) {
+      growUntilMerging(index);
+      for (int step = 0; step < 1000 && index.isMerging(); step++) {
+        index.tidy();
+      }
+      assertThat(index.isMerging()).isFalse();
+      assertHasEveryKey(index);
+    }
+  }
+
+  @Test
+  void everyKeyIsFoundDuringAMergeAndAfterARestartInTheMiddleOfIt() {
+    for (int start = 0; start < 8; start++) {
+      try (KeyIndex index = open(1)) {
+        index.tidy();
+        assertHasEveryKey(index);
+        growUntilMerging(index);
+        assertHasEveryKey(index);
+        index.checkpoint();
+      }
+    }
+  }
+
+  /** Release 0.2.0 wrote these files from the same keys, 1,400 of them. */
+  @Test
+  void runsOfTheFirstFormatAreSearchedAndMergedWithNewOnes() throws Exception {
+    Path stored = Path.of(getClass().getResource("version1").toURI());
+    Disk source = new LocalDisk(stored);
+    Disk disk = new LocalDisk(folder);
+    for (String name : source.list("keys")) {
+      disk.replace("keys/" + name, source.readAll("keys/" + name));
+    }
+    List<String> oldRuns = disk.list("keys").stream().filter(n -> n.endsWith(".run")).toList();
+    IndexFiles files = new IndexFiles(disk, "a");
+    try (KeyIndex index = KeyIndex.open(files, new KeyHash(42), 64, MEMORY, 1)) {
+      assertThat(index.keys()).isEqualTo(1400);
+      assertThat(disk.list("keys")).containsAll(oldRuns);
+      index.tidy();
+      index.scrub();
+      assertHasEveryKey(index);
+      for (int piece = 0; piece < PIECES / 3; piece++) {
+        grow(index);
+        index.tidy();
+      }
+      assertThat(disk.list("keys")).doesNotContainAnyElementsOf(oldRuns);
+      assertHasEveryKey(index);
+    }
+  }
+
+  private KeyIndex open(long salt) {
+    IndexFiles files = new IndexFiles(new LocalDisk(folder), "salt" + salt);
+    return KeyIndex.open(files, new KeyHash(42), 64, MEMORY, salt);
+  }
+
+  private static void growUntilMerging(KeyIndex index) {
+    do {
+      assertThat(index.keys()).as("keys without a paced merge").isLessThan(1_000_000);
+      grow(index);
+      index.tidy();
+    } while (!index.isMerging());
+  }
+
+  private static void grow(KeyIndex index) {
+    int first = (int) index.judged();
+    int[] offsets = IntStream.range(0, PIECE_ROWS).toArray();
+    KeyPiece piece = new KeyPiece(TABLE, first, first, offsets, keys(first, first + PIECE_ROWS));
+    index.judge(piece, seq -> assertThat(seq).as("a new key lost").isNegative());
+  }
+
+  private static void assertHasEveryKey(KeyIndex index) {
+    int count = (int) index.judged();
+    List<Winner> found = index.find(TABLE, keys(0, count), 0, count);
+    assertThat(found.stream().map(winner -> winner == null ? -1 : (int) winner.seq()).toList())
+        .isEqualTo(IntStream.range(0, count).boxed().toList());
+  }
+
+  private static BytesColumn keys(int from, int to) {
+    return BytesColumn.of(IntStream.range(from, to).mapToObj(i -> "k" + i).toArray(String[]::new));
+  }
+
+  /** Notes the runs' sizes, and returns how many bytes they have gained. */
+  private long growthOfRuns(Map<String, Long> sizes) {
+    Disk disk = new LocalDisk(folder);
+    long growth = 0;
+    for (String name : disk.list("keys")) {
+      if (name.endsWith(".run")) {
+        try (DiskFile file = disk.open("keys/" + name)) {
+          growth += file.size() - sizes.getOrDefault(name, 0L);
+          sizes.put(name, file.size());
+        }
+      }
+    }
+    return growth;
+  }
+}
