@@ -8,6 +8,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -40,7 +41,8 @@ public final class Sessions {
     this.ingest = ingest;
     this.engine = engine;
     lease = new CatalogLease(host, ledger);
-    memory = ClientMemory.of(host.settings().getLong("client.memory", host.memoryBytes() / 10));
+    memory =
+        ClientMemory.of(host.settings().getLong("client.memory", HeapShare.CLIENT_ROWS.of(host)));
     timers =
         new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name("timeouts").daemon().factory());
     timers.setRemoveOnCancelPolicy(true);

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
@@ -28,8 +29,6 @@ import winnow.verdict.shard.KeyLookup;
 
 /** The query engine of one node. */
 public final class Queries implements QueryEngine {
-  private static final int PLAN_CACHE_PERCENT = 1;
-  private static final int AGGREGATE_CACHE_PERCENT = 5;
   private static final int PLAN_BYTES = 2048;
   private static final int PLAN_BYTES_PER_CHARACTER = 32;
 
@@ -83,9 +82,8 @@ public final class Queries implements QueryEngine {
   public static QueryEngine start(
       Host host, Ledger ledger, Store store, KeyLookup keys, List<SystemTable> systemTables) {
     Workspace workspace = new Workspace(host);
-    long percent = host.memoryBytes() / 100;
     long cacheBytes =
-        host.settings().getLong("query.cacheBytes", AGGREGATE_CACHE_PERCENT * percent);
+        host.settings().getLong("query.cacheBytes", HeapShare.AGGREGATE_CACHE.of(host));
     Reads reads = Reads.start(host, ledger, store, workspace);
     Shared shared =
         new Shared(
@@ -99,7 +97,7 @@ public final class Queries implements QueryEngine {
                 .collect(
                     Collectors.toMap(
                         table -> table.schema() + "." + table.name(), table -> table)));
-    return new Queries(shared, ledger, PLAN_CACHE_PERCENT * percent);
+    return new Queries(shared, ledger, HeapShare.PLAN_CACHE.of(host));
   }
 
   @Override

@@ -2,9 +2,10 @@ package winnow.query.exec;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import winnow.base.host.Disk;
+import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
+import winnow.base.host.MemoryPool;
 import winnow.base.host.Settings;
-import winnow.query.exec.memory.MemoryPool;
 import winnow.query.exec.memory.Scratch;
 import winnow.query.exec.memory.SpillFolder;
 import winnow.query.plan.Bindings;
@@ -20,15 +21,16 @@ public final class Workspace {
   }
 
   Workspace(Disk disk, Settings settings, MeterRegistry meters, long heapBytes) {
-    this.pool = new MemoryPool(settings.getLong("exec.memoryBytes", heapBytes / 5));
+    this.pool =
+        new MemoryPool(settings.getLong("exec.memoryBytes", HeapShare.QUERIES.of(heapBytes)));
     this.folder = new SpillFolder(disk, settings.getLong("exec.keepFreeDiskBytes", 2L << 30));
-    this.spillBytes = settings.getLong("exec.spillBytes", pool.capacity() * 3 / 4);
-    meters.gauge("winnow.exec.memory.bytes", pool, MemoryPool::used);
+    this.spillBytes = settings.getLong("exec.spillBytes", pool.capacityBytes() * 3 / 4);
+    meters.gauge("winnow.exec.memory.bytes", pool, MemoryPool::usedBytes);
     meters.gauge("winnow.exec.spilled.bytes", folder, SpillFolder::writtenBytes);
   }
 
   public long memoryBytes() {
-    return pool.capacity();
+    return pool.capacityBytes();
   }
 
   /** Starts one query's work on this node. It never blocks. */

@@ -3,6 +3,7 @@ package winnow.query.read;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.cluster.ledger.Ledger;
@@ -16,7 +17,6 @@ final class Holder {
   private static final long CATCH_UP_MILLIS = 500;
 
   private static final int MAX_DEFAULT_THREADS = 16;
-  private static final int TAILS_PERCENT = 2;
 
   /** What all of a holder's turns use. */
   record Shared(Host host, Store store, Workspace workspace, Tails tails) {}
@@ -28,8 +28,7 @@ final class Holder {
   private final Set<Turn> turns = ConcurrentHashMap.newKeySet();
 
   private Holder(Host host, Ledger ledger, Store store, Workspace workspace) {
-    this.shared =
-        new Shared(host, store, workspace, new Tails(host.memoryBytes() * TAILS_PERCENT / 100));
+    this.shared = new Shared(host, store, workspace, new Tails(HeapShare.LOG_SUMMARIES.of(host)));
     this.ledger = ledger;
     int threads =
         host.settings()

@@ -1,6 +1,6 @@
 package winnow.query.exec.memory;
 
-import java.util.concurrent.atomic.AtomicLong;
+import winnow.base.host.MemoryPool;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.query.exec.vector.Vectors;
@@ -12,11 +12,12 @@ public final class Reservation implements AutoCloseable {
   private final Scratch owner;
   private final MemoryPool pool;
   private final long spillBytes;
-  private final AtomicLong held = new AtomicLong();
+  private final MemoryPool.Claim claim;
 
   Reservation(Scratch owner, MemoryPool pool, long spillBytes) {
     this.owner = owner;
     this.pool = pool;
+    this.claim = pool.claim(0);
     this.spillBytes = spillBytes;
   }
 
@@ -28,9 +29,9 @@ public final class Reservation implements AutoCloseable {
     if (bytes > spillBytes) {
       return false;
     }
-    return bytes <= pool.capacity() / 128
-        ? resize(bytes, pool.capacity(), WAIT_MILLIS)
-        : resize(bytes, pool.capacity() - pool.capacity() / 8, 0);
+    return bytes <= pool.capacityBytes() / 128
+        ? resize(bytes, pool.capacityBytes(), WAIT_MILLIS)
+        : resize(bytes, pool.capacityBytes() - pool.capacityBytes() / 8, 0);
   }
 
   /**
@@ -38,40 +39,36 @@ public final class Reservation implements AutoCloseable {
    * operators.
    */
   public boolean tryResizeIfPlenty(long bytes) {
-    return bytes <= spillBytes && resize(bytes, pool.capacity() * 2 / 5, 0);
+    return bytes <= spillBytes && resize(bytes, pool.capacityBytes() * 2 / 5, 0);
   }
 
   /** Sets the size for what cannot spill, waiting for other queries if need be. */
   public void require(long bytes, String what) {
-    if (bytes > pool.capacity() || !resize(bytes, pool.capacity(), WAIT_MILLIS)) {
+    if (bytes > pool.capacityBytes() || !resize(bytes, pool.capacityBytes(), WAIT_MILLIS)) {
       throw new WinnowException(
           SqlState.OUT_OF_MEMORY,
           "out of memory: %s needs %d MB, and this node's queries share %d MB"
-              .formatted(what, Math.ceilDiv(bytes, 1 << 20), pool.capacity() >> 20),
+              .formatted(what, Math.ceilDiv(bytes, 1 << 20), pool.capacityBytes() >> 20),
           "Narrow the query, run it when fewer others do, or give the nodes more memory.");
     }
   }
 
   private boolean resize(long bytes, long ceiling, long waitMillis) {
-    long more = bytes - held.get();
-    if (more > 0) {
-      if (!pool.take(more, ceiling, waitMillis)) {
-        return false;
-      }
-      held.addAndGet(more);
-      if (owner.isClosed()) {
-        close();
-        throw Vectors.canceled();
-      }
-    } else if (more < 0) {
-      pool.release(Math.max(0, held.getAndUpdate(now -> Math.min(now, bytes)) - bytes));
+    boolean grows = bytes > claim.heldBytes();
+    if (!claim.tryResize(bytes, ceiling)
+        && (waitMillis == 0 || !claim.awaitResize(bytes, waitMillis))) {
+      return false;
+    }
+    if (grows && owner.isClosed()) {
+      close();
+      throw Vectors.canceled();
     }
     return true;
   }
 
   @Override
   public void close() {
-    pool.release(held.getAndSet(0));
+    claim.close();
     owner.forget(this);
   }
 }

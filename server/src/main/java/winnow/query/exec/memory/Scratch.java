@@ -2,6 +2,7 @@ package winnow.query.exec.memory;
 
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import winnow.base.host.MemoryPool;
 import winnow.query.exec.vector.Vectors;
 
 /** The memory and spill files of one query on one node. Closing it frees whatever is left. */
