@@ -1,0 +1,94 @@
+package winnow.cluster.ledger;
+
+import java.util.Map;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+
+/**
+ * What the ledger knows of restores: the one under way, and the gaps that earlier ones left in the
+ * sequence. It is kept in the catalog's properties, so a backup carries the gaps along.
+ */
+public final class Restoration {
+  /** The name of the backup that is being restored. */
+  static final String RUNNING = "restore/running";
+
+  /** The name of the backup that was restored. */
+  static final String FINISHED = "restore/finished";
+
+  /** How many numbers below the watermark no row has ever had here. */
+  static final String UNUSED = "restore/unused";
+
+  /** Followed by a backup's watermark, it holds the first number given after its restore. */
+  static final String GAP = "restore/gap/";
+
+  private static final long EPOCH_MILLIS = 1_735_689_600_000L;
+  private static final long NUMBERS_PER_MILLI = 1 << 14;
+  private static final long LEAST_GAP = 1L << 40;
+
+  private Restoration() {}
+
+  /**
+   * Where a restored cluster's own numbers start. The backup cannot say how far the old cluster
+   * went on, nor an earlier restore of the same backup, so this is where one would be that had
+   * numbered 16 million rows in every second since 2025. That stays below 2^53, and so is exact in
+   * a double, until 2042. With a wrong clock it is still 2^40 above the backup.
+   */
+  public static long firstNewSeq(Map<String, String> saved, long watermark, long wallMillis) {
+    long earlierGaps = saved.keySet().stream().filter(name -> name.startsWith(GAP)).count();
+    long byClock = (wallMillis - EPOCH_MILLIS) * NUMBERS_PER_MILLI + earlierGaps * LEAST_GAP;
+    return Math.max(watermark, byClock) + LEAST_GAP;
+  }
+
+  public static @Nullable String running(Catalog catalog) {
+    return catalog.properties().get(RUNNING);
+  }
+
+  public static boolean hasFinished(Catalog catalog, String backup) {
+    return backup.equals(catalog.properties().get(FINISHED));
+  }
+
+  public static long unusedNumbers(Catalog catalog) {
+    return Long.parseLong(catalog.properties().getOrDefault(UNUSED, "0"));
+  }
+
+  /** Refuses a read of half a backup, or at a watermark whose rows stayed in the old cluster. */
+  public static void requireReadable(Catalog catalog, long watermark) {
+    requireNone(catalog);
+    SortedMap<String, String> gaps = catalog.properties().subMap(GAP, GAP + Character.MAX_VALUE);
+    gaps.forEach(
+        (name, resumed) -> {
+          long saved = Long.parseLong(name.substring(GAP.length()));
+          if (saved < watermark && watermark < Long.parseLong(resumed)) {
+            throw new WinnowException(
+                SqlState.INVALID_PARAMETER,
+                "watermark " + watermark + " lies in a gap that the restore of a backup left",
+                (saved == 0 ? "No earlier watermark was kept" : "The backup ended at " + saved)
+                    + ", and this cluster went on from "
+                    + resumed
+                    + ".");
+          }
+        });
+  }
+
+  /** Applies a command, unless it would disturb a restore that is under way. */
+  public static LedgerState apply(Command command, LedgerState state) {
+    if (command instanceof ExtentCommand.Open
+        || command instanceof ExtentCommand.Close
+        || (command instanceof CatalogCommand
+            && !(command instanceof CatalogCommand.SetProperty))) {
+      requireNone(state.catalog());
+    }
+    return command.apply(state);
+  }
+
+  public static void requireNone(Catalog catalog) {
+    if (running(catalog) != null) {
+      throw new WinnowException(
+          SqlState.UNAVAILABLE,
+          "a backup is being restored into this cluster",
+          "Wait for winnow restore to end. If it was interrupted, run it again.");
+    }
+  }
+}
