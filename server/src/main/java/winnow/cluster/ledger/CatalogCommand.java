@@ -3,7 +3,6 @@ package winnow.cluster.ledger;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.pcollections.TreePMap;
 import winnow.base.row.Field;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
@@ -12,24 +11,25 @@ import winnow.base.wire.StoredAs;
 
 /** Changes to tables and properties. */
 @StoredAs("winnow.ledger.CatalogCommand")
-public sealed interface CatalogCommand extends Command {
+public sealed interface CatalogCommand extends Command
+    permits CatalogCommand.CreateTable,
+        CatalogCommand.DropTable,
+        CatalogCommand.AddColumn,
+        CatalogCommand.SetProperty,
+        StagingCommand {
   /** The table's id is this entry's index. */
   record CreateTable(String name, List<Field> fields, List<Integer> key) implements CatalogCommand {
     @Override
     public LedgerState apply(LedgerState state) {
-      TreePMap<String, Table> tables = state.catalog().tables();
-      if (tables.containsKey(name)) {
-        throw new WinnowException(
-            SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
-      }
-      return put(state, tables.plus(name, new Table(state.index(), name, fields, key)));
+      return add(state, new Table(state.index(), name, fields, key));
     }
   }
 
   record DropTable(long table) implements CatalogCommand {
     @Override
     public LedgerState apply(LedgerState state) {
-      return put(state, state.catalog().tables().minus(find(state, table).name()))
+      return state
+          .with(state.catalog().without(find(state, table), state.index()))
           .with(state.extents().drop(table, state.watermark()));
     }
   }
@@ -46,7 +46,7 @@ public sealed interface CatalogCommand extends Command {
       List<Field> fields = new ArrayList<>(old.fields());
       fields.add(field);
       Table changed = new Table(table, old.name(), fields, old.key());
-      return put(state, state.catalog().tables().plus(old.name(), changed));
+      return state.with(state.catalog().with(changed, state.index()));
     }
   }
 
@@ -54,12 +54,7 @@ public sealed interface CatalogCommand extends Command {
   record SetProperty(String name, @Nullable String value) implements CatalogCommand {
     @Override
     public LedgerState apply(LedgerState state) {
-      Catalog old = state.catalog();
-      return state.with(
-          new Catalog(
-              old.version(),
-              old.tables(),
-              value == null ? old.properties().minus(name) : old.properties().plus(name, value)));
+      return state.with(state.catalog().withProperty(name, value));
     }
   }
 
@@ -71,7 +66,12 @@ public sealed interface CatalogCommand extends Command {
     return table;
   }
 
-  private static LedgerState put(LedgerState state, TreePMap<String, Table> tables) {
-    return state.with(new Catalog(state.index(), tables, state.catalog().properties()));
+  /** Gives a table its name, which must be free. */
+  static LedgerState add(LedgerState state, Table table) {
+    if (state.catalog().tables().containsKey(table.name())) {
+      throw new WinnowException(
+          SqlState.DUPLICATE_TABLE, "relation \"" + table.name() + "\" already exists");
+    }
+    return state.with(state.catalog().with(table, state.index()));
   }
 }

@@ -5,7 +5,12 @@ package winnow.cluster.ledger;
  * than once, and long after it timed out, so each command checks what it assumed.
  */
 public sealed interface Command
-    permits MemberCommand, CatalogCommand, ExtentCommand, OrderCommand, ShardCommand {
+    permits MemberCommand,
+        CatalogCommand,
+        CatalogCommit,
+        ExtentCommand,
+        OrderCommand,
+        ShardCommand {
   /**
    * The next state.
    *

@@ -1,18 +1,61 @@
 package winnow.cluster.ledger;
 
+import java.util.Base64;
+import winnow.base.wire.Codec;
+
 /**
  * Everything the cluster has agreed on, as of one ledger entry. Immutable, so any thread may keep
  * and read it.
  */
 public record LedgerState(
-    long index, Cluster cluster, Catalog catalog, Extents extents, Order order, KeyMap keyMap) {
+    long index,
+    Cluster cluster,
+    Catalog catalog,
+    Extents extents,
+    Order order,
+    KeyMap keyMap,
+    Barriers barriers,
+    Timeline timeline) {
   public static final LedgerState EMPTY =
-      new LedgerState(
-          -1, Cluster.UNFOUNDED, Catalog.EMPTY, Extents.EMPTY, Order.EMPTY, KeyMap.NONE);
+      fromWire(
+          new Stored(
+              -1, Cluster.UNFOUNDED, Catalog.EMPTY, Extents.EMPTY, Order.EMPTY, KeyMap.NONE));
+
+  private static final String ANNEX_PROPERTY = "annex/1";
+
+  /** Every release's snapshots have this form. The {@link Annex} rides in a catalog property. */
+  record Stored(
+      long index, Cluster cluster, Catalog catalog, Extents extents, Order order, KeyMap keyMap) {}
+
+  record Annex(Barriers barriers, Timeline timeline) {}
+
+  static LedgerState fromWire(Stored stored) {
+    String text = stored.catalog.properties().get(ANNEX_PROPERTY);
+    Annex annex =
+        text == null
+            ? new Annex(Barriers.NONE, Timeline.EMPTY)
+            : Codec.decode(Annex.class, Base64.getDecoder().decode(text));
+    return new LedgerState(
+        stored.index,
+        stored.cluster,
+        stored.catalog.withProperty(ANNEX_PROPERTY, null),
+        stored.extents,
+        stored.order,
+        stored.keyMap,
+        annex.barriers,
+        annex.timeline);
+  }
+
+  Stored toWire() {
+    byte[] annex = Codec.encode(Annex.class, new Annex(barriers, timeline));
+    Catalog carrier =
+        catalog.withProperty(ANNEX_PROPERTY, Base64.getEncoder().encodeToString(annex));
+    return new Stored(index, cluster, carrier, extents, order, keyMap);
+  }
 
   /** The state after an entry that changes nothing, such as a rejected command. */
-  public LedgerState at(long entryIndex) {
-    return new LedgerState(entryIndex, cluster, catalog, extents, order, keyMap);
+  public LedgerState at(long entry) {
+    return new LedgerState(entry, cluster, catalog, extents, order, keyMap, barriers, timeline);
   }
 
   public long watermark() {
@@ -20,22 +63,30 @@ public record LedgerState(
   }
 
   public LedgerState with(Cluster changed) {
-    return new LedgerState(index, changed, catalog, extents, order, keyMap);
+    return new LedgerState(index, changed, catalog, extents, order, keyMap, barriers, timeline);
   }
 
   public LedgerState with(Catalog changed) {
-    return new LedgerState(index, cluster, changed, extents, order, keyMap);
+    return new LedgerState(index, cluster, changed, extents, order, keyMap, barriers, timeline);
   }
 
   public LedgerState with(Extents changed) {
-    return new LedgerState(index, cluster, catalog, changed, order, keyMap);
+    return new LedgerState(index, cluster, catalog, changed, order, keyMap, barriers, timeline);
   }
 
   public LedgerState with(Order changed) {
-    return new LedgerState(index, cluster, catalog, extents, changed, keyMap);
+    return new LedgerState(index, cluster, catalog, extents, changed, keyMap, barriers, timeline);
   }
 
   public LedgerState with(KeyMap changed) {
-    return new LedgerState(index, cluster, catalog, extents, order, changed);
+    return new LedgerState(index, cluster, catalog, extents, order, changed, barriers, timeline);
+  }
+
+  public LedgerState with(Barriers changed) {
+    return new LedgerState(index, cluster, catalog, extents, order, keyMap, changed, timeline);
+  }
+
+  public LedgerState with(Timeline changed) {
+    return new LedgerState(index, cluster, catalog, extents, order, keyMap, barriers, changed);
   }
 }

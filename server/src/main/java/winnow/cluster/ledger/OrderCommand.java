@@ -1,7 +1,7 @@
 package winnow.cluster.ledger;
 
-import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -14,6 +14,40 @@ public sealed interface OrderCommand extends Command {
   record Length(long extent, int rows) {}
 
   /**
+   * Whole transactions of one writer: all these lengths are numbered and the changes made, or none.
+   *
+   * @param lengths at most one for each extent, and never none
+   */
+  record Joint(List<Length> lengths, @Nullable CatalogCommit changes) {
+    /** Whether its rows are numbered, or never will be by way of it. */
+    public boolean isSettled(LedgerState state) {
+      boolean waiting = false;
+      for (Length length : lengths) {
+        Extent extent = state.extents().unfrozen().get(length.extent());
+        boolean lacking = extent == null || extent.rows() < length.rows();
+        if (lacking && (extent == null ? length.extent() <= state.index() : extent.closed())) {
+          return true;
+        }
+        waiting |= lacking;
+      }
+      return !waiting;
+    }
+  }
+
+  /**
+   * The rows for a round. Whatever is stale in it, such as the length of an extent that has closed,
+   * is ignored.
+   *
+   * @param vettedAt each writer has checked its rows against the catalog as of this entry or a
+   *     later one
+   */
+  record Numbering(List<Length> lengths, List<Joint> joints, long vettedAt) {
+    public boolean isEmpty() {
+      return lengths.isEmpty() && joints.isEmpty();
+    }
+  }
+
+  /**
    * A round's verdicts.
    *
    * @param losers sequence numbers of the losing rows, less the round's first
@@ -21,90 +55,41 @@ public sealed interface OrderCommand extends Command {
   record Coverage(long round, RoaringBitmap losers) {}
 
   /**
-   * The leader's paced entry: covers finished rounds, then numbers the next. Whatever is stale in
-   * it, such as the length of an extent that has closed, is ignored.
+   * The leader's paced entry: covers finished rounds, numbers the next, and stamps both with the
+   * leader's time of day.
    */
+  record Cut(List<Coverage> coverage, Numbering numbering, long wallMillis)
+      implements OrderCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      NextRound round = new NextRound(cover(state, coverage));
+      if (numbering.vettedAt() >= state.barriers().fence()) {
+        numbering.joints().forEach(round::add);
+        numbering.lengths().forEach(round::add);
+      }
+      LedgerState next = round.finish();
+      return next.with(
+          next.timeline()
+              .afterCut(wallMillis, state.order().numbered(), next.order(), round.isJoint()));
+    }
+  }
+
+  /** A {@link Cut} as the logs of releases up to 0.3.0 hold it. */
   record Advance(List<Coverage> coverage, List<Length> lengths) implements OrderCommand {
     @Override
     public LedgerState apply(LedgerState state) {
-      LedgerState next = state;
-      for (Coverage verdicts : coverage) {
-        List<Round> uncovered = next.order().uncovered();
-        if (!uncovered.isEmpty() && uncovered.getFirst().number() == verdicts.round()) {
-          next = cover(next, uncovered.getFirst(), verdicts.losers());
-        }
-      }
-      return number(next);
+      NextRound round = new NextRound(cover(state, coverage));
+      lengths.forEach(round::add);
+      return round.finish();
     }
+  }
 
-    private static LedgerState cover(LedgerState state, Round round, RoaringBitmap losers) {
-      if (!losers.isEmpty() && Integer.compareUnsigned(losers.last(), round.rows()) >= 0) {
-        throw new WinnowException(SqlState.WRONG_STATE, "a loser lies outside its round");
-      }
-      Extents extents = state.extents();
-      for (Round.Slice slice : round.slices()) {
-        Extent extent = extents.unfrozen().get(slice.extent());
-        if (extent == null) {
-          throw new IllegalStateException("uncovered extent " + slice.extent() + " is gone");
-        }
-        long start = slice.firstSeq() - round.firstSeq();
-        if (extent.closed()
-            && extent.isCovered(round.endSeq())
-            && state.catalog().table(extent.table()) == null) {
-          extents = extents.without(extent);
-        } else if (losers.intersects(start, start + slice.rows())) {
-          RoaringBitmap added =
-              RoaringBitmap.addOffset(
-                  losers.selectRange(start, start + slice.rows()), slice.from() - start);
-          extents = extents.with(extent.withLosers(RoaringBitmap.or(extent.losers(), added)));
-        }
-      }
-      Order old = state.order();
-      return state
-          .with(extents)
-          .with(
-              new Order(
-                  old.numbered(),
-                  round.endSeq(),
-                  old.excluded() + losers.getCardinality(),
-                  old.nextRound(),
-                  List.copyOf(old.uncovered().subList(1, old.uncovered().size())),
-                  old.doubted()));
-    }
-
-    private LedgerState number(LedgerState state) {
-      Order old = state.order();
-      Extents extents = state.extents();
-      List<Round.Slice> slices = new ArrayList<>();
-      long seq = old.numbered();
-      for (Length length : lengths) {
-        Extent extent = state.extents().unfrozen().get(length.extent());
-        if (extent != null && !extent.closed() && length.rows() > extent.rows()) {
-          if (extents.unfrozen().get(extent.id()) != extent) {
-            throw new WinnowException(SqlState.WRONG_STATE, "two lengths for one extent");
-          }
-          slices.add(
-              new Round.Slice(extent.id(), extent.table(), extent.rows(), length.rows(), seq));
-          extents = extents.with(extent.withSeqs(extent.seqs().plus(length.rows(), seq)));
-          seq += length.rows() - extent.rows();
-        }
-      }
-      if (slices.isEmpty()) {
-        return state;
-      }
-      List<Round> uncovered = new ArrayList<>(old.uncovered());
-      uncovered.add(
-          new Round(old.nextRound(), old.numbered(), seq, List.copyOf(slices), state.keyMap()));
-      return state
-          .with(extents)
-          .with(
-              new Order(
-                  seq,
-                  old.watermark(),
-                  old.excluded(),
-                  old.nextRound() + 1,
-                  List.copyOf(uncovered),
-                  old.doubted()));
+  /** From now on, rows are numbered only if their writer has seen the entry with this index. */
+  record Fence(long index) implements OrderCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      Barriers old = state.barriers();
+      return state.with(new Barriers(Math.max(old.fence(), index), old.shownAt()));
     }
   }
 
@@ -123,5 +108,51 @@ public sealed interface OrderCommand extends Command {
               old.uncovered(),
               old.doubted().plus(table, earliest)));
     }
+  }
+
+  private static LedgerState cover(LedgerState state, List<Coverage> coverage) {
+    LedgerState next = state;
+    for (Coverage verdicts : coverage) {
+      List<Round> uncovered = next.order().uncovered();
+      if (!uncovered.isEmpty() && uncovered.getFirst().number() == verdicts.round()) {
+        next = cover(next, uncovered.getFirst(), verdicts.losers());
+      }
+    }
+    return next;
+  }
+
+  private static LedgerState cover(LedgerState state, Round round, RoaringBitmap losers) {
+    if (!losers.isEmpty() && Integer.compareUnsigned(losers.last(), round.rows()) >= 0) {
+      throw new WinnowException(SqlState.WRONG_STATE, "a loser lies outside its round");
+    }
+    Extents extents = state.extents();
+    for (Round.Slice slice : round.slices()) {
+      Extent extent = extents.unfrozen().get(slice.extent());
+      if (extent == null) {
+        throw new IllegalStateException("uncovered extent " + slice.extent() + " is gone");
+      }
+      long start = slice.firstSeq() - round.firstSeq();
+      if (extent.closed()
+          && extent.isCovered(round.endSeq())
+          && state.catalog().table(extent.table()) == null) {
+        extents = extents.without(extent);
+      } else if (losers.intersects(start, start + slice.rows())) {
+        RoaringBitmap added =
+            RoaringBitmap.addOffset(
+                losers.selectRange(start, start + slice.rows()), slice.from() - start);
+        extents = extents.with(extent.withLosers(RoaringBitmap.or(extent.losers(), added)));
+      }
+    }
+    Order old = state.order();
+    return state
+        .with(extents)
+        .with(
+            new Order(
+                old.numbered(),
+                round.endSeq(),
+                old.excluded() + losers.getCardinality(),
+                old.nextRound(),
+                List.copyOf(old.uncovered().subList(1, old.uncovered().size())),
+                old.doubted()));
   }
 }

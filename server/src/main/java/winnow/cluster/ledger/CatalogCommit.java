@@ -1,0 +1,78 @@
+package winnow.cluster.ledger;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.SqlState;
+import winnow.base.row.Table;
+import winnow.base.row.WinnowException;
+import winnow.base.wire.StoredAs;
+
+/**
+ * All of a transaction's changes to the catalog. It is an entry by itself, or part of the {@link
+ * OrderCommand.Joint} that numbers the transaction's rows.
+ *
+ * @param written the tables that have the transaction's rows, as it expects to leave them
+ */
+@StoredAs("winnow.ledger.CatalogCommit")
+public record CatalogCommit(List<Step> steps, List<Table> written) implements Command {
+  public static final SqlState CONFLICT = new SqlState("40001");
+
+  /**
+   * One change.
+   *
+   * @param tolerated the error that IF EXISTS or IF NOT EXISTS lets pass
+   */
+  public record Step(CatalogCommand command, @Nullable SqlState tolerated) {}
+
+  public static WinnowException conflict(String what) {
+    return new WinnowException(
+        CONFLICT, "another connection changed the same table: " + what, "Try again.");
+  }
+
+  /** Insists that rows which were made for a table still fit what has its name. */
+  public static void requireUnchanged(Catalog catalog, Table expected) {
+    Table found = catalog.tables().get(expected.name());
+    int width = expected.fields().size();
+    if (found != expected
+        && (found == null
+            || found.id() != expected.id()
+            || found.fields().size() < width
+            || !found.fields().subList(0, width).equals(expected.fields()))) {
+      throw conflict("\"" + expected.name() + "\" is not as it was");
+    }
+  }
+
+  @Override
+  public LedgerState apply(LedgerState state) {
+    LedgerState next = change(state);
+    if (Remakes.any(state.catalog(), next.catalog())) {
+      throw conflict("one of its names was dropped meanwhile");
+    }
+    return next.with(Remakes.note(state.catalog(), next.catalog(), 0));
+  }
+
+  /** Applies it along with rows that end at this sequence number. */
+  LedgerState apply(LedgerState state, long endSeq) {
+    LedgerState next = change(state);
+    return next.with(Remakes.note(state.catalog(), next.catalog(), endSeq))
+        .with(new Barriers(next.barriers().fence(), endSeq));
+  }
+
+  /** The state with the steps taken. Throws what the ledger would reject them with. */
+  public LedgerState change(LedgerState state) {
+    LedgerState next = state;
+    for (Step step : steps) {
+      try {
+        next = step.command().apply(next);
+      } catch (WinnowException rejected) {
+        if (!rejected.state().equals(step.tolerated())) {
+          throw rejected;
+        }
+      }
+    }
+    for (Table table : written) {
+      requireUnchanged(next.catalog(), table);
+    }
+    return next;
+  }
+}

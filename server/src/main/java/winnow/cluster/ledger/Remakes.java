@@ -1,0 +1,51 @@
+package winnow.cluster.ledger;
+
+import winnow.base.row.Table;
+
+/**
+ * Which names have stood for another table. The property {@code remade/NAME} exists once a table
+ * has lost that name, and holds the first watermark at which it means the table that has it now.
+ *
+ * <p>A name is given again only along with rows, so no watermark belongs to both tables.
+ */
+public final class Remakes {
+  private static final String PREFIX = "remade/";
+
+  private Remakes() {}
+
+  /** Below this watermark, a read of the name would not repeat what it gave at the time. */
+  public static long firstWatermark(Catalog catalog, String name) {
+    return Long.parseLong(catalog.properties().getOrDefault(PREFIX + name, "0"));
+  }
+
+  /** Whether the change from one catalog to the other gives a table a name that was used before. */
+  public static boolean any(Catalog before, Catalog after) {
+    return before.tables() != after.tables()
+        && after.tables().values().stream().anyMatch(table -> isRemade(before, table));
+  }
+
+  static Catalog note(Catalog before, Catalog after, long endSeq) {
+    if (before.tables() == after.tables()) {
+      return after;
+    }
+    Catalog noted = after;
+    for (Table old : before.tables().values()) {
+      if (!StagingCommand.isStaged(old) && !after.tables().containsKey(old.name())) {
+        noted = noted.withProperty(PREFIX + old.name(), "0");
+      }
+    }
+    for (Table table : after.tables().values()) {
+      if (isRemade(before, table)) {
+        noted = noted.withProperty(PREFIX + table.name(), Long.toString(endSeq));
+      }
+    }
+    return noted;
+  }
+
+  private static boolean isRemade(Catalog before, Table table) {
+    Table old = before.tables().get(table.name());
+    return old == null
+        ? before.properties().containsKey(PREFIX + table.name())
+        : old.id() != table.id();
+  }
+}
