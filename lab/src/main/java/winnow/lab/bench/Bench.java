@@ -16,12 +16,14 @@ import winnow.lab.peers.Shapes;
       "",
       "Examples:",
       "  winnow bench --rows 100M --rate 1.5M --keys venue",
+      "  winnow bench --rate 1.5M --seconds 300 --flood 120",
       "  winnow bench --rate 0 --readers 0 --way binary",
       "  winnow bench --rows 50M --rate 1M --disturb kill_leader"
     },
     subcommands = {
       ReportsBench.class,
       LookupsBench.class,
+      Overload.class,
       WaysBench.class,
       Peers.class,
       Shapes.class,
@@ -37,9 +39,11 @@ public final class Bench implements Callable<Integer> {
     return Target.run(
         cluster,
         target -> {
-          Run run = new Run(target, workload.shape(), traffic);
-          run.stream();
-          return run.print();
+          Run run = new Run(target, workload.shape(traffic.plannedRows()), traffic);
+          Outcome outcome = run.stream();
+          boolean right = run.figures().printVerdict();
+          outcome.printVerdict(true);
+          return right;
         });
   }
 }

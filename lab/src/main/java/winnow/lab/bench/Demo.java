@@ -42,7 +42,7 @@ public final class Demo implements Callable<Integer> {
     long seed = ThreadLocalRandom.current().nextLong(1_000_000_000);
     Run run =
         new Run(target, Shape.standard(seed, traffic.rate * SECONDS, Shape.Keys.VENUE), traffic);
-    run.stream();
+    Outcome outcome = run.stream();
     Figures figures = run.figures();
     try (Client client = new Client(target.endpoints(), 0, 120)) {
       query(
@@ -62,7 +62,8 @@ public final class Demo implements Callable<Integer> {
               run.sent(FeedRows::rows), figures.rowsSentAgain.sum());
       Figures.label("duplicates excluded")
           .printf("%,d%n", client.number("SELECT count(*) FROM excluded.trades"));
-      Figures.label("acknowledged to readable").printf("%s%n", figures.acknowledgedToReadable);
+      Figures.label("acknowledged to readable")
+          .printf("%s%n", outcome.whole().acknowledgedToReadable);
       Figures.label("Winnow's count|sum").printf("%s%n", totals);
       Figures.label("the generator's").printf("%s%n", expected);
     }

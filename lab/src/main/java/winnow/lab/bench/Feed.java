@@ -2,6 +2,7 @@ package winnow.lab.bench;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -24,7 +25,8 @@ final class Feed {
   private static final class Sent {
     int rows;
     boolean atomic;
-    boolean measured;
+    List<Waits> waits = List.of();
+    long rowsAfter;
     long winnersAfter;
     long centsAfter;
     long firstDueNanos;
@@ -34,7 +36,7 @@ final class Feed {
     /** Each slice of rows counts as due when its first row was. */
     void recordSinceDue(Latency latency, long now) {
       int slices = Math.min(rows, DUE_TIME_SLICES);
-      for (int slice = 0; measured && slice < slices; slice++) {
+      for (int slice = 0; slice < slices; slice++) {
         long due = firstDueNanos + (lastDueNanos - firstDueNanos) * slice / slices;
         latency.record(now - due, (rows + slice) / slices);
       }
@@ -50,6 +52,7 @@ final class Feed {
   private final Queue<Sent> unseen = new ConcurrentLinkedQueue<>();
   private final Bytes encoded = new Bytes();
   private long seenWinners;
+  private volatile long seenRows;
 
   Feed(
       Workload workload,
@@ -66,6 +69,23 @@ final class Feed {
     this.figures = figures;
   }
 
+  int id() {
+    return feed;
+  }
+
+  int table() {
+    return workload.tableOf(feed);
+  }
+
+  long seenRows() {
+    return seenRows;
+  }
+
+  /** Call it after {@link #send} has returned. */
+  boolean isAllSeen() {
+    return seenRows == rows.rows();
+  }
+
   FeedRows rows() {
     return rows;
   }
@@ -78,22 +98,24 @@ final class Feed {
     client.close();
   }
 
-  /** Sends this feed's rows up to a position of the run. */
-  void send(Way way, Pace pace, long endPosition, long measuredPosition)
-      throws SQLException, InterruptedException {
-    long endRow = workload.rowsBefore(feed, endPosition);
-    long firstMeasuredRow = workload.rowsBefore(feed, measuredPosition);
-    String table = Workload.tableName(workload.tableOf(feed));
+  /** Sends this feed's rows of a phase. A statement that is begun is never given up. */
+  void send(Way way, Phase phase) throws SQLException, InterruptedException {
+    Pace pace = phase.pace;
+    long endRow = phase.endRow(feed);
+    String table = Workload.tableName(table());
     while (rows.rows() < endRow) {
-      Sent sent = encode(way, pace, pace.awaitRows(feed, rows.rows(), endRow));
-      sent.measured = rows.rows() > firstMeasuredRow;
+      int count = pace.awaitRows(feed, rows.rows(), endRow);
+      if (count == 0) {
+        break;
+      }
+      Sent sent = encode(way, pace, count);
+      sent.waits = phase.waitsOf(feed, rows.rows());
       unseen.add(sent);
       long failures = client.failures();
-      long acknowledged = client.retrying(connection -> attempt(way, connection, table));
+      long acknowledged = client.insisting(connection -> attempt(way, connection, table));
       sent.acknowledgedNanos = System.nanoTime();
       acknowledgedWinners.set(feed, sent.winnersAfter);
-      sent.recordSinceDue(figures.dueToAcknowledged, sent.acknowledgedNanos);
-      figures.everDueToAcknowledged.record(sent.acknowledgedNanos - sent.firstDueNanos, sent.rows);
+      sent.waits.forEach(w -> sent.recordSinceDue(w.dueToAcknowledged, sent.acknowledgedNanos));
       figures.rowsSentAgain.add((client.failures() - failures) * sent.rows);
       figures.statements.increment();
       if (acknowledged != sent.rows) {
@@ -123,6 +145,7 @@ final class Feed {
       way.encode(workload, rows.next(), encoded);
     }
     sent.atomic = encoded.size() <= ATOMIC_BYTES;
+    sent.rowsAfter = rows.rows();
     sent.winnersAfter = rows.winners();
     sent.centsAfter = rows.cents();
     return sent;
@@ -136,12 +159,11 @@ final class Feed {
         sent = unseen.peek()) {
       last = unseen.remove();
       seenWinners = last.winnersAfter;
-      last.recordSinceDue(figures.dueToReadable, now);
-      long sinceAcknowledged = now - Math.min(now, last.acknowledgedNanos);
-      figures.everAcknowledgedToReadable.record(sinceAcknowledged, last.rows);
-      if (last.measured) {
-        figures.acknowledgedToReadable.record(sinceAcknowledged, last.rows);
+      for (Waits waits : last.waits) {
+        last.recordSinceDue(waits.dueToReadable, now);
+        waits.acknowledgedToReadable.record(now - Math.min(now, last.acknowledgedNanos), last.rows);
       }
+      seenRows = last.rowsAfter;
     }
     Sent next = unseen.peek();
     if (winners != seenWinners && (next == null || next.atomic)) {

@@ -9,19 +9,19 @@ import winnow.lab.larchmere.Workload;
 record Loaded(Workload workload, Questions questions, Figures figures) {
   /** Uses the table that an earlier run left, or else loads one. */
   static Loaded of(Target target, Shape wanted) throws SQLException {
-    Shape shape;
     try (Client client = new Client(target.endpoints(), 0, 60)) {
-      shape = Tables.loaded(client).orElse(null);
+      Figures figures = new Figures();
+      if (Tables.loaded(client).isEmpty()) {
+        Run run = new Run(target, wanted, TrafficOptions.loadOnly());
+        run.stream();
+        figures = run.figures();
+      }
+      Workload workload = new Workload(Tables.loaded(client).orElseThrow());
+      long[] winners =
+          Tables.winners(client)
+              .orElseThrow(() -> new IllegalArgumentException("the last run was not finished"));
+      Questions questions = new Questions(workload, feed -> winners[feed], figures, 1, 0);
+      return new Loaded(workload, questions, figures);
     }
-    Figures figures = new Figures();
-    if (shape == null) {
-      Run run = new Run(target, wanted, TrafficOptions.loadOnly());
-      run.stream();
-      figures = run.figures();
-      shape = wanted;
-    }
-    Workload workload = new Workload(shape);
-    long[] winners = workload.finalWinners();
-    return new Loaded(workload, new Questions(workload, feed -> winners[feed], figures), figures);
   }
 }

@@ -1,5 +1,6 @@
 package winnow.lab.bench;
 
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,15 +35,21 @@ final class LookupsBench implements Callable<Integer> {
 
   private boolean measure(Target target, Loaded loaded) {
     Figures figures = loaded.figures();
+    TrafficOptions traffic = new TrafficOptions();
+    traffic.readers = connections;
+    traffic.activeReaders = connections;
+    traffic.thinkMillis = thinkMillis;
+    Waits measured = new Waits();
     try (Crew crew = new Crew();
-        Readers readers = new Readers(target.endpoints(), connections, crew)) {
-      readers.activate(connections, thinkMillis, true, () -> true, loaded.questions(), figures);
+        Readers readers = new Readers(target.endpoints(), traffic, crew)) {
+      figures.recording = List.of();
+      readers.activate(true, () -> true, loaded.questions(), figures);
       Pause.millis(seconds * 1000L);
-      figures.measuring = true;
+      figures.recording = List.of(measured);
       Pause.millis(seconds * 1000L);
-      figures.measuring = false;
+      figures.recording = List.of();
     }
-    Latency waits = figures.waits(Report.R4);
+    Latency waits = measured.of(Report.R4);
     Figures.label(Report.R4.title()).printf("%s; %d failed%n", waits, figures.failedReads.sum());
     boolean right = figures.printVerdict();
     Figures.label("look-ups").printf("%d a second%n", waits.count() / seconds);

@@ -8,18 +8,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import winnow.lab.cluster.Folders;
+import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.ProcessCluster;
 
 /** Samples a run's progress, and what the node processes spend on it. */
 final class Monitor {
   private static final int CURVE_POINTS = 10;
+  private static final int SAMPLE_MILLIS = 100;
+  private static final long SAMPLE_MILLIS_PER_NODE = 10;
   private static final long PROGRESS_EVERY_NANOS = 5_000_000_000L;
 
-  private record Sample(
+  record Sample(
       long nanos,
       long rows,
       long statements,
@@ -33,7 +37,7 @@ final class Monitor {
   private final List<Sample> samples = new ArrayList<>();
   private final long[] cpuNanos;
   private long peakResidentBytes;
-  private int printed;
+  private int lastGrowth;
 
   Monitor(@Nullable ProcessCluster cluster, LongSupplier readableRows, Figures figures) {
     this.cluster = cluster;
@@ -42,7 +46,7 @@ final class Monitor {
     cpuNanos = new long[cluster == null ? 0 : cluster.nodes()];
   }
 
-  synchronized void sample() {
+  synchronized Sample sample() {
     long memoryBytes = 0;
     for (int node = 0; cluster != null && node < cpuNanos.length; node++) {
       ProcessHandle process = cluster.process(node).orElse(null);
@@ -60,16 +64,45 @@ final class Monitor {
             LongStream.of(cpuNanos).sum() / 1e9,
             cpuNanos(ProcessHandle.current()) / 1e9,
             memoryBytes);
-    samples.add(now);
-    Sample before = samples.get(printed);
-    if (now.nanos() - before.nanos() >= PROGRESS_EVERY_NANOS) {
-      printed = samples.size() - 1;
-      System.out.printf(
-          "%5.0f s %,14d rows readable %,12.0f a second%n",
-          (now.nanos() - samples.getFirst().nanos()) / 1e9,
-          now.rows(),
-          (now.rows() - before.rows()) * 1e9 / (now.nanos() - before.nanos()));
+    if (!samples.isEmpty() && now.rows() > samples.getLast().rows()) {
+      lastGrowth = samples.size();
     }
+    samples.add(now);
+    return now;
+  }
+
+  /** The first sample that showed as many rows as there are now. */
+  synchronized Sample lastGrowth() {
+    return samples.get(lastGrowth);
+  }
+
+  /** Samples, and prints a line now and then, until it is interrupted. */
+  void follow(Supplier<String> remark) {
+    Sample first = sample();
+    Sample printed = first;
+    while (!Thread.currentThread().isInterrupted()) {
+      Pause.millis(Math.max(SAMPLE_MILLIS, SAMPLE_MILLIS_PER_NODE * cpuNanos.length));
+      Sample now = sample();
+      if (now.nanos() - printed.nanos() >= PROGRESS_EVERY_NANOS) {
+        System.out.printf(
+            "%5.0f s %,14d rows readable %,11.0f a second  %s%n",
+            (now.nanos() - first.nanos()) / 1e9,
+            now.rows(),
+            perSecond(printed, now, Sample::rows),
+            remark.get());
+        printed = now;
+      }
+    }
+  }
+
+  private static double perSecond(Sample from, Sample to, ToDoubleFunction<Sample> quantity) {
+    return (quantity.applyAsDouble(to) - quantity.applyAsDouble(from))
+        * 1e9
+        / (to.nanos() - from.nanos());
+  }
+
+  private static double perMillionRows(Sample from, Sample to, ToDoubleFunction<Sample> quantity) {
+    return 1e6 * perSecond(from, to, quantity) / perSecond(from, to, Sample::rows);
   }
 
   private static long cpuNanos(ProcessHandle process) {
@@ -104,16 +137,39 @@ final class Monitor {
     return at(to, quantity) - at(from, quantity);
   }
 
-  synchronized double rowsPerSecond(long from, long to) {
+  private double rowsPerSecond(long from, long to) {
     return (to - from) * 1e9 / between(from, to, Sample::nanos);
   }
 
-  synchronized double nodeCpuPerMillionRows(long from, long to) {
+  private double nodeCpuPerMillionRows(long from, long to) {
     return between(from, to, Sample::nodeCpuSeconds) * 1e6 / (to - from);
   }
 
-  /** Prints the costs of the rows from one position to the end. */
-  synchronized void print(long from, long rows) {
+  /** Prints the costs of a phase's last quarter. */
+  void printCosts(Sample start, Sample lastQuarter, Sample end) {
+    if (end.rows() <= lastQuarter.rows()) {
+      return;
+    }
+    Figures.label("last quarter")
+        .printf(
+            "%.0f rows and %.0f statements a second%n",
+            perSecond(lastQuarter, end, Sample::rows),
+            perSecond(lastQuarter, end, Sample::statements));
+    if (cluster != null) {
+      Figures.label("node CPU")
+          .printf(
+              "%.2f s per M rows (%.2f over all of it)%n",
+              perMillionRows(lastQuarter, end, Sample::nodeCpuSeconds),
+              perMillionRows(start, end, Sample::nodeCpuSeconds));
+    }
+    Figures.label("load generator CPU")
+        .printf("%.2f s per M rows%n", perMillionRows(lastQuarter, end, Sample::ownCpuSeconds));
+  }
+
+  /** Prints how the costs changed as the table grew. */
+  synchronized void printGrowth() {
+    long rows = samples.getLast().rows();
+    System.out.println();
     StringJoiner rates = new StringJoiner(" ");
     StringJoiner costs = new StringJoiner(" ");
     StringJoiner memory = new StringJoiner(" ");
@@ -139,18 +195,6 @@ final class Monitor {
           .printf(
               "%.1f bytes per row and copy (%d copies)%n",
               (double) Folders.bytes(cluster.dir()) / rows / copies, copies);
-      Figures.label("node CPU")
-          .printf(
-              "%.2f s per M rows (%.2f over the whole run)%n",
-              nodeCpuPerMillionRows(from, rows), nodeCpuPerMillionRows(0, rows));
     }
-    Figures.label("load generator CPU")
-        .printf(
-            "%.2f s per M rows%n",
-            between(from, rows, Sample::ownCpuSeconds) * 1e6 / (rows - from));
-    Figures.label("statements")
-        .printf(
-            "%.0f a second%n",
-            between(from, rows, Sample::statements) * 1e9 / between(from, rows, Sample::nanos));
   }
 }

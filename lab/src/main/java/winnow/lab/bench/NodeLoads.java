@@ -15,7 +15,7 @@ import winnow.lab.cluster.Crew;
 import winnow.lab.cluster.Endpoints;
 
 /** What the leader and the other nodes spend between two moments, by their own meters. */
-final class NodeLoads {
+final class NodeLoads implements AutoCloseable {
   private static final int THREADS = 16;
   private static final int TIMEOUT_SECONDS = 10;
 
@@ -50,11 +50,17 @@ final class NodeLoads {
   }
 
   void begin(Crew crew) {
+    first.clear();
+    last.clear();
     readAll(crew, first);
   }
 
   void end(Crew crew) {
     readAll(crew, last);
+  }
+
+  @Override
+  public void close() {
     clients.forEach(Client::close);
   }
 

@@ -3,12 +3,20 @@ package winnow.lab.bench;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import winnow.lab.cluster.Pause;
 import winnow.lab.larchmere.Workload;
 
-/** When feeds send, and how much. A position counts the rows of all feeds together. */
+/** When feeds send, and how much. A position counts the rows of all feeds in one phase. */
 interface Pace {
-  /** Waits until the feed should send, and returns how many rows: at least 1, at most the rest. */
+  /** Each feed's first row, and the times between which statements may begin. */
+  record Span(long[] firstRows, long startNanos, long deadlineNanos) {
+    long leftNanos() {
+      return deadlineNanos - System.nanoTime();
+    }
+  }
+
+  /** Waits until the feed should send, and returns how many rows: 0 once the time is up. */
   int awaitRows(int feed, long row, long endRow) throws InterruptedException;
 
   /** When a row that is being sent now was due, on {@link System#nanoTime}'s scale. */
@@ -21,10 +29,10 @@ interface Pace {
   record OpenLoop(
       Workload workload,
       TrafficOptions traffic,
-      long startPosition,
-      long startNanos,
+      long rate,
+      Span span,
       double burstFrom,
-      double burstTo)
+      double burstRows)
       implements Pace {
     static final int BURST_FACTOR = 10;
 
@@ -33,24 +41,28 @@ interface Pace {
       long most = Math.min(traffic.batchRows, endRow - row);
       long lingered = dueNanos(feed, row) + traffic.lingerMillis * 1_000_000L;
       Pause.until(Math.min(lingered, dueNanos(feed, row + most - 1)));
-      long now = System.nanoTime();
-      long due = 1;
+      return span.leftNanos() < 0 ? 0 : (int) dueBy(feed, row, most, System.nanoTime());
+    }
+
+    /** How many of the {@code most} rows from this one on are due by that time. */
+    long dueBy(int feed, long row, long most, long nanos) {
+      long due = 0;
       for (long step = Long.highestOneBit(most); step > 0; step /= 2) {
-        if (due + step <= most && dueNanos(feed, row + due + step - 1) <= now) {
+        if (due + step <= most && dueNanos(feed, row + due + step - 1) <= nanos) {
           due += step;
         }
       }
-      return (int) due;
+      return due;
     }
 
     @Override
     public long dueNanos(int feed, long row) {
       // Feeds fall due at different offsets; equal feeds would otherwise all send at one instant.
       double offset = (double) feed / workload.shape().feeds();
-      double position = (row + offset) / workload.share(feed);
-      double inBurst = Math.clamp(position, burstFrom, burstTo) - burstFrom;
-      double evenRows = position - startPosition - inBurst + inBurst / BURST_FACTOR;
-      return startNanos + (long) (Math.max(0, evenRows) / traffic.rate * 1e9);
+      double position = (row - span.firstRows()[feed] + offset) / workload.share(feed);
+      double inBurst = Math.clamp(position - burstFrom, 0, burstRows);
+      return span.startNanos()
+          + (long) ((position - inBurst + inBurst / BURST_FACTOR) / rate * 1e9);
     }
   }
 
@@ -62,18 +74,21 @@ interface Pace {
     private static final int MAX_STEPS_AHEAD = 4;
 
     private final Workload workload;
-    private final long startPosition;
-    private final long endPosition;
+    private final Span span;
+    private final long rows;
     private final double stepRows;
     private final int feeds;
     private final int[] steps;
     private final Map<Integer, CountDownLatch> unfinished = new ConcurrentHashMap<>();
 
-    /** {@code feeds} is how many of the workload's feeds run in this process. */
-    Unpaced(Workload workload, int batchRows, long startPosition, long endPosition, int feeds) {
-      this.endPosition = endPosition;
+    /**
+     * @param rows of all feeds together, or 0 if only the time ends the phase
+     * @param feeds how many of the workload's feeds run in this process
+     */
+    Unpaced(Workload workload, int batchRows, Span span, long rows, int feeds) {
       this.workload = workload;
-      this.startPosition = startPosition;
+      this.span = span;
+      this.rows = rows;
       this.stepRows = batchRows / workload.share(0);
       this.feeds = feeds;
       this.steps = new int[workload.shape().feeds()];
@@ -81,22 +96,24 @@ interface Pace {
 
     @Override
     public int awaitRows(int feed, long row, long endRow) throws InterruptedException {
-      while (true) {
+      while (span.leftNanos() > 0) {
         int step = steps[feed]++;
         latch(step).countDown();
-        latch(Math.max(0, step - MAX_STEPS_AHEAD)).await();
-        long upTo = Math.round((startPosition + (step + 1) * stepRows) * workload.share(feed));
-        if (upTo > row) {
+        long upTo =
+            span.firstRows()[feed] + Math.round((step + 1) * stepRows * workload.share(feed));
+        if (latch(Math.max(0, step - MAX_STEPS_AHEAD)).await(span.leftNanos(), TimeUnit.NANOSECONDS)
+            && upTo > row) {
           return (int) (Math.min(upTo, endRow) - row);
         }
       }
+      return 0;
     }
 
     @Override
     public void end(int feed) {
-      // The first feed takes the rows left over from rounding, under one for each other feed.
-      double lastStep = (endPosition - startPosition + steps.length / workload.share(0)) / stepRows;
-      while (steps[feed] <= lastStep + 1) {
+      // Rounding leaves the first feed a row for each other feed, and any feed one row more.
+      double rounding = steps.length / workload.share(0) + 1 / workload.share(steps.length - 1);
+      while (steps[feed] <= (rows + rounding) / stepRows + 1) {
         latch(steps[feed]++).countDown();
       }
     }

@@ -33,17 +33,23 @@ import winnow.lab.larchmere.Workload;
  * and checked after the run, when that takes no processor time from the cluster.
  */
 final class Questions {
-  private static final int CHECKING_THREADS = 8;
+  private static final int CHECKING_THREADS = 4;
+  private static final int WATERMARKS_AT_ONCE = 16;
 
   private record Answer(Report report, int argument, long watermark, Digest digest) {}
 
   private final Workload workload;
   private final IntToLongFunction readableWinners;
   private final Figures figures;
+  private final int parts;
+  private final int part;
   private final int[] feeds;
   private final Queue<Answer> answers = new ConcurrentLinkedQueue<>();
 
-  Questions(Workload workload, IntToLongFunction readableWinners, Figures figures) {
+  Questions(
+      Workload workload, IntToLongFunction readableWinners, Figures figures, int parts, int part) {
+    this.parts = parts;
+    this.part = part;
     this.workload = workload;
     this.readableWinners = readableWinners;
     this.figures = figures;
@@ -70,7 +76,11 @@ final class Questions {
   /** A day that has begun, or an account: half the time any one, else that of any trade. */
   int anyArgument(Report report, RandomGenerator random) {
     if (report.isForOneDay()) {
-      return (int) (random.nextLong(readableWinners.applyAsLong(0)) / workload.winnersPerDay(0));
+      long winners = readableWinners.applyAsLong(0);
+      long day = random.nextLong(winners) / workload.winnersPerDay(0);
+      // The load machines share out the days, so that each has only its own to check.
+      long own = day - day % parts + part;
+      return (int) (own * workload.winnersPerDay(0) + 1 < winners ? own : day);
     }
     if (report == Report.R1) {
       return 0;
@@ -144,13 +154,12 @@ final class Questions {
     long[] watermarks = answers.stream().mapToLong(Answer::watermark).distinct().sorted().toArray();
     Map<Long, long[]> cuts = new HashMap<>();
     long[] cut = new long[workload.shape().feeds()];
-    for (var step : growthUpTo(client, watermarks).entrySet()) {
-      cut = cut.clone();
-      for (String row : step.getValue()) {
-        String[] feedAndCount = row.split("\\|");
-        cut[Integer.parseInt(feedAndCount[0])] += Long.parseLong(feedAndCount[1]);
-      }
-      cuts.put(step.getKey(), cut);
+    SortedMap<Long, long[]> growth = growthUpTo(client, watermarks);
+    for (long watermark : watermarks) {
+      long[] before = cut;
+      long[] gained = growth.getOrDefault(watermark, new long[cut.length]);
+      cut = IntStream.range(0, cut.length).mapToLong(f -> before[f] + gained[f]).toArray();
+      cuts.put(watermark, cut);
     }
     List<Answer> kept = List.copyOf(answers);
     List<Oracle.Question> questions = new ArrayList<>();
@@ -168,16 +177,22 @@ final class Questions {
   }
 
   /** For each watermark, how many winners each feed gained since the one before. */
-  private static SortedMap<Long, List<String>> growthUpTo(Client model, long[] watermarks) {
-    SortedMap<Long, List<String>> growth = new ConcurrentSkipListMap<>();
+  private SortedMap<Long, long[]> growthUpTo(Client model, long[] watermarks) {
+    SortedMap<Long, long[]> growth = new ConcurrentSkipListMap<>();
     IntFunction<Crew.Job> share =
         first ->
             () -> {
-              try (Client client = model.beside(first)) {
-                for (int i = first; i < watermarks.length; i += CHECKING_THREADS) {
-                  long from = i == 0 ? 0 : watermarks[i - 1];
-                  long to = watermarks[i];
-                  growth.put(to, client.retrying(open -> winnersBetween(open, from, to)));
+              try (Client client = model.beside(first * parts)) {
+                for (int from = first * WATERMARKS_AT_ONCE;
+                    from < watermarks.length;
+                    from += CHECKING_THREADS * WATERMARKS_AT_ONCE) {
+                  int to = Math.min(watermarks.length, from + WATERMARKS_AT_ONCE);
+                  for (String row : client.rows(growthQuery(watermarks, from, to))) {
+                    long[] words = Tables.numbers(row.replace('|', ' '));
+                    long[] gained =
+                        growth.computeIfAbsent(words[0], _ -> new long[workload.shape().feeds()]);
+                    gained[(int) words[1]] = words[2];
+                  }
                 }
               }
             };
@@ -190,16 +205,22 @@ final class Questions {
     return growth;
   }
 
-  private static List<String> winnersBetween(Connection connection, long from, long to)
-      throws SQLException {
-    try (PreparedStatement query =
-        connection.prepareStatement(
-            "SELECT feed_id, count(*) FROM trades WHERE _seq >= ? AND _seq < ? GROUP BY feed_id")) {
-      query.setLong(1, from);
-      query.setLong(2, to);
-      try (ResultSet result = query.executeQuery()) {
-        return Sql.rows(result);
-      }
-    }
+  private static String growthQuery(long[] watermarks, int from, int to) {
+    return "SELECT up_to, feed_id, count(*) FROM (SELECT %s AS up_to, feed_id FROM trades"
+            .formatted(firstAbove(watermarks, from, to))
+        + " WHERE _seq >= %d AND _seq < %d) AS cut GROUP BY up_to, feed_id"
+            .formatted(from == 0 ? 0 : watermarks[from - 1], watermarks[to - 1]);
+  }
+
+  /** A binary search in SQL for the first watermark that covers the row. */
+  private static String firstAbove(long[] watermarks, int from, int to) {
+    int middle = (from + to) / 2;
+    return to - from == 1
+        ? watermarks[from] + "::bigint"
+        : "CASE WHEN _seq < %d THEN %s ELSE %s END"
+            .formatted(
+                watermarks[middle - 1],
+                firstAbove(watermarks, from, middle),
+                firstAbove(watermarks, middle, to));
   }
 }

@@ -20,15 +20,17 @@ final class Readers implements AutoCloseable {
   private static final int CONNECTING_THREADS = 16;
 
   private final List<Client> clients;
+  private final TrafficOptions traffic;
   private final Crew crew;
   private final List<CompletableFuture<?>> active = new ArrayList<>();
   private final CountDownLatch stopped = new CountDownLatch(1);
 
-  /** Returns when all are connected. */
-  Readers(Endpoints endpoints, int count, Crew crew) {
+  /** Returns when this load machine's share of them is connected. */
+  Readers(Endpoints endpoints, TrafficOptions traffic, Crew crew) {
+    this.traffic = traffic;
     this.crew = crew;
     clients =
-        IntStream.range(0, count)
+        share(traffic.readers)
             .mapToObj(reader -> new Client(endpoints, reader, ANSWER_TIMEOUT_SECONDS))
             .toList();
     crew.await(
@@ -37,27 +39,27 @@ final class Readers implements AutoCloseable {
             .toList());
   }
 
+  private IntStream share(int readers) {
+    return IntStream.range(0, readers).filter(reader -> reader % traffic.parts == traffic.part);
+  }
+
   private void connect(int first) throws SQLException {
     for (int reader = first; reader < clients.size(); reader += CONNECTING_THREADS) {
       clients.get(reader).number("SELECT 1");
     }
   }
 
-  /** Makes some readers active. They ask nothing until the table has rows. */
-  void activate(
-      int count,
-      int thinkMillis,
-      boolean lookUpsOnly,
-      BooleanSupplier hasRows,
-      Questions questions,
-      Figures figures) {
-    for (Client client : clients.subList(0, Math.min(count, clients.size()))) {
+  /** Makes some readers active. They ask only while {@code mayAsk} holds. */
+  void activate(boolean lookUpsOnly, BooleanSupplier mayAsk, Questions questions, Figures figures) {
+    int count = (int) share(Math.min(traffic.activeReaders, traffic.readers)).count();
+    for (Client client : clients.subList(0, count)) {
       Crew.Job reader =
           () -> {
             SplittableRandom random = new SplittableRandom();
             while (!stopped.await(
-                (long) (random.nextExponential() * thinkMillis * 1000), TimeUnit.MICROSECONDS)) {
-              if (hasRows.getAsBoolean()) {
+                (long) (random.nextExponential() * traffic.thinkMillis * 1000),
+                TimeUnit.MICROSECONDS)) {
+              if (mayAsk.getAsBoolean()) {
                 Report report = lookUpsOnly ? Report.R4 : Report.atPercentile(random.nextInt(100));
                 ask(client, report, random, questions, figures);
               }
@@ -69,12 +71,10 @@ final class Readers implements AutoCloseable {
 
   private static void ask(
       Client client, Report report, SplittableRandom random, Questions questions, Figures figures) {
-    boolean measured = figures.measuring;
+    List<Waits> recording = figures.recording;
     try {
       long nanos = client.once(connection -> questions.ask(connection, report, random));
-      if (measured) {
-        figures.waits(report).record(nanos, 1);
-      }
+      recording.forEach(waits -> waits.of(report).record(nanos, 1));
     } catch (SQLException failure) {
       String message =
           report.title() + " failed: " + failure.getSQLState() + " " + failure.getMessage();

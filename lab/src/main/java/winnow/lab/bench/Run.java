@@ -8,58 +8,66 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import winnow.lab.cluster.Client;
 import winnow.lab.cluster.Crew;
 import winnow.lab.cluster.Pause;
 import winnow.lab.larchmere.FeedRows;
-import winnow.lab.larchmere.Report;
 import winnow.lab.larchmere.Shape;
 import winnow.lab.larchmere.Workload;
 
-/** One run of the workload, from empty tables to checked totals. */
+/** One run of the workload, from empty tables through its phases to checked totals. */
 final class Run {
-  private static final long PROMISE_MILLIS = 5000;
-  private static final double HELD_PERCENT = 99.9;
-  private static final long TAIL_PATIENCE_MILLIS = 120_000;
   private static final int AUDIT_TIMEOUT_SECONDS = 900;
-  private static final int SAMPLE_MILLIS = 100;
-  private static final int BURST_SECONDS = 10;
+  private static final int WATCH_TIMEOUT_SECONDS = 10;
+  private static final int STEP_MILLIS = 20;
+  private static final long MISSING_AFTER_NANOS = 300_000_000_000L;
+
+  /** The meters are read again a little early, so that it is over before the nodes fall idle. */
+  private static final double NEARLY_OVER = 0.97;
+
+  /** Calls {@link #send} for each phase. */
+  interface Script {
+    void play() throws SQLException;
+  }
+
+  private record Underway(Phase phase, Monitor.Sample start, long lateNanos) {}
 
   private final Target target;
   private final Workload workload;
   private final TrafficOptions traffic;
   private final Figures figures = new Figures();
+  private final Steadiness steadiness = new Steadiness();
+  private final Crew crew = new Crew();
   private final Map<Integer, Feed> feeds = new TreeMap<>();
   private final AtomicLongArray acknowledged;
   private final AtomicLongArray readable;
   private final AtomicLong furtherDuplicates = new AtomicLong();
+  private final Client client;
+  private final Parts parts;
   private final Questions questions;
   private final Monitor monitor;
   private final NodeLoads loads;
-  private final long rows;
-  private final long measuredFrom;
-  private final double rowsPerWinner;
+  private volatile @Nullable Underway underway;
+  private volatile boolean readersAsk;
 
   /** Creates the tables. */
   Run(Target target, Shape wanted, TrafficOptions traffic) throws SQLException {
+    if (traffic.part < 0 || traffic.part >= traffic.parts || traffic.parts > wanted.feeds()) {
+      throw new IllegalArgumentException("--part must be under --parts, and each needs a feed");
+    }
     this.target = target;
     this.traffic = traffic;
-    try (Client client = client(0, AUDIT_TIMEOUT_SECONDS)) {
-      workload = new Workload(Tables.create(client, wanted, traffic.parts, traffic.part));
-    }
-    rows = workload.shape().rows();
-    if (traffic.history >= rows || traffic.part >= traffic.parts) {
-      throw new IllegalArgumentException(
-          "--history must be under --rows, and --part under --parts");
-    }
-    measuredFrom = Math.max(traffic.history, rows / 4 * 3);
-    rowsPerWinner = (double) rows / LongStream.of(workload.finalWinners()).sum();
+    client = client(traffic.part, AUDIT_TIMEOUT_SECONDS);
+    parts = new Parts(client(traffic.part, traffic.timeoutSeconds), traffic.parts, traffic.part);
+    workload = new Workload(Tables.create(client, wanted, traffic.parts, traffic.part));
     acknowledged = new AtomicLongArray(workload.shape().feeds());
     readable = new AtomicLongArray(workload.shape().feeds());
-    questions = new Questions(workload, readable::get, figures);
+    questions = new Questions(workload, readable::get, figures, traffic.parts, traffic.part);
     monitor = new Monitor(target.own(), this::readableRows, figures);
     loads = new NodeLoads(target.endpoints());
     int[] local =
@@ -71,8 +79,8 @@ final class Run {
           IntStream.of(local)
               .filter(other -> other != feed && workload.tableOf(other) == workload.tableOf(feed))
               .toArray();
-      Client client = client(feed, traffic.timeoutSeconds);
-      feeds.put(feed, new Feed(workload, feed, others, acknowledged, client, figures));
+      Client own = client(feed, traffic.timeoutSeconds);
+      feeds.put(feed, new Feed(workload, feed, others, acknowledged, own, figures));
     }
   }
 
@@ -84,206 +92,226 @@ final class Run {
     return figures;
   }
 
-  Monitor monitor() {
-    return monitor;
+  private long readableWinners() {
+    return IntStream.range(0, readable.length()).mapToLong(readable::get).sum();
   }
 
   private long readableRows() {
-    return Math.round(
-        IntStream.range(0, readable.length()).mapToLong(readable::get).sum() * rowsPerWinner);
+    int every = workload.shape().resendEvery();
+    return every == 0 ? readableWinners() : readableWinners() * every / (every - 1);
   }
 
-  /** Sends every row, and then checks the answers and the totals. */
-  void stream() throws SQLException {
+  /** Plays the phases that the options ask for, and returns the main one's outcome. */
+  Outcome stream() throws SQLException {
+    List<Outcome> outcomes = new ArrayList<>();
+    play(
+        () -> {
+          if (traffic.history > 0) {
+            send(new Phase.Plan("History", 0, 0, traffic.history, Disturbance.NONE), false);
+          }
+          outcomes.add(send(traffic.mainPhase(workload.shape().rows()), true));
+          if (traffic.floodSeconds > 0) {
+            send(Phase.Plan.timed("Flood", 0, traffic.floodSeconds), true);
+          }
+        });
+    return outcomes.getFirst();
+  }
+
+  /** Connects, plays the script, and checks the answers. If it is cut short, prints what it has. */
+  void play(Script script) throws SQLException {
     System.out.println("Streaming " + workload.shape().describe());
-    try (Crew crew = new Crew();
-        Client client = client(0, AUDIT_TIMEOUT_SECONDS)) {
-      try (Readers readers =
-          new Readers(target.endpoints(), traffic.readers / traffic.parts, crew)) {
-        crew.await(
-            feeds.values().stream().map(feed -> crew.start("connect", feed::connect)).toList());
-        if (traffic.part == 0) {
-          loads.connect(crew);
-        }
-        Tables.awaitParts(client, traffic.parts, traffic.part);
-        sendAll(crew, readers);
+    Thread whenStopped = new Thread(this::printSoFar);
+    Runtime.getRuntime().addShutdownHook(whenStopped);
+    try (client) {
+      long[] winners;
+      try (crew;
+          Readers readers = new Readers(target.endpoints(), traffic, crew)) {
+        connect(readers);
+        script.play();
+        winners = parts.sum(ofEachFeed(FeedRows::winners));
       } finally {
         feeds.values().forEach(Feed::close);
+        loads.close();
+        parts.close();
       }
+      monitor.printGrowth();
       System.out.println("Checking the answers against the generator's");
-      audit(client);
+      long[] totals =
+          parts.sum(
+              sent(FeedRows::rows) + furtherDuplicates.get(),
+              sent(FeedRows::differing),
+              figures.rowsSentAgain.sum());
+      new Audit(client, workload, figures).check(questions, winners, totals);
+    } catch (SQLException | RuntimeException failure) {
+      printSoFar();
+      throw failure;
+    } finally {
+      parts.close();
+      Runtime.getRuntime().removeShutdownHook(whenStopped);
     }
   }
 
-  private void sendAll(Crew crew, Readers readers) {
-    monitor.sample();
-    List<CompletableFuture<?>> tails = new ArrayList<>();
-    for (int table = 0; table < workload.shape().tables(); table++) {
-      tails.add(follow(crew, table));
+  private void connect(Readers readers) {
+    crew.await(feeds.values().stream().map(feed -> crew.start("connect", feed::connect)).toList());
+    if (traffic.part == 0) {
+      loads.connect(crew);
     }
-    CompletableFuture<?> watch = crew.start("monitor", () -> watch(tails));
-    CompletableFuture<?> disturbance = crew.start("disturbance", this::disturb);
-    CompletableFuture<?> meters = crew.start("meters", () -> readMeters(crew));
-    if (traffic.history > 0) {
-      send(
-          crew,
-          new Pace.Unpaced(workload, traffic.batchRows, 0, traffic.history, feeds.size()),
-          traffic.history);
-    }
-    readers.activate(
-        traffic.activeReaders / traffic.parts,
-        traffic.thinkMillis,
-        false,
-        () -> readable.get(0) > 1,
-        questions,
-        figures);
-    send(crew, measuredPace(), rows);
-    crew.await(List.of(watch, disturbance, meters));
-  }
-
-  private CompletableFuture<?> follow(Crew crew, int table) {
-    Tail tail = new Tail(workload, table, feeds, readable, figures);
+    // The last nodes are the least likely to be voters, which should not pay for being watched.
+    Client watcher = client(-1 - traffic.part, WATCH_TIMEOUT_SECONDS);
+    steadiness.sample(watcher);
+    background("steadiness", watcher, () -> steadiness.follow(watcher));
     // Many tables share one budget of polls, up to a point.
     long pollMillis = (long) traffic.pollMillis * Math.min(10, workload.shape().tables());
-    return crew.start(
-        "tail",
+    for (int table = 0; table < workload.shape().tables(); table++) {
+      Tail tail = new Tail(table, feeds, readable, steadiness);
+      Client own = client(-1 - traffic.parts - traffic.part - table, traffic.timeoutSeconds);
+      background("tail", own, () -> tail.follow(own, pollMillis));
+    }
+    crew.start("monitor", () -> monitor.follow(this::remark));
+    readers.activate(false, () -> readersAsk && readable.get(0) > 1, questions, figures);
+  }
+
+  private void background(String name, Client own, Crew.Job job) {
+    crew.start(
+        name,
         () -> {
-          try (Client client = client(table + traffic.part, traffic.timeoutSeconds)) {
-            tail.follow(client, pollMillis, TAIL_PATIENCE_MILLIS);
+          try (own) {
+            job.run();
           }
         });
   }
 
-  private void watch(List<CompletableFuture<?>> tails) {
-    boolean done = false;
-    while (!done) {
-      Pause.millis(SAMPLE_MILLIS);
-      done = tails.stream().allMatch(CompletableFuture::isDone);
-      monitor.sample();
-      figures.measuring = !done && readableRows() >= measuredFrom;
-    }
-  }
-
-  private long peak() {
-    return measuredFrom + (rows - measuredFrom) / 8;
-  }
-
-  private void awaitReadable(long count) {
-    while (readableRows() < count) {
-      Pause.millis(SAMPLE_MILLIS);
-    }
-  }
-
-  /** The second reading starts early, so that it is over before the nodes fall idle. */
-  private void readMeters(Crew crew) {
-    if (traffic.part == 0) {
-      awaitReadable(measuredFrom);
-      loads.begin(crew);
-      awaitReadable(rows - (rows - measuredFrom) / 8);
-      loads.end(crew);
-    }
-  }
-
-  private void disturb() throws SQLException {
-    awaitReadable(peak());
-    if (traffic.part == 0) {
-      furtherDuplicates.set(
-          traffic.disturbance.apply(
-              target, workload, traffic.disturbanceRows, acknowledged::get, figures));
-    }
-  }
-
-  private Pace measuredPace() {
-    if (traffic.rate == 0) {
-      return new Pace.Unpaced(workload, traffic.batchRows, traffic.history, rows, feeds.size());
-    }
-    long burstRows = traffic.disturbance == Disturbance.BURST ? traffic.rate * BURST_SECONDS : 0;
-    return new Pace.OpenLoop(
-        workload,
-        traffic,
-        traffic.history,
-        System.nanoTime(),
-        (double) peak(),
-        (double) (peak() + burstRows));
-  }
-
-  private void send(Crew crew, Pace pace, long end) {
-    crew.await(
-        feeds.values().stream()
-            .map(feed -> crew.start("feed", () -> feed.send(traffic.way, pace, end, measuredFrom)))
-            .toList());
-  }
-
-  private void audit(Client client) throws SQLException {
-    client.retrying(connection -> questions.aggregate(connection, "trades", Report.R1, 0));
-    questions.checkAnswers(client);
-    long winners = LongStream.of(workload.finalWinners()).sum();
-    figures.check("winners", countAll(client, "", ""), winners);
-    if (traffic.parts == 1) {
-      long again = figures.rowsSentAgain.sum();
-      checkWithin(
-          "excluded rows",
-          countAll(client, "excluded.", ""),
-          rows - winners + furtherDuplicates.get(),
-          again);
-      checkWithin(
-          "differing rows",
-          countAll(client, "excluded.", " WHERE _differs"),
-          sent(FeedRows::differing),
-          again);
-    }
+  private long[] ofEachFeed(ToLongFunction<FeedRows> quantity) {
+    long[] values = new long[readable.length()];
+    feeds.forEach((id, feed) -> values[id] = quantity.applyAsLong(feed.rows()));
+    return values;
   }
 
   long sent(ToLongFunction<FeedRows> quantity) {
-    return feeds.values().stream().map(Feed::rows).mapToLong(quantity).sum();
+    return LongStream.of(ofEachFeed(quantity)).sum();
   }
 
-  /** A statement that was cut off and sent again may have been stored twice. */
-  private void checkWithin(String what, long count, long least, long sentAgain) {
-    figures.check(what, count, Math.clamp(count, least, least + sentAgain));
-  }
+  /** Begins a phase with the other parts, and prints its figures once its rows are readable. */
+  Outcome send(Phase.Plan plan, boolean withReaders) throws SQLException {
+    long[] firstRows = parts.sum(ofEachFeed(FeedRows::rows));
+    long lateNanos = parts.meet("ready").lateNanos();
+    Phase phase = new Phase(plan, workload, traffic, feeds.values(), firstRows);
+    Underway now = new Underway(phase, monitor.sample(), lateNanos);
+    underway = now;
+    steadiness.begin();
+    figures.recording = List.of(phase.whole);
+    readersAsk = withReaders;
+    System.out.printf("%n%s begins%n", plan.name());
 
-  private long countAll(Client client, String schema, String condition) throws SQLException {
-    long count = 0;
-    for (int table = 0; table < workload.shape().tables(); table++) {
-      String sql = "SELECT count(*) FROM " + schema + Workload.tableName(table) + condition;
-      count += client.number(sql);
-    }
-    return count;
-  }
+    List<CompletableFuture<?>> jobs = new ArrayList<>();
+    feeds.values().forEach(f -> jobs.add(crew.start("feed", () -> f.send(traffic.way, phase))));
+    CompletableFuture<?> sent = CompletableFuture.allOf(jobs.toArray(CompletableFuture[]::new));
+    CompletableFuture<?> aside = crew.start("peak", () -> attendPeak(phase, sent));
+    await(() -> phase.progress() >= Phase.LAST_QUARTER || sent.isDone());
+    Monitor.Sample lastQuarter = monitor.sample();
+    figures.recording = List.of(phase.whole, phase.lastQuarter);
+    crew.await(jobs);
+    awaitReadable(() -> feeds.values().stream().allMatch(Feed::isAllSeen));
+    steadiness.rest();
+    readersAsk = false;
+    phase.countOverdue();
+    long winners = parts.sum(sent(FeedRows::winners))[0];
+    awaitReadable(() -> readableWinners() >= winners);
+    Monitor.Sample end = monitor.lastGrowth();
+    crew.await(List.of(aside));
 
-  /** Prints the figures of the measured part, and returns whether every answer was right. */
-  boolean print() {
-    System.out.printf(
-        "%nRows %,d to %,d, %s keys, seed %d:%n",
-        measuredFrom, rows, workload.shape().keys(), workload.shape().seed());
-    monitor.print(measuredFrom, rows);
+    Outcome outcome = outcome(now, end).withOtherParts(parts);
+    underway = null;
+    System.out.printf("%n%s, rows %,d to %,d:%n", plan.name(), now.start().rows(), end.rows());
+    monitor.printCosts(now.start(), lastQuarter, end);
     loads.print();
-    for (Report report : Report.values()) {
-      Figures.label(report.title())
-          .printf("%s (%d)%n", figures.waits(report), figures.waits(report).count());
+    figures.printFailures();
+    outcome.printWaits();
+    outcome.printVerdict(true);
+    return outcome;
+  }
+
+  private Outcome outcome(Underway now, Monitor.Sample end) {
+    Phase phase = now.phase();
+    double seconds = (end.nanos() - phase.startNanos) / 1e9;
+    return new Outcome(
+        phase.plan,
+        phase.whole,
+        phase.lastQuarter,
+        1,
+        now.lateNanos() / 1_000_000,
+        seconds,
+        (end.rows() - now.start().rows()) / seconds,
+        steadiness.counts());
+  }
+
+  /** The first part reads the nodes' meters, and makes the disturbance. */
+  private void attendPeak(Phase phase, CompletableFuture<?> sent) {
+    if (traffic.part == 0) {
+      Crew.Job disturb =
+          () -> {
+            await(() -> phase.progress() >= Phase.PEAK || sent.isDone());
+            furtherDuplicates.addAndGet(
+                phase
+                    .plan
+                    .disturbance()
+                    .apply(target, workload, traffic.disturbanceRows, acknowledged::get, figures));
+          };
+      CompletableFuture<?> disturbed = crew.start("disturbance", disturb);
+      await(() -> phase.progress() >= Phase.LAST_QUARTER || sent.isDone());
+      loads.begin(crew);
+      await(() -> phase.progress() >= NEARLY_OVER || sent.isDone());
+      loads.end(crew);
+      crew.await(List.of(disturbed));
     }
-    Figures.label("whole run, acknowledged").printf("%s%n", figures.everDueToAcknowledged);
-    Figures.label("whole run, then readable").printf("%s%n", figures.everAcknowledgedToReadable);
-    Figures.label("failures")
-        .printf(
-            "%d reads failed, %d rows sent again%n",
-            figures.failedReads.sum(), figures.rowsSentAgain.sum());
-    Figures.label("longest without news")
-        .printf("%d ms%n", figures.longestStallNanos.get() / 1_000_000);
-    Figures.label("due to acknowledged").printf("%s%n", figures.dueToAcknowledged);
-    Figures.label("acknowledged to readable").printf("%s%n", figures.acknowledgedToReadable);
-    Figures.label("due to readable").printf("%s%n", figures.dueToReadable);
-    boolean right = figures.printVerdict();
-    double inTime = figures.dueToReadable.percentWithin(PROMISE_MILLIS);
-    Figures.label("achieved rate")
-        .printf(
-            "%.0f rows/s (%.0f over the whole run)%n",
-            monitor.rowsPerSecond(measuredFrom, rows), monitor.rowsPerSecond(0, rows));
-    if (traffic.rate > 0) {
-      Figures.label(inTime >= HELD_PERCENT ? "held rate" : "NOT HELD")
-          .printf("%d rows/s: %.3f%% readable within 5 s of due%n", traffic.rate, inTime);
+  }
+
+  private void await(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      crew.failIfAnyFailed();
+      Pause.millis(STEP_MILLIS);
     }
-    return right;
+  }
+
+  private void awaitReadable(BooleanSupplier seen) {
+    long since = System.nanoTime();
+    await(
+        () ->
+            seen.getAsBoolean()
+                || System.nanoTime() - Math.max(since, monitor.lastGrowth().nanos())
+                    > MISSING_AFTER_NANOS);
+    if (!seen.getAsBoolean()) {
+      throw new IllegalStateException("acknowledged rows are missing, and no more have come");
+    }
+    monitor.sample();
+  }
+
+  private String remark() {
+    Underway now = underway;
+    if (now == null) {
+      return "";
+    }
+    Phase phase = now.phase();
+    phase.countOverdue();
+    Waits waits = phase.whole;
+    return "%sacknowledged to readable at most %.0f ms; %s"
+        .formatted(
+            phase.plan.isPaced() ? "%.3f%% in time; ".formatted(waits.percentInTime()) : "",
+            waits.acknowledgedToReadable.millisAt(100),
+            steadiness.counts());
+  }
+
+  private void printSoFar() {
+    Underway now = underway;
+    if (now != null) {
+      System.out.printf("%n%s was cut short. This machine's figures:%n", now.phase().plan.name());
+      now.phase().countOverdue();
+      Outcome outcome = outcome(now, monitor.sample());
+      figures.printFailures();
+      outcome.printWaits();
+      outcome.printVerdict(false);
+    }
+    System.out.println("Only look-ups and the feeds' running totals were checked to the end.");
+    figures.printVerdict();
   }
 }

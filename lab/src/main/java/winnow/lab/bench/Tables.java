@@ -3,8 +3,10 @@ package winnow.lab.bench;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import winnow.lab.cluster.Client;
-import winnow.lab.cluster.Pause;
 import winnow.lab.larchmere.Shape;
 import winnow.lab.larchmere.Workload;
 
@@ -53,7 +55,7 @@ final class Tables {
       client.execute("DROP TABLE IF EXISTS bench_shape");
     }
     client.execute("CREATE TABLE IF NOT EXISTS bench_shape (name text PRIMARY KEY, setting text)");
-    if (count(client, "name = 'part " + part + "'") > 0) {
+    if (count(client, "name = 'meeting 0 of " + part + "'") > 0 || winners(client).isPresent()) {
       throw new IllegalArgumentException(
           "drop the tables trades and bench_shape of the last run first");
     }
@@ -65,12 +67,23 @@ final class Tables {
     return workload.shape();
   }
 
-  /** Returns when every part has called this. */
-  static void awaitParts(Client client, int parts, int part) throws SQLException {
-    client.execute("INSERT INTO bench_shape VALUES ('part " + part + "', 'ready')");
-    while (count(client, "setting = 'ready'") < parts) {
-      Pause.millis(100);
-    }
+  /** Each feed's winners, if the run was finished. */
+  static Optional<long[]> winners(Client client) throws SQLException {
+    return client.rows("SELECT setting FROM bench_shape WHERE name = 'winners'").stream()
+        .findFirst()
+        .map(Tables::numbers);
+  }
+
+  static void recordWinners(Client client, long[] winners) throws SQLException {
+    client.execute("INSERT INTO bench_shape VALUES ('winners', '" + toText(winners) + "')");
+  }
+
+  static String toText(long[] numbers) {
+    return LongStream.of(numbers).mapToObj(String::valueOf).collect(Collectors.joining(" "));
+  }
+
+  static long[] numbers(String text) {
+    return Stream.of(text.split(" ")).mapToLong(Long::parseLong).toArray();
   }
 
   private static long count(Client client, String condition) throws SQLException {

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.stream.IntStream;
 import winnow.lab.cluster.Client;
 import winnow.lab.cluster.Pause;
 import winnow.lab.larchmere.Workload;
@@ -21,55 +20,44 @@ import winnow.lab.larchmere.Workload;
 final class Tail {
   private record Growth(int feed, long winners, long cents, long watermark) {}
 
-  private final Workload workload;
   private final int table;
   private final Map<Integer, Feed> localFeeds;
   private final AtomicLongArray readableWinners;
-  private final Figures figures;
+  private final Steadiness steadiness;
 
   Tail(
-      Workload workload,
       int table,
       Map<Integer, Feed> localFeeds,
       AtomicLongArray readableWinners,
-      Figures figures) {
-    this.workload = workload;
+      Steadiness steadiness) {
     this.table = table;
     this.localFeeds = localFeeds;
     this.readableWinners = readableWinners;
-    this.figures = figures;
+    this.steadiness = steadiness;
   }
 
-  /** Returns once every feed of the table, on any load machine, has been seen to its end. */
-  void follow(Client client, long pollMillis, long patienceMillis) throws SQLException {
-    long[] last = workload.finalWinners();
-    long[] cents = new long[last.length];
+  /** Follows the feeds of every load machine, until it is interrupted. */
+  void follow(Client client, long pollMillis) throws SQLException {
+    long[] cents = new long[readableWinners.length()];
     long watermark = 0;
-    long movedNanos = System.nanoTime();
-    while (IntStream.range(0, last.length)
-        .anyMatch(
-            feed -> workload.tableOf(feed) == table && readableWinners.get(feed) < last[feed])) {
+    while (!Thread.currentThread().isInterrupted()) {
       long from = watermark;
       long asked = System.nanoTime();
-      List<Growth> news = client.retrying(connection -> since(connection, from));
+      List<Growth> news = client.insisting(connection -> since(connection, from));
       long now = System.nanoTime();
-      if (figures.measuring) {
-        figures.longestStallNanos.accumulateAndGet(now - movedNanos, Math::max);
-      }
       for (Growth growth : news) {
-        int feed = growth.feed();
         watermark = growth.watermark();
-        movedNanos = now;
-        cents[feed] += growth.cents();
-        long winners = readableWinners.addAndGet(feed, growth.winners());
-        Feed local = localFeeds.get(feed);
-        if (local != null) {
-          local.seen(winners, cents[feed], now);
-        }
+        cents[growth.feed()] += growth.cents();
+        readableWinners.addAndGet(growth.feed(), growth.winners());
       }
-      if (now - movedNanos > patienceMillis * 1_000_000) {
-        throw new IllegalStateException("rows are missing, and nothing came after " + watermark);
-      }
+      steadiness.saw(watermark);
+      // Feeds without news too: a statement of nothing but resends adds no winner.
+      localFeeds.forEach(
+          (id, feed) -> {
+            if (feed.table() == table) {
+              feed.seen(readableWinners.get(id), cents[id], now);
+            }
+          });
       Pause.until(asked + pollMillis * 1_000_000);
     }
   }

@@ -13,10 +13,16 @@ final class TrafficOptions {
           "New rows a second, open loop, such as 1.5M. 0 sends as fast as they are taken.")
   long rate = 300_000;
 
+  @Option(names = "--seconds", description = "Ends the main phase by the clock, not by --rows.")
+  int seconds;
+
+  @Option(names = "--flood", description = "Then this many seconds unpaced, with the readers on.")
+  int floodSeconds;
+
   @Option(
       names = "--history",
       converter = Count.class,
-      description = "Sends this many of the rows first, unpaced and unmeasured.")
+      description = "Sends this many of the rows first, unpaced and without readers.")
   long history;
 
   @Option(names = "--way", description = "csv, text or binary (COPY), insert, or prepared.")
@@ -61,6 +67,19 @@ final class TrafficOptions {
 
   @Option(names = "--part", description = "Which of them this is, from 0.")
   int part;
+
+  /** The least that a timed run with a rate will send; otherwise 0. */
+  long plannedRows() {
+    return seconds == 0 || rate == 0 ? 0 : history + rate * (seconds + floodSeconds);
+  }
+
+  Phase.Plan mainPhase(long tableRows) {
+    if (seconds == 0 && history >= tableRows) {
+      throw new IllegalArgumentException("--history must be under --rows");
+    }
+    String name = rate == 0 ? "The unpaced phase" : "The paced phase";
+    return new Phase.Plan(name, rate, seconds, tableRows, disturbance);
+  }
 
   /** As fast as possible, with no readers. */
   static TrafficOptions loadOnly() {

@@ -1,6 +1,7 @@
 package winnow.lab.bench;
 
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import winnow.lab.cluster.Count;
 import winnow.lab.larchmere.Shape;
@@ -8,8 +9,15 @@ import winnow.lab.larchmere.Shape;
 /** Which rows a benchmark sends. */
 final class WorkloadOptions {
 
-  @Option(names = "--rows", converter = Count.class, description = "Rows to send, such as 400M.")
-  long rows = 20_000_000;
+  private static final long USUAL_ROWS = 20_000_000;
+
+  @Option(
+      names = "--rows",
+      converter = Count.class,
+      description =
+          "The table's size, such as 400M; 20M if not given. A day is an eightieth of it, and at"
+              + " least 5M. A timed run takes only that from it.")
+  @Nullable Long rows;
 
   @Option(names = "--keys", description = "The key's shape: venue, random or long.")
   Shape.Keys keys = Shape.Keys.RANDOM;
@@ -36,6 +44,12 @@ final class WorkloadOptions {
   int padBytes;
 
   Shape shape() {
-    return new Shape(seed, rows, keys, feeds, skew, hogShare, resendEvery, tables, padBytes);
+    return shape(0);
+  }
+
+  /** {@code plannedRows} is what a timed run expects to send, or 0. */
+  Shape shape(long plannedRows) {
+    long size = rows != null ? rows : plannedRows > 0 ? plannedRows : USUAL_ROWS;
+    return new Shape(seed, size, keys, feeds, skew, hogShare, resendEvery, tables, padBytes);
   }
 }

@@ -4,7 +4,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** One thread's connection, which moves to the next node after a failure. */
@@ -68,15 +67,24 @@ public final class Client implements AutoCloseable {
 
   /** Tries node after node, until one answers or the error is not worth a retry. */
   public <T> T retrying(Call<T> call) throws SQLException {
+    return retrying(call, PATIENCE.toNanos());
+  }
+
+  /** The same, for as long as it takes. */
+  public <T> T insisting(Call<T> call) throws SQLException {
+    return retrying(call, Long.MAX_VALUE);
+  }
+
+  private <T> T retrying(Call<T> call, long patienceNanos) throws SQLException {
     long start = System.nanoTime();
     for (int attempt = 0; ; attempt++) {
       try {
         return once(call);
       } catch (SQLException failure) {
-        if (!isRetryable(failure) || System.nanoTime() - start > PATIENCE.toNanos()) {
+        if (!isRetryable(failure) || System.nanoTime() - start > patienceNanos) {
           throw failure;
         }
-        LockSupport.parkNanos(attempt == 0 ? 0 : PAUSE.toNanos());
+        Pause.millis(attempt == 0 ? 0 : PAUSE.toMillis());
       }
     }
   }

@@ -37,6 +37,12 @@ public final class Crew implements AutoCloseable {
         .join();
   }
 
+  public void failIfAnyFailed() {
+    if (failure.isDone()) {
+      failure.join();
+    }
+  }
+
   @Override
   public void close() {
     threads.forEach(Thread::interrupt);

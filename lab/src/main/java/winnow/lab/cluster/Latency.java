@@ -1,5 +1,9 @@
 package winnow.lab.cluster;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.zip.DataFormatException;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 
@@ -23,6 +27,24 @@ public final class Latency {
 
   public double percentWithin(long millis) {
     return micros.getPercentileAtOrBelowValue(millis * 1000);
+  }
+
+  /** For {@link #add}, in another process. */
+  public String toText() {
+    Histogram copy = new Histogram(micros);
+    copy.add(micros);
+    ByteBuffer bytes = ByteBuffer.allocate(copy.getNeededByteBufferCapacity());
+    int length = copy.encodeIntoCompressedByteBuffer(bytes);
+    return Base64.getEncoder().encodeToString(Arrays.copyOf(bytes.array(), length));
+  }
+
+  public void add(String text) {
+    try {
+      ByteBuffer bytes = ByteBuffer.wrap(Base64.getDecoder().decode(text));
+      micros.add(Histogram.decodeFromCompressedByteBuffer(bytes, MAX_MICROS));
+    } catch (DataFormatException damaged) {
+      throw new IllegalArgumentException(damaged);
+    }
   }
 
   @Override

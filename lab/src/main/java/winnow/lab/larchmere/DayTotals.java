@@ -16,17 +16,17 @@ final class DayTotals {
   private final Map<Report, Digest> answers = new EnumMap<>(Report.class);
 
   /** An open-addressing table of 1 + account * SYMBOLS + symbol; empty without netting. */
-  private final int[] pairs;
+  private int[] pairs;
 
-  private final long[] netQuantity;
-  private final long[] netCents;
+  private long[] netQuantity;
+  private long[] netCents;
+  private int pairCount;
 
   DayTotals(Workload workload, int day, boolean netting) {
     this.workload = workload;
     this.day = day;
     taken = new long[workload.shape().feeds()];
-    long rows = Math.min(workload.shape().rows(), Workload.ROWS_PER_DAY);
-    pairs = new int[netting ? (int) (rows * 5 / 4 + taken.length) : 0];
+    pairs = new int[netting ? 1 << 16 : 0];
     netQuantity = new long[pairs.length];
     netCents = new long[pairs.length];
   }
@@ -57,14 +57,38 @@ final class DayTotals {
 
   private void net(Trade trade) {
     if (pairs.length > 0) {
+      int sign = trade.buy ? 1 : -1;
       int pair = 1 + trade.account * Workload.SYMBOLS + trade.symbol;
-      int slot = (int) (((Workload.mix(pair) >>> 32) * pairs.length) >>> 32);
-      while (pairs[slot] != 0 && pairs[slot] != pair) {
-        slot = (slot + 1) % pairs.length;
+      net(pair, (long) sign * trade.quantity, sign * trade.cents);
+      if (pairCount > pairs.length / 4 * 3) {
+        grow();
       }
-      pairs[slot] = pair;
-      netQuantity[slot] += trade.buy ? trade.quantity : -trade.quantity;
-      netCents[slot] += trade.buy ? trade.cents : -trade.cents;
+    }
+  }
+
+  private void net(int pair, long quantity, long cents) {
+    int slot = (int) (((Workload.mix(pair) >>> 32) * pairs.length) >>> 32);
+    while (pairs[slot] != 0 && pairs[slot] != pair) {
+      slot = (slot + 1) % pairs.length;
+    }
+    pairCount += pairs[slot] == 0 ? 1 : 0;
+    pairs[slot] = pair;
+    netQuantity[slot] += quantity;
+    netCents[slot] += cents;
+  }
+
+  private void grow() {
+    int[] oldPairs = pairs;
+    long[] quantity = netQuantity;
+    long[] cents = netCents;
+    pairs = new int[2 * oldPairs.length];
+    netQuantity = new long[pairs.length];
+    netCents = new long[pairs.length];
+    pairCount = 0;
+    for (int slot = 0; slot < oldPairs.length; slot++) {
+      if (oldPairs[slot] != 0) {
+        net(oldPairs[slot], quantity[slot], cents[slot]);
+      }
     }
   }
 

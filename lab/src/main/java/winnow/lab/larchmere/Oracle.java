@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.stream.IntStream;
 
 /**
  * The generator's own answers to R1, R2, R3 and R5.
@@ -18,8 +18,13 @@ import java.util.stream.IntStream;
  * So one sweep over the generator answers any number of questions.
  */
 public final class Oracle {
-  /** Each day in hand holds all its groups, about 150 MB. */
-  private static final int DAYS_AT_ONCE = 6;
+  /** A day in hand holds all its groups, and two tables of them while it grows. */
+  private static final int BYTES_PER_ROW_OF_DAY = 40;
+
+  /** Feeds are swept in pieces, since the largest has a sixth of all rows. */
+  private static final long PIECE_ROWS = 8_000_000;
+
+  private record Piece(int feed, long from) {}
 
   /**
    * One report at one moment. Compared by the identity of its cut.
@@ -47,7 +52,10 @@ public final class Oracle {
     }
     Map<Question, Digest> answers = new ConcurrentHashMap<>();
     sweepHistory(workload, overHistory, answers);
-    try (ForkJoinPool pool = new ForkJoinPool(DAYS_AT_ONCE)) {
+    Runtime runtime = Runtime.getRuntime();
+    long fitting = runtime.maxMemory() / 2 / workload.shape().rowsPerDay() / BYTES_PER_ROW_OF_DAY;
+    int daysAtOnce = Math.clamp(fitting, 1, runtime.availableProcessors());
+    try (ForkJoinPool pool = new ForkJoinPool(daysAtOnce)) {
       pool.submit(
               () ->
                   byDay.values().parallelStream().forEach(day -> sweepDay(workload, day, answers)))
@@ -69,9 +77,18 @@ public final class Oracle {
   private static void sweepHistory(
       Workload workload, List<Question> questions, Map<Question, Digest> answers) {
     AtomicLongArray sums = new AtomicLongArray(3 * questions.size());
-    IntStream.range(0, workload.shape().feeds())
-        .parallel()
-        .forEach(feed -> sweepFeed(workload, feed, questions, sums));
+    List<Piece> pieces = new ArrayList<>();
+    long[] longest = questions.isEmpty() ? new long[0] : questions.getLast().cut();
+    for (int feed = 0; feed < longest.length; feed++) {
+      for (long from = 0; from < longest[feed]; from += PIECE_ROWS) {
+        pieces.add(new Piece(feed, from));
+      }
+    }
+    // A parallel stream would give all the first feed's pieces to one thread.
+    pieces.stream()
+        .map(piece -> ForkJoinTask.adapt(() -> sweep(workload, piece, questions, sums)).fork())
+        .toList()
+        .forEach(ForkJoinTask::join);
     for (int i = 0; i < questions.size(); i++) {
       Report report = questions.get(i).report();
       long count = sums.get(3 * i);
@@ -81,16 +98,18 @@ public final class Oracle {
     }
   }
 
-  /** Adds the feed's count, quantity and amount to each question's three sums. */
-  private static void sweepFeed(
-      Workload workload, int feed, List<Question> questions, AtomicLongArray sums) {
+  /** Adds the piece's count, quantity and amount to each question's three sums. */
+  private static void sweep(
+      Workload workload, Piece piece, List<Question> questions, AtomicLongArray sums) {
     int allAccounts = Workload.ACCOUNTS;
     long[] totals = new long[3 * (allAccounts + 1)];
     Trade trade = new Trade();
-    long ordinal = 0;
+    int feed = piece.feed();
+    long ordinal = piece.from();
     for (int i = 0; i < questions.size(); i++) {
       Question question = questions.get(i);
-      for (; ordinal < question.cut()[feed]; ordinal++) {
+      long end = Math.min(question.cut()[feed], piece.from() + PIECE_ROWS);
+      for (; ordinal < end; ordinal++) {
         workload.winner(feed, ordinal, trade);
         DayTotals.add(totals, trade.account, trade);
         DayTotals.add(totals, allAccounts, trade);

@@ -20,6 +20,9 @@ public record Shape(
     int resendEvery,
     int tables,
     int padBytes) {
+  private static final long LEAST_ROWS_PER_DAY = 5_000_000;
+  private static final int DAYS = 80;
+
   /** The forms of {@code trade_id}. */
   public enum Keys {
     /** Venue, date and a counter: 24 characters. */
@@ -42,9 +45,13 @@ public record Shape(
     return new Shape(seed, rows, keys, 200, 1, 0, 200, 1, 0);
   }
 
+  public long rowsPerDay() {
+    return Math.max(LEAST_ROWS_PER_DAY, rows / DAYS);
+  }
+
   public String describe() {
-    return "%,d trades from %d feeds, with %s keys and seed %d"
-        .formatted(rows, feeds, keys.name().toLowerCase(Locale.ROOT), seed);
+    return "trades from %d feeds, %,d to a day, with %s keys and seed %d"
+        .formatted(feeds, rowsPerDay(), keys.name().toLowerCase(Locale.ROOT), seed);
   }
 
   public String toText() {

@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
 public final class Workload {
   public static final int ACCOUNTS = 50_000;
   public static final int SYMBOLS = 8_000;
-  static final int ROWS_PER_DAY = 5_000_000;
   static final int MAX_LATE_DAYS = 3650;
   private static final int MIN_LATE_DAYS = 365;
   private static final int LATE_EVERY = 1000;
@@ -36,7 +35,8 @@ public final class Workload {
     }
     winnersPerDay =
         IntStream.range(0, shape.feeds())
-            .mapToLong(feed -> Math.max(1, winnersAmong(feed, rowsBefore(feed, ROWS_PER_DAY))))
+            .mapToLong(
+                feed -> Math.max(1, winnersAmong(feed, rowsBefore(feed, shape.rowsPerDay()))))
             .toArray();
   }
 

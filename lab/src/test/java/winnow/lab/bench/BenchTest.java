@@ -6,6 +6,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -16,6 +20,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import picocli.CommandLine;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.cluster.Sql;
+import winnow.lab.larchmere.Shape;
 import winnow.lab.larchmere.Way;
 
 @Timeout(180)
@@ -44,6 +49,42 @@ class BenchTest {
             bench(
                 "--rows=10k --rate=10k --feeds=10 --readers=4 --active=2 --think=50 --way=" + way))
         .isZero();
+  }
+
+  @Test
+  void twoPartsShareATimedRunAndItsFlood() throws Exception {
+    try (Connection connection = cluster.connect(0)) {
+      Sql.execute(connection, "DROP TABLE IF EXISTS trades");
+      Sql.execute(connection, "DROP TABLE IF EXISTS bench_shape");
+    }
+    String options =
+        "--history=3k --rate=5k --seconds=2 --flood=1 --batch=200 --feeds=10 --readers=4 --active=4"
+            + " --think=50 --parts=2 --part=";
+    try (ExecutorService pool = Executors.newFixedThreadPool(2)) {
+      Future<Integer> first = pool.submit(() -> bench(options + 0));
+      Future<Integer> second = pool.submit(() -> bench(options + 1));
+      assertThat(List.of(first.get(), second.get())).containsOnly(0);
+    }
+    try (Connection connection = cluster.connect(0)) {
+      assertThat(Sql.number(connection, "SELECT count(*) FROM raw.trades")).isGreaterThan(13_000);
+    }
+  }
+
+  @Test
+  void aRateIsNotHeldIfItsRowsWereNeverSent() throws SQLException {
+    TrafficOptions traffic = TrafficOptions.loadOnly();
+    traffic.rate = 10_000_000;
+    traffic.seconds = 1;
+    traffic.batchRows = 10;
+    Shape oneFeed = new Shape(1, 1, Shape.Keys.VENUE, 1, 0, 0, 200, 1, 0);
+
+    Outcome outcome =
+        new Run(new Target(cluster.endpoints(), null, true), oneFeed, traffic).stream();
+
+    assertThat(outcome.isHeld()).isFalse();
+    assertThat(outcome.whole().overdueRows + outcome.whole().dueToReadable.count())
+        .isEqualTo(10_000_000);
+    assertThat(outcome.whole().percentInTime()).isLessThan(10);
   }
 
   @Test
