@@ -63,7 +63,7 @@ public record CatalogCommit(List<Step> steps, List<Table> written) implements Co
     LedgerState next = state;
     for (Step step : steps) {
       try {
-        next = step.command().apply(next);
+        next = Restoration.apply(step.command(), next);
       } catch (WinnowException rejected) {
         if (!rejected.state().equals(step.tolerated())) {
           throw rejected;

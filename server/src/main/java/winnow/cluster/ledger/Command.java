@@ -1,5 +1,7 @@
 package winnow.cluster.ledger;
 
+import winnow.base.wire.StoredAs;
+
 /**
  * A ledger entry. Applying one is a pure function of the state. A proposal may be committed more
  * than once, and long after it timed out, so each command checks what it assumed.
@@ -10,7 +12,17 @@ public sealed interface Command
         CatalogCommit,
         ExtentCommand,
         OrderCommand,
-        ShardCommand {
+        ShardCommand,
+        Command.Restore {
+  /** One step of a restore. */
+  @StoredAs("winnow.ledger.Restore")
+  record Restore(RestorationCommand step) implements Command {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      return step.apply(state);
+    }
+  }
+
   /**
    * The next state.
    *

@@ -15,6 +15,7 @@ import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.base.value.ValueReader;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Restoration;
 import winnow.query.engine.QueryEngine;
 
 /** A session's planned query, and the choice of the watermark that each run of it reads at. */
@@ -71,6 +72,7 @@ public final class SessionQuery {
     if (plan.needsWatermark()) {
       session.require(Roles.Right.READER, "read tables");
       refuseOwnRows();
+      Restoration.requireReadable(state.catalog(), watermark);
     }
     Variables variables = session.variables();
     return node.engine()
