@@ -3,6 +3,7 @@ package winnow.base.value;
 import static winnow.base.value.ValueWriter.longAt;
 
 import java.time.LocalDate;
+import java.util.UUID;
 import winnow.base.row.Interval;
 import winnow.base.row.Kind;
 import winnow.base.row.ObjectColumn;
@@ -21,7 +22,7 @@ final class BinaryFormat {
 
   private BinaryFormat() {}
 
-  static ValueReader reader(Type type) {
+  static ValueReader reader(Type type, boolean exact) {
     Kind kind = type.kind();
     return switch (kind) {
       case BOOL -> fixed(kind, 1, (bytes, at) -> bytes[at] == 0 ? 0 : 1);
@@ -37,8 +38,9 @@ final class BinaryFormat {
       case DATE -> fixed(kind, Integer.BYTES, (bytes, at) -> readDate(Bytes.getInt(bytes, at)));
       case TIMESTAMP, TIMESTAMPTZ ->
           fixed(kind, Long.BYTES, (bytes, at) -> readTimestamp(Bytes.getLong(bytes, at)));
-      case NUMERIC -> (bytes, from, to, into) -> BinaryNumerics.read(type, bytes, from, to, into);
-      case TEXT, VARCHAR, CHAR -> Texts.reader(type);
+      case NUMERIC ->
+          (bytes, from, to, into) -> BinaryNumerics.read(type, exact, bytes, from, to, into);
+      case TEXT, VARCHAR, CHAR -> Texts.reader(type, exact);
       case BYTEA -> (bytes, from, to, into) -> into.addBytes(bytes, from, to - from);
       case UUID ->
           (bytes, from, to, into) -> {

@@ -22,7 +22,7 @@ final class BinaryNumerics {
 
   private BinaryNumerics() {}
 
-  static void read(Type type, byte[] bytes, int from, int to, ColumnBuilder into) {
+  static void read(Type type, boolean exact, byte[] bytes, int from, int to, ColumnBuilder into) {
     if (to - from < HEADER_BYTES) {
       throw ValueErrors.binary(Kind.NUMERIC);
     }
@@ -47,7 +47,10 @@ final class BinaryNumerics {
         digits = digits * BASE + group(bytes, from, i);
       }
       digits = sign == 0 ? digits : -digits;
-      if (displayScale <= type.scale() && addExactly(type, digits, scale, displayScale, into)) {
+      boolean whole = !exact || hidesNothing(digits, scale - displayScale);
+      if (whole
+          && displayScale <= type.scale()
+          && addExactly(type, digits, scale, displayScale, into)) {
         return;
       }
       value = BigDecimal.valueOf(digits, scale);
@@ -61,7 +64,18 @@ final class BinaryNumerics {
       }
       value = new BigDecimal(sign == 0 ? digits : digits.negate(), scale);
     }
+    if (exact) {
+      Numerics.requireDecimals(
+          type,
+          value,
+          type.scale() == Type.ANY ? displayScale : Math.min(displayScale, type.scale()));
+    }
     Numerics.add(type, value.setScale(displayScale, RoundingMode.DOWN), into);
+  }
+
+  /** Digits beyond the display scale are cut off. */
+  private static boolean hidesNothing(long digits, int hidden) {
+    return hidden <= 0 || (hidden < GROUP_DIGITS && digits % Numerics.powerOfTen(hidden) == 0);
   }
 
   /** The common case, without objects: a value that a column of longs holds without rounding. */

@@ -18,12 +18,14 @@ final class NumericReader implements ValueReader {
   private static final long UNUSUAL = Long.MIN_VALUE;
 
   private final Type type;
+  private final boolean exact;
   private final Type.Form form;
   private final int scale;
   private final long bound;
   private final byte[] wide = new byte[Numerics.WIDE_BYTES];
 
-  NumericReader(Type type) {
+  NumericReader(Type type, boolean exact) {
+    this.exact = exact && type.scale() != Type.ANY;
     this.type = type;
     this.form = type.form();
     this.scale = type.scale();
@@ -34,7 +36,11 @@ final class NumericReader implements ValueReader {
   public void read(byte[] bytes, int from, int to, ColumnBuilder into) {
     long unscaled = form == Type.Form.OBJECT ? UNUSUAL : plain(bytes, from, to);
     if (unscaled == UNUSUAL) {
-      Numerics.add(type, parse(bytes, from, to), into);
+      BigDecimal value = parse(bytes, from, to);
+      if (exact) {
+        Numerics.requireDecimals(type, value, scale);
+      }
+      Numerics.add(type, value, into);
     } else if (form == Type.Form.LONG) {
       into.addLong(unscaled);
     } else {

@@ -75,6 +75,17 @@ public final class Numerics {
     }
   }
 
+  /** Refuses a key's value if any digit after so many decimals is not zero. */
+  static void requireDecimals(Type type, BigDecimal value, int decimals) {
+    if (value.scale() > MAX_SCALE + Type.MAX_LONG_DIGITS) {
+      throw formatOverflow();
+    }
+    if (value.scale() > decimals
+        && value.setScale(decimals, RoundingMode.DOWN).compareTo(value) != 0) {
+      throw ValueErrors.keyLoss(type, "digits to rounding");
+    }
+  }
+
   private static BigDecimal fit(Type type, BigDecimal value) {
     long whole = value.signum() == 0 ? 0 : (long) value.precision() - value.scale();
     if (whole > MAX_WHOLE_DIGITS || value.scale() > MAX_SCALE) {

@@ -1,5 +1,7 @@
 package winnow.base.value;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.HexFormat;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.ColumnBuilder;
@@ -14,7 +16,8 @@ public final class Texts {
 
   private Texts() {}
 
-  static ValueReader reader(Type type) {
+  /** The blanks that end a char are no part of its value, so only a varchar can lose them. */
+  static ValueReader reader(Type type, boolean exact) {
     if (type.precision() == Type.ANY) {
       return (bytes, from, to, into) -> {
         countCharacters(bytes, from, to);
@@ -22,17 +25,27 @@ public final class Texts {
       };
     }
     ByteSink padded = new ByteSink(0);
-    return (bytes, from, to, into) -> addBounded(type, bytes, from, to, padded, into);
+    boolean keepsBlanks = exact && type.kind() != Kind.CHAR;
+    return (bytes, from, to, into) -> addBounded(type, keepsBlanks, bytes, from, to, padded, into);
   }
 
   private static void addBounded(
-      Type type, byte[] bytes, int from, int to, ByteSink padded, ColumnBuilder into) {
+      Type type,
+      boolean keepsBlanks,
+      byte[] bytes,
+      int from,
+      int to,
+      ByteSink padded,
+      ColumnBuilder into) {
     int spare = type.precision() - countCharacters(bytes, from, to);
     int end = to;
     for (; spare < 0; spare++) {
       if (bytes[--end] != ' ') {
         throw new WinnowException(ValueErrors.TOO_LONG, "value too long for type " + type);
       }
+    }
+    if (keepsBlanks && end < to) {
+      throw ValueErrors.keyLoss(type, "the blanks at its end");
     }
     if (spare == 0 || type.kind() != Kind.CHAR) {
       into.addBytes(bytes, from, end - from);
@@ -44,6 +57,15 @@ public final class Texts {
       padded.put(' ');
     }
     into.addBytes(padded.array(), 0, padded.size());
+  }
+
+  /** Text as UTF-8. Java would write a question mark for half of a surrogate pair. */
+  public static byte[] utf8(String text) {
+    if (text.codePoints()
+        .anyMatch(c -> c >= Character.MIN_SURROGATE && c <= Character.MAX_SURROGATE)) {
+      throw new WinnowException(ValueErrors.BAD_ENCODING, "the text has half of a surrogate pair");
+    }
+    return text.getBytes(UTF_8);
   }
 
   /**
@@ -76,10 +98,22 @@ public final class Texts {
     int continuations = 0;
     for (int at = asciiEnd(bytes, from, to); at < to; ) {
       int length = sequenceLength(bytes, at, to);
+      if (length < 0) {
+        throw malformed(bytes, at, Math.min(to, at - length));
+      }
       continuations += length - 1;
       at = asciiEnd(bytes, at + length, to);
     }
     return to - from - continuations;
+  }
+
+  /** Where the first zero byte, or malformed or unfinished character, begins; else {@code to}. */
+  public static int wellFormedEnd(byte[] bytes, int from, int to) {
+    int at = asciiEnd(bytes, from, to);
+    for (int length; at < to && (length = sequenceLength(bytes, at, to)) > 0; ) {
+      at = asciiEnd(bytes, at + length, to);
+    }
+    return at;
   }
 
   private static int asciiEnd(byte[] bytes, int from, int to) {
@@ -96,6 +130,7 @@ public final class Texts {
     return at;
   }
 
+  /** Negated if the sequence is malformed. */
   private static int sequenceLength(byte[] bytes, int at, int to) {
     int lead = bytes[at] & 0xff;
     int length = lead >= 0xf0 ? 4 : lead >= 0xe0 ? 3 : lead >= 0xc0 ? 2 : 1;
@@ -107,16 +142,14 @@ public final class Texts {
       int next = bytes[at + i] & 0xff;
       valid = i == 1 ? next >= low && next <= high : (next & 0xc0) == 0x80;
     }
-    if (!valid) {
-      String shown =
-          HexFormat.ofDelimiter(" ")
-              .withPrefix("0x")
-              .formatHex(bytes, at, Math.min(to, at + length));
-      throw new WinnowException(
-          ValueErrors.BAD_ENCODING,
-          "invalid byte sequence for encoding \"UTF8\": " + shown,
-          lead == 0 ? null : "Convert the data to UTF-8.");
-    }
-    return length;
+    return valid ? length : -length;
+  }
+
+  private static WinnowException malformed(byte[] bytes, int from, int to) {
+    String shown = HexFormat.ofDelimiter(" ").withPrefix("0x").formatHex(bytes, from, to);
+    return new WinnowException(
+        ValueErrors.BAD_ENCODING,
+        "invalid byte sequence for encoding \"UTF8\": " + shown,
+        bytes[from] == 0 ? "Text cannot hold a zero byte." : "Convert the data to UTF-8.");
   }
 }

@@ -41,10 +41,14 @@ final class TimeReader implements ValueReader {
           form(WEEKDAY + "(?<day>\\d{1,2})[- ](?<month>[a-z]{3,9})[- ](?<year>\\d{4})"),
           form(WEEKDAY + "(?<month>[a-z]{3,9})[- ]+(?<day>\\d{1,2}),?[- ]+(?<year>\\d{4})"));
 
+  private final Type type;
+  private final boolean exact;
   private final Kind kind;
   private final ZoneId zone;
 
-  TimeReader(Type type, ZoneId zone) {
+  TimeReader(Type type, ZoneId zone, boolean exact) {
+    this.type = type;
+    this.exact = exact;
     this.kind = type.kind();
     this.zone = zone;
   }
@@ -113,7 +117,7 @@ final class TimeReader implements ValueReader {
   private long isoOffset(long micros, byte[] bytes, int at, int to) {
     int length = to - at;
     if (length == 1 && bytes[at] == 'Z') {
-      return micros;
+      return withOffset(micros, 0);
     }
     if ((bytes[at] != '+' && bytes[at] != '-')
         || (length != 3 && (length != 6 || bytes[at + 3] != ':'))) {
@@ -125,11 +129,40 @@ final class TimeReader implements ValueReader {
       return UNUSUAL;
     }
     long ahead = (hours * 3600L + minutes * 60L) * Times.MICROS_PER_SECOND;
-    return kind == Kind.TIMESTAMP ? micros : bytes[at] == '+' ? micros - ahead : micros + ahead;
+    return withOffset(micros, bytes[at] == '+' ? ahead : -ahead);
+  }
+
+  private long withOffset(long localMicros, long aheadMicros) {
+    if (kind == Kind.TIMESTAMPTZ) {
+      return localMicros - aheadMicros;
+    }
+    if (exact) {
+      requireOwnZone(localMicros, localMicros - aheadMicros);
+    }
+    return localMicros;
+  }
+
+  /**
+   * Drivers add the session's offset to every date and timestamp. It says nothing more than the
+   * local time does, unless the clocks show that time twice.
+   */
+  private void requireOwnZone(long localMicros, long utcMicros) {
+    if (!Times.occursOnce(localMicros, zone) || Times.toUtc(localMicros, zone) != utcMicros) {
+      throw ValueErrors.keyLoss(type, "the time zone");
+    }
   }
 
   private long inZone(long localMicros, ZoneId where) {
-    return kind == Kind.TIMESTAMP ? localMicros : Times.toUtc(localMicros, where);
+    if (kind == Kind.TIMESTAMP) {
+      return localMicros;
+    }
+    if (exact && !Times.occursOnce(localMicros, where)) {
+      throw new WinnowException(
+          ValueErrors.LOSES_PART,
+          "this time in a key is ambiguous: the clocks of " + where + " show it twice or never",
+          "Give its offset, as in 2026-10-25 01:30:00+01.");
+    }
+    return Times.toUtc(localMicros, where);
   }
 
   /** Two digits as a number, or -1. */
@@ -203,12 +236,32 @@ final class TimeReader implements ValueReader {
             .toEpochDay();
     check(year != 0 && days >= Times.MIN_DAY && days <= Times.MAX_DAY);
     long time = timeOfDay(parts);
+    if (exact) {
+      requireAllKept(parts, days, time, where);
+    }
     if (kind == Kind.DATE) {
       return days;
     }
     long local = Math.addExact(Math.multiplyExact(days, Times.MICROS_PER_DAY), time);
     check(local >= Times.MIN_MICROS && local < Times.MAX_MICROS);
     return inZone(local, where);
+  }
+
+  private void requireAllKept(Matcher parts, long days, long time, ZoneId where) {
+    String fraction = parts.group("fraction");
+    if (fraction != null && fraction.chars().skip(".123456".length()).anyMatch(c -> c != '0')) {
+      throw ValueErrors.keyLoss(type, "what is finer than a microsecond");
+    }
+    if (kind == Kind.DATE && time != 0) {
+      throw ValueErrors.keyLoss(type, "the time of day");
+    }
+    if (number(parts, "second") == 60) {
+      throw ValueErrors.keyLoss(type, "the leap second");
+    }
+    if (kind != Kind.TIMESTAMPTZ && (parts.group("sign") != null || parts.group("zone") != null)) {
+      long local = Math.addExact(Math.multiplyExact(days, Times.MICROS_PER_DAY), time);
+      requireOwnZone(local, Times.toUtc(local, where));
+    }
   }
 
   private static long timeOfDay(Matcher parts) {

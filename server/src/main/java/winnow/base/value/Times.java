@@ -49,15 +49,22 @@ public final class Times {
     if (zone instanceof ZoneOffset fixed) {
       return localMicros - fixed.getTotalSeconds() * MICROS_PER_SECOND;
     }
-    LocalDateTime local =
-        LocalDateTime.ofEpochSecond(
-            Math.floorDiv(localMicros, MICROS_PER_SECOND), 0, ZoneOffset.UTC);
+    LocalDateTime local = local(localMicros);
     ZoneOffsetTransition change = zone.getRules().getTransition(local);
     ZoneOffset offset =
         change != null && change.isOverlap()
             ? change.getOffsetAfter()
             : zone.getRules().getOffset(local);
     return toUtc(localMicros, offset);
+  }
+
+  /** Whether a zone's clocks show a local time exactly once, as they do except when they change. */
+  public static boolean occursOnce(long localMicros, ZoneId zone) {
+    return zone instanceof ZoneOffset || zone.getRules().getTransition(local(localMicros)) == null;
+  }
+
+  private static LocalDateTime local(long micros) {
+    return LocalDateTime.ofEpochSecond(Math.floorDiv(micros, MICROS_PER_SECOND), 0, ZoneOffset.UTC);
   }
 
   /** How far a zone's clocks are ahead of UTC at an instant. */

@@ -8,6 +8,7 @@ import winnow.base.row.WinnowException;
 
 /** The errors of bad values, with PostgreSQL's codes and wording. */
 public final class ValueErrors {
+  public static final SqlState LOSES_PART = new SqlState("22000");
   public static final SqlState TOO_LONG = new SqlState("22001");
   public static final SqlState BAD_DATETIME = new SqlState("22007");
   public static final SqlState DATETIME_OVERFLOW = new SqlState("22008");
@@ -46,6 +47,14 @@ public final class ValueErrors {
         "numeric field overflow",
         "A field with precision %d, scale %d must round to an absolute value less than %s."
             .formatted(type.precision(), type.scale(), whole == 0 ? "1" : "10^" + whole));
+  }
+
+  /** Refuses a value of which a key's column would lose a part, such as "the time of day". */
+  public static WinnowException keyLoss(Type column, String part) {
+    return new WinnowException(
+        LOSES_PART,
+        "a key column of type " + column + " would lose " + part,
+        "Different keys could become one. Send what the column holds exactly, or use a type that keeps all of it.");
   }
 
   static WinnowException notFinite() {

@@ -3,6 +3,7 @@ package winnow.base.value;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.ZoneId;
+import java.util.UUID;
 import winnow.base.row.Column;
 import winnow.base.row.ColumnBuilder;
 import winnow.base.row.Type;
@@ -26,22 +27,36 @@ public interface ValueReader {
 
   /** Reads the text format. A timestamptz that names no zone is in {@code zone}. */
   static ValueReader text(Type type, ZoneId zone) {
+    return text(type, zone, false);
+  }
+
+  /** As {@link #text}, but refuses what would be rounded, cut or guessed, as a key must. */
+  static ValueReader exactText(Type type, ZoneId zone) {
+    return text(type, zone, true);
+  }
+
+  private static ValueReader text(Type type, ZoneId zone, boolean exact) {
     return switch (type.kind()) {
       case BOOL -> (bytes, from, to, into) -> into.addLong(Integers.parseBoolean(bytes, from, to));
       case INT2, INT4, INT8 -> Integers.reader(type);
-      case NUMERIC -> new NumericReader(type);
+      case NUMERIC -> new NumericReader(type, exact);
       case FLOAT4, FLOAT8 -> Floats.reader(type);
-      case TEXT, VARCHAR, CHAR -> Texts.reader(type);
+      case TEXT, VARCHAR, CHAR -> Texts.reader(type, exact);
       case UUID -> Blobs.uuidReader();
       case BYTEA -> Blobs.byteaReader();
-      case DATE, TIMESTAMP, TIMESTAMPTZ -> new TimeReader(type, zone);
+      case DATE, TIMESTAMP, TIMESTAMPTZ -> new TimeReader(type, zone, exact);
       case INTERVAL -> (bytes, from, to, into) -> into.addObject(Intervals.parse(bytes, from, to));
     };
   }
 
   /** Reads the binary format. */
   static ValueReader binary(Type type) {
-    return BinaryFormat.reader(type);
+    return BinaryFormat.reader(type, false);
+  }
+
+  /** As {@link #binary}, but refuses what would be rounded or cut, as a key must. */
+  static ValueReader exactBinary(Type type) {
+    return BinaryFormat.reader(type, true);
   }
 
   /** A column of one value, read from text. */

@@ -26,8 +26,7 @@ final class CellConverter {
     this.binary = binary;
     readers = new ValueReader[target.width()];
     for (int column = 0; column < readers.length; column++) {
-      Type type = target.field(column).type();
-      readers[column] = binary ? ValueReader.binary(type) : ValueReader.text(type, zone);
+      readers[column] = target.reader(target.position(column), binary, zone);
     }
   }
 

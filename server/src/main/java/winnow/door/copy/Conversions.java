@@ -7,6 +7,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import winnow.base.host.MemoryPool;
 import winnow.base.row.Batch;
 import winnow.base.row.WinnowException;
 
@@ -29,12 +30,12 @@ final class Conversions<T> implements AutoCloseable {
   private final Supplier<Bench> benches;
   private final Function<Batch, T> finish;
   private final Consumer<T> receiver;
-  private final ClientPool.Claim memory;
+  private final MemoryPool.Claim memory;
   private final Deque<Running<T>> running = new ArrayDeque<>();
   private final Deque<Bench> free = new ArrayDeque<>();
 
   Conversions(
-      Supplier<Bench> benches, Function<Batch, T> finish, Consumer<T> receiver, ClientPool pool) {
+      Supplier<Bench> benches, Function<Batch, T> finish, Consumer<T> receiver, MemoryPool pool) {
     this.benches = benches;
     this.finish = finish;
     this.receiver = receiver;

@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import winnow.base.host.MemoryPool;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.SqlState;
@@ -32,9 +33,9 @@ public final class CopyReader implements Batches {
   private final ByteSource source;
   private final CopyOptions options;
   private final ZoneId zone;
-  private final ClientPool waiting;
-  private final ClientPool.Claim usualBuffer;
-  private final ClientPool.Claim longRow;
+  private final MemoryPool waiting;
+  private final MemoryPool.Claim usualBuffer;
+  private final MemoryPool.Claim longRow;
   private Target target;
   private @Nullable RowSplitter splitter;
   private @Nullable Bench bench;
@@ -138,7 +139,12 @@ public final class CopyReader implements Batches {
 
   private RowSplitter beginLines() {
     int mark = BYTE_ORDER_MARK.length;
-    if (end >= mark && Arrays.equals(buffer, 0, mark, BYTE_ORDER_MARK, 0, mark)) {
+    // Programs write the text format, where the mark may begin the first row's text.
+    boolean mayBeText =
+        options.format() == CopyOptions.Format.TEXT
+            && options.header() == CopyOptions.Header.NONE
+            && target.field(0).type().kind().isText();
+    if (!mayBeText && end >= mark && Arrays.equals(buffer, 0, mark, BYTE_ORDER_MARK, 0, mark)) {
       start = mark;
     }
     LineSplitter lines = new LineSplitter(options, target.names(), 1);

@@ -1,20 +1,21 @@
 package winnow.door.copy;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import java.io.FilterInputStream;
 import java.io.IOException;
-import java.nio.CharBuffer;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import winnow.base.host.MemoryPool;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.ColumnBuilder;
@@ -22,6 +23,7 @@ import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.value.ByteSink;
 import winnow.base.value.Bytes;
+import winnow.base.value.Texts;
 import winnow.base.value.ValueErrors;
 import winnow.base.value.ValueReader;
 
@@ -40,7 +42,7 @@ public final class JsonRows implements Batches {
   private final ValueReader[] readers;
   private final Map<String, Integer> positions = new HashMap<>();
   private final ByteSink value = new ByteSink(64);
-  private final ClientPool.Claim longRow;
+  private final MemoryPool.Claim longRow;
   private final Iterator<byte[]> documents;
   private @Nullable ByteSource stream;
   private @Nullable JsonParser parser;
@@ -58,8 +60,8 @@ public final class JsonRows implements Batches {
     this.documents = documents.iterator();
     this.target = target;
     readers =
-        target.table().types().stream()
-            .map(type -> ValueReader.text(type, zone))
+        IntStream.range(0, target.table().fields().size())
+            .mapToObj(position -> target.reader(position, false, zone))
             .toArray(ValueReader[]::new);
     longRow = memory.statements().claim(UNCOUNTED_BYTES);
   }
@@ -102,9 +104,14 @@ public final class JsonRows implements Batches {
     ByteSource source = stream;
     stream = null;
     if (source != null) {
-      return JSON.createParser(new Metered(source));
+      return JSON.createParser(new Checked(source));
     }
-    return documents.hasNext() ? JSON.createParser(documents.next()) : null;
+    if (!documents.hasNext()) {
+      return null;
+    }
+    byte[] document = documents.next();
+    Texts.countCharacters(document, 0, document.length);
+    return JSON.createParser(document);
   }
 
   private boolean atRow(JsonParser json) throws IOException {
@@ -164,11 +171,7 @@ public final class JsonRows implements Batches {
   private void encode(char[] chars, int from, int length) {
     for (int at = from; at < from + length; at++) {
       if (chars[at] >= 0x80) {
-        CharBuffer rest = CharBuffer.wrap(chars, at, from + length - at);
-        if (!UTF_8.newEncoder().canEncode(rest.duplicate())) {
-          throw new WinnowException(ValueErrors.BAD_ENCODING, "half of a surrogate pair");
-        }
-        value.putText(rest.toString());
+        value.put(Texts.utf8(new String(chars, at, from + length - at)));
         return;
       }
       value.put(chars[at]);
@@ -184,21 +187,28 @@ public final class JsonRows implements Batches {
     longRow.close();
   }
 
-  /** Bounds, and pays for, what the parser may hold of one row. */
-  private final class Metered extends SourceStream {
-    Metered(ByteSource source) {
-      super(source);
+  /** Checks the encoding, and bounds and pays for what the parser may hold of one row. */
+  private final class Checked extends FilterInputStream {
+    Checked(ByteSource source) {
+      super(new Utf8Stream(new SourceStream(source)));
     }
 
     @Override
-    public int read(byte[] into, int from, int length) {
+    public int read(byte[] into, int from, int length) throws IOException {
       if (rowInputBytes > 2L * Target.MAX_ROW_BYTES) {
         throw Target.tooLarge("row", Target.MAX_ROW_BYTES);
       }
       longRow.resize(HEAP_PER_INPUT_BYTE * rowInputBytes);
-      int count = super.read(into, from, length);
-      rowInputBytes += count;
-      return count;
+      try {
+        int count = in.read(into, from, length);
+        rowInputBytes += count;
+        return count;
+      } catch (WinnowException failure) {
+        if (!failure.state().equals(ValueErrors.BAD_ENCODING)) {
+          throw failure;
+        }
+        throw new JsonParseException(parser, failure.getMessage(), failure);
+      }
     }
   }
 }

@@ -3,7 +3,7 @@ package winnow.door.copy;
 import java.io.InputStream;
 
 /** A client's data, for libraries that read streams. */
-public class SourceStream extends InputStream {
+public final class SourceStream extends InputStream {
   private final ByteSource source;
 
   public SourceStream(ByteSource source) {

@@ -1,5 +1,6 @@
 package winnow.door.copy;
 
+import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -14,7 +15,9 @@ import winnow.base.row.Kind;
 import winnow.base.row.LongColumn;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
+import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
+import winnow.base.value.ValueReader;
 
 /** The columns that a statement gives values for, and the rules that every stored row obeys. */
 public final class Target {
@@ -88,6 +91,20 @@ public final class Target {
 
   public Field field(int column) {
     return table.fields().get(positions[column]);
+  }
+
+  /** Whether the statement's column is part of the key, which no conversion may change. */
+  public boolean isKey(int column) {
+    return inKey[positions[column]];
+  }
+
+  /** Reads values for the column at this position in the table. */
+  ValueReader reader(int position, boolean binary, ZoneId zone) {
+    Type type = table.fields().get(position).type();
+    if (inKey[position]) {
+      return binary ? ValueReader.exactBinary(type) : ValueReader.exactText(type, zone);
+    }
+    return binary ? ValueReader.binary(type) : ValueReader.text(type, zone);
   }
 
   public List<String> names() {

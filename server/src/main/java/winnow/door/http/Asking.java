@@ -14,6 +14,7 @@ import winnow.base.row.Field;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.value.ByteSink;
+import winnow.base.value.Texts;
 import winnow.base.value.ValueWriter;
 import winnow.door.copy.ByteSource;
 import winnow.door.copy.ClientMemory;
@@ -59,8 +60,9 @@ record Asking(Session session, Exchange exchange, ClientMemory memory, List<Noti
       }
       List<@Nullable String> values =
           question.parameters() == null ? List.of() : question.parameters();
+      byte[] sql = Texts.utf8(question.sql());
       answer(
-          Sql.of(question.sql()),
+          new Sql(sql, 0, sql.length),
           values.stream().map(text -> text == null ? Argument.NULL : Argument.text(text)).toList());
     } catch (IOException malformed) {
       throw Exchange.unreadable(malformed);

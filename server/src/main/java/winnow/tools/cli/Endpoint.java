@@ -45,11 +45,21 @@ public final class Endpoint {
 
   /** Connects to one of the listed hosts, chosen at random among those that answer. */
   public Connection connect() throws SQLException {
+    return connect(parts().group(3));
+  }
+
+  private Matcher parts() {
     Matcher parts = URL.matcher(url);
     if (!parts.matches()) {
       throw new WinnowException(
           SqlState.INVALID_PARAMETER, "--url should look like " + DEFAULT_URL);
     }
+    return parts;
+  }
+
+  /** Connects as the URL says, but to one of these hosts. */
+  public Connection connect(String hostsAndPorts) throws SQLException {
+    Matcher parts = parts();
     Properties properties = new Properties();
     properties.setProperty("user", decode(parts.group(1), "winnow"));
     String password = decode(parts.group(2), System.getenv().getOrDefault("PGPASSWORD", ""));
@@ -60,7 +70,7 @@ public final class Endpoint {
     properties.setProperty("connectTimeout", "5");
     properties.setProperty("tcpKeepAlive", "true");
     String hosts =
-        Arrays.stream(parts.group(3).split(","))
+        Arrays.stream(hostsAndPorts.split(","))
             .map(host -> host.matches(".*:[0-9]+") ? host : host + ":5433")
             .collect(Collectors.joining(","));
     properties.putAll(safeguards(hosts));
@@ -71,13 +81,14 @@ public final class Endpoint {
   }
 
   /**
-   * Off loopback, a server must prove that it knows the password and that the TLS connection ends
-   * with it. By default the driver checks nothing, and tells the password to any server that asks.
+   * The password is never told, only proved. Off loopback, a server must also prove that it knows
+   * the password and that the TLS connection ends with it. By default the driver checks nothing,
+   * and tells the password to any server that asks.
    */
   static Map<String, String> safeguards(String hosts) {
     return Arrays.stream(hosts.split(",")).allMatch(LOOPBACK.asMatchPredicate())
-        ? Map.of()
-        : Map.of("sslmode", "require", "channelBinding", "require");
+        ? Map.of("requireAuth", "none,scram-sha-256")
+        : Map.of("requireAuth", "scram-sha-256", "sslmode", "require", "channelBinding", "require");
   }
 
   private static String decode(@Nullable String part, String fallback) {

@@ -6,18 +6,44 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.jspecify.annotations.Nullable;
 
 /** A file that takes its name only once it is whole and on disk. */
 final class DraftFile implements AutoCloseable {
   private final Path file;
   private final Path path;
+  private @Nullable PosixFileAttributes replaced;
 
-  DraftFile(Path file) {
+  /** A file that only its owner may read. */
+  DraftFile(Path file) throws IOException {
+    this(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+  }
+
+  /** A file that those may read who may read the one it replaces, or else any new file. */
+  static DraftFile replacing(Path file) throws IOException {
+    if (!Files.exists(file)) {
+      return new DraftFile(file, new FileAttribute<?>[0]);
+    }
+    PosixFileAttributes old = Files.readAttributes(file, PosixFileAttributes.class);
+    if (!old.isRegularFile()) {
+      throw Problems.of(file + " is not a regular file");
+    }
+    DraftFile draft = new DraftFile(file.toRealPath());
+    draft.replaced = old;
+    return draft;
+  }
+
+  private DraftFile(Path file, FileAttribute<?>... mode) throws IOException {
     this.file = file.toAbsolutePath();
     if (!Files.isDirectory(this.file.resolveSibling("."))) {
       throw Problems.of("the folder of " + file + " does not exist");
     }
     this.path = Path.of(this.file + "." + ProcessHandle.current().pid() + ".tmp");
+    Files.deleteIfExists(path);
+    Files.createFile(path, mode);
   }
 
   /** Where to write meanwhile. */
@@ -27,6 +53,10 @@ final class DraftFile implements AutoCloseable {
 
   void publish() throws IOException {
     sync(path);
+    if (replaced != null) {
+      Files.setAttribute(path, "posix:group", replaced.group());
+      Files.setPosixFilePermissions(path, replaced.permissions());
+    }
     Files.move(path, file, StandardCopyOption.ATOMIC_MOVE);
     sync(file.resolveSibling("."));
   }

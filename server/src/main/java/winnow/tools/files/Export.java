@@ -30,7 +30,7 @@ public final class Export {
     String bare = source.strip().replaceFirst(";\\s*$", "");
     String query = (bare.matches("([\\w.]|\"[^\"]*\")+") ? "SELECT * FROM " + bare : bare) + "\n";
     long watermark = asOf != null ? asOf : Watermarks.coveringAcknowledged(client);
-    try (DraftFile draft = new DraftFile(file)) {
+    try (DraftFile draft = DraftFile.replacing(file)) {
       long rows =
           client.retrying(
               open -> {

@@ -9,10 +9,10 @@ import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.ColumnSchema;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -64,7 +64,10 @@ final class ParquetRecords implements Records {
   static ParquetRecords copyOf(InputStream content) throws IOException {
     Path copy = Files.createTempFile("winnow-load", ".parquet");
     copy.toFile().deleteOnExit();
-    Files.copy(content, copy, StandardCopyOption.REPLACE_EXISTING);
+    // Written in place, since only this file has a mode that keeps others out.
+    try (OutputStream out = Files.newOutputStream(copy)) {
+      content.transferTo(out);
+    }
     return new ParquetRecords(copy, true);
   }
 

@@ -3,6 +3,11 @@ package winnow.tools.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.DataInputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -10,8 +15,11 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.base.net.Secrets;
 import winnow.door.session.LoneNode;
 import winnow.door.session.Roles;
@@ -19,9 +27,41 @@ import winnow.door.session.Roles;
 class EndpointTest {
   @Test
   void onlyLoopbackIsTrustedWithoutProof() {
-    assertThat(Endpoint.safeguards("127.0.0.1:5433,localhost:5434,[::1]:5435")).isEmpty();
-    assertThat(Endpoint.safeguards("127.0.0.1:5433,db1:5433")).isNotEmpty();
-    assertThat(Endpoint.safeguards("127.0.0.1.example:5433")).isNotEmpty();
+    assertThat(Endpoint.safeguards("127.0.0.1:5433,localhost:5434,[::1]:5435"))
+        .doesNotContainKey("channelBinding");
+    assertThat(Endpoint.safeguards("127.0.0.1:5433,db1:5433")).containsKey("channelBinding");
+    assertThat(Endpoint.safeguards("127.0.0.1.example:5433")).containsKey("channelBinding");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void aListenerOnLoopbackThatAsksForThePasswordOrItsDigestGetsNothing(int method)
+      throws Exception {
+    try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Endpoint endpoint =
+          new Endpoint(
+              "postgresql://winnow:open-sesame@127.0.0.1:"
+                  + listener.getLocalPort()
+                  + "/winnow?sslmode=disable");
+      CompletableFuture<Void> refused =
+          CompletableFuture.runAsync(
+              () -> assertThatThrownBy(endpoint::connect).isInstanceOf(SQLException.class));
+      try (Socket client = listener.accept()) {
+        DataInputStream in = new DataInputStream(client.getInputStream());
+        in.skipNBytes(in.readInt() - Integer.BYTES);
+        int length = method == 3 ? 8 : 12;
+        client
+            .getOutputStream()
+            .write(
+                ByteBuffer.allocate(1 + length)
+                    .put((byte) 'R')
+                    .putInt(length)
+                    .putInt(method)
+                    .array());
+        assertThat(in.read()).as("the type of the client's next message").isNotEqualTo('p');
+      }
+      refused.join();
+    }
   }
 
   @Test
