@@ -23,6 +23,9 @@ final class Health {
   private static final long ASK_TIMEOUT_MILLIS = 1_000;
   private static final long NOTABLE_AGE_MILLIS = 500;
 
+  /** An acknowledged row is promised to be readable by then. */
+  private static final long ALARMING_AGE_MILLIS = 5_000;
+
   private record Counted(long index, Redundancy redundancy) {}
 
   private final Host host;
@@ -104,6 +107,10 @@ final class Health {
       if (seq != null) {
         alarms.add("verdicts of %s are in doubt from row %d".formatted(table.name(), seq));
       }
+    }
+    long waitedMillis = lag.millis();
+    if (waitedMillis >= ALARMING_AGE_MILLIS) {
+      alarms.add("rows have waited " + waitedMillis / 1000 + " s for their verdicts");
     }
     int lost = redundancy(state).lost();
     if (lost > 0) {

@@ -1,12 +1,10 @@
 package winnow.base.host;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -25,10 +23,19 @@ public final class LocalDisk implements Disk {
   private static final FileAttribute<?> PRIVATE =
       PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
 
+  /** A quarter of the 4,096 that a node may count on. The rest are for links and clients. */
+  private static final int MAX_DESCRIPTORS = 1024;
+
   private final Path root;
+  private final OpenFiles files;
 
   public LocalDisk(Path root) {
+    this(root, MAX_DESCRIPTORS);
+  }
+
+  LocalDisk(Path root, int maxDescriptors) {
     this.root = root.toAbsolutePath();
+    this.files = new OpenFiles(maxDescriptors);
     makeFolder(this.root);
   }
 
@@ -37,12 +44,12 @@ public final class LocalDisk implements Disk {
     Path path = root.resolve(name);
     makeFolder(parent(path));
     delete(name);
-    return unchecked(() -> new LocalFile(Files.createFile(path)));
+    return files.open(unchecked(() -> Files.createFile(path)));
   }
 
   @Override
   public DiskFile open(String name) {
-    return unchecked(() -> new LocalFile(root.resolve(name)));
+    return files.open(root.resolve(name));
   }
 
   @Override
@@ -57,7 +64,7 @@ public final class LocalDisk implements Disk {
     } catch (NoSuchFileException _) {
       return List.of();
     } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
+      throw Shortage.orFailure(failure);
     }
   }
 
@@ -65,12 +72,12 @@ public final class LocalDisk implements Disk {
   public void rename(String from, String to) {
     Path target = root.resolve(to);
     makeFolder(parent(target));
-    unchecked(() -> Files.move(root.resolve(from), target, StandardCopyOption.ATOMIC_MOVE));
+    files.rename(root.resolve(from), target);
   }
 
   @Override
   public void delete(String name) {
-    unchecked(() -> Files.deleteIfExists(root.resolve(name)));
+    files.delete(root.resolve(name));
   }
 
   @Override
@@ -89,7 +96,7 @@ public final class LocalDisk implements Disk {
     try {
       return action.run();
     } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
+      throw Shortage.orFailure(failure);
     }
   }
 
@@ -110,7 +117,7 @@ public final class LocalDisk implements Disk {
     try (AsynchronousFileChannel channel = LocalFile.channel(folder, StandardOpenOption.READ)) {
       channel.force(true);
     } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
+      throw Shortage.orFailure(failure);
     }
   }
 

@@ -13,8 +13,11 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -25,28 +28,42 @@ import org.jspecify.annotations.Nullable;
  * A real file. A FileChannel closes itself for everyone when one of its users is interrupted, and
  * interrupts cancel queries. So reads and writes go through an asynchronous channel that runs on
  * the caller's thread, and mapping is done on a thread that nobody interrupts.
+ *
+ * <p>Between uses it gives up its descriptor when {@link OpenFiles} asks. It does not while it has
+ * writes that are not synced, since only that descriptor is sure to hear of their loss.
  */
 final class LocalFile implements DiskFile {
   /** Bounds the native buffer that the JDK keeps for each thread that moves heap bytes. */
   private static final int MAX_TRANSFER_BYTES = 256 << 10;
 
-  private final Path path;
-  private final AsynchronousFileChannel channel;
-  private final FileChannel mappable;
+  private interface Use<T> {
+    T of(AsynchronousFileChannel channel) throws IOException;
+  }
+
+  private final OpenFiles others;
   private final WriteBehind behind;
+  private final Object mapping = new Object();
   private @Nullable Arena mappings;
   private @Nullable MemorySegment mapped;
 
-  LocalFile(Path path) throws IOException {
+  // Guarded by this.
+  private volatile Path path;
+  private @Nullable AsynchronousFileChannel channel;
+
+  /** Only once the file has lost its name. */
+  private @Nullable FileChannel mappable;
+
+  private boolean named = true;
+  private boolean usedLately;
+  private int users;
+  private long writes;
+  private long syncedWrites;
+
+  LocalFile(OpenFiles others, Path path) throws IOException {
+    this.others = others;
     this.path = path;
-    this.mappable = FileChannel.open(path, READ);
-    try {
-      this.channel = channel(path, READ, WRITE);
-    } catch (IOException failure) {
-      mappable.close();
-      throw failure;
-    }
-    this.behind = new WriteBehind((from, to) -> Advice.writeOut(path, from, to));
+    this.channel = channel(path, READ, WRITE);
+    this.behind = new WriteBehind((from, to) -> Advice.writeOut(this.path, from, to));
   }
 
   static AsynchronousFileChannel channel(Path path, OpenOption... options) throws IOException {
@@ -56,13 +73,14 @@ final class LocalFile implements DiskFile {
 
   @Override
   public long size() {
-    return unchecked(channel::size);
+    return use(AsynchronousFileChannel::size);
   }
 
   @Override
   public void read(long position, ByteBuffer into) {
     for (long at = position; into.hasRemaining(); ) {
-      at += advance(into, channel.read(window(into), at));
+      long start = at;
+      at += use(open -> advance(into, open.read(window(into), start)));
     }
   }
 
@@ -76,44 +94,52 @@ final class LocalFile implements DiskFile {
   @Override
   public void writeLazily(long position, ByteBuffer from) {
     for (long at = position; from.hasRemaining(); ) {
-      at += advance(from, channel.write(window(from), at));
+      long start = at;
+      at += change(open -> advance(from, open.write(window(from), start)));
     }
   }
 
   @Override
   public void sync() {
-    try {
-      channel.force(false);
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
+    long covered;
+    synchronized (this) {
+      covered = writes;
+    }
+    use(
+        open -> {
+          open.force(false);
+          return open;
+        });
+    synchronized (this) {
+      syncedWrites = Math.max(syncedWrites, covered);
     }
   }
 
   @Override
   public void truncate(long size) {
-    unchecked(() -> channel.truncate(size));
+    change(open -> open.truncate(size));
   }
 
   @Override
   @SuppressWarnings("MustBeClosedChecker") // The arena is closed with the file.
-  public synchronized MemorySegment map() {
-    long size = size();
-    if (mapped == null || mapped.byteSize() != size) {
-      Arena arena = mappings == null ? Arena.ofShared() : mappings;
-      mappings = arena;
-      try {
-        mapped =
-            CompletableFuture.supplyAsync(
-                    () ->
-                        unchecked(
-                            () -> mappable.map(FileChannel.MapMode.READ_ONLY, 0, size, arena)),
-                    Thread::startVirtualThread)
-                .join();
-      } catch (CompletionException failure) {
-        throw new UncheckedIOException(new IOException("cannot map " + path, failure));
+  public MemorySegment map() {
+    synchronized (mapping) {
+      long size = size();
+      if (mapped == null || mapped.byteSize() != size) {
+        Arena arena = mappings == null ? Arena.ofShared() : mappings;
+        mappings = arena;
+        try {
+          mapped =
+              CompletableFuture.supplyAsync(
+                      () -> underName(() -> mapInto(arena, size)), Thread::startVirtualThread)
+                  .join();
+        } catch (CompletionException failure) {
+          throw Shortage.orFailure(
+              new IOException("cannot map " + path + ": " + failure.getMessage(), failure));
+        }
       }
+      return mapped;
     }
-    return mapped;
   }
 
   @Override
@@ -124,17 +150,128 @@ final class LocalFile implements DiskFile {
   }
 
   @Override
-  public synchronized void close() {
-    try (channel;
-        mappable) {
+  public void close() {
+    synchronized (mapping) {
       if (mappings != null) {
         mappings.close();
         mappings = null;
         mapped = null;
       }
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
     }
+    synchronized (this) {
+      named = false;
+      others.remove(path, this);
+      unchecked(this::release);
+    }
+  }
+
+  synchronized void restIfIdle() {
+    if (named && users == 0 && writes == syncedWrites && !usedLately) {
+      unchecked(this::release);
+    }
+    usedLately = false;
+  }
+
+  /** The caller holds both names. */
+  synchronized void renamed(Path to) {
+    if (named) {
+      others.remove(path, this);
+      others.add(to, this);
+      path = to;
+    }
+  }
+
+  /** The caller holds the name, and is about to take it away. */
+  synchronized void keepWithoutName() throws IOException {
+    try {
+      if (named) {
+        wake();
+        mappable = FileChannel.open(path, READ);
+      }
+    } catch (NoSuchFileException _) {
+      // It was removed behind the node's back, and what cannot be done without it will fail.
+    }
+    named = false;
+    others.remove(path, this);
+    others.rested(this);
+  }
+
+  private <T> T change(Use<T> action) {
+    return use(
+        open -> {
+          try {
+            return action.of(open);
+          } finally {
+            synchronized (this) {
+              writes++;
+            }
+          }
+        });
+  }
+
+  private <T> T use(Use<T> action) {
+    AsynchronousFileChannel open;
+    synchronized (this) {
+      users++;
+      usedLately = true;
+      open = channel;
+    }
+    try {
+      if (open == null) {
+        others.makeRoom();
+        open = underName(this::wake);
+      }
+      return action.of(open);
+    } catch (IOException failure) {
+      throw Shortage.orFailure(failure);
+    } finally {
+      synchronized (this) {
+        users--;
+      }
+    }
+  }
+
+  private <T> T underName(LocalDisk.Io<T> action) {
+    Path name = path;
+    Optional<T> result =
+        others.holding(
+            List.of(name), () -> name.equals(path) ? Optional.of(action.run()) : Optional.empty());
+    return result.orElseGet(() -> underName(action));
+  }
+
+  private synchronized AsynchronousFileChannel wake() throws IOException {
+    if (channel == null) {
+      requireName();
+      channel = channel(path, READ, WRITE);
+      others.woke(this);
+    }
+    return channel;
+  }
+
+  private synchronized MemorySegment mapInto(Arena arena, long size) throws IOException {
+    if (mappable != null) {
+      return mappable.map(FileChannel.MapMode.READ_ONLY, 0, size, arena);
+    }
+    requireName();
+    try (FileChannel once = FileChannel.open(path, READ)) {
+      return once.map(FileChannel.MapMode.READ_ONLY, 0, size, arena);
+    }
+  }
+
+  private void requireName() throws IOException {
+    if (!named) {
+      throw new IOException(path + " is closed or gone");
+    }
+  }
+
+  private synchronized LocalFile release() throws IOException {
+    others.rested(this);
+    try (AsynchronousFileChannel _ = channel;
+        FileChannel _ = mappable) {
+      channel = null;
+      mappable = null;
+    }
+    return this;
   }
 
   private static ByteBuffer window(ByteBuffer buffer) {
@@ -144,7 +281,7 @@ final class LocalFile implements DiskFile {
   private int advance(ByteBuffer buffer, Future<Integer> transfer) {
     if (transfer.state() != Future.State.SUCCESS) {
       Throwable cause = transfer.exceptionNow();
-      throw new UncheckedIOException(new IOException(path + ": " + cause.getMessage(), cause));
+      throw Shortage.orFailure(new IOException(path + ": " + cause.getMessage(), cause));
     }
     int moved = transfer.resultNow();
     if (moved < 0) {

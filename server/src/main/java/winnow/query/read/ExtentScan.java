@@ -57,6 +57,7 @@ final class ExtentScan implements AutoCloseable {
   private final long table;
   private @Nullable Copy copy;
   private @Nullable Source source;
+  private int workers;
   private volatile int next;
   private volatile int likelyRows;
 
@@ -84,6 +85,18 @@ final class ExtentScan implements AutoCloseable {
   /** How many rows lie in windows that may hold wanted ones; 0 until the first morsel is taken. */
   int likelyRows() {
     return likelyRows;
+  }
+
+  /** A worker starts on it. */
+  synchronized void enter() {
+    workers++;
+  }
+
+  /** A worker is done with it. The last closes the copy, since a request may name any number. */
+  synchronized void leave() {
+    if (--workers == 0 && rowsLeft() == 0) {
+      close();
+    }
   }
 
   ReadPiece piece() {
@@ -180,6 +193,8 @@ final class ExtentScan implements AutoCloseable {
   public synchronized void close() {
     if (copy != null) {
       copy.close();
+      copy = null;
+      source = null;
     }
   }
 

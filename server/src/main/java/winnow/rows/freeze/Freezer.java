@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,11 @@ public final class Freezer {
   private final Loop loop;
   private final SegmentWorkers workshop;
   private final TreeMap<Long, Job> jobs = new TreeMap<>();
+
+  /** Jobs that only wait for a worker, or for their turn to be spread, oldest first. */
+  private final TreeSet<Long> toBuild = new TreeSet<>();
+
+  private final TreeSet<Long> toSpread = new TreeSet<>();
   private HolderPlacement placement;
   private int building;
   private int spreading;
@@ -94,14 +100,23 @@ public final class Freezer {
   private void look() {
     LedgerState state = ledger.state();
     placement = placement.of(state.cluster());
-    jobs.keySet().removeIf(id -> !isFinishedHere(state, state.extents().unfrozen().get(id)));
+    jobs.keySet().removeIf(id -> !state.extents().unfrozen().containsKey(id));
     for (Extent extent : state.extents().unfrozen().values()) {
-      if (isFinishedHere(state, extent)) {
-        Job job = jobs.computeIfAbsent(extent.id(), _ -> new Job(host.nowMillis()));
-        if (!job.busy && host.nowMillis() >= job.notBeforeMillis) {
-          advance(state, extent, job);
-        }
+      if (!toBuild.contains(extent.id()) && !toSpread.contains(extent.id())) {
+        advance(state, extent.id());
       }
+    }
+  }
+
+  /** The end of one job costs the same however many wait. */
+  private void proceed(long extent) {
+    LedgerState state = ledger.state();
+    advance(state, extent);
+    while (building < workshop.workers() && !toBuild.isEmpty()) {
+      advance(state, toBuild.removeFirst());
+    }
+    while (spreading < MAX_SPREADING && !toSpread.isEmpty()) {
+      advance(state, toSpread.removeFirst());
     }
   }
 
@@ -113,7 +128,16 @@ public final class Freezer {
         && state.catalog().table(extent.table()) != null;
   }
 
-  private void advance(LedgerState state, Extent extent, Job job) {
+  private void advance(LedgerState state, long id) {
+    Extent extent = state.extents().unfrozen().get(id);
+    if (extent == null || !isFinishedHere(state, extent)) {
+      jobs.remove(id);
+      return;
+    }
+    Job job = jobs.computeIfAbsent(id, _ -> new Job(host.nowMillis()));
+    if (job.busy || host.nowMillis() < job.notBeforeMillis) {
+      return;
+    }
     if (!isUsable(ledger.self())
         || !store.shelf().hasSound(FileId.log(extent.table(), extent.id()), extent.rows())) {
       job.mine = false;
@@ -125,10 +149,15 @@ public final class Freezer {
     if (job.built != null && !store.shelf().hasSound(job.built, 0)) {
       job.built = null;
     }
-    if (job.mine && job.built == null && building < workshop.workers()) {
+    if (!job.mine) {
+      return;
+    }
+    if (job.built == null && building < workshop.workers()) {
       build(state, extent, job);
-    } else if (job.mine && job.built != null && spreading < MAX_SPREADING) {
+    } else if (job.built != null && spreading < MAX_SPREADING) {
       spread(state, extent, job, job.built);
+    } else {
+      (job.built == null ? toBuild : toSpread).add(id);
     }
   }
 
@@ -166,7 +195,7 @@ public final class Freezer {
           building--;
           job.busy = false;
           job.built = file;
-          look();
+          proceed(extent.id());
         },
         failure -> {
           building--;
@@ -196,7 +225,7 @@ public final class Freezer {
         _ -> {
           spreading--;
           job.busy = false;
-          look();
+          proceed(extent.id());
         },
         failure -> {
           spreading--;
@@ -234,6 +263,6 @@ public final class Freezer {
     job.busy = false;
     job.notBeforeMillis =
         host.nowMillis() + (RETRY_MILLIS << Math.min(MAX_DOUBLINGS, job.failures++));
-    look();
+    proceed(extent.id());
   }
 }

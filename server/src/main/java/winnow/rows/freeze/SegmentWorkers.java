@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.row.SqlState;
@@ -33,7 +34,7 @@ final class SegmentWorkers {
 
   SegmentWorkers(Host host, LocalStore store) {
     this.store = store;
-    long affordable = Math.min(host.cores() / 2, host.memoryBytes() * 8 / 100 / BYTES_PER_WORKER);
+    long affordable = Math.min(host.cores() / 2, HeapShare.FREEZING.of(host) / BYTES_PER_WORKER);
     for (int i = 0; i < Math.clamp(affordable, 1, MAX_WORKERS); i++) {
       workers.add(new Worker(host.loop("freeze-" + i), new AtomicInteger()));
     }

@@ -87,9 +87,6 @@ public final class Repair {
     host.meters().gauge("winnow.repair.lacking", repair, Repair::lacking);
     repair.loop.execute(repair::catchUp);
     Scrubber.start(host, ledger, store.shelf());
-    // Unmapping is slow on a busy machine, and must not hold up repairs.
-    int openSegments = host.settings().getInt("store.openSegments", 2_048);
-    host.loop("unmap").every(SURVEY_MILLIS, () -> store.shelf().limitOpen(openSegments));
     return repair;
   }
 

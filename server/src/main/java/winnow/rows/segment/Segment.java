@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -25,9 +26,9 @@ public final class Segment implements Rows, AutoCloseable {
   private final Map<Integer, Reach> reaches = new ConcurrentHashMap<>();
   private final Supplier<List<Totals>> totals = Suppliers.memoize(this::openTotals);
 
-  private Segment(DiskFile file) {
+  private Segment(DiskFile file, ChunkReader in) {
     this.file = file;
-    in = new ChunkReader(file);
+    this.in = in;
     footer = SegmentFormat.readFooter(in);
     seqs = SegmentFormat.readNumbers(in.borrowBuffer(footer.numbers()));
     losers = SegmentFormat.readFrozen(in.borrowBuffer(footer.frozen()));
@@ -41,8 +42,17 @@ public final class Segment implements Rows, AutoCloseable {
    *     frozen set are damaged
    */
   public static Segment open(DiskFile file) {
+    return open(file, ChunkReader::new);
+  }
+
+  /** As {@link #open}, for going through the file once, which is not worth a mapping. */
+  public static Segment openUnmapped(DiskFile file) {
+    return open(file, whole -> new ChunkReader(whole, false));
+  }
+
+  private static Segment open(DiskFile file, Function<DiskFile, ChunkReader> reader) {
     try {
-      return new Segment(file);
+      return new Segment(file, reader.apply(file));
     } catch (RuntimeException failure) {
       file.close();
       throw failure;

@@ -82,7 +82,7 @@ final class Appender {
   private WinnowException noted(FileId id, RuntimeException failure) {
     if (failure instanceof UncheckedIOException) {
       health.failed(failure);
-      shelf.markDamaged(id, "writing it failed");
+      shelf.blame(id, failure);
     }
     return WinnowException.of(failure);
   }

@@ -7,6 +7,7 @@ import org.slf4j.LoggerFactory;
 import winnow.base.host.Callbacks;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
+import winnow.base.host.Shortage;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Ledger;
@@ -69,8 +70,12 @@ public final class DiskHealth {
     return host.disk().freeBytes() > SPARE_RESERVES * reserveBytes;
   }
 
-  /** Says that a write or an fsync failed. */
+  /** Says that a write or an fsync failed. A shortage is not the disk's fault. */
   public void failed(RuntimeException failure) {
+    if (Shortage.caused(failure)) {
+      LOG.warn("A write has to be tried again: {}", failure.getMessage());
+      return;
+    }
     failedMillis = host.nowMillis();
     if (!failing) {
       failing = true;

@@ -23,6 +23,8 @@ public final class LocalStore implements Store {
     }
   }
 
+  private static final long TRIM_MILLIS = 1_000;
+
   private final Ledger ledger;
   private final Shelf shelf;
   private final DiskHealth health;
@@ -30,10 +32,11 @@ public final class LocalStore implements Store {
 
   private LocalStore(Host host, Ledger ledger) {
     this.ledger = ledger;
-    this.shelf = new Shelf(host.disk());
+    this.shelf = new Shelf(host.disk(), host.settings().getInt("store.openSegments", 2_048));
     this.health = DiskHealth.start(host, ledger);
     this.transfers = Transfers.start(host, shelf, health);
     Appender.start(host, shelf, health);
+    host.loop("unmap").every(TRIM_MILLIS, shelf::closeIdleSegments);
   }
 
   public static LocalStore start(Host host, Ledger ledger) {

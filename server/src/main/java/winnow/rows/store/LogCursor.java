@@ -3,6 +3,7 @@ package winnow.rows.store;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import winnow.base.host.DiskFile;
+import winnow.base.host.Shortage;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 
@@ -112,6 +113,8 @@ final class LogCursor {
     byte[] into = reusable.length >= length ? reusable : new byte[length];
     try {
       file.read(index.positions()[span] + fromSpanStart, into, 0, length);
+    } catch (Shortage shortage) {
+      throw WinnowException.of(shortage);
     } catch (UncheckedIOException failure) {
       throw new WinnowException(
           SqlState.DATA_CORRUPTED, "cannot read the log of extent " + extent, null, failure);

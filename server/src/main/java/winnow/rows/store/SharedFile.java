@@ -5,6 +5,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Disk;
 import winnow.base.host.DiskFile;
+import winnow.base.host.Shortage;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.rows.segment.Rows;
@@ -38,13 +39,15 @@ final class SharedFile {
   }
 
   private final Disk disk;
+  private final OpenSegments openSegments;
   private final FileId id;
   private @Nullable Rows open;
   private int users;
   private boolean retired;
   private boolean usedLately;
 
-  SharedFile(Disk disk, FileId id, @Nullable Rows open) {
+  SharedFile(Disk disk, OpenSegments openSegments, FileId id, @Nullable Rows open) {
+    this.openSegments = openSegments;
     this.disk = disk;
     this.id = id;
     this.open = open;
@@ -57,6 +60,9 @@ final class SharedFile {
     }
     if (open == null) {
       open = open(disk, id);
+      if (id.segment()) {
+        openSegments.opened(this);
+      }
     }
     users++;
     usedLately = true;
@@ -86,11 +92,15 @@ final class SharedFile {
     try {
       DiskFile file = disk.open(id.path());
       try {
-        return id.segment() ? openSegment(file, id) : ExtentLog.recover(id.extent(), file);
+        return id.segment()
+            ? expected(Segment.open(file), id)
+            : ExtentLog.recover(id.extent(), file);
       } catch (RuntimeException failure) {
         file.close();
         throw failure;
       }
+    } catch (Shortage shortage) {
+      throw WinnowException.of(shortage);
     } catch (UncheckedIOException failure) {
       throw new WinnowException(SqlState.DATA_CORRUPTED, "cannot read " + id.path(), null, failure);
     }
@@ -99,13 +109,12 @@ final class SharedFile {
   /** Checks every byte of a segment, and closes the file. */
   static void verifySegment(DiskFile file, FileId id) {
     try (file;
-        Segment segment = openSegment(LoadedFile.ifSmall(file), id)) {
+        Segment segment = expected(Segment.openUnmapped(file), id)) {
       segment.verify();
     }
   }
 
-  private static Segment openSegment(DiskFile file, FileId id) {
-    Segment segment = Segment.open(file);
+  private static Segment expected(Segment segment, FileId id) {
     if (segment.checksum() != id.checksum()) {
       segment.close();
       throw new WinnowException(SqlState.DATA_CORRUPTED, id.path() + " holds another segment");
@@ -130,6 +139,7 @@ final class SharedFile {
 
   private void closeIfUnused() {
     if (users == 0 && open != null) {
+      openSegments.closed(this);
       close(open);
       open = null;
     }

@@ -13,6 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Disk;
 import winnow.base.host.DiskFile;
+import winnow.base.host.Shortage;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 
@@ -25,16 +26,18 @@ public final class Shelf {
 
   private final Disk disk;
   private final Spares spares;
+  private final OpenSegments openSegments;
   private final Map<FileId, SharedFile> files = new ConcurrentHashMap<>();
   private final Set<FileId> damaged = ConcurrentHashMap.newKeySet();
   private final AtomicLong drafts = new AtomicLong();
 
-  Shelf(Disk disk) {
+  Shelf(Disk disk, int maxOpenSegments) {
+    this.openSegments = new OpenSegments(maxOpenSegments);
     this.disk = disk;
     this.spares = new Spares(disk);
     disk.list(Draft.FOLDER).forEach(name -> disk.delete(Draft.FOLDER + "/" + name));
     for (FileId id : onDisk()) {
-      files.put(id, new SharedFile(disk, id, null));
+      files.put(id, new SharedFile(disk, openSegments, id, null));
     }
     // The last process may have died between a rename and making it durable.
     if (files.keySet().stream().anyMatch(FileId::segment)) {
@@ -61,7 +64,7 @@ public final class Shelf {
     try (SharedFile.Lease lease = lease(id)) {
       return lease.rows().rows() >= rows;
     } catch (WinnowException unreadable) {
-      return false;
+      return Shortage.caused(unreadable);
     }
   }
 
@@ -83,18 +86,9 @@ public final class Shelf {
     }
   }
 
-  /** Closes segments that were not used lately, if more than this many are open. */
-  public void limitOpen(int segments) {
-    List<SharedFile> open = new ArrayList<>();
-    files.forEach(
-        (id, file) -> {
-          if (id.segment() && file.isOpen()) {
-            open.add(file);
-          }
-        });
-    if (open.size() > segments) {
-      open.forEach(SharedFile::rest);
-    }
+  /** Closes segments that were not used lately, if too many are open. */
+  public void closeIdleSegments() {
+    openSegments.trim();
   }
 
   public Draft draft() {
@@ -110,7 +104,7 @@ public final class Shelf {
     disk.syncFolder(id.folder());
     SharedFile old;
     synchronized (this) {
-      old = files.put(id, new SharedFile(disk, id, null));
+      old = files.put(id, new SharedFile(disk, openSegments, id, null));
       damaged.remove(id);
       if (!disk.exists(id.path())) {
         markDamaged(id, "it was deleted while it was installed");
@@ -152,7 +146,7 @@ public final class Shelf {
   /**
    * Reads the file on the disk again, and checks all of a segment or the first rows of a log.
    *
-   * @return its size, or 0 if it is damaged
+   * @return its size, or 0 if it is damaged or cannot be read just now
    */
   public long scrub(FileId id, int rows) {
     try (DiskFile file = disk.open(id.path())) {
@@ -163,8 +157,8 @@ public final class Shelf {
         ExtentLog.recover(id.extent(), file).verify(rows);
       }
       return size;
-    } catch (WinnowException | UncheckedIOException damage) {
-      markDamaged(id, WinnowException.of(damage).getMessage());
+    } catch (WinnowException | UncheckedIOException failure) {
+      blame(id, failure);
       return 0;
     }
   }
@@ -179,6 +173,7 @@ public final class Shelf {
 
   /** Null if there is no such file. */
   SharedFile.@Nullable Lease tryLease(FileId id) {
+    openSegments.makeRoom();
     // A file is retired only after it has left the map, so this ends.
     for (SharedFile file = files.get(id); file != null; file = files.get(id)) {
       try {
@@ -186,9 +181,9 @@ public final class Shelf {
         if (lease != null) {
           return lease;
         }
-      } catch (WinnowException damage) {
-        markDamaged(id, damage.getMessage());
-        throw damage;
+      } catch (WinnowException failure) {
+        blame(id, failure);
+        throw failure;
       }
     }
     return null;
@@ -202,7 +197,7 @@ public final class Shelf {
         if (!files.containsKey(id) && !disk.exists(id.path())) {
           DiskFile file = spares.renameTo(id) ? disk.open(id.path()) : disk.create(id.path());
           ExtentLog log = ExtentLog.create(id.extent(), file);
-          files.put(id, new SharedFile(disk, id, log));
+          files.put(id, new SharedFile(disk, openSegments, id, log));
         }
       }
       try {
@@ -215,6 +210,13 @@ public final class Shelf {
       }
     }
     return lease(id);
+  }
+
+  /** Takes a failure to read or write a file for damage, unless it was only a shortage. */
+  void blame(FileId id, RuntimeException failure) {
+    if (!Shortage.caused(failure)) {
+      markDamaged(id, WinnowException.of(failure).getMessage());
+    }
   }
 
   private Set<FileId> onDisk() {

@@ -25,6 +25,9 @@ record KeyReader(Store store) {
   static final int CHUNK_ROWS = 8192;
   private static final int MAX_SCAN_ROWS = 1 << 20;
 
+  /** A small read begins with as many rows as would fit at this size, and then doubles them. */
+  private static final int USUAL_KEY_BYTES = 64;
+
   /** The keys of a slice's rows at offsets {@code [first, end)}, for each range of a layout. */
   List<List<KeyPiece>> split(
       LedgerState state,
@@ -73,12 +76,13 @@ record KeyReader(Store store) {
           long bytes = 0;
           int first = seqs.rowsBelow(span.firstSeq());
           int end = seqs.rowsBelow(span.endSeq());
+          int firstRows = Math.clamp(maxBytes / USUAL_KEY_BYTES, 1, CHUNK_ROWS);
           for (int from = first, to; from < end; from = to) {
             boolean longScan = from - first >= MAX_SCAN_ROWS && maxBytes != Messages.ReadKeys.WHOLE;
             if (bytes >= maxBytes || longScan) {
               return new Stretch(pieces, seqs.seqAt(from));
             }
-            to = chunkEnd(from, end);
+            to = Math.min(chunkEnd(from, end), from + Math.max(firstRows, from - first));
             BytesColumn keys = keys(copy, span.key(), from, to);
             for (KeyPiece piece : select(hash, span, range, from, keys, seqs.seqs(from, to))) {
               pieces.add(piece);

@@ -26,7 +26,7 @@ class ShrinkingFileTest {
       ChunkWriter out = new ChunkWriter(file);
       Chunk chunk = out.write(ByteBuffer.allocate(bytes).put(content));
       out.flush();
-      ChunkReader in = new ChunkReader(file);
+      ChunkReader in = new ChunkReader(file, true);
       for (int round = 0; round < 20; round++) {
         file.write(0, content, 0, bytes);
         assertThat(firstBytes(in, chunk, 30_000)).isEqualTo(7 * 30_000);

@@ -1,0 +1,106 @@
+package winnow.rows.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.roaringbitmap.RoaringBitmap;
+import winnow.base.host.Disk;
+import winnow.base.host.LocalDisk;
+import winnow.base.host.Shortage;
+import winnow.base.row.Batch;
+import winnow.base.row.LongColumn;
+import winnow.base.row.SeqMap;
+import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
+import winnow.rows.segment.Rows;
+import winnow.rows.segment.SegmentWriter;
+
+class ShelfTest {
+  @TempDir Path folder;
+  private String refusal = "";
+
+  @ParameterizedTest
+  @CsvSource({
+    "Too many open files,true",
+    "Cannot allocate memory,true",
+    "Map failed,true",
+    "Input/output error,false"
+  })
+  void aShortageIsNotTakenForDamage(String reason, boolean staysSound) {
+    Shelf shelf = new Shelf(refusingDisk(), 2);
+    FileId id = install(shelf, 1);
+
+    refusal = reason;
+    assertThatThrownBy(() -> shelf.lease(id)).hasMessageContaining(staysSound ? reason : id.path());
+    assertThat(shelf.scrub(id, 1)).isZero();
+
+    refusal = "";
+    assertThat(shelf.hasSound(id, 1)).isEqualTo(staysSound);
+  }
+
+  @Test
+  void segmentsThatAreNotInUseAreClosedAsOthersAreOpened() {
+    Shelf shelf = new Shelf(new LocalDisk(folder), 2);
+    List<Rows> opened = new ArrayList<>();
+    try (SharedFile.Lease kept = shelf.lease(install(shelf, 0))) {
+      for (int extent = 1; extent <= 20; extent++) {
+        try (SharedFile.Lease lease = shelf.lease(install(shelf, extent))) {
+          opened.add(lease.rows());
+        }
+      }
+      assertThat(isReadable(kept.rows())).isTrue();
+      assertThat(opened.stream().filter(ShelfTest::isReadable)).hasSizeBetween(1, 4);
+    }
+  }
+
+  private static boolean isReadable(Rows rows) {
+    try {
+      return rows.read(new int[] {0}, 0, 1).rows() == 1;
+    } catch (WinnowException _) {
+      return false;
+    }
+  }
+
+  private static FileId install(Shelf shelf, long extent) {
+    try (Draft draft = shelf.draft();
+        Draft scratch = shelf.draft()) {
+      List<byte[]> blocks = LogBlock.encode(Batch.of(LongColumn.of(new long[] {extent})));
+      ExtentLog log = ExtentLog.create(extent, scratch);
+      new LogBlock(blocks.getFirst(), 0).place(extent, 0);
+      log.append(blocks);
+      long checksum =
+          SegmentWriter.write(
+              log,
+              1,
+              List.of(Type.INT8),
+              List.of(0),
+              SeqMap.EMPTY.plus(1, extent),
+              new RoaringBitmap(),
+              draft);
+      FileId id = FileId.segment(1, extent, checksum);
+      shelf.install(draft, id);
+      return id;
+    }
+  }
+
+  private Disk refusingDisk() {
+    Disk real = new LocalDisk(folder);
+    return Reflection.newProxy(
+        Disk.class,
+        (_, method, arguments) -> {
+          if (method.getName().equals("open") && !refusal.isEmpty()) {
+            throw Shortage.orFailure(new IOException(refusal));
+          }
+          return method.invoke(real, arguments);
+        });
+  }
+}
