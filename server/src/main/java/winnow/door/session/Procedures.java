@@ -1,0 +1,285 @@
+package winnow.door.session;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import winnow.base.host.MemoryPool;
+import winnow.base.row.Batch;
+import winnow.base.row.Batches;
+import winnow.base.row.BytesColumn;
+import winnow.base.row.Field;
+import winnow.base.row.LongColumn;
+import winnow.base.row.SqlState;
+import winnow.base.row.Table;
+import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
+import winnow.base.value.Identifiers;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Restoration;
+import winnow.cluster.ledger.RestorationCommand;
+import winnow.door.copy.ByteSource;
+import winnow.door.copy.CopyWriter;
+import winnow.door.copy.SourceStream;
+import winnow.door.copy.Target;
+import winnow.door.session.backup.BackupCut;
+import winnow.door.session.backup.CatalogRefill;
+import winnow.door.session.backup.ExtentRefill;
+import winnow.door.session.backup.PartChunk;
+import winnow.door.session.backup.PartPacker;
+import winnow.door.session.backup.PartRows;
+import winnow.door.session.syntax.Statement;
+import winnow.verdict.shard.IndexProgress;
+
+/**
+ * The procedures of the schema sys: the nodes' side of {@code winnow backup} and {@code winnow
+ * restore}. Each may be called through any node, and again after a failure.
+ */
+final class Procedures {
+  private static final long COVER_MILLIS = 10_000;
+  private static final long FREEZE_MILLIS = 20_000;
+  private static final int UNFROZEN_PER_NODE = 4;
+  private static final int MAX_CUT_BYTES = 64 << 20;
+
+  private final Sessions node;
+  private final Session session;
+  private final Statement call;
+  private final List<String> arguments;
+
+  Procedures(Sessions node, Session session, Statement call, List<String> arguments) {
+    this.node = node;
+    this.session = session;
+    this.call = call;
+    this.arguments = arguments;
+  }
+
+  Prepared prepare(String name) {
+    return switch (name + "/" + arguments.size()) {
+      case "backup_cut/0" -> row(Type.BYTEA, this::cut);
+      case "backup_part/5" ->
+          plain(() -> part(number(0), number(1), number(2), number(3), number(4)));
+      case "restore_begin/1" -> copyIn(source -> begin(source, number(0)));
+      case "restore_part/5" ->
+          copyIn(source -> place(source, text(0), text(1), number(2), number(3), number(4)));
+      case "restore_reach/2" -> answer(() -> reach(text(0), number(1)));
+      case "restore_behind/0" -> answer(this::copiesBehind);
+      case "restore_finish/3" -> answer(() -> finish(text(0), number(1), number(2)));
+      case "restore_skip/1" -> answer(() -> skip(number(0)));
+      case "restore_append/2" -> copyIn(source -> append(source, text(0), number(1)));
+      default ->
+          throw new WinnowException(
+              SqlState.UNDEFINED_FUNCTION,
+              "procedure sys." + name + " with " + arguments.size() + " arguments does not exist");
+    };
+  }
+
+  /** The catalog, once every row that was numbered by then has its verdict. */
+  private Batch cut() {
+    LedgerState state = session.transaction().catchUp();
+    session.require(Roles.Right.READER, "make a backup");
+    Restoration.requireNone(state.catalog());
+    long numbered = state.order().numbered();
+    WinnowException.await(
+        node.ledger()
+            .await(later -> later.watermark() >= numbered, COVER_MILLIS)
+            .exceptionally(
+                _ -> {
+                  throw new WinnowException(
+                      SqlState.UNAVAILABLE,
+                      "the watermark is held back, so a backup would lack acknowledged rows",
+                      "winnow status shows what it waits for.");
+                }));
+    Roles.Role role = session.role();
+    boolean admin = role == null || role.may(Roles.Right.ADMIN);
+    Map<String, String> properties = new TreeMap<>(state.catalog().properties());
+    properties
+        .keySet()
+        .removeIf(name -> name.startsWith("kafka/") || (!admin && name.startsWith("password/")));
+    byte[] sealed =
+        BackupCut.FORMAT.seal(
+            new BackupCut(
+                state.cluster().id(),
+                numbered,
+                List.copyOf(state.catalog().published().tables().values()),
+                properties,
+                admin,
+                Subscription.all(state.catalog()).stream().map(Subscription::name).toList()));
+    return Batch.of(new BytesColumn(sealed, new int[] {0, sealed.length}, null, 1));
+  }
+
+  private Result part(long id, long columns, long from, long to, long rows) {
+    Table table = session.transaction().catchUp().catalog().table(id);
+    if (table == null) {
+      throw dropped();
+    }
+    List<Field> fields = firstFields(table, columns);
+    String sql =
+        "SELECT "
+            + fields.stream().map(f -> Identifiers.quote(f.name())).collect(Collectors.joining(","))
+            + ", _seq, _excluded FROM raw."
+            + Identifiers.quote(table.name())
+            + (" WHERE _seq >= " + from + " AND _seq < " + to + " ORDER BY _seq");
+    Batches raw = new SessionQuery(node, session, sql, List.of()).start(List.of());
+    Table read = node.ledger().state().catalog().tables().get(table.name());
+    if (read == null || read.id() != id) {
+      raw.close();
+      throw dropped();
+    }
+    List<Field> chunk = List.of(new Field("chunk", Type.BYTEA, true));
+    return new Result.CopyOut(
+        new CopyWriter(PartChunk.BINARY, chunk, ZoneOffset.UTC),
+        1,
+        new PartPacker(raw, fields, rows));
+  }
+
+  private static WinnowException dropped() {
+    return new WinnowException(
+        SqlState.UNDEFINED_TABLE, "the table was dropped or renamed during the backup");
+  }
+
+  private long begin(ByteSource source, long bytes) {
+    try (MemoryPool.Claim claim = node.memory().statements().claim(0)) {
+      int length = Math.clamp(bytes, 0, MAX_CUT_BYTES);
+      claim.resize(4L * length);
+      BackupCut cut = BackupCut.FORMAT.open(new SourceStream(source).readNBytes(length + 1));
+      CatalogRefill.begin(
+          node.ledger(), cut, Set.copyOf(List.of(Roles.FIRST_ADMIN, session.user())));
+      return cut.tables().size();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private long place(
+      ByteSource source, String backup, String name, long columns, long from, long to) {
+    LedgerState state = session.transaction().catchUp();
+    Target target = session.target("COPY", name, names(session.table(name), columns));
+    long next = RestorationCommand.placedUntil(state, target.table().id(), from, to);
+    // Until they are frozen, extents weigh on every node's copy of the ledger.
+    WinnowException.await(
+        node.ledger().await(Procedures::freezingKeepsUp, FREEZE_MILLIS).exceptionally(_ -> state));
+    try (PartRows rows = new PartRows(source, target, node.memory(), next)) {
+      return ExtentRefill.store(node.host(), node.ledger(), backup, target.table(), rows);
+    }
+  }
+
+  private static boolean freezingKeepsUp(LedgerState state) {
+    return state.extents().unfrozen().values().stream()
+            .filter(extent -> extent.closed() && extent.isCovered(state.watermark()))
+            .count()
+        <= (long) UNFROZEN_PER_NODE * state.cluster().members().size();
+  }
+
+  private long reach(String backup, long watermark) {
+    return unlessFinished(backup, () -> new RestorationCommand.Reach(backup, watermark));
+  }
+
+  private long copiesBehind() {
+    LedgerState state = session.transaction().catchUp();
+    return WinnowException.await(IndexProgress.copiesBehind(node.host().network(), state));
+  }
+
+  private long finish(String backup, long rows, long losers) {
+    return unlessFinished(
+        backup, () -> new RestorationCommand.Finish(backup, rows, losers, firstNewSeq(0)));
+  }
+
+  /** Returns the watermark afterwards. */
+  private long unlessFinished(String backup, Supplier<RestorationCommand> step) {
+    if (!Restoration.hasFinished(session.transaction().catchUp().catalog(), backup)) {
+      WinnowException.await(CatalogRefill.propose(node.ledger(), step.get()));
+    }
+    return node.ledger().state().watermark();
+  }
+
+  private long skip(long oldWatermark) {
+    WinnowException.await(
+        CatalogRefill.propose(
+            node.ledger(), new RestorationCommand.Skip(firstNewSeq(oldWatermark))));
+    return node.ledger().state().watermark();
+  }
+
+  private long firstNewSeq(long oldWatermark) {
+    LedgerState state = node.ledger().state();
+    return Restoration.firstNewSeq(
+        state.catalog().properties(),
+        Math.max(oldWatermark, state.watermark()),
+        node.host().wallMillis());
+  }
+
+  /** Adds a part's rows as any feed would. */
+  private long append(ByteSource source, String name, long columns) {
+    return session.load(
+        "COPY",
+        name,
+        names(session.table(name), columns),
+        target -> new PartRows(source, target, node.memory(), 0));
+  }
+
+  private static List<String> names(Table table, long columns) {
+    return firstFields(table, columns).stream().map(Field::name).toList();
+  }
+
+  private static List<Field> firstFields(Table table, long columns) {
+    if (columns < 1 || columns > table.fields().size()) {
+      throw new WinnowException(
+          SqlState.INVALID_PARAMETER, "table " + table.name() + " has no column " + columns);
+    }
+    return table.fields().subList(0, (int) columns);
+  }
+
+  private String text(int position) {
+    return arguments.get(position);
+  }
+
+  private long number(int position) {
+    if (!text(position).matches("[0-9]{1,18}")) {
+      throw new WinnowException(
+          SqlState.INVALID_PARAMETER, "argument " + (position + 1) + " must be a whole number");
+    }
+    return Long.parseLong(text(position));
+  }
+
+  private Prepared plain(Supplier<Result> start) {
+    return new Prepared(call, List.of(), null, _ -> start.get());
+  }
+
+  private Prepared row(Type type, Supplier<Batch> value) {
+    List<Field> fields = List.of(new Field("result", type, true));
+    return new Prepared(
+        call,
+        List.of(),
+        fields,
+        _ -> new Result.Rows("SELECT", fields, Batches.of(List.of(value.get()))));
+  }
+
+  private Prepared answer(LongSupplier restoreStep) {
+    return row(
+        Type.INT8,
+        () -> {
+          requireRestorer();
+          return Batch.of(LongColumn.of(restoreStep.getAsLong()));
+        });
+  }
+
+  private Prepared copyIn(ToLongFunction<ByteSource> restoreStep) {
+    return plain(
+        () -> {
+          requireRestorer();
+          return new Result.CopyIn(true, 1, restoreStep);
+        });
+  }
+
+  private void requireRestorer() {
+    session.transaction().catchUpOnce();
+    session.requireWriter(Roles.Right.ADMIN, "restore a backup");
+    session.transaction().refuseBlock("A restore");
+  }
+}

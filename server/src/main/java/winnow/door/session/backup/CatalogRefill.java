@@ -1,0 +1,93 @@
+package winnow.door.session.backup;
+
+import com.google.common.collect.Iterables;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import winnow.base.row.Table;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.CatalogCommand;
+import winnow.cluster.ledger.Command;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.Restoration;
+import winnow.cluster.ledger.RestorationCommand;
+
+/** Begins a restore, and makes the backup's tables and properties. It may be done again. */
+public final class CatalogRefill {
+  /** The one way in which a property may mention a table's id, which a restore changes. */
+  private static final Pattern OF_TABLE = Pattern.compile("(?s)table/([0-9]+)/(.*)");
+
+  private static final Pattern OF_LOGIN = Pattern.compile("(?s)(?:role|password/-?[0-9]+)/(.*)");
+  private static final int TABLES_AT_ONCE = 32;
+  private static final int CHARS_AT_ONCE = 1 << 18;
+
+  private CatalogRefill() {}
+
+  /**
+   * Blocks until all is in the ledger.
+   *
+   * @param keptRoles stay as this cluster has them, so that the restore locks nobody out of it
+   */
+  public static void begin(Ledger ledger, BackupCut cut, Set<String> keptRoles) {
+    String backup = cut.name();
+    if (Restoration.hasFinished(WinnowException.await(ledger.read()).catalog(), backup)) {
+      return;
+    }
+    WinnowException.await(propose(ledger, new RestorationCommand.Begin(backup)));
+    Set<String> present = ledger.state().catalog().tables().keySet();
+    Iterable<Table> missing = Iterables.filter(cut.tables(), t -> !present.contains(t.name()));
+    for (List<Table> tables : Iterables.partition(missing, TABLES_AT_ONCE)) {
+      WinnowException.await(
+          CompletableFuture.allOf(
+              tables.stream()
+                  .map(t -> new CatalogCommand.CreateTable(t.name(), t.fields(), t.key()))
+                  .map(create -> propose(ledger, new RestorationCommand.Within(backup, create)))
+                  .toArray(CompletableFuture[]::new)));
+    }
+    Map<String, String> some = new TreeMap<>();
+    long chars = 0;
+    for (var property : properties(cut, ledger.state().catalog(), keptRoles).entrySet()) {
+      some.put(property.getKey(), property.getValue());
+      chars += property.getKey().length() + property.getValue().length();
+      if (chars >= CHARS_AT_ONCE) {
+        WinnowException.await(propose(ledger, new RestorationCommand.Define(backup, some)));
+        some = new TreeMap<>();
+        chars = 0;
+      }
+    }
+    WinnowException.await(propose(ledger, new RestorationCommand.Define(backup, some)));
+  }
+
+  public static CompletableFuture<Long> propose(Ledger ledger, RestorationCommand step) {
+    return ledger.propose(new Command.Restore(step));
+  }
+
+  private static Map<String, String> properties(BackupCut cut, Catalog now, Set<String> keptRoles) {
+    Map<String, Table> made = new HashMap<>();
+    cut.tables().forEach(old -> made.put(Long.toString(old.id()), now.tables().get(old.name())));
+    Map<String, String> restored = new TreeMap<>();
+    cut.properties()
+        .forEach(
+            (name, value) -> {
+              Matcher ofTable = OF_TABLE.matcher(name);
+              Matcher ofLogin = OF_LOGIN.matcher(name);
+              if (ofTable.matches()) {
+                Table table = made.get(ofTable.group(1));
+                if (table != null) {
+                  restored.put("table/" + table.id() + "/" + ofTable.group(2), value);
+                }
+              } else if (!(ofLogin.matches()
+                  && keptRoles.contains(ofLogin.group(1))
+                  && now.properties().containsKey("role/" + ofLogin.group(1)))) {
+                restored.put(name, value);
+              }
+            });
+    return restored;
+  }
+}

@@ -1,0 +1,79 @@
+package winnow.door.session.backup;
+
+import com.github.luben.zstd.Zstd;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+import winnow.base.row.Batch;
+import winnow.base.row.Batches;
+import winnow.base.row.BytesColumn;
+import winnow.base.row.Field;
+import winnow.base.row.LongColumn;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.base.value.ByteSink;
+import winnow.door.copy.CopyWriter;
+
+/** Makes a table's raw rows into a stream of sealed {@link PartChunk}s, one in each batch. */
+public final class PartPacker implements Batches {
+  private final Batches raw;
+  private final int width;
+  private final CopyWriter writer;
+  private final ByteSink plain = new ByteSink(1 << 16);
+  private @Nullable Batch batch;
+  private long rowsToCome;
+  private int row;
+  private boolean ended;
+
+  /**
+   * Takes over a stream of rows.
+   *
+   * @param raw the fields, then {@code _seq} and {@code _excluded}, in the order of {@code _seq}
+   */
+  public PartPacker(Batches raw, List<Field> fields, long expectedRows) {
+    this.rowsToCome = expectedRows;
+    this.raw = raw;
+    width = fields.size();
+    writer = new CopyWriter(PartChunk.BINARY, fields, ZoneOffset.UTC);
+  }
+
+  @Override
+  public @Nullable Batch next() {
+    SeqRuns seqs = new SeqRuns();
+    RoaringBitmap losers = new RoaringBitmap();
+    plain.truncate(0);
+    writer.writeStart(plain);
+    while (plain.size() < PartChunk.TARGET_BYTES && seqs.runs() < PartChunk.MAX_RUNS && !ended) {
+      if (batch == null || row == batch.rows()) {
+        batch = raw.next();
+        row = 0;
+        ended = batch == null;
+      } else {
+        if (((LongColumn) batch.column(width + 1)).values()[row] != 0) {
+          losers.add(seqs.rows());
+        }
+        seqs.add(((LongColumn) batch.column(width)).values()[row]);
+        writer.writeRow(batch, row++, plain);
+      }
+    }
+    rowsToCome -= seqs.rows();
+    if (ended && rowsToCome != 0) {
+      throw new WinnowException(
+          SqlState.WRONG_STATE, "the table was replaced during the backup", "Run it again.");
+    }
+    if (seqs.rows() == 0) {
+      return null;
+    }
+    writer.writeEnd(plain);
+    losers.runOptimize();
+    byte[] packed = Zstd.compress(plain.toBytes(), 1);
+    byte[] sealed = PartChunk.FORMAT.seal(new PartChunk(seqs.map(), losers, plain.size(), packed));
+    return Batch.of(new BytesColumn(sealed, new int[] {0, sealed.length}, null, 1));
+  }
+
+  @Override
+  public void close() {
+    raw.close();
+  }
+}
