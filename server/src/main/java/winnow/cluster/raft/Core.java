@@ -77,6 +77,10 @@ final class Core implements Voter.Sink {
     return voter.close();
   }
 
+  Voter voter() {
+    return voter;
+  }
+
   Replica replica() {
     return replica;
   }

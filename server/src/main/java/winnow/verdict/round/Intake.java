@@ -4,14 +4,26 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.OrderCommand.Joint;
 import winnow.cluster.ledger.OrderCommand.Length;
+import winnow.cluster.ledger.OrderCommand.Numbering;
 
 /** Durable rows that wait for their numbers, and the fair choice of those in the next round. */
 final class Intake {
   /** The extent that was served longest ago comes first. */
   private final Map<Long, Report.Durable> waiting = new LinkedHashMap<>();
+
+  /** In the order of their arrival. */
+  private final Map<Long, Report.Whole> wholes = new LinkedHashMap<>();
+
+  void add(Report.Whole report, LedgerState state) {
+    if (!report.joint().isSettled(state)) {
+      wholes.put(report.key(), report);
+    }
+  }
 
   void add(Report.Durable report, LedgerState state) {
     if (!report.isSettled(state)) {
@@ -22,19 +34,55 @@ final class Intake {
   }
 
   boolean isEmpty() {
-    return waiting.isEmpty();
+    return waiting.isEmpty() && wholes.isEmpty();
   }
 
   void clear() {
     waiting.clear();
+    wholes.clear();
+  }
+
+  /**
+   * Transactions in several parts go first, but with half the allowance if other rows wait. Reports
+   * from behind the fence are dropped, since their writers report again.
+   */
+  Numbering choose(LedgerState state, long allowanceRows) {
+    long fence = state.barriers().fence();
+    waiting.values().removeIf(report -> report.vettedAt() < fence || report.isSettled(state));
+    wholes.values().removeIf(whole -> whole.vettedAt() < fence || whole.joint().isSettled(state));
+    long share = waiting.isEmpty() ? allowanceRows : Math.ceilDiv(allowanceRows, 2);
+    long taken = 0;
+    long vettedAt = Long.MAX_VALUE;
+    List<Joint> joints = new ArrayList<>();
+    for (Report.Whole whole : wholes.values()) {
+      if (taken < share) {
+        taken += unnumbered(whole.joint(), state);
+        vettedAt = Math.min(vettedAt, whole.vettedAt());
+        joints.add(whole.joint());
+      }
+    }
+    List<Length> lengths = share(state, Math.max(allowanceRows - taken, allowanceRows - share));
+    for (Length length : lengths) {
+      vettedAt =
+          Math.min(vettedAt, Objects.requireNonNull(waiting.get(length.extent())).vettedAt());
+    }
+    return new Numbering(lengths, joints, vettedAt);
+  }
+
+  private static long unnumbered(Joint joint, LedgerState state) {
+    long rows = 0;
+    for (Length length : joint.lengths()) {
+      Extent extent = state.extents().unfrozen().get(length.extent());
+      rows += extent == null ? 0 : Math.max(0, length.rows() - extent.rows());
+    }
+    return rows;
   }
 
   /**
    * Shares the allowance out equally, and what small extents leave goes to large ones. It may be
    * exceeded by one statement, or a statement larger than the allowance would wait for ever.
    */
-  List<Length> choose(LedgerState state, long allowanceRows) {
-    waiting.values().removeIf(report -> report.isSettled(state));
+  private List<Length> share(LedgerState state, long allowanceRows) {
     Map<Long, Integer> chosen = new LinkedHashMap<>();
     long left = allowanceRows;
     for (boolean equalShares : new boolean[] {true, false}) {

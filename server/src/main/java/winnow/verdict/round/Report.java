@@ -5,6 +5,7 @@ import java.util.Arrays;
 import org.roaringbitmap.RoaringBitmap;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.OrderCommand.Joint;
 
 /** What writers and key shards tell the ledger's leader. */
 public sealed interface Report {
@@ -13,8 +14,14 @@ public sealed interface Report {
    *
    * @param boundaries ascending row counts, each at the end of a statement, past the numbered rows.
    *     A round may stop at any of them. The last is the durable length.
+   * @param vettedAt the index of the state whose catalog allows these rows
    */
-  record Durable(long extent, int[] boundaries) implements Report {
+  record Durable(long extent, int[] boundaries, long vettedAt) implements Report {
+    /** For rows that no change to the catalog could forbid. */
+    public Durable(long extent, int[] boundaries) {
+      this(extent, boundaries, Long.MAX_VALUE);
+    }
+
     int rows() {
       return boundaries[boundaries.length - 1];
     }
@@ -29,13 +36,24 @@ public sealed interface Report {
           both[kept++] = both[i];
         }
       }
-      return new Durable(extent, Arrays.copyOf(both, kept));
+      return new Durable(extent, Arrays.copyOf(both, kept), Math.max(vettedAt, other.vettedAt));
     }
 
     /** Whether its rows are numbered, or never will be. */
     boolean isSettled(LedgerState state) {
       Extent known = state.extents().unfrozen().get(extent);
       return known == null ? extent <= state.index() : known.closed() || known.rows() >= rows();
+    }
+  }
+
+  /**
+   * From a writer: all parts of some transactions are durable. It sends no other until this one is
+   * settled, except to say that it has vetted the same rows again.
+   */
+  record Whole(Joint joint, long vettedAt) implements Report {
+    /** Tells it from other writers' and, being negative, from the ids of extents. */
+    long key() {
+      return ~joint.lengths().getFirst().extent();
     }
   }
 

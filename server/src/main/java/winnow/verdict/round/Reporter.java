@@ -68,6 +68,7 @@ final class Reporter implements Reports {
     switch (report) {
       case Report.Verdict verdict ->
           unsettled.put(new Answer(verdict.round(), verdict.hashFrom()), new Sent(report, now));
+      case Report.Whole whole -> unsettled.put(whole.key(), new Sent(report, now));
       case Report.Durable durable -> {
         Sent older = unsettled.get(durable.extent());
         Extent extent = ledger.state().extents().unfrozen().get(durable.extent());
@@ -126,6 +127,7 @@ final class Reporter implements Reports {
     return switch (report) {
       case Report.Verdict verdict -> verdict.round() < state.order().firstUncoveredRound();
       case Report.Durable durable -> durable.isSettled(state);
+      case Report.Whole whole -> whole.joint().isSettled(state);
     };
   }
 

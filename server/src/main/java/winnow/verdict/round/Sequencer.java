@@ -91,6 +91,7 @@ public final class Sequencer {
     for (Report report : reports) {
       switch (report) {
         case Report.Durable durable -> intake.add(durable, state);
+        case Report.Whole whole -> intake.add(whole, state);
         case Report.Verdict verdict -> count(verdict);
       }
     }
@@ -208,8 +209,8 @@ public final class Sequencer {
     }
     refresh();
     List<OrderCommand.Coverage> coverage = finishedRounds(now);
-    List<OrderCommand.Length> lengths = intake.choose(state, allowance(coverage.size(), now));
-    if (coverage.isEmpty() && lengths.isEmpty()) {
+    OrderCommand.Numbering rows = intake.choose(state, allowance(coverage.size(), now));
+    if (coverage.isEmpty() && rows.isEmpty()) {
       if (!intake.isEmpty() || !state.order().uncovered().isEmpty()) {
         wakeAt(now + RECHECK_MILLIS);
       }
@@ -218,7 +219,7 @@ public final class Sequencer {
     List<Round> uncovered = state.order().uncovered();
     proposedMillis = now;
     nextEntryMillis = now + pace.millisAfter(uncovered);
-    proposal = ledger.propose(new OrderCommand.Advance(coverage, lengths));
+    proposal = ledger.propose(new OrderCommand.Cut(coverage, rows, host.wallMillis()));
     proposal.whenComplete((_, _) -> loop.execute(() -> wakeAt(nextEntryMillis)));
     wakeAt(now + PROPOSAL_PATIENCE_MILLIS);
   }
