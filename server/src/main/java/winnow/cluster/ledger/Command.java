@@ -13,6 +13,7 @@ public sealed interface Command
         ExtentCommand,
         OrderCommand,
         ShardCommand,
+        TimelineCommand,
         Command.Restore {
   /** One step of a restore. */
   @StoredAs("winnow.ledger.Restore")

@@ -10,4 +10,11 @@ package winnow.cluster.ledger;
  *     which no read may end inside
  */
 public record Stamp(
-    long firstMillis, long lastMillis, long firstSeq, long endSeq, long watermark, boolean joint) {}
+    long firstMillis, long lastMillis, long firstSeq, long endSeq, long watermark, boolean joint) {
+  boolean follows(Stamp earlier) {
+    return firstMillis >= earlier.lastMillis
+        && firstSeq >= earlier.endSeq
+        && watermark >= earlier.watermark
+        && !equals(earlier);
+  }
+}

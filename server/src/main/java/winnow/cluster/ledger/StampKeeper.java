@@ -1,0 +1,183 @@
+package winnow.cluster.ledger;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.base.host.Callbacks;
+import winnow.base.host.DiskFile;
+import winnow.base.host.Host;
+import winnow.base.host.Loop;
+import winnow.base.host.Request;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+
+/**
+ * Moves old stamps from the ledger's state to the voters' disks. The leader drops a page from the
+ * state once F + 1 voters have synced it. Each voter goes round its pages, and fetches those that
+ * it lacks.
+ */
+public final class StampKeeper {
+  record Keep(StampPage page) implements Request<Boolean> {}
+
+  record Fetch(long cluster, long page) implements Request<StampPage> {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(StampKeeper.class);
+  private static final String FOLDER = "timeline";
+  private static final String FILE = FOLDER + "/stamps";
+  private static final long PAUSE_MILLIS = 500;
+  private static final long CALL_MILLIS = 2_000;
+  private static final int MOST_ASKED = 16;
+  private static final int PAGES_FIRST_TIME = 256;
+
+  private final Host host;
+  private final Ledger ledger;
+  private final Loop loop;
+  private @Nullable DiskFile file;
+  private long nextChecked;
+
+  /** The pages below it have been looked at since this process became a voter. */
+  private long checked;
+
+  private StampKeeper(Host host, Ledger ledger) {
+    this.host = host;
+    this.ledger = ledger;
+    this.loop = host.loop("stamps");
+  }
+
+  public static void start(Host host, Ledger ledger) {
+    StampKeeper keeper = new StampKeeper(host, ledger);
+    Loop loop = keeper.loop;
+    host.network()
+        .serve(Keep.class, Runnable::run, (_, keep) -> loop.submit(() -> keeper.write(keep.page)));
+    host.network()
+        .serve(Fetch.class, Runnable::run, (_, ask) -> loop.submit(() -> keeper.give(ask)));
+    loop.after(PAUSE_MILLIS, keeper::shelve);
+    loop.after(PAUSE_MILLIS, keeper::check);
+  }
+
+  /** Asks the voters in turn, and then the oldest members, who are the likeliest to have voted. */
+  static CompletableFuture<StampPage> fetch(Host host, Cluster cluster, long page) {
+    List<Member> members = new ArrayList<>(cluster.members().values());
+    members.removeIf(member -> !cluster.isUp(member.id()));
+    members.sort(
+        Comparator.comparing((Member member) -> host.network().suspects(member.id()))
+            .thenComparing(member -> !member.voter()));
+    CompletableFuture<StampPage> found = CompletableFuture.failedFuture(missing(page));
+    Fetch fetch = new Fetch(cluster.id(), page);
+    for (Member member : members.subList(0, Math.min(MOST_ASKED, members.size()))) {
+      found = found.exceptionallyCompose(_ -> host.network().call(member.id(), fetch, CALL_MILLIS));
+    }
+    return found.exceptionallyCompose(_ -> CompletableFuture.failedFuture(missing(page)));
+  }
+
+  private static WinnowException missing(long page) {
+    return new WinnowException(
+        SqlState.UNAVAILABLE, "no node answers with page " + page + " of the times", "Try again.");
+  }
+
+  private void shelve() {
+    LedgerState state = ledger.state();
+    Timeline timeline = state.timeline();
+    if (!ledger.leads() || timeline.recent().size() <= StampPage.MOST_STAMPS) {
+      loop.after(PAUSE_MILLIS, this::shelve);
+      return;
+    }
+    StampPage page = StampPage.of(state.cluster().id(), timeline.pages(), timeline.recent());
+    TimelineCommand shelve = new TimelineCommand.Shelve(page.number(), page.steps().size());
+    Callbacks.on(
+        loop,
+        spread(page, state.cluster()).thenCompose(_ -> ledger.propose(shelve)),
+        _ -> shelve(),
+        _ -> loop.after(PAUSE_MILLIS, this::shelve));
+  }
+
+  private CompletableFuture<Boolean> spread(StampPage page, Cluster cluster) {
+    CompletableFuture<Boolean> kept = new CompletableFuture<>();
+    AtomicInteger lacking = new AtomicInteger(cluster.tolerance() + 1);
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    for (int voter : cluster.voters()) {
+      calls.add(
+          host.network()
+              .call(voter, new Keep(page), CALL_MILLIS)
+              .thenApply(_ -> lacking.decrementAndGet() == 0 && kept.complete(true)));
+    }
+    CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+        .whenComplete((_, _) -> kept.completeExceptionally(missing(page.number())));
+    return kept;
+  }
+
+  /** New pages are checked at once, and old ones again at one for each pause. */
+  private void check() {
+    LedgerState state = ledger.state();
+    long pages = state.timeline().pages();
+    if (pages == 0 || !state.cluster().voters().contains(ledger.self())) {
+      checked = 0;
+      loop.after(PAUSE_MILLIS, this::check);
+      return;
+    }
+    long cluster = state.cluster().id();
+    for (int i = 0;
+        i < PAGES_FIRST_TIME && checked < pages && read(cluster, checked) != null;
+        i++) {
+      checked++;
+    }
+    boolean first = checked < pages;
+    long number = first ? checked++ : nextChecked++ % pages;
+    CompletableFuture<Boolean> sound =
+        read(cluster, number) != null
+            ? CompletableFuture.completedFuture(true)
+            : fetch(host, state.cluster(), number).thenApplyAsync(this::write, loop);
+    Callbacks.on(
+        loop,
+        sound,
+        _ -> loop.after(first ? 1 : PAUSE_MILLIS, this::check),
+        failure -> {
+          LOG.warn("Page {} of {} is lacking: {}", number, FILE, failure.getMessage());
+          nextChecked = first ? Math.min(nextChecked, number) : nextChecked;
+          loop.after(PAUSE_MILLIS, this::check);
+        });
+  }
+
+  private StampPage give(Fetch ask) {
+    StampPage page = read(ask.cluster, ask.page);
+    if (page == null) {
+      throw missing(ask.page);
+    }
+    return page;
+  }
+
+  private @Nullable StampPage read(long cluster, long number) {
+    byte[] bytes = new byte[StampPage.BYTES];
+    try {
+      if (file == null && !host.disk().exists(FILE)) {
+        return null;
+      }
+      open().read(number * StampPage.BYTES, bytes, 0, bytes.length);
+    } catch (UncheckedIOException | WinnowException unreadable) {
+      return null;
+    }
+    return StampPage.read(bytes, cluster, number);
+  }
+
+  private boolean write(StampPage page) {
+    DiskFile open = open();
+    open.write(page.number() * StampPage.BYTES, page.bytes(), 0, StampPage.BYTES);
+    open.sync();
+    host.disk().syncFolder(FOLDER);
+    return true;
+  }
+
+  private DiskFile open() {
+    if (file == null) {
+      file = host.disk().exists(FILE) ? host.disk().open(FILE) : host.disk().create(FILE);
+    }
+    return Objects.requireNonNull(file);
+  }
+}

@@ -1,0 +1,85 @@
+package winnow.cluster.ledger;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.WinnowException;
+import winnow.base.wire.Envelope;
+
+/**
+ * The format of the file {@code timeline/stamps}: page n at n times {@link #BYTES}. A page is a
+ * big-endian length, an {@link Envelope} of this record, and zeros. Pages never change, and one
+ * that is damaged or was never written reads as missing.
+ *
+ * @param steps each stamp as its differences from the one before, which are small numbers
+ */
+record StampPage(long cluster, long number, List<Stamp> steps) {
+  static final int BYTES = 8 << 10;
+  static final int MOST_STAMPS = 1000;
+
+  private static final Envelope<StampPage> FORMAT = new Envelope<>("stamps", 1, StampPage.class);
+  private static final Stamp ORIGIN = new Stamp(0, 0, 0, 0, 0, false);
+
+  /** A page with as many of the first stamps as fit. There are over {@link #MOST_STAMPS}. */
+  static StampPage of(long cluster, long number, List<Stamp> stamps) {
+    List<Stamp> steps = new ArrayList<>();
+    Stamp before = ORIGIN;
+    for (Stamp stamp : stamps.subList(0, MOST_STAMPS)) {
+      steps.add(
+          new Stamp(
+              stamp.firstMillis() - before.lastMillis(),
+              stamp.lastMillis() - stamp.firstMillis(),
+              stamp.firstSeq() - before.endSeq(),
+              stamp.endSeq() - stamp.firstSeq(),
+              stamp.endSeq() - stamp.watermark(),
+              stamp.joint()));
+      before = stamp;
+    }
+    StampPage page = new StampPage(cluster, number, steps);
+    for (int size = page.size(); size > BYTES; size = page.size()) {
+      page = new StampPage(cluster, number, steps.subList(0, page.steps.size() * BYTES / size));
+    }
+    return page;
+  }
+
+  /** Null unless the bytes are this page, whole. */
+  static @Nullable StampPage read(byte[] bytes, long cluster, long number) {
+    int length = bytes.length == BYTES ? ByteBuffer.wrap(bytes).getInt() : -1;
+    if (length <= 0 || length > BYTES - Integer.BYTES) {
+      return null;
+    }
+    try {
+      StampPage page =
+          FORMAT.open(Arrays.copyOfRange(bytes, Integer.BYTES, Integer.BYTES + length));
+      return page.cluster == cluster && page.number == number ? page : null;
+    } catch (WinnowException damaged) {
+      return null;
+    }
+  }
+
+  byte[] bytes() {
+    byte[] sealed = FORMAT.seal(this);
+    return ByteBuffer.allocate(BYTES).putInt(sealed.length).put(sealed).array();
+  }
+
+  List<Stamp> stamps() {
+    List<Stamp> stamps = new ArrayList<>(steps.size());
+    Stamp stamp = ORIGIN;
+    for (Stamp step : steps) {
+      long millis = stamp.lastMillis() + step.firstMillis();
+      long seq = stamp.endSeq() + step.firstSeq();
+      long end = seq + step.endSeq();
+      stamp =
+          new Stamp(
+              millis, millis + step.lastMillis(), seq, end, end - step.watermark(), step.joint());
+      stamps.add(stamp);
+    }
+    return stamps;
+  }
+
+  private int size() {
+    return Integer.BYTES + FORMAT.seal(this).length;
+  }
+}

@@ -1,0 +1,106 @@
+package winnow.cluster.ledger;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import winnow.base.host.Host;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+
+/** Reads the whole {@link Timeline}. Safe from any thread; calls may wait for a voter. */
+public final class Stamps {
+  /** Enough for two searches of ten million pages, in under 3 MB. */
+  private static final int CACHED_PAGES = 48;
+
+  /** Where a test turns true. Null stands for the timeline's start or its end. */
+  private record Turn(@Nullable Stamp before, @Nullable Stamp after) {}
+
+  private final Host host;
+  private final Ledger ledger;
+  private final Cache<Long, List<Stamp>> cache =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(CACHED_PAGES).build();
+
+  public Stamps(Host host, Ledger ledger) {
+    this.host = host;
+    this.ledger = ledger;
+  }
+
+  /** Pages 0 to {@code timeline.pages()} hold all of a timeline's stamps, in order. */
+  public List<Stamp> page(Timeline timeline, long number) {
+    if (number == timeline.pages()) {
+      return timeline.recent();
+    }
+    List<Stamp> stamps = cache.getIfPresent(number);
+    if (stamps == null) {
+      stamps =
+          WinnowException.await(StampKeeper.fetch(host, ledger.state().cluster(), number)).stamps();
+      cache.put(number, stamps);
+    }
+    return stamps;
+  }
+
+  /** The stamp of the entry that numbered a row, or null if it is older than all stamps. */
+  public @Nullable Stamp ofRow(Timeline timeline, long seq) {
+    Stamp stamp = find(timeline, one -> one.endSeq() > seq).after;
+    return stamp != null && stamp.firstSeq() <= seq ? stamp : null;
+  }
+
+  /** The number itself, unless it lies inside a round of whole transactions: then its start. */
+  public long outsideTransactions(Timeline timeline, long watermark) {
+    Stamp stamp = ofRow(timeline, watermark);
+    return stamp != null && stamp.joint() ? stamp.firstSeq() : watermark;
+  }
+
+  /** The watermark at a time before the timeline's clock. The answer never changes. */
+  public long watermarkAt(Timeline timeline, long millis) {
+    Turn turn = find(timeline, one -> one.lastMillis() > millis);
+    if (turn.after == null) {
+      throw new IllegalArgumentException("the timeline has not passed " + millis);
+    }
+    if (turn.before == null || turn.before.endSeq() != turn.after.firstSeq()) {
+      throw new WinnowException(
+          SqlState.INVALID_PARAMETER,
+          "no watermark is known for " + Instant.ofEpochMilli(millis),
+          "They are known from "
+              + Instant.ofEpochMilli(turn.after.lastMillis())
+              + (turn.before == null
+                  ? "."
+                  : ", and up to " + Instant.ofEpochMilli(turn.before.lastMillis()) + "."));
+    }
+    return turn.before.watermark();
+  }
+
+  private Turn find(Timeline timeline, Predicate<Stamp> reached) {
+    List<Stamp> recent = timeline.recent();
+    if (recent.isEmpty()) {
+      return new Turn(null, null);
+    }
+    long number = timeline.pages();
+    if (reached.test(recent.getFirst())) {
+      number = firstWhere(number, at -> reached.test(page(timeline, at).getLast()));
+    }
+    List<Stamp> page = page(timeline, number);
+    int found = (int) firstWhere(page.size(), at -> reached.test(page.get(Math.toIntExact(at))));
+    Stamp before =
+        found > 0 ? page.get(found - 1) : number > 0 ? page(timeline, number - 1).getLast() : null;
+    return new Turn(before, found < page.size() ? page.get(found) : null);
+  }
+
+  /** The first position below the count that passes, or the count. */
+  private static long firstWhere(long count, LongPredicate passes) {
+    long low = 0;
+    for (long high = count; low < high; ) {
+      long middle = (low + high) >>> 1;
+      if (passes.test(middle)) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+}

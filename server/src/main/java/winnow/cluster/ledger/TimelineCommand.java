@@ -1,0 +1,57 @@
+package winnow.cluster.ledger;
+
+import java.util.List;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.base.wire.StoredAs;
+
+/** Changes to the {@link Timeline}, besides the stamps of cuts. */
+@StoredAs("winnow.ledger.TimelineCommand")
+public sealed interface TimelineCommand extends Command {
+  /** Stamps a sequence that stands still, which settles the watermark of all earlier times. */
+  record Tick(long wallMillis) implements TimelineCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      long seq = state.order().numbered();
+      Stamp still = new Stamp(wallMillis, wallMillis, seq, seq, state.watermark(), false);
+      return wallMillis > state.timeline().clockMillis()
+          ? state.with(state.timeline().plus(still))
+          : state;
+    }
+  }
+
+  /** Drops the oldest stamps from the state, since enough voters have them on disk as this page. */
+  record Shelve(long page, int stamps) implements TimelineCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      List<Stamp> recent = state.timeline().recent();
+      return page == state.timeline().pages()
+          ? state.with(new Timeline(page + 1, List.copyOf(recent.subList(stamps, recent.size()))))
+          : state;
+    }
+  }
+
+  /**
+   * Adds the next of a backup's stamps to a cluster that has numbered no rows of its own. Those
+   * that it has already are skipped, so a restore can start over.
+   */
+  record Import(List<Stamp> stamps) implements TimelineCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      Timeline timeline = state.timeline();
+      if (state.order().nextRound() > 0) {
+        throw new WinnowException(SqlState.WRONG_STATE, "this cluster has stamps of its own rows");
+      }
+      if (timeline.pages() == 0 && timeline.recent().stream().allMatch(one -> one.endSeq() == 0)) {
+        timeline = Timeline.EMPTY;
+      }
+      for (Stamp stamp : stamps) {
+        Stamp last = timeline.recent().isEmpty() ? null : timeline.recent().getLast();
+        if (last == null || stamp.follows(last)) {
+          timeline = timeline.plus(stamp);
+        }
+      }
+      return state.with(timeline);
+    }
+  }
+}
