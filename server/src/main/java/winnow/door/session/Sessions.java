@@ -14,6 +14,7 @@ import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Stamps;
 import winnow.door.copy.ClientMemory;
 import winnow.query.engine.QueryEngine;
 import winnow.rows.ingest.Ingest;
@@ -29,6 +30,8 @@ public final class Sessions {
   private final QueryEngine engine;
   private final Lag lag;
   private final CatalogLease lease;
+  private final StagedTables staged;
+  private final Stamps stamps;
   private final ClientMemory memory;
   private final ScheduledThreadPoolExecutor timers;
   private final Counter statements;
@@ -41,6 +44,8 @@ public final class Sessions {
     this.ingest = ingest;
     this.engine = engine;
     lease = new CatalogLease(host, ledger);
+    staged = new StagedTables(host, ledger);
+    stamps = new Stamps(host, ledger);
     memory =
         ClientMemory.of(host.settings().getLong("client.memory", HeapShare.CLIENT_ROWS.of(host)));
     timers =
@@ -108,6 +113,14 @@ public final class Sessions {
 
   CatalogLease lease() {
     return lease;
+  }
+
+  StagedTables staged() {
+    return staged;
+  }
+
+  public Stamps stamps() {
+    return stamps;
   }
 
   Ingest ingest() {
