@@ -11,11 +11,23 @@ import org.pcollections.TreePMap;
  * @param members retired ones too
  */
 public record Cluster(
-    long id, long hashSeed, int chosenTolerance, TreePMap<Integer, Member> members) {
+    long id, long hashSeed, int chosenTolerance, TreePMap<Integer, Member> members, Seats seats) {
   public static final int AUTOMATIC = -1;
-  static final Cluster UNFOUNDED = new Cluster(0, 0, AUTOMATIC, TreePMap.empty());
+  static final Cluster UNFOUNDED = new Cluster(0, 0, AUTOMATIC, TreePMap.empty(), Seats.NONE);
   private static final int MAX_AUTOMATIC_TOLERANCE = 4;
   private static final int USUAL_COPIES = 3;
+
+  /** Every release's snapshots have this form. {@link LedgerState} stores the seats beside it. */
+  record Stored(long id, long hashSeed, int chosenTolerance, TreePMap<Integer, Member> members) {}
+
+  static Cluster fromWire(Stored stored) {
+    return new Cluster(
+        stored.id, stored.hashSeed, stored.chosenTolerance, stored.members, Seats.NONE);
+  }
+
+  Stored toWire() {
+    return new Stored(id, hashSeed, chosenTolerance, members);
+  }
 
   public @Nullable Member member(int memberId) {
     return members.get(memberId);
@@ -62,6 +74,10 @@ public record Cluster(
   }
 
   public Cluster with(Member member) {
-    return new Cluster(id, hashSeed, chosenTolerance, members.plus(member.id(), member));
+    return new Cluster(id, hashSeed, chosenTolerance, members.plus(member.id(), member), seats);
+  }
+
+  public Cluster with(Seats changed) {
+    return new Cluster(id, hashSeed, chosenTolerance, members, changed);
   }
 }

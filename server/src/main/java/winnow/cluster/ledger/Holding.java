@@ -44,12 +44,12 @@ public record Holding(
     return new ExtentCommand.Move(table, extent, isSegment(), holders, others);
   }
 
-  private static Holding of(Extent log) {
+  public static Holding of(Extent log) {
     Form form = log.closed() ? Form.CLOSED_LOG : Form.OPEN_LOG;
     return new Holding(log.table(), log.id(), form, log.rows(), 0, log.holders());
   }
 
-  private static Holding of(long table, Frozen segment) {
+  public static Holding of(long table, Frozen segment) {
     return new Holding(
         table, segment.id(), Form.SEGMENT, segment.rows(), segment.checksum(), segment.holders());
   }

@@ -19,7 +19,9 @@ public sealed interface MemberCommand extends Command {
       }
       Member founder = new Member(1, identity, place, Member.Phase.ACTIVE, true, true, true);
       return state
-          .with(new Cluster(clusterId, hashSeed, tolerance, TreePMap.empty()).with(founder))
+          .with(
+              new Cluster(clusterId, hashSeed, tolerance, TreePMap.empty(), Seats.NONE)
+                  .with(founder))
           .with(KeyMap.allOn(founder.id(), state.index()));
     }
   }
@@ -114,9 +116,7 @@ public sealed interface MemberCommand extends Command {
           && state.order().uncovered().stream().noneMatch(round -> judges(round.keyMap()))
           && state.extents().unfrozen().values().stream()
               .noneMatch(e -> e.holders().contains(member))
-          && state.extents().frozen().values().stream()
-              .flatMap(table -> table.values().stream())
-              .noneMatch(segment -> segment.holders().contains(member));
+          && state.extents().holderSets().stream().noneMatch(set -> set.holders().contains(member));
     }
 
     private boolean judges(KeyMap map) {
@@ -151,7 +151,19 @@ public sealed interface MemberCommand extends Command {
             SqlState.INVALID_PARAMETER, "the number of nodes to tolerate cannot be negative");
       }
       Cluster old = state.cluster();
-      return state.with(new Cluster(old.id(), old.hashSeed(), tolerance, old.members()));
+      return state.with(
+          new Cluster(old.id(), old.hashSeed(), tolerance, old.members(), old.seats()));
+    }
+  }
+
+  /** Replaces the holder groups, if they are still those that the proposer saw. */
+  record Reseat(Seats from, Seats to) implements MemberCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      if (!state.cluster().seats().equals(from)) {
+        throw new WinnowException(SqlState.WRONG_STATE, "the holder groups have changed");
+      }
+      return state.with(state.cluster().with(to));
     }
   }
 

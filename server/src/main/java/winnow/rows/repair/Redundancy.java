@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import winnow.cluster.ledger.Cluster;
-import winnow.cluster.ledger.Holding;
+import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
 
@@ -31,13 +31,15 @@ public record Redundancy(
   public static Redundancy of(LedgerState state) {
     Cluster cluster = state.cluster();
     Map<List<Integer>, Integer> extentsBySet = new HashMap<>();
-    Holding.forEach(
-        state,
-        holding -> {
-          if (holding.rows() > 0) {
-            extentsBySet.merge(holding.holders(), 1, Integer::sum);
-          }
-        });
+    state
+        .extents()
+        .holderSets()
+        .forEach(set -> extentsBySet.put(set.holders(), set.sums().segments()));
+    for (Extent log : state.extents().unfrozen().values()) {
+      if (log.rows() > 0) {
+        extentsBySet.merge(log.holders(), 1, Integer::sum);
+      }
+    }
     RepairPlanner planner = new RepairPlanner(cluster, _ -> false, _ -> 0);
     int copies = cluster.copies();
     int extents = 0;

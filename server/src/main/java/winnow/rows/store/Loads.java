@@ -3,6 +3,7 @@ package winnow.rows.store;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import winnow.cluster.ledger.HolderSet;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
 
@@ -13,10 +14,8 @@ public final class Loads {
 
   private Loads(LedgerState state, boolean logsToo) {
     Map<List<Integer>, long[]> rowsBySet = new HashMap<>();
-    for (var table : state.extents().frozen().values()) {
-      for (var segment : table.values()) {
-        rowsBySet.computeIfAbsent(segment.holders(), _ -> new long[1])[0] += segment.rows();
-      }
+    for (HolderSet set : state.extents().holderSets()) {
+      rowsBySet.put(set.holders(), new long[] {set.sums().rows()});
     }
     if (logsToo) {
       for (var log : state.extents().unfrozen().values()) {

@@ -103,14 +103,11 @@ public final class RangePlacement {
 
   static boolean hasNoRows(LedgerState state) {
     return state.extents().unfrozen().values().stream().allMatch(extent -> extent.rows() == 0)
-        && state.extents().frozen().values().stream().allMatch(Map::isEmpty);
+        && state.extents().holderSets().isEmpty();
   }
 
   private int wantedRanges() {
-    long rows = 0;
-    for (var segments : state.extents().frozen().values()) {
-      rows += segments.values().stream().mapToLong(segment -> segment.rows()).sum();
-    }
+    long rows = state.extents().holderSets().stream().mapToLong(set -> set.sums().rows()).sum();
     return (int) Math.max(Math.max(MIN_RANGES, byLoad.size()), rows / MAX_ROWS_PER_RANGE);
   }
 

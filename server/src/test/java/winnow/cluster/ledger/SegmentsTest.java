@@ -1,0 +1,68 @@
+package winnow.cluster.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import winnow.base.wire.Codec;
+
+class SegmentsTest {
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @Test
+  void theIndexesAgreeWithAPlainMapThroughAdditionsMovesAndASnapshot() {
+    Extents extents = Extents.EMPTY;
+    TreeMap<Long, Frozen> expected = new TreeMap<>();
+    for (int step = 0; step < 40; step++) {
+      Segments before = extents.frozenOf(1);
+      TreeMap<Long, Frozen> earlier = new TreeMap<>(expected);
+      for (int i = 0; i < 300; i++) {
+        Frozen segment = segment(step * 400L + random.nextInt(2_000));
+        expected.put(segment.id(), segment);
+        extents = extents.with(1, segment).with(2, segment);
+      }
+      if (step % 10 == 9) {
+        extents = Codec.decode(Extents.class, Codec.encode(Extents.class, extents));
+      }
+      Segments segments = extents.frozenOf(1);
+      assertThat(List.copyOf(segments.values())).isEqualTo(List.copyOf(expected.values()));
+      assertThat(segments.get(-1L)).isNull();
+
+      List<Frozen> changed = new ArrayList<>();
+      segments.forEachChangedSince(before, changed::add);
+      assertThat(changed)
+          .isEqualTo(
+              expected.values().stream().filter(s -> !s.equals(earlier.get(s.id()))).toList());
+
+      long from = random.nextLong(segments.endSeq());
+      assertThat(segments.overlapping(from, from + 50))
+          .isEqualTo(
+              expected.values().stream()
+                  .filter(s -> s.firstSeq() < from + 50 && s.endSeq() > from)
+                  .toList());
+    }
+
+    assertThat(extents.frozenOf(1).sums()).isEqualTo(sums(expected.values().stream()));
+    assertThat(extents.drop(2, 0).holderSets())
+        .hasSize(7)
+        .allMatch(
+            set ->
+                sums(expected.values().stream().filter(s -> s.holders().equals(set.holders())))
+                    .equals(set.sums()));
+    assertThat(extents.drop(2, 0).drop(1, 0)).isEqualTo(Extents.EMPTY);
+  }
+
+  private Frozen segment(long id) {
+    int rows = 1 + random.nextInt(9);
+    List<Integer> holders = List.of(1, 2 + random.nextInt(7));
+    return new Frozen(id, holders, rows, rows / 3, 10 * id, 10 * id + 1 + random.nextInt(900), id);
+  }
+
+  private static Segments.Sums sums(Stream<Frozen> segments) {
+    return segments.map(Segments.Sums::of).reduce(Segments.Sums.ZERO, Segments.Sums::plus);
+  }
+}
