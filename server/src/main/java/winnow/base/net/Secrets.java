@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,11 +39,15 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.io.pem.PemReader;
+import winnow.base.host.LocalDisk;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
 
 /**
  * A cluster's secrets folder: its certificate authority ({@code ca.crt}, which clients may have,
  * and {@code ca.key}) and the first password of the user winnow ({@code password}). Every node has
- * a copy, and signs its own certificate at each start.
+ * a copy, and signs its own certificate at each start. {@code founding-token} is there until a
+ * cluster has been founded with these secrets, or joined.
  */
 public record Secrets(Path folder) {
   private static final X500Principal AUTHORITY = new X500Principal("CN=Winnow cluster authority");
@@ -51,6 +56,7 @@ public record Secrets(Path folder) {
   /** Certificates start this long ago, so that no clock has to be right. */
   private static final Duration BACKDATING = Duration.ofDays(365);
 
+  private static final String TOKEN = "founding-token";
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /** Makes new secrets, readable by their owner alone. Existing ones are never replaced. */
@@ -68,6 +74,45 @@ public record Secrets(Path folder) {
     write("ca.key", pem("PRIVATE KEY", pair.getPrivate().getEncoded()));
     write("ca.crt", pem("CERTIFICATE", authority.getEncoded()));
     write("password", Base64.getUrlEncoder().encodeToString(password) + "\n");
+    renewFoundingToken();
+  }
+
+  /** Lets these secrets found one more cluster, and forgets the last. */
+  public void renewFoundingToken() throws IOException {
+    privateFile("ca.key");
+    Files.deleteIfExists(foundingRecord());
+    if (!hasFoundingToken()) {
+      write(TOKEN, "While this file exists, 'winnow node --found' may found one cluster.\n");
+    }
+  }
+
+  public boolean hasFoundingToken() {
+    return Files.exists(folder.resolve(TOKEN));
+  }
+
+  /** Of several nodes that share the folder, only one can. */
+  public void spendFoundingToken() {
+    try {
+      Files.delete(folder.resolve(TOKEN));
+      new LocalDisk(folder).syncFolder("");
+    } catch (IOException | UncheckedIOException failure) {
+      throw new WinnowException(
+          SqlState.WRONG_STATE,
+          "founding deletes " + folder.resolve(TOKEN) + ", which failed: " + failure,
+          "Let this node's user write to the folder. No cluster has been founded.");
+    }
+  }
+
+  /** For a node that has a cluster. Its copy may be read-only, and then cannot found either. */
+  public void dropFoundingToken() throws IOException {
+    if (Files.isWritable(folder)) {
+      Files.deleteIfExists(folder.resolve(TOKEN));
+    }
+  }
+
+  /** Where the founder notes the other nodes. */
+  public Path foundingRecord() {
+    return folder.resolve("founded");
   }
 
   public String firstPassword() throws IOException {
@@ -76,10 +121,13 @@ public record Secrets(Path folder) {
 
   /** A fresh key, and a certificate for these host names or addresses. */
   public Credentials issue(Collection<String> hosts) throws IOException, GeneralSecurityException {
+    if (Files.exists(folder.resolve("password"))) {
+      privateFile("password");
+    }
     X509Certificate authority;
     PrivateKey authorityKey;
     try (InputStream certificate = Files.newInputStream(folder.resolve("ca.crt"));
-        PemReader key = new PemReader(Files.newBufferedReader(folder.resolve("ca.key"), UTF_8))) {
+        PemReader key = new PemReader(Files.newBufferedReader(privateFile("ca.key"), UTF_8))) {
       authority =
           (X509Certificate)
               CertificateFactory.getInstance("X.509").generateCertificate(certificate);
@@ -102,6 +150,20 @@ public record Secrets(Path folder) {
         draft(new X500Principal("CN=Winnow node"), pair.getPublic(), authority.getPublicKey())
             .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
     return new Credentials(authority, pair.getPrivate(), sign(draft, authorityKey));
+  }
+
+  /** PostgreSQL's rule for its key: a group may read only a file that root has given it. */
+  private Path privateFile(String name) throws IOException {
+    Path file = folder.resolve(name);
+    String mode = PosixFilePermissions.toString(Files.getPosixFilePermissions(file));
+    boolean given = mode.endsWith("r-----") && Files.getAttribute(file, "unix:uid").equals(0);
+    if (!mode.endsWith("------") && !given) {
+      throw new WinnowException(
+          SqlState.WRONG_STATE,
+          "other users have access to " + file + " (" + mode + "), and so to the whole cluster",
+          "Run 'chmod 600 " + file + "'. If others may have read it, make new secrets.");
+    }
+    return file;
   }
 
   private static KeyPair newKeyPair() throws GeneralSecurityException {

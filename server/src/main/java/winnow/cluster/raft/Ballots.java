@@ -1,20 +1,63 @@
 package winnow.cluster.raft;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.protocol.RaftPeerId;
+import winnow.base.host.Host;
+import winnow.base.host.Network;
+import winnow.base.host.Request;
 
-/** Every request for a vote passes here, to or from this voter, and is held to its floor. */
-record Ballots(RaftFolder folder, Supplier<Floor> floor) {
+/**
+ * Every request for a vote passes here, to or from this voter, and is held to its floor. There is
+ * one for each run of Ratis. Safe from any thread.
+ */
+final class Ballots {
+  /** Asks for the number of the voter's present run. */
+  record AskRun() implements Request<Long> {}
+
+  private record Vote(long term, int voter, long run) {}
+
+  private static final long ASK_MILLIS = 1000;
+
+  private final Network network;
+  private final RaftFolder folder;
+  private final Supplier<Floor> floor;
+  private final long run;
+  private final List<Vote> received = new ArrayList<>();
+  private long durableTerm = -1;
+
+  Ballots(Host host, RaftFolder folder, Supplier<Floor> floor) {
+    this.network = host.network();
+    this.folder = folder;
+    this.floor = floor;
+    run = host.random().nextLong(1, Long.MAX_VALUE);
+  }
+
   static LogEnd logEnd(RequestVoteRequestProto request) {
     TermIndexProto last = request.getCandidateLastEntry();
     return new LogEnd(last.getTerm(), last.getIndex());
   }
 
+  RaftFolder folder() {
+    return folder;
+  }
+
+  long run() {
+    return run;
+  }
+
   void beforeAsking(RequestVoteRequestProto request) throws IOException {
     screen(request);
-    makeVoteDurable(request);
+    if (!request.getPreVote()) {
+      makeDurable(request.getCandidateTerm());
+    }
   }
 
   void screen(RequestVoteRequestProto request) throws IOException {
@@ -23,10 +66,55 @@ record Ballots(RaftFolder folder, Supplier<Floor> floor) {
     }
   }
 
-  /** Ratis records a vote by renaming a file, which only a sync of the folder makes durable. */
-  void makeVoteDurable(RequestVoteRequestProto request) {
-    if (!request.getPreVote()) {
-      folder.syncLogFolder();
+  /** Must precede anything that is said in a term. A restart spends that term's vote. */
+  synchronized void makeDurable(long term) throws IOException {
+    if (term > durableTerm) {
+      try {
+        folder.keepTerm(term);
+      } catch (UncheckedIOException failure) {
+        throw new IOException("could not record term " + term, failure);
+      }
+      durableTerm = term;
+    }
+  }
+
+  /** Puts this run's number in the reply's call id, which Ratis does not use for votes. */
+  RequestVoteReplyProto signed(RequestVoteReplyProto reply) {
+    return reply.toBuilder()
+        .setServerReply(reply.getServerReply().toBuilder().setCallId(run))
+        .build();
+  }
+
+  /**
+   * Lets a vote count only if those who voted before it have not restarted since. One that has may
+   * have forgotten its vote, and have surveyed the others before they heard of this election.
+   */
+  RequestVoteReplyProto count(RequestVoteRequestProto request, RequestVoteReplyProto reply)
+      throws IOException {
+    if (request.getPreVote() || !reply.getServerReply().getSuccess()) {
+      return reply;
+    }
+    int voter = Peers.member(RaftPeerId.valueOf(request.getServerRequest().getReplyId()));
+    Vote vote = new Vote(request.getCandidateTerm(), voter, reply.getServerReply().getCallId());
+    for (CompletableFuture<Boolean> stands : receive(vote).stream().map(this::confirm).toList()) {
+      if (!Waiting.await(stands, Waiting.IDLY)) {
+        throw new IOException("a voter has restarted since it voted in this election");
+      }
+    }
+    return reply;
+  }
+
+  private CompletableFuture<Boolean> confirm(Vote vote) {
+    return network.call(vote.voter(), new AskRun(), ASK_MILLIS).thenApply(now -> now == vote.run());
+  }
+
+  /** Returns the earlier votes of the same election. */
+  private List<Vote> receive(Vote vote) {
+    synchronized (received) {
+      received.removeIf(earlier -> earlier.term() < vote.term());
+      List<Vote> earlier = List.copyOf(received);
+      received.add(vote);
+      return earlier;
     }
   }
 }

@@ -3,9 +3,9 @@ package winnow.cluster.raft;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -31,6 +31,7 @@ final class LogMachine extends BaseStateMachine {
   private final Snapshots snapshots;
   private final Voter.Sink sink;
   private final Executor chores;
+  private final AtomicBoolean truncated = new AtomicBoolean();
   private volatile boolean paused;
   private volatile @Nullable Throwable failure;
 
@@ -39,8 +40,8 @@ final class LogMachine extends BaseStateMachine {
   private long reportedSnapshot = RaftLog.INVALID_LOG_INDEX;
   private CompletableFuture<?> writing = DONE;
 
-  // Used by the thread that writes the log.
-  private List<String> syncedLogFiles = List.of();
+  /** The file that takes entries, once its name is durable. Used by the thread that writes it. */
+  private @Nullable String syncedOpenFile;
 
   LogMachine(RaftFolder folder, Voter.Sink sink, Executor chores) {
     this.folder = folder;
@@ -162,12 +163,30 @@ final class LogMachine extends BaseStateMachine {
   /** Called before each sync of the log. A new log file's name must be durable by then. */
   @Override
   public CompletableFuture<Void> flush(long index) {
-    List<String> files = folder.logFiles();
-    if (!files.equals(syncedLogFiles)) {
-      folder.syncLogFolder();
-      syncedLogFiles = files;
+    try {
+      if (syncedOpenFile == null || !folder.disk().exists(syncedOpenFile)) {
+        syncedOpenFile = folder.openLogFile();
+        folder.syncLogFolder();
+      }
+      return CompletableFuture.completedFuture(null);
+    } catch (UncheckedIOException failure) {
+      // If it were thrown, the writing thread would close Ratis, and wait 3 s for itself to end.
+      return CompletableFuture.failedFuture(new IOException(failure));
     }
+  }
+
+  /** Called before the files are cut. */
+  @Override
+  public CompletableFuture<Void> truncate(long index) {
+    truncated.set(true);
     return CompletableFuture.completedFuture(null);
+  }
+
+  /** Cutting the log deletes files, and the open one may be made again under the same name. */
+  void syncIfTruncated() {
+    if (truncated.getAndSet(false)) {
+      folder.syncLogFolder();
+    }
   }
 
   @Override

@@ -37,8 +37,8 @@ final class MemberAdmission {
   private MemberAdmission() {}
 
   /**
-   * Asks the seeds in turn until one admits this node. It does not wait for each answer, since
-   * every restarted voter should soon hear that the member at this address is gone.
+   * Asks the seeds in turn until one admits this node. It does not wait for each answer, since a
+   * seed that is cut off would hold it up.
    */
   static NodeIdentity join(Host host, NodeIdentity blank, Member.Place place, List<String> seeds) {
     Hello hello = new Hello(false, blank.identity(), place);
@@ -113,7 +113,6 @@ final class MemberAdmission {
       Roster roster, Hello hello, Function<Command, CompletableFuture<Long>> propose) {
     Optional<Member> known = find(roster, hello);
     if (!hello.joined() && known.isEmpty()) {
-      roster.noteNewcomer(hello.place().link(), hello.identity());
       MemberCommand join = new MemberCommand.Join(hello.identity(), hello.place());
       return propose
           .apply(new MemberCommand.SparingLastCopies(join))

@@ -22,8 +22,19 @@ import winnow.cluster.ledger.LedgerState;
  */
 record NodeIdentity(long identity, int member, long index, Cluster cluster, Lineage.Tip tip) {
   private static final Logger LOG = LoggerFactory.getLogger(NodeIdentity.class);
+
+  /**
+   * Every release reads this file before any other, and stops at a version that it does not know.
+   * So the version stands for the whole folder: raise it with any format that an older release
+   * would misread.
+   */
   private static final Envelope<NodeIdentity> FORMAT =
+      new Envelope<>("node papers", 2, NodeIdentity.class);
+
+  /** Of releases 0.1.0 to 0.3.0, with the same content. */
+  private static final Envelope<NodeIdentity> EARLIER_FORMAT =
       new Envelope<>("node papers", 1, NodeIdentity.class);
+
   private static final String FILE = "ledger/papers";
   private static final String SPARE = "ledger/papers.spare";
 
@@ -32,12 +43,12 @@ record NodeIdentity(long identity, int member, long index, Cluster cluster, Line
         identity, Network.NOBODY, -1, LedgerState.EMPTY.cluster(), Lineage.Tip.NONE);
   }
 
-  /** Null on an empty disk. */
+  /** Null on an empty disk. An earlier release's folder is closed to that release from here on. */
   static @Nullable NodeIdentity load(Disk disk) {
     List<String> files = List.of(FILE, SPARE).stream().filter(disk::exists).toList();
     for (String file : files) {
       try {
-        return FORMAT.open(disk.readAll(file));
+        return open(disk, disk.readAll(file));
       } catch (WinnowException error) {
         if (!error.state().equals(SqlState.DATA_CORRUPTED)) {
           throw error;
@@ -52,6 +63,17 @@ record NodeIdentity(long identity, int member, long index, Cluster cluster, Line
         SqlState.DATA_CORRUPTED,
         "both copies of this node's identity, " + FILE + " and " + SPARE + ", are damaged",
         "Restore either file, or empty the node's folder so that it joins as a new member.");
+  }
+
+  private static NodeIdentity open(Disk disk, byte[] bytes) {
+    NodeIdentity earlier;
+    try {
+      earlier = EARLIER_FORMAT.open(bytes);
+    } catch (WinnowException _) {
+      return FORMAT.open(bytes);
+    }
+    earlier.saveWithSpare(disk);
+    return earlier;
   }
 
   boolean hasJoined() {
@@ -73,7 +95,7 @@ record NodeIdentity(long identity, int member, long index, Cluster cluster, Line
   }
 
   void saveWithSpare(Disk disk) {
-    save(disk);
     disk.replace(SPARE, FORMAT.seal(this));
+    save(disk);
   }
 }

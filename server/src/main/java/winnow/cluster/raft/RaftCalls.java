@@ -1,6 +1,7 @@
 package winnow.cluster.raft;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -20,20 +21,18 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 final class RaftCalls {
   private final RaftServer.Division division;
   private final RaftServerProtocol ratis;
-  private final RaftFolder folder;
-  private final VoteRequests booth;
+  private final Ballots ballots;
+  private final VoteRequests votes;
   private final LogMachine machine;
-  private long durableTerm = -1;
 
   /** The leader's term and call id of the latest append. */
   private LogEnd latestAppend = LogEnd.EMPTY;
 
-  RaftCalls(
-      RaftServer.Division division, RaftFolder folder, VoteRequests booth, LogMachine machine) {
+  RaftCalls(RaftServer.Division division, Ballots ballots, VoteRequests votes, LogMachine machine) {
     this.division = division;
     this.ratis = (RaftServerProtocol) division;
-    this.folder = folder;
-    this.booth = booth;
+    this.ballots = ballots;
+    this.votes = votes;
     this.machine = machine;
   }
 
@@ -42,16 +41,12 @@ final class RaftCalls {
     MessageLite reply =
         switch (call.kind()) {
           case APPEND -> append(AppendEntriesRequestProto.parseFrom(request));
-          case VOTE -> booth.vote(RequestVoteRequestProto.parseFrom(request));
+          case VOTE -> votes.vote(RequestVoteRequestProto.parseFrom(request));
           case SNAPSHOT -> install(InstallSnapshotRequestProto.parseFrom(request));
           case TAKE_OVER ->
               ratis.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(request));
         };
-    long term = division.getInfo().getCurrentTerm();
-    if (term != durableTerm) {
-      folder.syncLogFolder();
-      durableTerm = term;
-    }
+    ballots.makeDurable(division.getInfo().getCurrentTerm());
     return reply.toByteArray();
   }
 
@@ -65,8 +60,10 @@ final class RaftCalls {
     CompletableFuture<AppendEntriesReplyProto> reply =
         ((RaftServerAsynchronousProtocol) division).appendEntriesAsync(request);
     try {
-      return Waiting.await(reply, this::requireWorking);
-    } catch (IOException failure) {
+      AppendEntriesReplyProto result = Waiting.await(reply, this::requireWorking);
+      machine.syncIfTruncated();
+      return result;
+    } catch (IOException | UncheckedIOException failure) {
       machine.fail(failure);
       throw failure;
     }
@@ -83,7 +80,7 @@ final class RaftCalls {
       throws IOException {
     InstallSnapshotReplyProto reply = ratis.installSnapshot(request);
     if (request.getSnapshotChunk().getDone()) {
-      folder.syncSnapshotFolder();
+      ballots.folder().syncSnapshotFolder();
       machine.snapshots().refresh();
     }
     return reply;

@@ -10,6 +10,8 @@ import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import winnow.base.host.Disk;
 import winnow.base.host.DiskFile;
 
@@ -27,6 +29,7 @@ record RaftFolder(Disk disk, Path nodeFolder) {
   static final String INCOMING = ROOT + "/" + GROUP + "/tmp";
   static final String CONFIGURATION = LOG + "/raft-meta.conf";
   private static final String METADATA = LOG + "/raft-meta";
+  private static final String OWN_TERM = ROOT + "/" + GROUP + "/term";
   private static final String INCOMPLETE = "ledger/raft.incomplete";
   private static final Pattern TERM = Pattern.compile("^term=(\\d{1,12})$", Pattern.MULTILINE);
 
@@ -54,13 +57,22 @@ record RaftFolder(Disk disk, Path nodeFolder) {
     }
   }
 
-  /** None if the metadata is missing or unreadable. */
+  /** None if neither record of it can be read. */
   OptionalLong term() {
-    if (!disk.exists(METADATA)) {
-      return OptionalLong.empty();
-    }
-    Matcher term = TERM.matcher(new String(disk.readAll(METADATA), StandardCharsets.ISO_8859_1));
-    return term.find() ? OptionalLong.of(Long.parseLong(term.group(1))) : OptionalLong.empty();
+    return Stream.of(OWN_TERM, METADATA)
+        .filter(disk::exists)
+        .map(file -> TERM.matcher(new String(disk.readAll(file), StandardCharsets.ISO_8859_1)))
+        .filter(Matcher::find)
+        .mapToLong(term -> Long.parseLong(term.group(1)))
+        .max();
+  }
+
+  /**
+   * Ratis's own record cannot be relied on: it does not sync the rename, and on a full disk it puts
+   * an empty file in the place of the old one.
+   */
+  void keepTerm(long term) {
+    disk.replace(OWN_TERM, ("term=" + term + "\n").getBytes(StandardCharsets.US_ASCII));
   }
 
   /** Makes Ratis start in this term with its vote already given, to itself. */
@@ -71,6 +83,12 @@ record RaftFolder(Disk disk, Path nodeFolder) {
 
   List<String> logFiles() {
     return disk.list(LOG);
+  }
+
+  /** The file that takes new entries. Ratis renames it when it begins another. */
+  @Nullable String openLogFile() {
+    List<String> open = logFiles().stream().filter(f -> f.startsWith("log_inprogress")).toList();
+    return open.size() == 1 ? LOG + "/" + open.getFirst() : null;
   }
 
   void syncLogFolder() {

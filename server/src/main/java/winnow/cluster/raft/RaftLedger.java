@@ -15,6 +15,7 @@ import winnow.base.host.Loop;
 import winnow.base.host.Network;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
@@ -28,8 +29,13 @@ public final class RaftLedger implements Ledger, AutoCloseable {
    * Permission to found a cluster, if the disk is empty.
    *
    * @param tolerance F, or {@code Cluster.AUTOMATIC}
+   * @param spend uses the permission up, at the last moment. No cluster is left if it throws.
    */
-  public record Founding(int tolerance) {}
+  public record Founding(int tolerance, Runnable spend) {
+    public Founding(int tolerance) {
+      this(tolerance, () -> {});
+    }
+  }
 
   private static final Logger LOG = LoggerFactory.getLogger(RaftLedger.class);
   private static final int FOUNDER = 1;
@@ -69,7 +75,9 @@ public final class RaftLedger implements Ledger, AutoCloseable {
    * linearizable read has succeeded, so it waits for a majority. An interrupt ends the wait.
    *
    * @param nodeFolder the folder of {@code host.disk()}
-   * @param seeds link addresses of any other nodes; needed only to join, or if all have moved
+   * @param seeds link addresses of any other nodes. They are needed to join, or if all have moved.
+   *     A restarted voter also waits for those that its folder does not know.
+   * @throws RetiredException if the member has been retired
    */
   public static RaftLedger start(
       Host host,
@@ -77,11 +85,16 @@ public final class RaftLedger implements Ledger, AutoCloseable {
       Member.Place place,
       List<String> seeds,
       @Nullable Founding founding) {
-    NodeIdentity papers = NodeIdentity.load(host.disk());
-    if (papers == null && founding != null) {
-      return found(host, nodeFolder, place, founding);
+    NodeIdentity saved = NodeIdentity.load(host.disk());
+    NodeIdentity papers = saved != null ? saved : NodeIdentity.blank(host.random().nextLong());
+    CompletableFuture<Roster> joined = new CompletableFuture<>();
+    Occupant.serve(host.network(), papers, joined);
+    if (saved == null && founding != null) {
+      RaftLedger ledger = found(host, nodeFolder, place, papers, founding);
+      joined.complete(ledger.roster);
+      return ledger;
     }
-    if (papers == null || !papers.hasJoined()) {
+    if (!papers.hasJoined()) {
       papers = join(host, nodeFolder, place, seeds, papers);
     }
     if (Voter.acceptsDamage(host)) {
@@ -90,6 +103,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
       papers = papers.forgetting();
     }
     RaftLedger ledger = new RaftLedger(host, nodeFolder, place, papers, papers.cluster().id());
+    joined.complete(ledger.roster);
     return ledger.finish(() -> ledger.resume(seeds));
   }
 
@@ -100,9 +114,8 @@ public final class RaftLedger implements Ledger, AutoCloseable {
 
   /** The papers are written last, so a founding that is cut short leaves no cluster behind. */
   private static RaftLedger found(
-      Host host, Path nodeFolder, Member.Place place, Founding founding) {
+      Host host, Path nodeFolder, Member.Place place, NodeIdentity blank, Founding founding) {
     RandomGenerator random = host.random();
-    NodeIdentity blank = NodeIdentity.blank(random.nextLong());
     NodeIdentity papers =
         new NodeIdentity(blank.identity(), FOUNDER, blank.index(), blank.cluster(), blank.tip());
     long clusterId = random.nextLong(1, Long.MAX_VALUE);
@@ -114,17 +127,14 @@ public final class RaftLedger implements Ledger, AutoCloseable {
         () -> {
           ledger.core.start(true);
           ledger.persist(() -> ledger.propose(found));
+          founding.spend().run();
           ledger.savePapersWithSpare();
           ledger.admitOthers();
         });
   }
 
   private static NodeIdentity join(
-      Host host,
-      Path nodeFolder,
-      Member.Place place,
-      List<String> seeds,
-      @Nullable NodeIdentity saved) {
+      Host host, Path nodeFolder, Member.Place place, List<String> seeds, NodeIdentity blank) {
     List<String> others = seeds.stream().filter(seed -> !seed.equals(place.link())).toList();
     if (others.isEmpty()) {
       throw new WinnowException(
@@ -132,7 +142,6 @@ public final class RaftLedger implements Ledger, AutoCloseable {
           "this folder belongs to no cluster",
           "Use --join to add it to one, or --found to begin a new one.");
     }
-    NodeIdentity blank = saved != null ? saved : NodeIdentity.blank(host.random().nextLong());
     RaftFolder folder = new RaftFolder(host.disk(), nodeFolder);
     if (folder.exists()) {
       folder.discard();
@@ -151,12 +160,14 @@ public final class RaftLedger implements Ledger, AutoCloseable {
       throw failure;
     }
     chores.every(SAVE_MILLIS, this::savePapers);
+    core.replica().subscribe(chores, state -> saveIfOutgrown(state.cluster()));
     return this;
   }
 
   private void resume(List<String> seeds) {
     MemberAdmission.Hello hello = new MemberAdmission.Hello(true, papers.identity(), place);
     admitOthers();
+    core.voter().expect(seeds);
     core.start(false);
     loop.after(hasMoved() ? 0 : GREET_MILLIS, () -> greetUntilLed(hello, seeds));
     persist(core::read);
@@ -165,7 +176,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     if (hasMoved()) {
       persist(() -> propose(new MemberCommand.Move(self(), place)));
     }
-    savePapersWithSpare();
+    warnIfUnsaved(this::savePapersWithSpare);
   }
 
   private void greetUntilLed(MemberAdmission.Hello hello, List<String> seeds) {
@@ -204,7 +215,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
       }
     }
     if (isRetired(state())) {
-      throw new WinnowException(SqlState.WRONG_STATE, retirement());
+      throw new RetiredException(retirement());
     }
   }
 
@@ -232,16 +243,32 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     papers.saveWithSpare(host.disk());
   }
 
+  /** A restarted voter can wait only for nodes that its papers know. */
+  private void saveIfOutgrown(Cluster cluster) {
+    if (cluster.members().size() > papers.cluster().members().size()
+        && papers.cluster().voters().equals(List.of(self()))) {
+      savePapers();
+    }
+  }
+
   private void savePapers() {
     Image image = core.history().image();
     if (image.index() > papers.index()) {
-      try {
-        NodeIdentity newer = papers.knowing(image);
-        newer.save(host.disk());
-        papers = newer;
-      } catch (UncheckedIOException failure) {
-        LOG.warn("Could not update this node's papers: {}", failure.getMessage());
-      }
+      NodeIdentity newer = papers.knowing(image);
+      warnIfUnsaved(
+          () -> {
+            newer.save(host.disk());
+            papers = newer;
+          });
+    }
+  }
+
+  /** The older papers remain good, and a node whose disk is full can still serve. */
+  private static void warnIfUnsaved(Runnable saving) {
+    try {
+      saving.run();
+    } catch (UncheckedIOException failure) {
+      LOG.warn("Could not update this node's papers: {}", failure.getMessage());
     }
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -26,8 +27,10 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -93,8 +96,7 @@ final class RatisServer {
       throw failure;
     }
     calls =
-        new RaftCalls(
-            division, ballots.folder(), new VoteRequests(division, ballots, this::end), machine);
+        new RaftCalls(division, ballots, new VoteRequests(division, ballots, this::end), machine);
   }
 
   int self() {
@@ -163,6 +165,21 @@ final class RatisServer {
     return last == null || last.getIndex() < snapshot.index()
         ? snapshot
         : new LogEnd(last.getTerm(), last.getIndex());
+  }
+
+  /** The last entry that has been synced. None once the log is closed. */
+  Optional<LogEnd> syncedEnd() {
+    try {
+      RaftLog log = division.getRaftLog();
+      LogEnd end = end();
+      TermIndex synced = log.getTermIndex(Math.min(log.getFlushIndex(), end.index()));
+      return Optional.of(
+          synced == null
+              ? machine.snapshots().latestEnd()
+              : new LogEnd(synced.getTerm(), synced.getIndex()));
+    } catch (IllegalArgumentException | IllegalStateException _) {
+      return Optional.empty();
+    }
   }
 
   Voters voters() {
@@ -273,6 +290,11 @@ final class RatisServer {
                 reply.isSuccess()
                     ? CompletableFuture.completedFuture(reply)
                     : CompletableFuture.failedFuture(new IOException(reply.getException())));
+  }
+
+  /** False for a while after {@link #close} if Ratis had begun to shut itself down. */
+  boolean hasLeftItsFiles() {
+    return division.getInfo().getLifeCycleState() != LifeCycle.State.CLOSING;
   }
 
   void close() {

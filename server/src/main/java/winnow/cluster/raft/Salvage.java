@@ -1,5 +1,6 @@
 package winnow.cluster.raft;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -16,6 +17,8 @@ import winnow.cluster.raft.Standing.Trust;
 /**
  * Cuts a stopped voter's files down to a whole snapshot and a gap-free log after it. What remains
  * is like an older copy of the disk, which the {@link Floor} makes safe.
+ *
+ * <p>Reading writes nothing, so a voter whose disk is full can still tell the others what it has.
  */
 final class Salvage {
   private record Segment(String file, long first, long last) {
@@ -31,6 +34,9 @@ final class Salvage {
 
   private final RaftFolder folder;
   private final Disk disk;
+  private final List<Runnable> repairs = new ArrayList<>();
+  private final List<String> losses = new ArrayList<>();
+  private long term;
   private LogEnd snapshotEnd = LogEnd.EMPTY;
   private LogEnd end = LogEnd.EMPTY;
   private @Nullable LogEntryProto configuration;
@@ -40,31 +46,47 @@ final class Salvage {
     this.disk = folder.disk();
   }
 
-  static Standing of(RaftFolder folder) {
-    return new Salvage(folder).run();
+  static Salvage read(RaftFolder folder) {
+    Salvage salvage = new Salvage(folder);
+    salvage.plan();
+    return salvage;
   }
 
-  private Standing run() {
-    OptionalLong term = folder.term();
-    if (term.isEmpty()) {
-      lose("its term");
+  /** What the voter has once its files are mended. */
+  Standing standing() {
+    return new Standing(
+        Math.max(term, end.term()),
+        end,
+        configuration == null ? Voters.NONE : Peers.voters(configuration.getConfigurationEntry()),
+        losses.isEmpty() && !folder.isIncomplete() ? Trust.UNCHECKED : Trust.INCOMPLETE);
+  }
+
+  /** Call it once at most. After a failure, read the files again. */
+  void mend() {
+    if (!losses.isEmpty()) {
+      LOG.warn("This voter's Raft files are damaged, and it has lost {}", losses);
+      folder.markIncomplete();
     }
     folder.deleteTree(RaftFolder.INCOMING);
+    repairs.forEach(Runnable::run);
+    // What a killed process wrote may still be only in memory, yet Ratis will count it as flushed.
+    folder.syncTree(RaftFolder.ROOT);
+  }
+
+  private void plan() {
+    OptionalLong recorded = folder.term();
+    if (recorded.isEmpty()) {
+      losses.add("its term");
+    }
+    term = recorded.orElse(0);
     List<LogEnd> damaged = openSnapshot();
     salvageLog();
     for (LogEnd snapshot : damaged) {
       if (!end.reaches(snapshot)) {
-        lose("a snapshot");
+        losses.add("a snapshot");
       }
-      disk.delete(Snapshots.file(snapshot));
+      delete(Snapshots.file(snapshot));
     }
-    // What a killed process wrote may still be only in memory, yet Ratis will count it as flushed.
-    folder.syncTree(RaftFolder.ROOT);
-    return new Standing(
-        Math.max(term.orElse(0), end.term()),
-        end,
-        configuration == null ? Voters.NONE : Peers.voters(configuration.getConfigurationEntry()),
-        folder.isIncomplete() ? Trust.INCOMPLETE : Trust.UNCHECKED);
   }
 
   /** Finds the newest whole snapshot, and returns the damaged ones after it. */
@@ -72,14 +94,15 @@ final class Salvage {
     Snapshots snapshots = new Snapshots(folder);
     List<LogEnd> newestFirst = snapshots.list().reversed();
     // Ratis's own record of the configuration has no checksum, so it is written afresh.
-    disk.delete(RaftFolder.CONFIGURATION);
+    delete(RaftFolder.CONFIGURATION);
     for (int i = 0; i < newestFirst.size(); i++) {
       Snapshots.Content content = snapshots.readIfWhole(newestFirst.get(i));
       if (content != null) {
         snapshotEnd = newestFirst.get(i);
         end = snapshotEnd;
         configuration = content.configurationEntry();
-        disk.replace(RaftFolder.CONFIGURATION, content.configuration());
+        byte[] entry = content.configuration();
+        repairs.add(() -> disk.replace(RaftFolder.CONFIGURATION, entry));
         return newestFirst.subList(0, i);
       }
     }
@@ -92,7 +115,7 @@ final class Salvage {
     for (int i = 0; i < segments.size(); i++) {
       Segment segment = segments.get(i);
       if (cut || segment.last() <= snapshotEnd.index()) {
-        disk.delete(segment.file());
+        delete(segment.file());
       } else {
         cut = !salvage(segment, i + 1 < segments.size() ? segments.get(i + 1) : null);
       }
@@ -103,8 +126,8 @@ final class Salvage {
   private boolean salvage(Segment segment, @Nullable Segment next) {
     boolean first = end.equals(snapshotEnd);
     if (first ? segment.first() > end.index() + 1 : segment.first() != end.index() + 1) {
-      lose("the entries after " + end.index());
-      disk.delete(segment.file());
+      losses.add("the entries after " + end.index());
+      delete(segment.file());
       return false;
     }
     byte[] bytes = disk.readAll(segment.file());
@@ -116,25 +139,25 @@ final class Salvage {
             ? !scan.holed() && (next == null || next.first() == reached + 1)
             : last == segment.last();
     if (!whole) {
-      lose("the entries after " + reached);
+      losses.add("the entries after " + reached);
     }
     if (last <= snapshotEnd.index() || scan.entries().isEmpty()) {
-      disk.delete(segment.file());
+      delete(segment.file());
       return whole;
     }
     if (scan.entries().stream().anyMatch(this::contradictsSnapshot)) {
-      disk.delete(segment.file());
+      delete(segment.file());
       return false;
     }
     scan.entries().forEach(this::keep);
     if (segment.isOpen() || scan.validBytes() < bytes.length) {
       // Written anew, since after a failed sync the kernel may show bytes that it will never write.
-      disk.replace(DRAFT, Arrays.copyOf(bytes, scan.validBytes()));
-      disk.rename(DRAFT, segment.file());
+      repairs.add(() -> disk.replace(DRAFT, Arrays.copyOf(bytes, scan.validBytes())));
+      repairs.add(() -> disk.rename(DRAFT, segment.file()));
     }
     String name = RaftFolder.LOG + "/log_" + segment.first() + "-" + last;
     if (!name.equals(segment.file())) {
-      disk.rename(segment.file(), name);
+      repairs.add(() -> disk.rename(segment.file(), name));
     }
     return whole;
   }
@@ -167,8 +190,7 @@ final class Salvage {
         : new Segment(file, Long.parseLong(name.group(1)), Long.parseLong(name.group(2)));
   }
 
-  private void lose(String what) {
-    LOG.warn("This voter's Raft files are damaged, and it has lost {}", what);
-    folder.markIncomplete();
+  private void delete(String file) {
+    repairs.add(() -> disk.delete(file));
   }
 }

@@ -7,9 +7,13 @@ record Standing(long term, LogEnd end, Voters voters, Trust trust) {
     INCOMPLETE,
     /** Its files are whole, but might be an older copy. */
     UNCHECKED,
-    /** It has reached its floor since it started. */
+    /** It has reached its floor since its process started. */
     CURRENT
   }
 
   static final Standing EMPTY = new Standing(0, LogEnd.EMPTY, Voters.NONE, Trust.INCOMPLETE);
+
+  Standing trusted(Trust changed) {
+    return new Standing(term, end, voters, changed);
+  }
 }

@@ -14,24 +14,21 @@ import java.util.function.IntPredicate;
 import winnow.cluster.raft.Standing.Trust;
 
 /**
- * Finds a restarted voter's {@link Floor} from the standings of the others.
+ * Finds a restarted voter's {@link Floor} from the standings of the others. It knows no clock.
  *
- * <p>Whatever was committed is on a majority. So the floor is sound if every majority includes a
- * voter that answered and has forgotten nothing. That is certain when enough current voters answer.
- * Otherwise the survey waits for everyone, for at most the grace period, and is sound while
- * restored and absent voters together are a minority.
+ * <p>Whatever was committed is on F + 1 voters, and F may have forgotten it. So the floor is sound
+ * if every voter has answered, or if every majority includes a current voter that has. Anything
+ * less leaves room for an entry that only absent and restored voters ever had.
  */
 final class Survey {
   private final int self;
-  private final long graceMillis;
   private final SortedMap<Integer, Standing> answers = new TreeMap<>();
   private final NavigableSet<Integer> asked = new TreeSet<>();
   private final Set<Integer> awaited = new HashSet<>();
-  private long graceEndsAtMillis = Long.MAX_VALUE;
+  private long ledTerm = -1;
 
-  Survey(int self, Standing own, long graceMillis) {
+  Survey(int self, Standing own) {
     this.self = self;
-    this.graceMillis = graceMillis;
     add(self, own);
   }
 
@@ -54,11 +51,24 @@ final class Survey {
     ask(standing.voters().all());
   }
 
+  void addLeader(int member, Standing standing) {
+    add(member, standing);
+    ledTerm = Math.max(ledTerm, standing.term());
+  }
+
   /** Whom to ask. Answers go stale, so that includes those who have answered. */
   NavigableSet<Integer> others() {
     NavigableSet<Integer> others = new TreeSet<>(asked);
     others.remove(self);
     return others;
+  }
+
+  /** Those who might hold the newest entries, and have not answered. */
+  NavigableSet<Integer> absent() {
+    NavigableSet<Integer> absent = new TreeSet<>(awaited);
+    absent.addAll(voters().all());
+    absent.removeAll(answers.keySet());
+    return absent;
   }
 
   /** The configuration of the most recent log. */
@@ -70,32 +80,42 @@ final class Survey {
   }
 
   /**
-   * None while it is too early to tell.
+   * Whether the logs at hand could carry on: a majority is undamaged, and none is known to lack a
+   * committed entry.
+   */
+  boolean hasEnoughLogs(long committed) {
+    return voters().meetsEveryMajority(atLeast(Trust.UNCHECKED)) && end().index() >= committed;
+  }
+
+  /**
+   * None unless the answers prove one.
    *
    * @param committed an index that somebody knows to have been committed
+   * @param strangers whether nodes that no answer knows of may have become voters since
    */
-  Optional<Floor> floor(long committed, long nowMillis) {
-    Voters voters = voters();
-    if (!voters.meetsEveryMajority(atLeast(Trust.UNCHECKED))) {
-      return Optional.empty();
-    }
-    graceEndsAtMillis = Math.min(graceEndsAtMillis, nowMillis + graceMillis);
-    boolean certain = voters.meetsEveryMajority(atLeast(Trust.CURRENT));
-    boolean complete =
-        answers.keySet().containsAll(voters.all()) && answers.keySet().containsAll(awaited);
-    if (!certain && !complete && nowMillis < graceEndsAtMillis) {
-      return Optional.empty();
-    }
+  Optional<Floor> floor(long committed, boolean strangers) {
     long term = answers.values().stream().mapToLong(Standing::term).max().orElseThrow();
-    LogEnd end =
-        answers.entrySet().stream()
-            .filter(Survey::couldLead)
-            .map(answer -> answer.getValue().end())
-            .max(Comparator.naturalOrder())
-            .orElse(LogEnd.EMPTY);
-    return certain || end.index() >= committed
-        ? Optional.of(new Floor(term, end))
+    return isVouchedFor() || (!strangers && absent().isEmpty() && hasEnoughLogs(committed))
+        ? Optional.of(new Floor(term, end()))
         : Optional.empty();
+  }
+
+  /**
+   * The current majority's leader must answer too. It may be counting on an entry that so far only
+   * it and this voter's forgotten self have had.
+   */
+  private boolean isVouchedFor() {
+    return voters().meetsEveryMajority(atLeast(Trust.CURRENT))
+        && answers.values().stream()
+            .allMatch(answer -> answer.trust() != Trust.CURRENT || answer.term() <= ledTerm);
+  }
+
+  private LogEnd end() {
+    return answers.entrySet().stream()
+        .filter(Survey::couldLead)
+        .map(answer -> answer.getValue().end())
+        .max(Comparator.naturalOrder())
+        .orElse(LogEnd.EMPTY);
   }
 
   /** The uncommitted tail of a node that is entering or leaving would be a floor nobody reaches. */

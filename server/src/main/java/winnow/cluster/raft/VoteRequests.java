@@ -51,9 +51,7 @@ final class VoteRequests {
     if (request.getCandidateTerm() <= spentTerm) {
       throw new IOException("this term's vote is spent");
     }
-    RequestVoteReplyProto reply = ratis.requestVote(stranger ? underKnownName(request) : request);
-    ballots.makeVoteDurable(request);
-    return reply;
+    return ballots.signed(ratis.requestVote(stranger ? underKnownName(request) : request));
   }
 
   private boolean isKnown(RaftPeerId peer) {

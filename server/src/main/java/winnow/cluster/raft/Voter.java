@@ -3,7 +3,6 @@ package winnow.cluster.raft;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -20,8 +19,9 @@ import winnow.cluster.raft.Standing.Trust;
 
 /**
  * Runs Ratis for as long as this node is a voter. Every start takes the same road, be it after a
- * crash, a restored disk, a failed write or a promotion: salvage the files, survey the voters, and
- * only then start Ratis, held to the floor.
+ * crash, a restored disk, a failed write or a promotion: read the files, find the floor, and only
+ * then start Ratis, held to it. A process that still has all it promised is its own floor. Any
+ * other needs a survey.
  */
 final class Voter {
   /** What a voter needs of the rest of the node. Called from Ratis's threads, in log order. */
@@ -40,12 +40,10 @@ final class Voter {
 
   private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
   private static final long CHECK_MILLIS = 500;
-  private static final long SURVEY_MILLIS = 100;
-  private static final long ASK_MILLIS = 1000;
   private static final long REST_MILLIS = 2000;
 
-  /** How long a lone voter listens for members that its disk is too old to know of. */
-  private static final long LISTEN_MILLIS = 1500;
+  /** How long a voter waits for a leader to bring it to its floor before it surveys again. */
+  private static final long STRANDED_MILLIS = 3000;
 
   private final Host host;
   private final Loop loop;
@@ -54,19 +52,26 @@ final class Voter {
   private final int self;
   private final RaftFolder folder;
   private final Sink sink;
-  private final long graceMillis;
+  private final Surveyor surveyor;
   private final boolean acceptsDamage;
   private volatile @Nullable RatisServer server;
   private volatile Floor floor = new Floor(0, LogEnd.EMPTY);
+  private volatile long run;
   private @Nullable LeaderWatch watch;
-  private @Nullable Survey survey;
-  private Standing standing = Standing.EMPTY;
-  private long committed = -1;
+  private @Nullable RatisServer stopped;
+
+  /** The files as they were last read, while Ratis does not run. */
+  private @Nullable Salvage files;
+
+  /** The last entry that this process has promised to keep. Null until it has been current. */
+  private @Nullable LogEnd promised;
+
+  /** Of the running server. */
+  private Trust trust = Trust.INCOMPLETE;
+
   private long calledAtMillis;
   private long surveyedAtMillis;
   private long restUntilMillis;
-  private long listenUntilMillis;
-  private long complainAtMillis;
   private boolean closed;
 
   Voter(Host host, Executor chores, Roster roster, RaftFolder folder, Sink sink) {
@@ -77,12 +82,17 @@ final class Voter {
     this.folder = folder;
     this.sink = sink;
     loop = host.loop("ledger-voter");
-    graceMillis = host.settings().getLong("ledger.grace_ms", 8000);
+    surveyor = new Surveyor(host, loop, roster, this::surveyed);
     acceptsDamage = acceptsDamage(host);
   }
 
   static boolean acceptsDamage(Host host) {
     return host.settings().getLong("ledger.accept_damage", 0) != 0;
+  }
+
+  /** See {@link Surveyor#expect}. Call it before {@link #start}. */
+  void expect(List<String> seeds) {
+    loop.execute(() -> surveyor.expect(seeds));
   }
 
   void start(boolean founder) {
@@ -93,12 +103,15 @@ final class Voter {
               .serve(
                   LogClaim.Ask.class, loop, (_, _) -> CompletableFuture.completedFuture(testify()));
           host.network().listen(LeaderWatch.Resigned.class, loop, (from, _) -> resigned(from));
-          listenUntilMillis = host.nowMillis() + LISTEN_MILLIS;
+          host.network()
+              .serve(
+                  Ballots.AskRun.class,
+                  Runnable::run,
+                  (_, _) -> CompletableFuture.completedFuture(run));
+          surveyor.serve();
           calledAtMillis = host.nowMillis();
           if (founder) {
-            folder.discard();
-            standing = new Standing(0, LogEnd.EMPTY, Voters.NONE, Trust.UNCHECKED);
-            run(true);
+            run(Standing.EMPTY, true);
           } else if (folder.exists() || votes(roster.cluster().member(self))) {
             wake();
           }
@@ -125,9 +138,7 @@ final class Voter {
     RatisServer running = server;
     if (running == null || running.trouble() != null) {
       wake();
-      if (survey != null) {
-        survey.await(List.of(from));
-      }
+      surveyor.await(from);
       throw new WinnowException(SqlState.UNAVAILABLE, "node " + self + " does not vote yet");
     }
     try {
@@ -149,166 +160,142 @@ final class Voter {
   }
 
   private LogClaim testify() {
-    if (server == null && survey == null && folder.exists()) {
-      standing = salvage();
-    }
+    restIfTroubled();
+    RatisServer running = server;
+    // Before the standing, so that this is no later than the log that is shown with it.
     long known = roster.index();
+    Standing standing = standing();
     return new LogClaim(
-        standing(),
+        standing,
         known,
+        running != null && running.leadsIn(standing.term()),
         watch != null && watch.isLeaderless(),
         watch != null && watch.isHopeless());
   }
 
   private Standing standing() {
     RatisServer running = server;
-    if (running == null) {
-      return standing;
+    if (running != null) {
+      noteProgress(running);
+      return new Standing(running.term(), running.end(), running.voters(), trust);
     }
-    if (running.trouble() != null) {
+    if (files == null && folder.exists()) {
+      files = Salvage.read(folder);
+    }
+    if (files == null) {
       return Standing.EMPTY;
     }
-    noteProgress(running);
-    return new Standing(running.term(), running.end(), running.voters(), standing.trust());
+    Standing found = files.standing();
+    if (found.trust() == Trust.UNCHECKED && promised != null && found.end().reaches(promised)) {
+      return found.trusted(Trust.CURRENT);
+    }
+    return acceptsDamage ? found.trusted(Trust.UNCHECKED) : found;
   }
 
   private void noteProgress(RatisServer running) {
-    if (standing.trust() != Trust.CURRENT && running.end().reaches(floor.end())) {
+    if (trust != Trust.CURRENT && running.end().reaches(floor.end())) {
       folder.markComplete();
-      standing = new Standing(running.term(), running.end(), running.voters(), Trust.CURRENT);
-      survey = null;
+      trust = Trust.CURRENT;
+      surveyor.finish();
+    }
+    if (trust == Trust.CURRENT) {
+      running.syncedEnd().ifPresent(end -> promised = end);
     }
   }
 
   private void wake() {
-    if (server != null || survey != null || closed || host.nowMillis() < restUntilMillis) {
+    if (server != null || surveyor.isBusy() || closed || host.nowMillis() < restUntilMillis) {
       return;
     }
+    if (stopped != null && !stopped.hasLeftItsFiles()) {
+      return;
+    }
+    stopped = null;
     try {
-      standing = folder.exists() ? salvage() : Standing.EMPTY;
-      beginSurvey();
+      files = null;
+      Standing own = standing();
+      if (own.trust() == Trust.CURRENT) {
+        floor = new Floor(own.term(), own.end());
+        run(own, false);
+      } else {
+        promised = null;
+        surveyor.begin(own);
+      }
     } catch (UncheckedIOException failure) {
       rest(failure.toString());
     }
   }
 
-  private Standing salvage() {
-    Standing found = Salvage.of(folder);
-    return acceptsDamage
-        ? new Standing(found.term(), found.end(), found.voters(), Trust.UNCHECKED)
-        : found;
-  }
-
-  private void beginSurvey() {
-    Survey begun = new Survey(self, standing(), graceMillis);
-    survey = begun;
-    committed = Math.max(committed, roster.index());
-    complainAtMillis = host.nowMillis() + graceMillis;
-    poll(begun);
-  }
-
-  private void poll(Survey polled) {
-    if (survey != polled) {
-      return;
-    }
-    polled.ask(roster.cluster().voters());
-    if (isAlone()) {
-      polled.await(roster.others());
-    }
-    roster.replaced().forEach(polled::giveUpOn);
-    for (int voter : polled.others()) {
-      host.network()
-          .call(voter, new LogClaim.Ask(), ASK_MILLIS)
-          .thenAccept(
-              answer ->
-                  loop.execute(
-                      () -> {
-                        committed = Math.max(committed, answer.committed());
-                        polled.add(voter, answer.standing());
-                        conclude(polled);
-                      }));
-    }
-    conclude(polled);
-    loop.after(SURVEY_MILLIS, () -> poll(polled));
-  }
-
-  private void conclude(Survey polled) {
-    if (survey != polled || (polled.others().isEmpty() && host.nowMillis() < listenUntilMillis)) {
-      return;
-    }
-    Optional<Floor> found = polled.floor(acceptsDamage ? -1 : committed, host.nowMillis());
-    if (found.isEmpty()) {
-      complain(polled);
-      return;
-    }
-    survey = null;
-    floor = found.get();
+  private void surveyed(Floor found, Voters newest) {
+    floor = found;
     surveyedAtMillis = host.nowMillis();
     if (server != null) {
       return;
     }
-    if (!standing.end().reaches(floor.end())) {
-      LOG.info("This voter's log ends at {}, below its floor at {}", standing.end(), floor.end());
-      // Ratis elects a lone voter without asking anyone, so no floor could stop it.
-      if (isAlone() && polled.voters().hasMajority(voter -> voter != self)) {
-        standing = Standing.EMPTY;
-      }
+    Standing own = standing();
+    boolean behind = !own.end().reaches(floor.end());
+    if (behind) {
+      LOG.info("This voter's log ends at {}, below its floor at {}", own.end(), floor.end());
     }
-    run(false);
+    // Ratis elects a lone voter without asking anyone, so no floor could stop it.
+    boolean outgrown = behind && own.voters().isOnly(self) && newest.hasMajority(id -> id != self);
+    run(outgrown ? Standing.EMPTY : own, false);
   }
 
-  private boolean isAlone() {
-    List<Integer> alone = List.of(self);
-    return standing.voters().current().equals(alone) || standing.voters().previous().equals(alone);
-  }
-
-  private void complain(Survey polled) {
-    if (host.nowMillis() > complainAtMillis) {
-      complainAtMillis = host.nowMillis() + 2 * graceMillis;
-      LOG.warn(
-          "Waiting for enough of the voters {} to answer with undamaged logs, one of them up to entry {}. If they never will, restore their disks, or give up what is lost with --set ledger.accept_damage=1",
-          polled.voters().all(),
-          committed);
-    }
-  }
-
-  private void run(boolean founder) {
+  private void run(Standing own, boolean founder) {
     try {
-      if (standing.equals(Standing.EMPTY)) {
+      if (files == null || own.equals(Standing.EMPTY)) {
         folder.discard();
+      } else {
+        files.mend();
       }
+      files = null;
+      Ballots ballots = new Ballots(host, folder, () -> floor);
+      ballots.makeDurable(floor.term());
       folder.spendVote(floor.term(), self);
       folder.makeSnapshotFolder();
-      Ballots ballots = new Ballots(folder, () -> floor);
       LogMachine machine = new LogMachine(folder, sink, chores);
+      run = ballots.run();
       RatisServer started =
-          new RatisServer(host, loop, self, ballots, machine, standing.voters(), founder);
+          new RatisServer(host, loop, self, ballots, machine, own.voters(), founder);
       server = started;
+      trust = own.trust();
       watch = new LeaderWatch(host, loop, started, this::testify);
       noteProgress(started);
     } catch (IOException | UncheckedIOException | CompletionException failure) {
-      LOG.error("Raft did not start", failure);
+      LOG.debug("Raft did not start", failure);
       rest(failure.toString());
     }
   }
 
   private void check() {
-    RatisServer running = server;
-    String trouble = running == null ? null : running.trouble();
+    restIfTroubled();
     boolean votes = votes(roster.cluster().member(self));
-    if (trouble != null) {
-      rest(trouble);
-    } else if (running == null && votes) {
+    if (server == null && votes) {
       wake();
     } else if (watch != null
-        && survey == null
-        && standing.trust() != Trust.CURRENT
-        && Math.min(watch.silentMillis(), host.nowMillis() - surveyedAtMillis) > graceMillis) {
+        && !surveyor.isBusy()
+        && trust != Trust.CURRENT
+        && Math.min(watch.silentMillis(), host.nowMillis() - surveyedAtMillis) > STRANDED_MILLIS) {
       // The floor may have been an uncommitted entry, on a voter that has since gone.
-      beginSurvey();
+      loop.submit(this::standing).thenAcceptAsync(this::surveyAgain, loop);
     }
     if (!votes && host.nowMillis() - calledAtMillis > Steward.awayMillis(host) && folder.exists()) {
       confirmUnwanted();
+    }
+  }
+
+  private void surveyAgain(Standing own) {
+    if (server != null && trust != Trust.CURRENT && !surveyor.isBusy()) {
+      surveyor.begin(own);
+    }
+  }
+
+  private void restIfTroubled() {
+    RatisServer running = server;
+    String trouble = running == null ? null : running.trouble();
+    if (trouble != null) {
+      rest(trouble);
     }
   }
 
@@ -324,6 +311,7 @@ final class Voter {
               if (!needed && calledAtMillis == askedAt && !closed) {
                 LOG.info("This node no longer votes, and drops its Raft log");
                 stop();
+                promised = null;
                 folder.discard();
               }
             },
@@ -344,10 +332,15 @@ final class Voter {
     RatisServer running = server;
     server = null;
     watch = null;
-    survey = null;
-    standing = Standing.EMPTY;
+    files = null;
+    run = 0;
+    surveyor.cancel();
     if (running != null) {
+      if (trust == Trust.CURRENT) {
+        running.syncedEnd().ifPresent(end -> promised = end);
+      }
       running.close();
+      stopped = running;
       sink.deposed();
     }
   }

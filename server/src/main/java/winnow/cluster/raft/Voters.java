@@ -20,6 +20,11 @@ record Voters(List<Integer> current, List<Integer> previous) {
     return Stream.concat(current.stream(), previous.stream()).distinct().toList();
   }
 
+  /** Whether this member votes alone, or did before the change that is under way. */
+  boolean isOnly(int member) {
+    return current.equals(List.of(member)) || previous.equals(List.of(member));
+  }
+
   boolean isChanging() {
     return !previous.isEmpty();
   }

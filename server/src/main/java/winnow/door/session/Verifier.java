@@ -21,9 +21,11 @@ public record Verifier(int iterations, byte[] salt, byte[] storedKey, byte[] ser
   static final int ITERATIONS = 4096;
   static final int SALT_BYTES = 16;
   private static final int MAX_PASSWORD_LENGTH = 1000;
+
+  /** Releases up to 0.3.0 stored the iterations in the digits of their locale. */
   private static final Pattern FORM =
       Pattern.compile(
-          "SCRAM-SHA-256\\$([1-9]\\d{3,5}):((?:B{4}){2,16}(?:BB==|BBB=)?)\\$(B{43}=):(B{43}=)"
+          "SCRAM-SHA-256\\$(\\p{Nd}{4,6}):((?:B{4}){2,16}(?:BB==|BBB=)?)\\$(B{43}=):(B{43}=)"
               .replace("B", "[a-zA-Z0-9+/]"));
 
   /** The verifier of a password, or the one that a client computed and gave in its place. */
@@ -43,7 +45,7 @@ public record Verifier(int iterations, byte[] salt, byte[] storedKey, byte[] ser
   static @Nullable Verifier parse(String text) {
     Matcher parts = FORM.matcher(text);
     Base64.Decoder base64 = Base64.getDecoder();
-    return parts.matches()
+    return parts.matches() && Integer.parseInt(parts.group(1)) >= 1000
         ? new Verifier(
             Integer.parseInt(parts.group(1)),
             base64.decode(parts.group(2)),
@@ -76,7 +78,7 @@ public record Verifier(int iterations, byte[] salt, byte[] storedKey, byte[] ser
 
   public String text() {
     Base64.Encoder base64 = Base64.getEncoder();
-    return "SCRAM-SHA-256$%d:%s$%s:%s"
+    return "SCRAM-SHA-256$%s:%s$%s:%s"
         .formatted(
             iterations,
             base64.encodeToString(salt),

@@ -63,11 +63,7 @@ final class ClusterCommand {
       @Option(names = "--node", required = true, paramLabel = "I", description = "From 0.")
           int node)
       throws IOException {
-    LocalCluster cluster = LocalCluster.open(folder);
-    System.out.println(
-        cluster.start(node)
-            ? "Node " + node + " serves at " + cluster.url(node)
-            : "Node " + node + " runs, and will serve once it reaches a majority.");
+    System.out.println(LocalCluster.open(folder).start(node));
   }
 
   @Command(description = "Stops all nodes.")

@@ -25,8 +25,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.LocalDisk;
+import winnow.base.net.NettyNetwork;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.raft.Absentees;
 import winnow.node.NodeConfig;
 
 /**
@@ -39,6 +41,7 @@ final class LocalCluster {
   private static final int MAX_SEEDS = 10;
   private static final int NODES_SHARING_ALL_CORES = 10;
   private static final Duration POLL = Duration.ofMillis(50);
+  private static final Duration ASKING_PAUSE = Duration.ofSeconds(3);
   private static final Duration UP_PATIENCE = Duration.ofMinutes(5);
   private static final Duration START_PATIENCE = Duration.ofSeconds(30);
 
@@ -143,8 +146,8 @@ final class LocalCluster {
     }
   }
 
-  /** Starts one node, and tells whether it serves by now. */
-  boolean start(int position) throws IOException {
+  /** Starts one node, and says how it is doing. */
+  String start(int position) throws IOException {
     if (position < 0 || position > nodes()) {
       throw refusal("--node takes 0 to " + nodes() + ", the last to add a node", null);
     }
@@ -153,11 +156,43 @@ final class LocalCluster {
       save();
     }
     Process process = node(position).process().isEmpty() ? launch(position, false, null) : null;
+    if (2 * running() > nodes()) {
+      Absentees awaited = awaitServingOrAbsentees(position, process);
+      if (awaitServing(position, process, Duration.ZERO)) {
+        return "Node " + position + " serves at " + url(position);
+      } else if (process != null && !process.isAlive()) {
+        return "Node " + position + " has been retired. Empty its folder to join as a new member.";
+      } else if (awaited != null) {
+        return "Node " + position + " runs, but does not serve yet. " + awaited.describe();
+      }
+    }
+    return "Node " + position + " runs, and will serve once enough of the voters are back.";
+  }
+
+  /** Null unless the node waits for others while some are not even running. */
+  private @Nullable Absentees awaitServingOrAbsentees(int position, @Nullable Process process)
+      throws IOException {
+    BooleanSupplier decided = () -> listens(position) || (process != null && !process.isAlive());
+    long deadline = System.nanoTime() + START_PATIENCE.toNanos();
+    while (!poll(decided, ASKING_PAUSE) && System.nanoTime() < deadline) {
+      try (NettyNetwork network = GiveUpCommand.network(null)) {
+        Absentees awaited = GiveUpCommand.ask(network, address(position), List.of());
+        if (awaited.isNotable() && running() < nodes()) {
+          return awaited;
+        }
+      } catch (WinnowException _) {
+        // It is still starting.
+      }
+    }
+    return null;
+  }
+
+  private int running() throws IOException {
     int running = 0;
     for (int i = 0; i < nodes(); i++) {
       running += node(i).process().isPresent() ? 1 : 0;
     }
-    return 2 * running > nodes() && awaitServing(position, process, START_PATIENCE);
+    return running;
   }
 
   /** Kills the nodes, which loses nothing, and returns how many were running. */

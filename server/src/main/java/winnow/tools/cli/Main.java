@@ -3,11 +3,13 @@ package winnow.tools.cli;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.sql.SQLException;
+import java.util.Locale;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 import winnow.base.row.WinnowException;
+import winnow.cluster.raft.RetiredException;
 
 /** The {@code winnow} command. */
 @Command(
@@ -20,6 +22,7 @@ import winnow.base.row.WinnowException;
       ExportCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
+      GiveUpCommand.class,
       SecretsCommand.class,
       StatusCommand.class,
       VerifyCommand.class
@@ -50,6 +53,8 @@ public final class Main {
   boolean version;
 
   public static void main(String[] arguments) {
+    // What a node or command prints is read by programs, and some of it is stored.
+    Locale.setDefault(Locale.ROOT);
     System.exit(commandLine().execute(arguments));
   }
 
@@ -63,7 +68,7 @@ public final class Main {
         .setExecutionExceptionHandler(
             (failure, command, _) -> {
               command.getErr().println("winnow: " + describe(failure));
-              return 1;
+              return failure instanceof RetiredException ? 0 : 1;
             });
   }
 
@@ -71,6 +76,7 @@ public final class Main {
     return switch (failure) {
       case WinnowException coded ->
           coded.getMessage() + (coded.hint() == null ? "" : "\n" + coded.hint());
+      case RetiredException retired -> String.valueOf(retired.getMessage());
       case SQLException refused -> String.valueOf(refused.getMessage());
       case IOException io -> io.getClass().getSimpleName() + ": " + io.getMessage();
       case UncheckedIOException io when io.getCause() != null -> describe(io.getCause());

@@ -52,7 +52,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Option(
       names = "--found",
-      description = "Founds a new cluster if the folder is empty. For one node's first start only.")
+      description = "Founds a new cluster if the folder is empty. It works once.")
   boolean found;
 
   @Option(

@@ -3,20 +3,32 @@ package winnow.tools.cli;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import winnow.base.net.Secrets;
 
 /** {@code winnow secrets}. */
 @Command(
     name = "secrets",
-    description = "Makes a cluster's certificate authority and first password.",
+    description = "Makes a cluster's certificate authority, first password and founding token.",
     footer = {"%nExample:", "  winnow secrets secrets"})
 final class SecretsCommand implements Callable<Integer> {
   @Parameters(paramLabel = "DIR", description = "The folder to make.")
   Path folder = Path.of("");
 
+  @Option(
+      names = "--renew-token",
+      description =
+          "Lets existing secrets found a cluster again. The old one must be gone for good.")
+  boolean renew;
+
   @Override
   public Integer call() throws Exception {
+    if (renew) {
+      new Secrets(folder).renewFoundingToken();
+      System.out.println("One node may now be started with --found and this folder.");
+      return 0;
+    }
     new Secrets(folder).create();
     System.out.printf(
         """

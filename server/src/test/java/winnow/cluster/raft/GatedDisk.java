@@ -4,7 +4,7 @@ import java.util.List;
 import winnow.base.host.Disk;
 import winnow.base.host.DiskFile;
 
-/** A disk that passes a gate when the Raft log's folder is listed, as it is before each sync. */
+/** A disk that passes a gate when the Raft log's files are looked for, as before each sync. */
 record GatedDisk(Disk real, Runnable gate) implements Disk {
   @Override
   public List<String> list(String folder) {
@@ -26,6 +26,9 @@ record GatedDisk(Disk real, Runnable gate) implements Disk {
 
   @Override
   public boolean exists(String name) {
+    if (name.startsWith(RaftFolder.LOG + "/log_")) {
+      gate.run();
+    }
     return real.exists(name);
   }
 

@@ -19,6 +19,7 @@ import winnow.base.host.Settings;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.MemberCommand;
 
 /** Voters that return with old or damaged disks, on real Ratis servers. */
 class OldDiskTest {
@@ -48,6 +49,72 @@ class OldDiskTest {
 
       cluster.heal();
       cluster.nodes.forEach(node -> assertThat(version(node)).isEqualTo(version));
+    }
+  }
+
+  /** Three of five are a majority, and none of them has the last changes or knows of them. */
+  @Test
+  void restartedVotersWaitForTheAbsentOnesThatMayHaveTheNewestEntries() {
+    try (TestCluster cluster = new TestCluster(folder, 5)) {
+      List<TestNode> late = List.of(cluster.node(0), cluster.node(3));
+      List<TestNode> early = List.of(cluster.node(1), cluster.node(2), cluster.node(4));
+      TestNode restored = early.getFirst();
+      cluster.nodes.forEach(node -> await("a whole log", node::hasWholeLog));
+      Path old = restored.backUp();
+      cluster.node(2).stop();
+      cluster.node(4).stop();
+      long version = write(late.getFirst(), 20);
+      cluster.nodes.forEach(TestNode::stop);
+      restored.restore(old);
+
+      early.forEach(TestNode::start);
+      await("a notable wait", () -> restored.giveUp().isNotable());
+      List<String> ids = late.stream().map(node -> "" + node.id()).sorted().toList();
+      early.forEach(node -> assertThat(node.awaited()).isEqualTo(ids));
+      assertThat(restored.giveUp().describe())
+          .contains("winnow give-up --at sql " + String.join(" ", ids));
+      assertThat(early).noneMatch(TestNode::serves);
+
+      late.forEach(TestNode::start);
+      cluster.nodes.forEach(node -> assertThat(version(node)).isEqualTo(version));
+    }
+  }
+
+  @Test
+  void aVoterThatIsGivenUpOnOneNodeIsGivenUpOnAllForThisStartOnly() {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      List<TestNode> back = cluster.others(cluster.node(2));
+      List<String> gone = List.of("" + cluster.node(2).id());
+      cluster.nodes.forEach(node -> await("a whole log", node::hasWholeLog));
+      cluster.node(2).stop();
+      long version = write(back.getFirst(), 3);
+      for (int start = 0; start < 2; start++) {
+        back.forEach(TestNode::stop);
+        back.forEach(TestNode::start);
+        back.forEach(node -> await("the wait", () -> node.awaited().equals(gone)));
+        assertThatThrownBy(() -> back.getFirst().giveUp("9"))
+            .hasMessageContaining("not wait for 9");
+
+        back.getFirst().giveUp(gone.getFirst());
+        back.forEach(node -> assertThat(version(node)).isEqualTo(version));
+      }
+    }
+  }
+
+  @Test
+  void votersWhoseLogsFailedButWhoseProcessesLivedDoNotWaitForADeadOne() {
+    try (TestCluster cluster = new TestCluster(folder, 3, 1, Map.of())) {
+      TestNode leader = cluster.leader();
+      TestNode failing = cluster.others(leader).get(0);
+      await("a whole log", failing::hasWholeLog);
+      cluster.others(leader).get(1).stop();
+      long version = write(leader, 1);
+      failing.stallDisk().completeExceptionally(new IOException("No space left on device"));
+      leader.ledger().propose(new MemberCommand.SetWritable(failing.id(), false));
+      await("the failure", failing::hasHitGate);
+      failing.stallDisk().complete(null);
+
+      assertThat(write(failing, 1)).isGreaterThan(version);
     }
   }
 
@@ -84,8 +151,16 @@ class OldDiskTest {
       awaitState(second, state -> state.cluster().voters().size() == 3);
       founder.stop();
       long version = write(second, 5);
+      List<TestNode> others = cluster.others(founder);
+      others.forEach(TestNode::stop);
       founder.restore(old);
-      founder.start();
+      founder.start(cluster.links(), null);
+      await("a notable wait", () -> founder.giveUp().isNotable());
+      assertThat(founder.awaited())
+          .containsExactlyInAnyOrder(second.link(), cluster.node(2).link());
+      assertThat(founder.serves()).isFalse();
+
+      others.forEach(TestNode::start);
 
       assertThat(version(founder)).isEqualTo(version);
     }
@@ -131,19 +206,23 @@ class OldDiskTest {
 
   @Test
   void aNodeThatAppliedALostEntryStopsAllServiceUntilItIsRetired() {
-    Map<String, String> settings = Map.of("ledger.grace_ms", "300");
-    try (TestCluster cluster = new TestCluster(folder, 3, 0, settings)) {
+    try (TestCluster cluster = new TestCluster(folder, 3, 0, Map.of())) {
       TestNode voter = cluster.node(0);
       TestNode witness = cluster.node(1);
       TestNode bystander = cluster.node(2);
       bystander.stop();
+      await("papers that know the others", () -> voter.knownMembers() == 3);
       Path old = voter.backUp();
       write(witness, 5);
       voter.stop();
       voter.restore(old);
       cluster.isolate(witness);
+      cluster.settings = new Settings(Map.of("ledger.accept_damage", "1"));
       voter.start();
       bystander.start();
+      List<String> absent = List.of(Integer.toString(witness.id()));
+      await("the wait for the witness", () -> voter.awaited().equals(absent));
+      voter.giveUp(absent.getFirst());
       write(bystander, 10);
       cluster.heal();
 

@@ -33,8 +33,8 @@ class SalvageTest {
     log("log_inprogress_5", 5, 9);
 
     Standing expected = new Standing(3, end(9), Voters.of(List.of(1)), Trust.UNCHECKED);
-    assertThat(Salvage.of(folder)).isEqualTo(expected);
-    assertThat(Salvage.of(folder)).isEqualTo(expected);
+    assertThat(salvage()).isEqualTo(expected);
+    assertThat(salvage()).isEqualTo(expected);
   }
 
   @Test
@@ -46,7 +46,7 @@ class SalvageTest {
     Files.write(
         folder.path(RaftFolder.LOG + "/log_inprogress_0"), Arrays.copyOf(whole, whole.length - 2));
 
-    assertThat(Salvage.of(folder))
+    assertThat(salvage())
         .extracting(Standing::end, Standing::trust)
         .containsExactly(end(2), Trust.UNCHECKED);
   }
@@ -69,9 +69,9 @@ class SalvageTest {
   void nothingAfterDamageIsKeptAndTheDamageIsRemembered() throws IOException {
     Damage.flipMiddle(log("log_0-4", 0, 4));
     log("log_inprogress_5", 5, 9);
-    Salvage.of(folder);
+    salvage();
 
-    Standing again = Salvage.of(folder);
+    Standing again = salvage();
     assertThat(again.trust()).isEqualTo(Trust.INCOMPLETE);
     assertThat(again.end().index()).isBetween(0L, 3L);
   }
@@ -81,7 +81,7 @@ class SalvageTest {
     log("log_0-4", 0, 4);
     log("log_inprogress_8", 8, 9);
 
-    assertThat(Salvage.of(folder))
+    assertThat(salvage())
         .extracting(Standing::end, Standing::trust)
         .containsExactly(end(4), Trust.INCOMPLETE);
   }
@@ -92,7 +92,7 @@ class SalvageTest {
     Damage.flipMiddle(snapshot(8));
     log("log_inprogress_4", 4, 9);
 
-    assertThat(Salvage.of(folder))
+    assertThat(salvage())
         .extracting(Standing::end, Standing::trust)
         .containsExactly(end(9), Trust.UNCHECKED);
     assertThat(new Snapshots(folder).list()).containsExactly(end(5));
@@ -103,7 +103,7 @@ class SalvageTest {
     Damage.flipMiddle(snapshot(8));
     log("log_inprogress_9", 9, 12);
 
-    assertThat(Salvage.of(folder))
+    assertThat(salvage())
         .extracting(Standing::end, Standing::trust)
         .containsExactly(LogEnd.EMPTY, Trust.INCOMPLETE);
   }
@@ -114,7 +114,7 @@ class SalvageTest {
     snapshot(20);
     log("log_inprogress_21", 21, 22);
 
-    assertThat(Salvage.of(folder))
+    assertThat(salvage())
         .extracting(Standing::end, Standing::trust)
         .containsExactly(end(22), Trust.UNCHECKED);
   }
@@ -148,5 +148,33 @@ class SalvageTest {
         .setConfigurationEntry(
             RaftConfigurationProto.newBuilder().addPeers(Peers.peer(1).getRaftPeerProto()))
         .build();
+  }
+
+  @Test
+  void theTermOutlivesRatisEmptyingItsOwnRecordOnAFullDisk() throws IOException {
+    log("log_inprogress_0", 0, 3);
+    folder.keepTerm(7);
+    Files.write(folder.path(RaftFolder.LOG + "/raft-meta"), new byte[0]);
+
+    assertThat(salvage())
+        .extracting(Standing::term, Standing::trust)
+        .containsExactly(7L, Trust.UNCHECKED);
+  }
+
+  @Test
+  void readingChangesNothingEvenIfItFindsDamage() throws IOException {
+    Damage.flipMiddle(log("log_0-4", 0, 4));
+    log("log_inprogress_5", 5, 9);
+    List<String> before = folder.logFiles();
+
+    assertThat(Salvage.read(folder).standing().trust()).isEqualTo(Trust.INCOMPLETE);
+    assertThat(folder.logFiles()).isEqualTo(before);
+    assertThat(folder.isIncomplete()).isFalse();
+  }
+
+  private Standing salvage() {
+    Salvage salvage = Salvage.read(folder);
+    salvage.mend();
+    return salvage.standing();
   }
 }

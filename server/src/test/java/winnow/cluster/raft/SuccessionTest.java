@@ -11,12 +11,13 @@ class SuccessionTest {
     return new LogClaim(
         new Standing(4, new LogEnd(4, index), voters, Standing.Trust.CURRENT),
         0,
+        false,
         leaderless,
         false);
   }
 
   private static LogClaim hopelessAt(long index) {
-    return new LogClaim(at(index, true).standing(), 0, true, true);
+    return new LogClaim(at(index, true).standing(), 0, false, true, true);
   }
 
   private static boolean stands(int self, LogClaim own, int other, LogClaim answer) {

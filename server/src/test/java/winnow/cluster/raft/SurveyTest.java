@@ -6,10 +6,10 @@ import static winnow.cluster.raft.Standing.Trust.INCOMPLETE;
 import static winnow.cluster.raft.Standing.Trust.UNCHECKED;
 
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class SurveyTest {
-  private static final long GRACE = 1000;
   private static final Voters THREE = Voters.of(List.of(1, 2, 3));
   private static final Voters FIVE = Voters.of(List.of(1, 2, 3, 4, 5));
 
@@ -19,11 +19,11 @@ class SurveyTest {
 
   @Test
   void theFloorIsTheLatestTermAndTheMostRecentLogOfAll() {
-    Survey survey = new Survey(1, at(1, 500, THREE, UNCHECKED), GRACE);
+    Survey survey = new Survey(1, at(1, 500, THREE, UNCHECKED));
     survey.add(2, new Standing(7, new LogEnd(1, 400), THREE, UNCHECKED));
     survey.add(3, at(2, 450, THREE, UNCHECKED));
 
-    Floor floor = survey.floor(0, 0).orElseThrow();
+    Floor floor = survey.floor(0, false).orElseThrow();
     assertThat(floor).isEqualTo(new Floor(7, new LogEnd(2, 450)));
     assertThat(floor.permits(new LogEnd(1, 500))).isFalse();
     assertThat(floor.permits(new LogEnd(2, 449))).isFalse();
@@ -31,61 +31,96 @@ class SurveyTest {
   }
 
   @Test
-  void theGracePeriodForAnAbsentVoterRunsFromWhenAMajorityHasAnswered() {
-    Survey survey = new Survey(1, at(1, 10, THREE, UNCHECKED), GRACE);
-    assertThat(survey.floor(0, 5 * GRACE)).isEmpty();
-    survey.add(2, at(1, 12, THREE, CURRENT));
+  void anAbsentVoterIsAwaitedUntilItIsGivenUp() {
+    Survey survey = new Survey(1, at(1, 10, THREE, UNCHECKED));
+    survey.addLeader(2, at(1, 12, THREE, CURRENT));
 
-    assertThat(survey.floor(0, 6 * GRACE)).isEmpty();
-    assertThat(survey.floor(0, 7 * GRACE - 1)).isEmpty();
-    assertThat(survey.floor(0, 7 * GRACE)).contains(new Floor(1, new LogEnd(1, 12)));
+    assertThat(survey.floor(0, false)).isEmpty();
+    assertThat(survey.absent()).containsExactly(3);
+    survey.giveUpOn(3);
+    assertThat(survey.floor(0, false)).contains(new Floor(1, new LogEnd(1, 12)));
   }
 
   @Test
-  void thereIsNoWaitWhenAMajorityOfTheOthersIsCurrent() {
-    Survey survey = new Survey(1, at(1, 10, FIVE, UNCHECKED), GRACE);
-    survey.add(2, at(1, 30, FIVE, CURRENT));
+  void thereIsNoWaitWhenAMajorityOfTheOthersIsCurrentAndItsLeaderAnswers() {
+    Survey survey = new Survey(1, at(1, 10, FIVE, UNCHECKED));
+    survey.addLeader(2, at(1, 30, FIVE, CURRENT));
     survey.add(3, at(1, 30, FIVE, CURRENT));
-    assertThat(survey.floor(0, 0)).isEmpty();
-    survey.add(4, at(1, 31, FIVE, CURRENT));
+    assertThat(survey.floor(0, false)).isEmpty();
+    survey.add(4, at(2, 31, FIVE, CURRENT));
+    assertThat(survey.floor(0, false)).as("without the leader of term 2").isEmpty();
+    survey.addLeader(4, at(2, 31, FIVE, CURRENT));
 
-    assertThat(survey.floor(35, 0)).contains(new Floor(1, new LogEnd(1, 31)));
+    assertThat(survey.floor(35, true)).contains(new Floor(2, new LogEnd(2, 31)));
+  }
+
+  /** Each of five voters is current, restarted, restored, emptied or absent. */
+  @Test
+  void noFloorLiesBelowACommittedEntryWhileAtMostTwoOfFiveHaveLostIt() {
+    int concluded = 0;
+    for (int holders = 0; holders < 32; holders++) {
+      for (int fates = 0; fates < 3125 && Integer.bitCount(holders) >= 3; fates++) {
+        String fate = Integer.toString(3125 + fates, 5).substring(1);
+        if ("04".indexOf(fate.charAt(0)) < 0 && fate.replaceAll("[^23]", "").length() <= 2) {
+          Optional<Floor> floor = surveyOfFive(holders, fate).floor(0, false);
+          concluded += floor.isPresent() ? 1 : 0;
+          floor.ifPresent(found -> assertThat(found.end().index()).as(fate).isEqualTo(11));
+          assertThat(floor.isPresent() || fate.contains("4")).as(fate).isTrue();
+        }
+      }
+    }
+    assertThat(concluded).isPositive();
+  }
+
+  private static Survey surveyOfFive(int holders, String fates) {
+    Survey survey = new Survey(1, Standing.EMPTY);
+    for (int i = 0; i < 5; i++) {
+      long index = 10L + (holders >> i & 1);
+      switch (fates.charAt(i)) {
+        case '0' -> survey.addLeader(i + 1, at(1, index, FIVE, CURRENT));
+        case '1' -> survey.add(i + 1, at(1, index, FIVE, UNCHECKED));
+        case '2' -> survey.add(i + 1, at(1, 5, FIVE, UNCHECKED));
+        case '3' -> survey.add(i + 1, Standing.EMPTY);
+        default -> {}
+      }
+    }
+    return survey;
   }
 
   @Test
   void aDamagedVoterDoesNotStandInForAnAbsentOne() {
-    Survey survey = new Survey(1, at(1, 10, THREE, INCOMPLETE), GRACE);
+    Survey survey = new Survey(1, at(1, 10, THREE, INCOMPLETE));
     survey.add(2, at(1, 12, THREE, CURRENT));
-    assertThat(survey.floor(0, 0)).isEmpty();
+    assertThat(survey.floor(0, false)).isEmpty();
 
-    assertThat(survey.floor(0, 100 * GRACE)).isEmpty();
+    assertThat(survey.floor(0, false)).isEmpty();
   }
 
   @Test
   void noFloorLiesBelowAnEntryKnownToBeCommitted() {
-    Survey survey = new Survey(1, at(1, 10, THREE, UNCHECKED), GRACE);
+    Survey survey = new Survey(1, at(1, 10, THREE, UNCHECKED));
     survey.add(2, at(1, 12, THREE, UNCHECKED));
-    assertThat(survey.floor(13, 0)).isEmpty();
+    assertThat(survey.floor(13, false)).isEmpty();
 
-    assertThat(survey.floor(13, 100 * GRACE)).isEmpty();
+    assertThat(survey.floor(13, false)).isEmpty();
   }
 
   @Test
   void votersThatAnOldDiskDoesNotKnowAreAskedToo() {
     Voters now = Voters.of(List.of(1, 4, 5));
-    Survey survey = new Survey(1, at(1, 10, THREE, UNCHECKED), GRACE);
+    Survey survey = new Survey(1, at(1, 10, THREE, UNCHECKED));
     survey.add(2, at(1, 10, THREE, UNCHECKED));
     survey.add(3, at(2, 50, now, CURRENT));
 
     assertThat(survey.others()).contains(4, 5);
-    assertThat(survey.floor(0, 100 * GRACE)).isEmpty();
+    assertThat(survey.floor(0, false)).isEmpty();
   }
 
   @Test
   void theTailOfAVoterThatIsStillBeingAddedIsNoFloor() {
-    Survey survey = new Survey(1, at(1, 10, Voters.of(List.of(1)), UNCHECKED), GRACE);
+    Survey survey = new Survey(1, at(1, 10, Voters.of(List.of(1)), UNCHECKED));
     survey.add(2, at(1, 11, new Voters(List.of(1, 2), List.of(1)), UNCHECKED));
 
-    assertThat(survey.floor(10, 0)).contains(new Floor(1, new LogEnd(1, 10)));
+    assertThat(survey.floor(10, false)).contains(new Floor(1, new LogEnd(1, 10)));
   }
 }

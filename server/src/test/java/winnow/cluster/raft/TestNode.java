@@ -126,6 +126,24 @@ final class TestNode {
     return WinnowException.await(ledger.copy().orTimeout(60, TimeUnit.SECONDS));
   }
 
+  /** As an operator would, through this node. With no names it only asks. */
+  Absentees giveUp(String... names) {
+    return TestCluster.retry(() -> network.call(link, new Absentees.GiveUp(List.of(names)), 5000));
+  }
+
+  /** The names of those whom this node waits for. */
+  List<String> awaited() {
+    return giveUp().absent().stream().map(Absentees.Absentee::name).toList();
+  }
+
+  boolean hasWholeLog() {
+    return files("raft.incomplete").isEmpty() && !files("raft-meta.conf").isEmpty();
+  }
+
+  int knownMembers() {
+    return NodeIdentity.load(new LocalDisk(folder)).cluster().members().size();
+  }
+
   int id() {
     return NodeIdentity.load(new LocalDisk(folder)).member();
   }

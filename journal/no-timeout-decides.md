@@ -1,0 +1,55 @@
+# No timeout decides whether a voter is current
+
+A restarted voter used to wait 8 s for absent voters and then go on. Five nodes, one restored from a copy, two that had
+missed the last writes, and two that started half a minute late were enough: the three served for 20 s without 16,000
+acknowledged rows. One disk had been restored, which is within F = 2. The timer had counted two slow machines as destroyed.
+
+## What the answers can prove
+
+An entry is on F + 1 of 2F + 1 voters, and F may have forgotten it without knowing. If one voter is absent, the entry may be
+on that one and on F that answer and look whole. So an absent voter can be ignored only if F + 1 answering voters *cannot* have
+forgotten, and only a process that never stopped is sure of that. `SurveyTest` checks the rule against every mix of five fates
+for five voters.
+
+| Other evidence considered | Why not |
+|---|---|
+| A longer grace period | It moves the fault, and does not remove it. |
+| Inode numbers and change times, which a copy alters | A file system's or a virtual machine's snapshot keeps them. |
+| A counter in shared memory, which outlives a process but not a boot | A member that ran on another machine in between would find its old counter matching its old folder. |
+| A mark left by an orderly stop | The copy has the mark too. |
+| What non-voters have applied | It can show that a log is old, and is used for that. It cannot show that one is new. |
+| An empty node at the voter's address | Sound, since that voter counts among the F. Kept, and now found by asking the address, because an empty node tells only its own `--join` list. |
+| The process's memory, after a failed write | Sound. Before, a full disk sent a live voter through the survey, so one dead node and one full disk of three would now have needed an operator. |
+
+## Two smaller holes
+
+A current majority shows what has been *committed*, but not what is about to be.
+
+- An absent leader may hold this voter's acknowledgement of an entry that no other voter has yet. The survey now also waits for
+  the majority's leader. That costs nothing, since a majority without a leader elects one.
+- A candidate may hold this voter's vote while its other requests are delayed. It now confirms, as each vote arrives, that the
+  earlier voters are still the same runs. Three voters never need that, and more need one round trip for each election. Having
+  the restarted voter spend the *next* term too was simpler, but deposes the leader at every restart.
+
+Both needed a message delayed for as long as a restart takes, so only a timer had stood against them.
+
+## The founder
+
+A copy of the founder from before it had company looks like a cluster of one, and it used to listen for 1.5 s. No evidence
+inside the folder can replace that, so it comes from outside: the `--join` list, and a record beside the secrets. The same goes for an
+emptied founder. A token that founding spends was chosen over a mark that it leaves, since secrets from earlier releases have
+neither, and must not found again.
+
+## What it costs
+
+| Event | Before | Now |
+|---|---|---|
+| One voter restarts while a majority of the others runs | At once | At once |
+| All restart, and all come back | When the last is back, or after 8 s | When the last is back |
+| All restart, and one machine stays dead | 8 s | Until `winnow give-up`, or an empty node at its address |
+| F voters are dead, and another restarts | 8 s | The same wait |
+| A sole voter restarts while another member is dead | 8 s | The same wait |
+| One node restarts alone | 1.5 s | At once |
+
+The third row is the one that will be felt. If each machine fails to come back from a power loss with chance 1%, an operator is needed after
+3% of such losses with three voters, and after 9% with nine.

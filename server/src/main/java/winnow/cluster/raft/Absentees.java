@@ -1,0 +1,58 @@
+package winnow.cluster.raft;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.List;
+import winnow.base.host.Request;
+
+/**
+ * Whom a restarted voter waits for, as it tells its operator.
+ *
+ * @param at the waiting node's SQL address
+ * @param waitedMillis negative if it does not wait
+ * @param enoughLogs whether giving the absent up would let the others go on
+ */
+public record Absentees(String at, long waitedMillis, List<Absentee> absent, boolean enoughLogs) {
+  /**
+   * One of them.
+   *
+   * @param name a member's id, or the link address of a node that the voter's folder does not know
+   */
+  public record Absentee(String name, String description) {}
+
+  /** With no names it only asks. Otherwise the answer tells who is still awaited afterwards. */
+  public record GiveUp(List<String> names) implements Request<Absentees> {}
+
+  /** An ordinary restart takes less, and is not worth a word. */
+  static final long NOTABLE_MILLIS = 3000;
+
+  static final Absentees NONE = new Absentees("", -1, List.of(), true);
+
+  public boolean isNotable() {
+    return waitedMillis >= NOTABLE_MILLIS;
+  }
+
+  public String describe() {
+    if (waitedMillis < 0) {
+      return "This node waits for no voter.";
+    }
+    String acceptDamage =
+        " To give up what is lost, stop all nodes and start them once with"
+            + " --set ledger.accept_damage=1.";
+    if (absent.isEmpty()) {
+      return "Waiting for newer disks: too many voters' logs are damaged, or lack entries that were"
+          + " committed. Put the newest disks back."
+          + acceptDamage;
+    }
+    return "Waiting for "
+        + absent.stream().map(Absentee::description).collect(joining(", "))
+        + ", since this node cannot show that its log is current. Start "
+        + (absent.size() == 1 ? "it" : "them")
+        + (enoughLogs ? "." : ": the logs at hand are too few or too old to go on with.")
+        + " If that will never be possible, run 'winnow give-up --at "
+        + at
+        + " "
+        + absent.stream().map(Absentee::name).collect(joining(" "))
+        + "', which loses any entry that only the absent have.";
+  }
+}

@@ -1,0 +1,252 @@
+package winnow.cluster.raft;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.base.host.Host;
+import winnow.base.host.Loop;
+import winnow.base.host.Message;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Member;
+import winnow.cluster.raft.Absentees.Absentee;
+
+/**
+ * Gathers the answers for a {@link Survey}, for as long as that takes, and says whom it waits for.
+ * Only an operator ends the wait for a node that does not answer. Runs on the voter's loop.
+ */
+final class Surveyor {
+  /**
+   * The operator's word, passed on once to the others that wait just then. A later restart must not
+   * inherit it, since the absent may have been back in between.
+   */
+  record GivenUp(List<String> names) implements Message {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Surveyor.class);
+  private static final long POLL_MILLIS = 100;
+  private static final long ASK_MILLIS = 1000;
+  private static final long COMPLAINT_MILLIS = 15_000;
+
+  private final Host host;
+  private final Loop loop;
+  private final Roster roster;
+  private final boolean acceptsDamage;
+  private final BiConsumer<Floor, Voters> onFloor;
+  private final Set<String> unheardSeeds = new TreeSet<>();
+  private final Set<String> givenUp = new HashSet<>();
+  private final Set<Integer> asking = new HashSet<>();
+  private final Set<String> probing = new HashSet<>();
+  private @Nullable Survey survey;
+  private boolean alone;
+  private long committed = -1;
+  private long begunAtMillis;
+  private long complainAtMillis;
+
+  Surveyor(Host host, Loop loop, Roster roster, BiConsumer<Floor, Voters> onFloor) {
+    this.host = host;
+    this.loop = loop;
+    this.roster = roster;
+    this.onFloor = onFloor;
+    acceptsDamage = Voter.acceptsDamage(host);
+  }
+
+  void serve() {
+    host.network()
+        .serve(
+            Absentees.GiveUp.class,
+            loop,
+            (_, order) -> CompletableFuture.completedFuture(obey(order.names())));
+    host.network().listen(GivenUp.class, loop, (_, word) -> giveUp(word.names()));
+  }
+
+  /**
+   * Takes the link addresses of nodes that are known from outside the folder. One that the folder
+   * does not know shows that the folder may be older than some of the voters.
+   */
+  void expect(List<String> seeds) {
+    unheardSeeds.addAll(seeds);
+  }
+
+  boolean isBusy() {
+    return survey != null;
+  }
+
+  void begin(Standing own) {
+    Survey begun = new Survey(roster.self(), own);
+    survey = begun;
+    alone = own.voters().isOnly(roster.self());
+    begunAtMillis = host.nowMillis();
+    complainAtMillis = begunAtMillis + Absentees.NOTABLE_MILLIS;
+    poll(begun);
+  }
+
+  void await(int member) {
+    if (survey != null) {
+      survey.await(List.of(member));
+    }
+  }
+
+  void cancel() {
+    survey = null;
+  }
+
+  /** The voter is current, and nothing that was given up or expected matters any more. */
+  void finish() {
+    cancel();
+    givenUp.clear();
+    unheardSeeds.clear();
+  }
+
+  private void poll(Survey polled) {
+    if (survey != polled) {
+      return;
+    }
+    conclude(polled);
+    if (survey == polled) {
+      polled.others().forEach(member -> ask(polled, member));
+      polled.absent().forEach(member -> roster.addressOf(member).ifPresent(this::probe));
+      strangers().forEach(this::probe);
+      loop.after(POLL_MILLIS, () -> poll(polled));
+    }
+  }
+
+  private void ask(Survey polled, int member) {
+    if (asking.add(member)) {
+      host.network()
+          .call(member, new LogClaim.Ask(), ASK_MILLIS)
+          .whenComplete((claim, _) -> loop.execute(() -> answered(polled, member, claim)));
+    }
+  }
+
+  private void answered(Survey polled, int member, @Nullable LogClaim claim) {
+    asking.remove(member);
+    if (claim == null) {
+      return;
+    }
+    committed = Math.max(committed, claim.committed());
+    if (claim.leads()) {
+      polled.addLeader(member, claim.standing());
+    } else {
+      polled.add(member, claim.standing());
+    }
+    conclude(polled);
+  }
+
+  /** Whoever is there may know newer members, or have the empty disk that ends a wait. */
+  private void probe(String link) {
+    if (probing.add(link)) {
+      host.network()
+          .call(link, new Occupant.Ask(), ASK_MILLIS)
+          .whenComplete((occupant, _) -> loop.execute(() -> probed(link, occupant)));
+    }
+  }
+
+  private void probed(String link, @Nullable Occupant occupant) {
+    probing.remove(link);
+    if (occupant != null) {
+      roster.learn(occupant.index(), occupant.cluster());
+      if (!occupant.joined()) {
+        roster.noteNewcomer(link, occupant.identity());
+      }
+      unheardSeeds.remove(link);
+    }
+  }
+
+  private void conclude(Survey polled) {
+    if (survey != polled) {
+      return;
+    }
+    polled.ask(roster.cluster().voters());
+    if (alone) {
+      polled.await(roster.others());
+    }
+    roster.replaced().forEach(polled::giveUpOn);
+    polled.absent().stream()
+        .filter(id -> givenUp.contains(id.toString()))
+        .forEach(polled::giveUpOn);
+    Optional<Floor> floor = polled.floor(knownCommitted(), !strangers().isEmpty());
+    if (floor.isPresent()) {
+      survey = null;
+      onFloor.accept(floor.get(), polled.voters());
+    } else if (host.nowMillis() >= complainAtMillis) {
+      complainAtMillis = host.nowMillis() + COMPLAINT_MILLIS;
+      LOG.warn("{}", absentees().describe());
+    }
+  }
+
+  private long knownCommitted() {
+    return acceptsDamage ? -1 : Math.max(committed, roster.index());
+  }
+
+  private List<String> strangers() {
+    Set<String> strangers = new TreeSet<>(unheardSeeds);
+    strangers.removeAll(givenUp);
+    for (Member member : roster.cluster().members().values()) {
+      strangers.remove(member.place().link());
+      roster.addressOf(member.id()).ifPresent(strangers::remove);
+    }
+    return List.copyOf(strangers);
+  }
+
+  private Absentees absentees() {
+    if (survey == null) {
+      return Absentees.NONE;
+    }
+    List<Absentee> absent = new ArrayList<>();
+    for (int id : survey.absent()) {
+      absent.add(new Absentee(Integer.toString(id), "node " + id + " (" + sqlAddress(id) + ")"));
+    }
+    for (String link : strangers()) {
+      absent.add(new Absentee(link, "the node with the link address " + link));
+    }
+    return new Absentees(
+        sqlAddress(roster.self()),
+        host.nowMillis() - begunAtMillis,
+        absent,
+        survey.hasEnoughLogs(knownCommitted()));
+  }
+
+  private String sqlAddress(int id) {
+    Member member = roster.cluster().member(id);
+    return member == null ? "address unknown" : member.place().sql();
+  }
+
+  private Absentees obey(List<String> names) {
+    Absentees before = absentees();
+    if (names.isEmpty()) {
+      return before;
+    }
+    List<String> awaited = before.absent().stream().map(Absentee::name).toList();
+    for (String name : names) {
+      if (!awaited.contains(name)) {
+        throw new WinnowException(
+            SqlState.WRONG_STATE,
+            "this node does not wait for " + name + ", so nothing was given up",
+            before.describe());
+      }
+    }
+    Stream.concat(Objects.requireNonNull(survey).others().stream(), roster.others().stream())
+        .distinct()
+        .forEach(member -> host.network().send(member, new GivenUp(names)));
+    giveUp(names);
+    return absentees();
+  }
+
+  private void giveUp(List<String> names) {
+    if (survey != null) {
+      LOG.warn("On an operator's word, this voter no longer waits for {}", names);
+      givenUp.addAll(names);
+      conclude(survey);
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package winnow.node;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import winnow.base.host.Host;
+import winnow.base.net.NettyNetwork;
+import winnow.base.net.Secrets;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.cluster.raft.RaftLedger;
+
+/**
+ * Founds, joins or resumes, and never founds twice: two clusters behind one list of addresses would
+ * each let the same key win.
+ */
+final class LedgerStart {
+  private static final int FOUNDER = 1;
+  private static final long LISTEN_MILLIS = 2000;
+
+  private LedgerStart() {}
+
+  static RaftLedger of(NodeConfig config, Host host, NettyNetwork network) throws IOException {
+    FoundingRecord record = new FoundingRecord(config);
+    boolean blank = RaftLedger.isBlank(host.disk());
+    List<String> seeds =
+        blank
+            ? config.seedLinks()
+            : Stream.concat(config.seedLinks().stream(), record.others().stream()).toList();
+    RaftLedger ledger =
+        RaftLedger.start(
+            host,
+            config.folder(),
+            config.place(),
+            seeds,
+            blank ? founding(config, record, network) : null);
+    if (config.secrets() != null) {
+      config.secrets().dropFoundingToken();
+    }
+    if (ledger.self() == FOUNDER || record.isOwn()) {
+      ledger.subscribe(host.loop("founding-record"), state -> record.note(state.cluster()));
+    }
+    return ledger;
+  }
+
+  private static RaftLedger.@Nullable Founding founding(
+      NodeConfig config, FoundingRecord record, NettyNetwork network) {
+    if (config.founding().isEmpty()) {
+      return null;
+    }
+    int tolerance = config.founding().getAsInt();
+    Secrets secrets = config.secrets();
+    if (secrets == null) {
+      if (record.hasOthers()) {
+        throw secondCluster("this node has founded a cluster before", "delete " + record.file());
+      }
+      return new RaftLedger.Founding(tolerance, () -> {});
+    }
+    if (!secrets.hasFoundingToken()) {
+      throw secondCluster(
+          "the token in " + secrets.folder() + " has been spent on a cluster",
+          "run 'winnow secrets --renew-token " + secrets.folder() + "'");
+    }
+    // The secrets may have been copied here again, token and all.
+    if (network.isSought(LISTEN_MILLIS)) {
+      throw secondCluster("a running cluster has a member at this address", "start again");
+    }
+    return new RaftLedger.Founding(tolerance, secrets::spendFoundingToken);
+  }
+
+  private static WinnowException secondCluster(String evidence, String remedy) {
+    return new WinnowException(
+        SqlState.WRONG_STATE,
+        evidence + ", so --found would begin a second one",
+        "Use --join instead. To begin anew, stop the other nodes for good, and " + remedy + ".");
+  }
+}
