@@ -40,15 +40,32 @@ public enum Fault {
   KILL_ALL,
   POWER_LOSS_ALL,
   /** Crashes, power losses, pauses and cuts of any nodes, on top of each other. */
-  CHAOS;
+  CHAOS,
+  /** Connections that others open to the leader are dropped, and those that it opens stay. */
+  INBOUND,
+  /** The leader is paused while every disk is full. */
+  FULL_ELECTION,
+  /** All stop. A restored voter and those that fell behind start long before the newest. */
+  FORK,
+  /** All stop. The founder starts first, emptied and with {@code --found}. */
+  REFOUND;
 
   /** Whether a majority is left to serve. */
   public boolean sparesMajority() {
-    return this != NO_MAJORITY
-        && this != KILL_ALL
-        && this != POWER_LOSS_ALL
-        && this != STALE_VOTE
-        && this != CHAOS;
+    return !leavesNoMajority() && !mayStopAll() && this != STALE_VOTE && this != FULL_ELECTION;
+  }
+
+  /** Whether the nodes that run must refuse, since they may lack what was acknowledged. */
+  public boolean leavesNoMajority() {
+    return this == NO_MAJORITY || this == FORK || this == REFOUND;
+  }
+
+  /** Whether no node at all may be there to take a connection. */
+  public boolean mayStopAll() {
+    return switch (this) {
+      case KILL_ALL, POWER_LOSS_ALL, CHAOS, FORK, REFOUND -> true;
+      default -> false;
+    };
   }
 
   /** Whether a victim may rightly stop by itself. */

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
@@ -18,8 +19,6 @@ import winnow.lab.faults.Shim.Switch;
 public final class Nemesis {
   private static final long SERVICE_PATIENCE_NANOS = 30_000_000_000L;
   private static final long FREEZE_PATIENCE_NANOS = 10_000_000_000L;
-  private static final int STALE_MILLIS = 2000;
-  private static final int TEMPTATION_MILLIS = 3500;
   private static final int CHAOS_STEPS = 20;
   private static final List<Fault> CHAOS_FAULTS =
       List.of(
@@ -33,6 +32,9 @@ public final class Nemesis {
           Fault.SLOW_DISK);
   private static final int SMALLEST_CLUSTER = 3;
 
+  /** A rolling restart of more nodes takes too long, and chaos among more is spread too thin. */
+  private static final int MOST_IN_TURN = 12;
+
   /** A node ended although nothing had struck it, as it does when an invariant breaks. */
   public static final class NodeStopped extends IllegalStateException {
     private static final long serialVersionUID = 1;
@@ -44,6 +46,7 @@ public final class Nemesis {
 
   private final Rig rig;
   private final RandomGenerator random;
+  private final Scenarios scenarios;
   private final long holdMillis;
   private final LongPredicate servedSince;
   private final Consumer<String> log;
@@ -62,6 +65,7 @@ public final class Nemesis {
     this.holdMillis = holdMillis;
     this.servedSince = servedSince;
     this.log = log;
+    scenarios = new Scenarios(rig, random, log);
   }
 
   public boolean isPossible(Fault fault) {
@@ -81,9 +85,9 @@ public final class Nemesis {
         fault == Fault.STALE_VOTE
             || fault == Fault.ROLLING_RESTART
             || fault == Fault.SHRINK
-            || fault == Fault.NO_MAJORITY
+            || fault.leavesNoMajority()
             || rig.tolerance() == 0;
-    Aim aim = wanted == Aim.REPAIR && tooMuch ? Aim.LEADER : wanted;
+    Aim aim = (wanted == Aim.REPAIR && tooMuch) || fault == Fault.INBOUND ? Aim.LEADER : wanted;
     requireAllRunning(List.of());
     Map<Integer, Long> brokenBefore = rig.brokenInvariants();
     long began = System.nanoTime();
@@ -98,7 +102,7 @@ public final class Nemesis {
       for (int node : victims) {
         rig.backUp(node);
       }
-      Pause.millis(STALE_MILLIS);
+      Pause.millis(Scenarios.STALE_MILLIS);
     }
     int leader = rig.leader();
     if (aim == Aim.FREEZE) {
@@ -108,7 +112,7 @@ public final class Nemesis {
     long struck = System.nanoTime();
     apply(fault, victims);
     long inForce = System.nanoTime();
-    Pause.millis(holdMillis);
+    Pause.millis(Math.max(holdMillis, Scenarios.leastHoldMillis(fault)));
     while (fault.sparesMajority()
         && !servedSince.test(inForce)
         && System.nanoTime() - inForce < SERVICE_PATIENCE_NANOS) {
@@ -151,6 +155,11 @@ public final class Nemesis {
   private List<Integer> choose(Fault fault, Aim aim, boolean minority) throws SQLException {
     List<Integer> nodes = new ArrayList<>(rig.members());
     Collections.shuffle(nodes, random);
+    // In a large cluster, chance alone would seldom strike several voters.
+    if (nodes.size() > MOST_IN_TURN && random.nextBoolean()) {
+      List<Integer> voters = rig.voters();
+      nodes.sort(Comparator.comparing(node -> !voters.contains(node)));
+    }
     Integer leader = rig.leader();
     if (nodes.remove(/* element */ leader)) {
       nodes.add(
@@ -161,7 +170,8 @@ public final class Nemesis {
     }
     int count =
         switch (fault) {
-          case KILL_ALL, POWER_LOSS_ALL, ROLLING_RESTART, STALE_VOTE, RESET, CHAOS -> nodes.size();
+          case KILL_ALL, POWER_LOSS_ALL, STALE_VOTE, RESET, FULL_ELECTION, FORK, REFOUND -> nodes.size();
+          case ROLLING_RESTART, CHAOS -> Math.min(MOST_IN_TURN, nodes.size());
           case NO_MAJORITY -> nodes.size() - rig.tolerance();
           case SHRINK, GROW -> 1;
           default -> minority ? Math.max(1, rig.tolerance()) : 1;
@@ -205,8 +215,12 @@ public final class Nemesis {
         }
       }
       case WIPE, RESTORE -> replaceDisks(fault, victims);
-      case STALE_VOTE -> tempt();
-      case CHAOS -> chaos();
+      case INBOUND -> victims.forEach(rig.network::dropCallsTo);
+      case STALE_VOTE -> scenarios.staleVote();
+      case FULL_ELECTION -> scenarios.electionOnFullDisks();
+      case FORK -> scenarios.fork();
+      case REFOUND -> scenarios.refound();
+      case CHAOS -> chaos(victims);
       case FLIP_BITS, DELETE_FILES -> damage(victims, fault == Fault.DELETE_FILES);
       case SLOW_DISK -> set(victims, Switch.DISK_DELAY_MILLIS, 50L << random.nextInt(7));
       case FULL_DISK -> set(victims, Switch.DISK_FULL, 1);
@@ -223,8 +237,7 @@ public final class Nemesis {
     }
   }
 
-  private void chaos() throws IOException, SQLException {
-    List<Integer> members = rig.members();
+  private void chaos(List<Integer> members) throws IOException, SQLException {
     for (int step = 0; step < CHAOS_STEPS; step++) {
       List<Integer> some =
           members.stream()
@@ -267,7 +280,7 @@ public final class Nemesis {
     Collections.shuffle(peers, random);
     List<Integer> lost =
         fault == Fault.PARTIAL ? peers.subList(0, random.nextInt(1, peers.size())) : peers;
-    log.accept("  " + victim + " loses " + lost);
+    log.accept("  " + victim + " loses " + (lost.size() > MOST_IN_TURN ? lost.size() + " peers" : lost));
     for (int peer : lost) {
       if (fault != Fault.DEAF) {
         rig.network.block(victim, peer);
@@ -288,33 +301,6 @@ public final class Nemesis {
       }
     }
     rig.start(victims);
-  }
-
-  /**
-   * A bare majority commits for a while. One of it is then restored, and for a moment shorter than
-   * the grace period it hears only the minority that fell behind. Together they are a majority that
-   * lacks committed entries. In between it hears the others just long enough to ask what they have.
-   */
-  private void tempt() throws IOException, SQLException {
-    List<Integer> nodes = choose(Fault.STALE_VOTE, Aim.FOLLOWER, true);
-    int restored = nodes.getFirst();
-    List<Integer> behind = nodes.subList(1, 1 + rig.tolerance());
-    List<Integer> current = nodes.subList(1 + rig.tolerance(), nodes.size());
-    log.accept("  restoring " + restored + ", with " + behind + " behind");
-    rig.backUp(restored);
-    behind.forEach(node -> partition(Fault.SPLIT, node, behind));
-    Pause.millis(STALE_MILLIS);
-    rig.restore(restored);
-    current.forEach(node -> rig.network.cut(restored, node));
-    behind.forEach(node -> rig.network.mend(restored, node));
-    rig.network.hangUp();
-    rig.launch(List.of(restored));
-    Pause.millis(STALE_MILLIS);
-    current.forEach(node -> rig.network.mend(restored, node));
-    Pause.millis(random.nextInt(100, 500));
-    current.forEach(node -> rig.network.cut(restored, node));
-    Pause.millis(TEMPTATION_MILLIS);
-    rig.network.heal();
   }
 
   /** Damage is tried on the running node, and again on one that has forgotten its caches. */
@@ -348,7 +334,7 @@ public final class Nemesis {
     for (Switch which : Switch.values()) {
       set(victims, which, 0);
     }
-    if (fault.sparesMajority()
+    if ((fault.sparesMajority() || fault == Fault.FULL_ELECTION)
         && !fault.harmsDisk()
         && fault != Fault.KILL
         && fault != Fault.POWER_LOSS) {
@@ -359,6 +345,7 @@ public final class Nemesis {
     switch (fault) {
       case PAUSE, CHAOS -> victims.forEach(rig.cluster::resume);
       case FAILED_SYNC -> losePower(victims);
+      case REFOUND -> rig.wipe(rig.members().getFirst());
       case FLIP_BITS, DELETE_FILES -> {
         // Damage that nobody has come across yet would add to the next fault's, past any promise.
         for (int node : victims) {

@@ -71,6 +71,13 @@ public final class Rig implements AutoCloseable {
     return SystemTables.leader(endpoints);
   }
 
+  List<Integer> voters() throws SQLException {
+    try (Client client = operator()) {
+      List<String> addresses = client.rows("SELECT \"sql\" FROM sys.nodes WHERE voter");
+      return members.stream().filter(n -> addresses.contains(endpoints.hosts().get(n))).toList();
+    }
+  }
+
   List<Integer> stopped() {
     return members.stream().filter(node -> cluster.process(node).isEmpty()).toList();
   }
@@ -81,8 +88,7 @@ public final class Rig implements AutoCloseable {
   Map<Integer, Long> brokenInvariants() throws IOException {
     Map<Integer, Long> counts = new TreeMap<>();
     for (int node : members) {
-      Path log = cluster.dir().resolve("node-" + node + ".log");
-      try (Stream<String> lines = Files.lines(log, StandardCharsets.ISO_8859_1)) {
+      try (Stream<String> lines = Files.lines(log(node), StandardCharsets.ISO_8859_1)) {
         counts.put(node, lines.filter(LAST_WORDS.asPredicate()).count());
       }
     }
@@ -121,6 +127,26 @@ public final class Rig implements AutoCloseable {
       }
       Pause.millis(20);
     }
+  }
+
+  /** Kills every node, and starts this one as it ran before, but emptied and with --found. */
+  void refound(int node) throws IOException {
+    Path process = Path.of("/proc/" + cluster.process(node).orElseThrow().pid());
+    List<String> words = new ArrayList<>(List.of(Files.readString(process.resolve("cmdline")).split("\0")));
+    words.removeIf(word -> word.startsWith("--join=") || word.equals("--found"));
+    words.add("--found");
+    ProcessBuilder builder = new ProcessBuilder(words).redirectErrorStream(true);
+    builder.redirectOutput(ProcessBuilder.Redirect.appendTo(log(node).toFile()));
+    for (String variable : Files.readString(process.resolve("environ")).split("\0")) {
+      builder.environment().put(variable.split("=", 2)[0], variable.split("=", 2)[1]);
+    }
+    kill(members);
+    wipe(node);
+    Files.writeString(cluster.dir().resolve("node-" + node + ".pid"), builder.start().pid() + "\n");
+  }
+
+  private Path log(int node) {
+    return cluster.dir().resolve("node-" + node + ".log");
   }
 
   void backUp(int node) throws IOException {

@@ -25,7 +25,10 @@ import winnow.lab.cluster.ProcessCluster;
  * opens a file for writing, and (inode, size before the call, 0) when it has synced one.
  */
 final class Shim {
-  private static final int MAX_NODES = 64;
+  private static final int MAX_NODES = 128;
+
+  /** For {@link Switch#DISK_FULL}, where 1 fails every write, as a copying file system does. */
+  static final int NO_NEW_BLOCKS = 2;
 
   /** In the order of the library's {@code struct switches}. */
   enum Switch {

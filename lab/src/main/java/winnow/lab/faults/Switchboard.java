@@ -31,6 +31,7 @@ final class Switchboard implements AutoCloseable {
   private final ServerSocket listener;
   private final Set<Way> blocked = ConcurrentHashMap.newKeySet();
   private final Map<Way, Integer> delaysMillis = new ConcurrentHashMap<>();
+  private final Set<Integer> unreachable = ConcurrentHashMap.newKeySet();
   private final Set<Socket> callers = ConcurrentHashMap.newKeySet();
 
   Switchboard(int basePort) throws IOException {
@@ -45,6 +46,11 @@ final class Switchboard implements AutoCloseable {
 
   void block(int from, int to) {
     blocked.add(new Way(from, to));
+  }
+
+  /** Holds back both directions of every connection that others have opened to this node. */
+  void dropCallsTo(int node) {
+    unreachable.add(node);
   }
 
   void cut(int one, int other) {
@@ -65,6 +71,7 @@ final class Switchboard implements AutoCloseable {
   void heal() {
     delaysMillis.clear();
     blocked.clear();
+    unreachable.clear();
   }
 
   /** Breaks every connection, and loses what is in flight. */
@@ -91,12 +98,12 @@ final class Switchboard implements AutoCloseable {
     Way out = new Way(address[1] - 1, (port - basePort) % ProcessCluster.PORT_STRIDE);
     Way back = new Way(out.to(), out.from());
     callers.add(caller);
-    awaitOpen(out);
-    awaitOpen(back);
+    awaitOpen(out, out.to());
+    awaitOpen(back, out.to());
     try (caller;
         Socket callee = new Socket(InetAddress.getLoopbackAddress(), port)) {
-      Thread.ofPlatform().daemon().start(() -> carry(callee, caller, back));
-      carry(caller, callee, out);
+      Thread.ofPlatform().daemon().start(() -> carry(callee, caller, back, out.to()));
+      carry(caller, callee, out, out.to());
     } catch (IOException nobodyThere) {
       // Closing the caller's socket tells it so.
     } finally {
@@ -104,7 +111,7 @@ final class Switchboard implements AutoCloseable {
     }
   }
 
-  private void carry(Socket from, Socket to, Way way) {
+  private void carry(Socket from, Socket to, Way way, int callee) {
     byte[] buffer = new byte[BUFFER_BYTES];
     Queue<Late> late = new ArrayDeque<>();
     try (to) {
@@ -115,11 +122,11 @@ final class Switchboard implements AutoCloseable {
           late.add(new Late(Arrays.copyOf(buffer, length), due));
         }
         while (!late.isEmpty() && late.element().dueNanos() <= System.nanoTime()) {
-          awaitOpen(way);
+          awaitOpen(way, callee);
           to.getOutputStream().write(late.remove().bytes());
         }
       }
-      awaitOpen(way);
+      awaitOpen(way, callee);
     } catch (IOException hungUp) {
       // Closing the other side passes that on.
     }
@@ -135,8 +142,8 @@ final class Switchboard implements AutoCloseable {
     }
   }
 
-  private void awaitOpen(Way way) {
-    while (blocked.contains(way)) {
+  private void awaitOpen(Way way, int callee) {
+    while (blocked.contains(way) || unreachable.contains(callee)) {
       Pause.millis(HELD_POLL_MILLIS);
     }
   }

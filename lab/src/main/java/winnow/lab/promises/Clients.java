@@ -75,6 +75,23 @@ final class Clients implements AutoCloseable {
     }
   }
 
+  /** Adds a client to each station that reads fresh, and as of times. */
+  void addMoments(SplittableRandom random) {
+    Moments moments = new Moments(history);
+    Step step =
+        (reader, own) -> {
+          if (own.nextInt(4) == 0) {
+            moments.readAsOfTime(reader, own);
+          } else {
+            moments.readFresh(reader, own);
+          }
+          return own.nextInt(4 * restMillis);
+        };
+    for (int station = 0; station < stations; station++) {
+      start(station, random.split(), step);
+    }
+  }
+
   /** Work that finds its own way into the cluster, and records its own failures. */
   interface Turn {
     void take(Writer writer, SplittableRandom random) throws IOException;

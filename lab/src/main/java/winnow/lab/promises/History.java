@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -64,12 +65,13 @@ final class History {
   }
 
   /**
-   * One statement of a {@link Tenant}.
+   * One statement of a {@link Link}.
    *
    * @param outcome its answer, or its SQLSTATE
    * @param allowed the outcomes that the changes before it and beside it explain
    */
   record Probe(
+      Findings.Promise promise,
       String sql,
       int node,
       long sent,
@@ -83,15 +85,27 @@ final class History {
     }
   }
 
+  /**
+   * The watermark that a read got by asking in one of the ways of {@link Moments}.
+   *
+   * @param asked the number or the time
+   */
+  record Choice(int node, long sent, long ended, String error, long asked, long watermark)
+      implements Call {}
+
   final Ids ids;
+  final Instant wallStart = Instant.now();
   final long start = System.nanoTime();
   final List<Write> writes = Collections.synchronizedList(new ArrayList<>());
   final List<Attempt> attempts = Collections.synchronizedList(new ArrayList<>());
   final List<Read> reads = Collections.synchronizedList(new ArrayList<>());
   final List<Probe> probes = Collections.synchronizedList(new ArrayList<>());
+  final List<Choice> fresh = Collections.synchronizedList(new ArrayList<>());
+  final List<Choice> numbers = Collections.synchronizedList(new ArrayList<>());
+  final List<Choice> times = Collections.synchronizedList(new ArrayList<>());
   final List<Episode> episodes = new CopyOnWriteArrayList<>();
 
-  /** Rows that the tenants' tables acknowledged, and those that they may also have stored. */
+  /** Rows that the other tables acknowledged, and those that they may also have stored. */
   final AtomicLong otherRows = new AtomicLong();
 
   final AtomicLong otherRowsInDoubt = new AtomicLong();
@@ -107,20 +121,33 @@ final class History {
     }
   }
 
+  /** The attempts whose success means that the cluster has numbered their rows. */
+  List<Attempt> acknowledged() {
+    return attempts.stream()
+        .filter(attempt -> attempt.succeeded() && writes.get(attempt.write()).form().isAcknowledged())
+        .toList();
+  }
+
+  boolean isCalm(long from, long to) {
+    return episodes.stream().noneMatch(fault -> fault.began() < to && from < fault.healed());
+  }
+
   String when(long nanos) {
     return "%.3f s".formatted((nanos - start) / 1e9);
   }
 
   String describe(Call call) {
     String what =
-        call instanceof Read read
-            ? read.query().sql("t")
-                + " at "
-                + read.watermark()
-                + (read.pinned() < 0 ? "" : " pinned to " + read.pinned())
-            : call instanceof Probe probe
-                ? probe.sql() + " gave " + probe.outcome()
-                : "write " + ((Attempt) call).write();
+        switch (call) {
+          case Read read ->
+              read.query().sql("t")
+                  + " at "
+                  + read.watermark()
+                  + (read.pinned() < 0 ? "" : " pinned to " + read.pinned());
+          case Probe probe -> probe.sql() + " gave " + probe.outcome();
+          case Choice choice -> "asking for " + choice.asked() + " gave " + choice.watermark();
+          default -> "write " + ((Attempt) call).write();
+        };
     return "[%s on node %d, %s to %s%s]"
         .formatted(
             what,

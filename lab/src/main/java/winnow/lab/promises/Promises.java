@@ -94,6 +94,14 @@ public final class Promises implements Callable<Integer> {
   boolean catalog;
 
   @Option(
+      names = "--transactions",
+      description = "Also sends transactions over several tables, and reads them as they commit.")
+  boolean transactions;
+
+  @Option(names = "--moments", description = "Also reads with winnow.fresh, and as of times.")
+  boolean moments;
+
+  @Option(
       names = "--files",
       description = "Also runs load, export and backup, and at last verify and restore.")
   boolean files;
@@ -124,6 +132,7 @@ public final class Promises implements Callable<Integer> {
   private History history = new History(ids);
   private @Nullable FileCommands commands;
   private @Nullable KafkaFeed kafka;
+  private @Nullable Transfers transfers;
   private @Nullable Truth truth;
   private final Findings findings = new Findings();
   private final String table = "promises_" + ThreadLocalRandom.current().nextInt(1_000_000_000);
@@ -191,6 +200,13 @@ public final class Promises implements Callable<Integer> {
           100,
           (writer, own) ->
               topic.send(writer.draw(own, Write.Form.KAFKA, 1 + own.nextInt(KafkaFeed.MAX_ROWS))));
+    }
+    if (transactions) {
+      transfers = new Transfers(history, endpoints, table);
+      transfers.start(clients, more.split());
+    }
+    if (moments) {
+      clients.addMoments(more.split());
     }
     return clients;
   }
@@ -276,6 +292,10 @@ public final class Promises implements Callable<Integer> {
       Safety safety = new Safety(history, stored.truth(), findings);
       safety.check(watermark, own);
       service.check(safety::lastSeq, own, findings);
+      new Moments(history).check(safety::lastSeq, own, findings);
+      if (transfers != null) {
+        transfers.finish(client, findings);
+      }
       log("Checked %,d stored rows".formatted(stored.truth().size()));
       truth = stored.truth();
       if (commands != null) {

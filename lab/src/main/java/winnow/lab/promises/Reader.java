@@ -86,8 +86,8 @@ record Reader(History history, String table, Connection connection, int node) {
       Sql.execute(connection, "COMMIT");
     } else if (mode == 1) {
       long then = Math.max(0, now - random.nextLong(1 + (random.nextBoolean() ? now : 5000)));
-      Sql.execute(connection, "SET winnow.as_of = " + then);
-      ask(queryAt.apply(then), way, then, then, -1);
+      long pinned = Moments.choose(this, String.valueOf(then), then, history.numbers);
+      ask(queryAt.apply(pinned), way, pinned, pinned, -1);
       Sql.execute(connection, "RESET winnow.as_of");
     } else {
       ask(queryAt.apply(now), way, now, -1, -1);

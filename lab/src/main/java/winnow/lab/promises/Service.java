@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import winnow.lab.cluster.Client;
 import winnow.lab.faults.Episode;
 import winnow.lab.faults.Fault;
@@ -36,18 +37,12 @@ final class Service {
             .filter(Read::isLive)
             .sorted(Comparator.comparingLong(Call::ended))
             .toList();
-    acknowledged =
-        history.attempts.stream()
-            .filter(
-                attempt ->
-                    attempt.succeeded()
-                        && history.writes.get(attempt.write()).form().isAcknowledged())
-            .toList();
+    acknowledged = history.acknowledged();
   }
 
   /** {@code knowsFaults} is false when faults come from outside, at times that nobody recorded. */
   void check(IntToLongFunction lastSeq, boolean knowsFaults, Findings findings) {
-    for (Call call : calls) {
+    for (Call call : Stream.concat(calls.stream(), history.numbers.stream()).toList()) {
       if (!call.succeeded() && !mayFail(call, knowsFaults)) {
         findings.broke(Promise.ERRORS_SAY_WHETHER_TO_RETRY, history.describe(call));
       }
@@ -55,7 +50,7 @@ final class Service {
     for (Probe probe : history.probes) {
       if (!probe.isAllowed() && (probe.succeeded() || !mayFail(probe, knowsFaults))) {
         findings.broke(
-            Promise.CHANGES_ARE_OBEYED, history.describe(probe) + ", not " + probe.allowed());
+            probe.promise(), history.describe(probe) + ", not " + probe.allowed());
       }
     }
     if (acknowledged.isEmpty() || live.isEmpty()) {
@@ -63,7 +58,7 @@ final class Service {
     }
     Safety.afterHighest(
         acknowledged.stream()
-            .filter(write -> knowsFaults && isCalm(write.ended(), write.ended() + READABLE_NANOS))
+            .filter(write -> knowsFaults && history.isCalm(write.ended(), write.ended() + READABLE_NANOS))
             .toList(),
         write -> lastSeq.applyAsLong(write.write()),
         READABLE_NANOS,
@@ -78,7 +73,7 @@ final class Service {
     for (Episode episode : history.episodes) {
       if (episode.fault().sparesMajority()) {
         checkService(episode, lastSeq, findings);
-      } else if (episode.fault() == Fault.NO_MAJORITY) {
+      } else if (episode.fault().leavesNoMajority()) {
         checkRefusal(episode, findings);
       }
     }
@@ -88,21 +83,13 @@ final class Service {
     String state = call.error().split(" ")[0];
     return Client.isRetryable(state)
         || (state.equals(FileCommands.NO_NODE_ANSWERED) && (!knowsFaults || mayAllBeDown(call)))
-        || (state.equals(DAMAGED) && (!knowsFaults || !isCalm(call.sent(), call.ended())));
+        || (state.equals(DAMAGED) && (!knowsFaults || !history.isCalm(call.sent(), call.ended())));
   }
 
   private boolean mayAllBeDown(Call call) {
     return history.episodes.stream()
-        .filter(
-            episode ->
-                List.of(Fault.KILL_ALL, Fault.POWER_LOSS_ALL, Fault.CHAOS)
-                    .contains(episode.fault()))
+        .filter(episode -> episode.fault().mayStopAll())
         .anyMatch(episode -> episode.struck() < call.ended() && call.sent() < episode.healed());
-  }
-
-  private boolean isCalm(long from, long to) {
-    return history.episodes.stream()
-        .noneMatch(fault -> fault.began() < to && from < fault.healed());
   }
 
   private static boolean isWithin(Call call, Episode episode) {
@@ -192,8 +179,8 @@ final class Service {
                     Collectors.counting()));
     if (!indirect.isEmpty() || !history.probes.isEmpty()) {
       text.append(
-          "%,d statements of tenants; other writes %s%n"
-              .formatted(history.probes.size(), indirect));
+          "%,d statements on other tables, %,d fresh reads, %,d as of a time; other writes %s%n"
+              .formatted(history.probes.size(), history.fresh.size(), history.times.stream().filter(Call::succeeded).count(), indirect));
     }
     return text
         + "%,d acknowledged writes, %,d reads, errors %s, %d of them with no fault; longest stall %.2f s%n"
@@ -202,7 +189,7 @@ final class Service {
                 history.reads.size(),
                 errors,
                 calls.stream()
-                    .filter(call -> !call.succeeded() && isCalm(call.sent() - SECOND, call.ended()))
+                    .filter(call -> !call.succeeded() && history.isCalm(call.sent() - SECOND, call.ended()))
                     .count(),
                 stallSeconds(first, end));
   }

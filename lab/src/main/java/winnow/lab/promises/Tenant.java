@@ -1,6 +1,8 @@
 package winnow.lab.promises;
 
-import java.sql.Connection;
+import static winnow.lab.promises.Link.DONE;
+import static winnow.lab.promises.Link.require;
+
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -12,10 +14,10 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import winnow.lab.cluster.Client;
 import winnow.lab.cluster.Endpoints;
 import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.Sql;
+import winnow.lab.promises.Findings.Promise;
 import winnow.lab.promises.History.Probe;
 
 /**
@@ -29,15 +31,8 @@ final class Tenant {
   private static final int CHANGES = 40;
   private static final int KEYS = 4;
   private static final int RACE_MILLIS = 12;
-  private static final String DONE = "done";
   private static final String NO_TABLE = "42P01";
   private static final String NO_RIGHT = "42501";
-
-  private record Link(int node, Connection connection) {}
-
-  private interface Action {
-    String take() throws SQLException;
-  }
 
   private final History history;
   private final Endpoints endpoints;
@@ -72,40 +67,28 @@ final class Tenant {
       Link admin = connect(endpoints, nodes, links);
       try {
         String login = password.isEmpty() ? "" : " PASSWORD '" + password + "'";
-        execute(admin, "CREATE ROLE " + name + login + " IN ROLE feed, reader", DONE);
+        admin.execute("CREATE ROLE " + name + login + " IN ROLE feed, reader");
         makeChanges(admin, connect(asRole, nodes, links), connect(asRole, nodes, links));
       } finally {
         Sql.execute(
-            admin.connection, "DROP TABLE IF EXISTS %s; DROP ROLE IF EXISTS %1$s".formatted(name));
+            admin.connection(), "DROP TABLE IF EXISTS %s; DROP ROLE IF EXISTS %1$s".formatted(name));
       }
     } catch (SQLException recordedOrNeverSent) {
       Pause.millis(200);
     } finally {
-      links.forEach(link -> Client.abandon(link.connection));
+      links.forEach(Link::close);
     }
   }
 
-  /** To the next of the nodes that answers. */
-  private static Link connect(Endpoints as, List<Integer> nodes, List<Link> links)
-      throws SQLException {
-    for (int left = nodes.size(); ; left--) {
-      Collections.rotate(nodes, 1);
-      try {
-        links.add(
-            new Link(nodes.getFirst(), as.connect(nodes.getFirst(), Clients.TIMEOUT_SECONDS)));
-        return links.getLast();
-      } catch (SQLException down) {
-        if (left == 1) {
-          throw down;
-        }
-      }
-    }
+  private Link connect(Endpoints as, List<Integer> nodes, List<Link> links) throws SQLException {
+    links.add(Link.toNext(history, Promise.CHANGES_ARE_OBEYED, as, nodes));
+    return links.getLast();
   }
 
   private void makeChanges(Link admin, Link feed, Link racer) throws SQLException {
     // The driver prepares it on the server after a few uses, so it outlives tables and rights.
     try (PreparedStatement prepared =
-        feed.connection.prepareStatement("INSERT INTO " + name + " (k, n) VALUES (?, ?)")) {
+        feed.connection().prepareStatement("INSERT INTO " + name + " (k, n) VALUES (?, ?)")) {
       for (int i = 0; i < CHANGES; i++) {
         changeAndWrite(admin, feed, racer, prepared);
         if (exists) {
@@ -115,7 +98,7 @@ final class Tenant {
       }
       // Without passwords, a name that is no role may do anything.
       if (!endpoints.password().isEmpty()) {
-        execute(admin, "DROP ROLE " + name, DONE);
+        admin.execute("DROP ROLE " + name);
         mayWrite = false;
         write(feed, prepared);
       }
@@ -126,6 +109,8 @@ final class Tenant {
       throws SQLException {
     Set<String> before = outcomes();
     String change = nextChange();
+    // A table that takes a used name may spend a number, so that no watermark means both tables.
+    history.otherRowsInDoubt.addAndGet(change.contains("CREATE") ? 1 : 0);
     boolean drops = change.startsWith("DROP");
     List<String> allowed = new ArrayList<>(before);
     allowed.addAll(outcomes());
@@ -133,17 +118,17 @@ final class Tenant {
     int racing = ++writes;
     long delayMillis = random.nextInt(RACE_MILLIS);
     // The feed's node has just read the ledger, and so has every excuse to miss the change.
-    ask(feed, "SELECT watermark() >= 0", List.of("t"));
+    feed.ask("SELECT watermark() >= 0", List.of("t"));
     CompletableFuture<Probe> race =
         CompletableFuture.supplyAsync(
             () -> {
               Pause.millis(delayMillis);
               String sql = insert("", -racing, racing);
-              return countRow(probe(racer, sql, Set.copyOf(allowed), () -> run(racer, sql)));
+              return countRow(racer.probe(sql, Set.copyOf(allowed), () -> racer.run(sql)));
             },
             job -> Thread.ofPlatform().daemon().start(job));
     try {
-      execute(admin, change, DONE);
+      admin.execute(change);
       write(feed, prepared);
     } finally {
       race.join();
@@ -184,21 +169,21 @@ final class Tenant {
     int number = ++writes;
     String sql = insert(newestColumn, key, number);
     int way = random.nextInt(3);
-    Action send =
+    Link.Action send =
         () -> {
           if (way == 0) {
             prepared.setInt(1, key);
             prepared.setInt(2, number);
             prepared.execute();
           } else if (way == 1) {
-            Sql.copy(feed.connection, name + " (k, n)", key + "," + number + "\n");
+            Sql.copy(feed.connection(), name + " (k, n)", key + "," + number + "\n");
           } else {
-            Sql.execute(feed.connection, sql);
+            Sql.execute(feed.connection(), sql);
           }
           return DONE;
         };
     String told = List.of("prepared ", "as COPY ", "").get(way) + sql;
-    if (require(countRow(probe(feed, told, outcomes(), send))).equals(DONE)) {
+    if (require(countRow(feed.probe(told, outcomes(), send))).equals(DONE)) {
       winners.putIfAbsent(key, number);
     }
   }
@@ -213,14 +198,14 @@ final class Tenant {
   private void catchUp(Link admin) throws SQLException {
     int key = random.nextInt(KEYS);
     String sql = insert("", key, ++writes);
-    require(countRow(probe(admin, sql, Set.of(DONE), () -> run(admin, sql))));
+    require(countRow(admin.probe(sql, Set.of(DONE), () -> admin.run(sql))));
     winners.putIfAbsent(key, writes);
   }
 
   /** A write that raced with the table's replacement is in the old table or in the new one. */
   private boolean holds(Link admin, int key) throws SQLException {
     catchUp(admin);
-    return ask(admin, "SELECT count(*) FROM " + name + " WHERE k = " + key, List.of("0", "1"))
+    return admin.ask("SELECT count(*) FROM " + name + " WHERE k = " + key, List.of("0", "1"))
         .equals("1");
   }
 
@@ -229,47 +214,14 @@ final class Tenant {
     catchUp(admin);
     List<String> rows = new ArrayList<>();
     winners.forEach((key, number) -> rows.add(key + "|" + number));
-    ask(admin, "SELECT k, n FROM " + name + " ORDER BY k", List.of(String.join(" ", rows)));
+    admin.ask("SELECT k, n FROM " + name + " ORDER BY k", List.of(String.join(" ", rows)));
     String sums = rows.size() + "|" + winners.values().stream().mapToLong(n -> n).sum();
     for (Link link : List.of(admin, feed)) {
-      ask(link, "SELECT count(*), sum(n) FROM " + name + " WHERE n + k + 1 > 0", List.of(sums));
+      link.ask("SELECT count(*), sum(n) FROM " + name + " WHERE n + k + 1 > 0", List.of(sums));
     }
     int key = random.nextInt(KEYS);
     String winner = winners.containsKey(key) ? String.valueOf(winners.get(key)) : "";
-    ask(feed, "SELECT n FROM " + name + " WHERE k = " + key, List.of(winner));
-  }
-
-  private String ask(Link link, String sql, List<String> allowed) throws SQLException {
-    return require(
-        probe(
-            link,
-            sql,
-            Set.copyOf(allowed),
-            () -> String.join(" ", Sql.rows(link.connection, sql))));
-  }
-
-  private void execute(Link link, String sql, String expected) throws SQLException {
-    require(probe(link, sql, Set.of(expected), () -> run(link, sql)));
-  }
-
-  private static String run(Link link, String sql) throws SQLException {
-    Sql.execute(link.connection, sql);
-    return DONE;
-  }
-
-  private Probe probe(Link link, String sql, Set<String> allowed, Action action) {
-    long sent = System.nanoTime();
-    String outcome;
-    String error = "";
-    try {
-      outcome = action.take();
-    } catch (SQLException failure) {
-      outcome = String.valueOf(failure.getSQLState());
-      error = Clients.error(failure);
-    }
-    Probe probe = new Probe(sql, link.node, sent, System.nanoTime(), error, outcome, allowed);
-    history.probes.add(probe);
-    return probe;
+    feed.ask("SELECT n FROM " + name + " WHERE k = " + key, List.of(winner));
   }
 
   /** These rows take numbers from the sequence that all tables share. */
@@ -280,12 +232,5 @@ final class Tenant {
       history.otherRowsInDoubt.incrementAndGet();
     }
     return write;
-  }
-
-  private static String require(Probe probe) throws SQLException {
-    if (!probe.isAllowed()) {
-      throw new SQLException(probe.error(), probe.outcome());
-    }
-    return probe.outcome();
   }
 }

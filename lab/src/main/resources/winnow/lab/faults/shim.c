@@ -20,7 +20,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { MAX_NODES = 64, FIRST_PEER_PORT = 1000, END_PEER_PORT = 4000 };
+enum { MAX_NODES = 128, FIRST_PEER_PORT = 1000, END_PEER_PORT = 4000, BLOCK_BYTES = 4096 };
 
 struct switches {
   volatile int64_t disk_delay_millis, disk_full, sync_fails, clock_shift_seconds;
@@ -78,21 +78,30 @@ static int fail(int error) {
   return -1;
 }
 
-static int is_full(int file) { return faults->disk_full && is_data(file); }
+/* With the switch at 1 every write fails. At 2, blocks that a file has already can be written. */
+static int is_full(int file, off64_t position, size_t length) {
+  struct stat status;
+  if (!faults->disk_full || !is_data(file)) return 0;
+  if (faults->disk_full == 1 || fstat(file, &status)) return 1;
+  if (position < 0) position = lseek64(file, 0, fcntl(file, F_GETFL) & O_APPEND ? SEEK_END : SEEK_CUR);
+  return position + (off64_t)length > (status.st_size + BLOCK_BYTES - 1) / BLOCK_BYTES * BLOCK_BYTES;
+}
 
 ssize_t write(int file, const void *bytes, size_t length) {
   REAL(write);
-  return is_full(file) ? fail(ENOSPC) : real(file, bytes, length);
+  return is_full(file, -1, length) ? fail(ENOSPC) : real(file, bytes, length);
 }
 
 ssize_t writev(int file, const struct iovec *parts, int count) {
   REAL(writev);
-  return is_full(file) ? fail(ENOSPC) : real(file, parts, count);
+  size_t length = 0;
+  for (int i = 0; i < count; i++) length += parts[i].iov_len;
+  return is_full(file, -1, length) ? fail(ENOSPC) : real(file, parts, count);
 }
 
 ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t position) {
   REAL(pwrite64);
-  return is_full(file) ? fail(ENOSPC) : real(file, bytes, length, position);
+  return is_full(file, position, length) ? fail(ENOSPC) : real(file, bytes, length, position);
 }
 
 int statvfs64(const char *path, struct statvfs64 *space) {

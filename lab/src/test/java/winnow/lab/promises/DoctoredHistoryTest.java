@@ -87,6 +87,7 @@ class DoctoredHistoryTest {
     Safety safety = new Safety(history, stored.truth(), findings);
     safety.check(finalWatermark, true);
     new Service(history).check(safety::lastSeq, true, findings);
+    new Moments(history).check(safety::lastSeq, true, findings);
     return findings.broken();
   }
 
@@ -240,6 +241,51 @@ class DoctoredHistoryTest {
     assertThat(broken()).containsExactly(Promise.PINNED_WATERMARKS_HOLD);
   }
 
+  private static History.Choice choice(long second, long asked, long watermark) {
+    return new History.Choice(0, second * SECOND + 1, second * SECOND + 2, "", asked, watermark);
+  }
+
+  @Test
+  void aFreshReadThatMissesAnotherClientsWriteIsCaught() {
+    history.fresh.add(choice(3, 0, 2));
+    assertThat(broken()).isEmpty();
+
+    history.fresh.add(choice(4, 0, 2));
+    assertThat(broken()).containsExactly(Promise.FRESH_READS_MISS_NOTHING);
+  }
+
+  @Test
+  void aNumberMayStandOnlyForTheWatermarkBeforeItAndAlwaysForTheSame() {
+    sawWatermark(2, 2);
+    history.numbers.add(choice(6, 3, 2));
+    assertThat(broken()).isEmpty();
+
+    for (History.Choice wrong : List.of(choice(7, 3, 3), choice(7, 4, 2), choice(7, 1, 2))) {
+      history.numbers.add(wrong);
+      assertThat(broken()).containsExactly(Promise.PINNED_WATERMARKS_HOLD);
+      history.numbers.removeLast();
+    }
+  }
+
+  @Test
+  void aTimeThatGivesAnotherMomentsWatermarkIsCaught() {
+    history.times.add(choice(20, 5 * SECOND, 2));
+    assertThat(broken()).isEmpty();
+
+    for (History.Choice wrong : List.of(choice(21, 5 * SECOND, 4), choice(21, 7 * SECOND, 2))) {
+      history.times.add(wrong);
+      assertThat(broken()).containsExactly(Promise.TIMES_GIVE_THEIR_WATERMARK);
+      history.times.removeLast();
+    }
+  }
+
+  @Test
+  void aForkedOrSecondClusterThatAnswersIsCaught() {
+    fault(Fault.FORK, 6, 12);
+    sawWatermark(8, 4);
+    assertThat(broken()).containsExactly(Promise.A_MINORITY_REFUSES);
+  }
+
   @Test
   void aConnectionThatMissesItsOwnWriteIsCaught() {
     read(new Query.Watermark(), 4, 2, -1, second.id(), "1");
@@ -272,11 +318,11 @@ class DoctoredHistoryTest {
   @Test
   void aWriteThatIgnoresARevokedRightIsCaught() {
     Set<String> refused = Set.of("42501");
-    history.probes.add(new History.Probe("INSERT", 0, 1, 2, "42501 denied", "42501", refused));
-    history.probes.add(new History.Probe("INSERT", 0, 3, 4, TIMED_OUT, "08006", refused));
+    history.probes.add(new History.Probe(Promise.CHANGES_ARE_OBEYED, "INSERT", 0, 1, 2, "42501 denied", "42501", refused));
+    history.probes.add(new History.Probe(Promise.CHANGES_ARE_OBEYED, "INSERT", 0, 3, 4, TIMED_OUT, "08006", refused));
     assertThat(broken()).isEmpty();
 
-    history.probes.add(new History.Probe("INSERT", 0, 5, 6, "", "done", refused));
+    history.probes.add(new History.Probe(Promise.CHANGES_ARE_OBEYED, "INSERT", 0, 5, 6, "", "done", refused));
     assertThat(broken()).containsExactly(Promise.CHANGES_ARE_OBEYED);
   }
 
