@@ -71,6 +71,7 @@ public record Endpoints(
     String patience = String.valueOf(Math.min(CONNECT_TIMEOUT_SECONDS, answerTimeoutSeconds));
     properties.setProperty("user", user);
     properties.setProperty("password", password);
+    properties.setProperty("requireAuth", "none,scram-sha-256");
     properties.setProperty("connectTimeout", patience);
     properties.setProperty("socketTimeout", String.valueOf(answerTimeoutSeconds));
     return DriverManager.getConnection(jdbcUrl(node), properties);

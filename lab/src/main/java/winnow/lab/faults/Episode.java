@@ -41,6 +41,11 @@ public record Episode(
   public String toString() {
     return victims.isEmpty()
         ? "the last fault, never healed"
-        : fault + " of " + (victims.size() > 7 ? victims.size() + " nodes" : victims) + (hitLeader ? "*" : "") + " at " + aim;
+        : fault
+            + " of "
+            + (victims.size() > 7 ? victims.size() + " nodes" : victims)
+            + (hitLeader ? "*" : "")
+            + " at "
+            + aim;
   }
 }

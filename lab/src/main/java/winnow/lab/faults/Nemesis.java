@@ -170,7 +170,8 @@ public final class Nemesis {
     }
     int count =
         switch (fault) {
-          case KILL_ALL, POWER_LOSS_ALL, STALE_VOTE, RESET, FULL_ELECTION, FORK, REFOUND -> nodes.size();
+          case KILL_ALL, POWER_LOSS_ALL, STALE_VOTE, RESET, FULL_ELECTION, FORK, REFOUND ->
+              nodes.size();
           case ROLLING_RESTART, CHAOS -> Math.min(MOST_IN_TURN, nodes.size());
           case NO_MAJORITY -> nodes.size() - rig.tolerance();
           case SHRINK, GROW -> 1;
@@ -280,7 +281,8 @@ public final class Nemesis {
     Collections.shuffle(peers, random);
     List<Integer> lost =
         fault == Fault.PARTIAL ? peers.subList(0, random.nextInt(1, peers.size())) : peers;
-    log.accept("  " + victim + " loses " + (lost.size() > MOST_IN_TURN ? lost.size() + " peers" : lost));
+    log.accept(
+        "  " + victim + " loses " + (lost.size() > MOST_IN_TURN ? lost.size() + " peers" : lost));
     for (int peer : lost) {
       if (fault != Fault.DEAF) {
         rig.network.block(victim, peer);

@@ -132,7 +132,8 @@ public final class Rig implements AutoCloseable {
   /** Kills every node, and starts this one as it ran before, but emptied and with --found. */
   void refound(int node) throws IOException {
     Path process = Path.of("/proc/" + cluster.process(node).orElseThrow().pid());
-    List<String> words = new ArrayList<>(List.of(Files.readString(process.resolve("cmdline")).split("\0")));
+    List<String> words =
+        new ArrayList<>(List.of(Files.readString(process.resolve("cmdline")).split("\0")));
     words.removeIf(word -> word.startsWith("--join=") || word.equals("--found"));
     words.add("--found");
     ProcessBuilder builder = new ProcessBuilder(words).redirectErrorStream(true);

@@ -124,7 +124,8 @@ final class History {
   /** The attempts whose success means that the cluster has numbered their rows. */
   List<Attempt> acknowledged() {
     return attempts.stream()
-        .filter(attempt -> attempt.succeeded() && writes.get(attempt.write()).form().isAcknowledged())
+        .filter(
+            attempt -> attempt.succeeded() && writes.get(attempt.write()).form().isAcknowledged())
         .toList();
   }
 

@@ -108,7 +108,8 @@ record Moments(History history) {
       int found = Arrays.binarySearch(watermarks, choice.asked());
       int below = found < 0 ? -found - 2 : found;
       long least = below < 0 ? 0 : watermarks[below];
-      if (choice.succeeded() && (choice.watermark() > choice.asked() || choice.watermark() < least)) {
+      if (choice.succeeded()
+          && (choice.watermark() > choice.asked() || choice.watermark() < least)) {
         findings.broke(Promise.PINNED_WATERMARKS_HOLD, history.describe(choice));
       }
     }
@@ -124,7 +125,8 @@ record Moments(History history) {
       Choice next = sorted.get(i);
       boolean same = first.asked() == next.asked();
       if (same ? first.watermark() != next.watermark() : first.watermark() > next.watermark()) {
-        findings.broke(promise, history.describe(next) + " disagrees with " + history.describe(first));
+        findings.broke(
+            promise, history.describe(next) + " disagrees with " + history.describe(first));
       }
     }
   }
@@ -138,7 +140,10 @@ record Moments(History history) {
             .min()
             .orElse(Long.MAX_VALUE);
     long firstWrite =
-        history.acknowledged().stream().mapToLong(Call::ended).min().orElse(Long.MAX_VALUE - SECOND);
+        history.acknowledged().stream()
+            .mapToLong(Call::ended)
+            .min()
+            .orElse(Long.MAX_VALUE - SECOND);
     for (Choice choice : history.times) {
       long time = choice.asked();
       boolean judged =

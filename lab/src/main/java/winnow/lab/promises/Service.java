@@ -49,8 +49,7 @@ final class Service {
     }
     for (Probe probe : history.probes) {
       if (!probe.isAllowed() && (probe.succeeded() || !mayFail(probe, knowsFaults))) {
-        findings.broke(
-            probe.promise(), history.describe(probe) + ", not " + probe.allowed());
+        findings.broke(probe.promise(), history.describe(probe) + ", not " + probe.allowed());
       }
     }
     if (acknowledged.isEmpty() || live.isEmpty()) {
@@ -58,7 +57,9 @@ final class Service {
     }
     Safety.afterHighest(
         acknowledged.stream()
-            .filter(write -> knowsFaults && history.isCalm(write.ended(), write.ended() + READABLE_NANOS))
+            .filter(
+                write ->
+                    knowsFaults && history.isCalm(write.ended(), write.ended() + READABLE_NANOS))
             .toList(),
         write -> lastSeq.applyAsLong(write.write()),
         READABLE_NANOS,
@@ -180,7 +181,11 @@ final class Service {
     if (!indirect.isEmpty() || !history.probes.isEmpty()) {
       text.append(
           "%,d statements on other tables, %,d fresh reads, %,d as of a time; other writes %s%n"
-              .formatted(history.probes.size(), history.fresh.size(), history.times.stream().filter(Call::succeeded).count(), indirect));
+              .formatted(
+                  history.probes.size(),
+                  history.fresh.size(),
+                  history.times.stream().filter(Call::succeeded).count(),
+                  indirect));
     }
     return text
         + "%,d acknowledged writes, %,d reads, errors %s, %d of them with no fault; longest stall %.2f s%n"
@@ -189,7 +194,9 @@ final class Service {
                 history.reads.size(),
                 errors,
                 calls.stream()
-                    .filter(call -> !call.succeeded() && history.isCalm(call.sent() - SECOND, call.ended()))
+                    .filter(
+                        call ->
+                            !call.succeeded() && history.isCalm(call.sent() - SECOND, call.ended()))
                     .count(),
                 stallSeconds(first, end));
   }

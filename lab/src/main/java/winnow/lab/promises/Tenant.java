@@ -71,7 +71,8 @@ final class Tenant {
         makeChanges(admin, connect(asRole, nodes, links), connect(asRole, nodes, links));
       } finally {
         Sql.execute(
-            admin.connection(), "DROP TABLE IF EXISTS %s; DROP ROLE IF EXISTS %1$s".formatted(name));
+            admin.connection(),
+            "DROP TABLE IF EXISTS %s; DROP ROLE IF EXISTS %1$s".formatted(name));
       }
     } catch (SQLException recordedOrNeverSent) {
       Pause.millis(200);
@@ -205,7 +206,8 @@ final class Tenant {
   /** A write that raced with the table's replacement is in the old table or in the new one. */
   private boolean holds(Link admin, int key) throws SQLException {
     catchUp(admin);
-    return admin.ask("SELECT count(*) FROM " + name + " WHERE k = " + key, List.of("0", "1"))
+    return admin
+        .ask("SELECT count(*) FROM " + name + " WHERE k = " + key, List.of("0", "1"))
         .equals("1");
   }
 

@@ -181,7 +181,8 @@ final class Transfers {
     List<String> numbers =
         Sql.rows(
             link.connection(),
-            "SELECT _seq FROM %s%s UNION ALL SELECT _seq FROM %s%2$s".formatted(debits, own, credits));
+            "SELECT _seq FROM %s%s UNION ALL SELECT _seq FROM %s%2$s"
+                .formatted(debits, own, credits));
     long seam = Long.parseLong(numbers.get(random.nextInt(numbers.size()))) + random.nextInt(2);
     asOf(link, seam, counts(own), List.of("0|0", rows + "|" + rows));
   }
@@ -219,7 +220,11 @@ final class Transfers {
             .formatted(log, alwaysThere ? latest : extra);
     String whole = TABLE_ROWS + "|0|0";
     if (random.nextInt(3) == 0) {
-      asOf(link, recent(link, random), sql, alwaysThere ? List.of(whole, MADE_LATER) : List.of(whole, MADE_LATER, NO_TABLE));
+      asOf(
+          link,
+          recent(link, random),
+          sql,
+          alwaysThere ? List.of(whole, MADE_LATER) : List.of(whole, MADE_LATER, NO_TABLE));
     } else {
       link.ask(sql, alwaysThere ? List.of(whole) : List.of(whole, NO_TABLE));
     }

@@ -318,11 +318,16 @@ class DoctoredHistoryTest {
   @Test
   void aWriteThatIgnoresARevokedRightIsCaught() {
     Set<String> refused = Set.of("42501");
-    history.probes.add(new History.Probe(Promise.CHANGES_ARE_OBEYED, "INSERT", 0, 1, 2, "42501 denied", "42501", refused));
-    history.probes.add(new History.Probe(Promise.CHANGES_ARE_OBEYED, "INSERT", 0, 3, 4, TIMED_OUT, "08006", refused));
+    history.probes.add(
+        new History.Probe(
+            Promise.CHANGES_ARE_OBEYED, "INSERT", 0, 1, 2, "42501 denied", "42501", refused));
+    history.probes.add(
+        new History.Probe(
+            Promise.CHANGES_ARE_OBEYED, "INSERT", 0, 3, 4, TIMED_OUT, "08006", refused));
     assertThat(broken()).isEmpty();
 
-    history.probes.add(new History.Probe(Promise.CHANGES_ARE_OBEYED, "INSERT", 0, 5, 6, "", "done", refused));
+    history.probes.add(
+        new History.Probe(Promise.CHANGES_ARE_OBEYED, "INSERT", 0, 5, 6, "", "done", refused));
     assertThat(broken()).containsExactly(Promise.CHANGES_ARE_OBEYED);
   }
 
