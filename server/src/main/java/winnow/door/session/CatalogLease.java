@@ -7,11 +7,16 @@ import winnow.base.host.Host;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.OrderCommand;
 
 /**
  * Spares writes a linearizable read of their own, which costs more than a small statement's rows. A
  * write may rely on a read that began a moment ago, because a change to tables or roles is
- * acknowledged only after a longer moment. Queries and verdicts never rely on it.
+ * acknowledged only after a longer moment.
+ *
+ * <p>The clocks decide only whether such a write succeeds at its first try. A fence is committed
+ * before the change is acknowledged, and then the ledger numbers no rows whose writer has not
+ * checked them against the change. Queries and verdicts never rely on the lease.
  */
 final class CatalogLease {
   static final long MILLIS = 20;
@@ -39,6 +44,13 @@ final class CatalogLease {
   /** Whether this node's state has every change to tables and roles that is acknowledged by now. */
   boolean holds() {
     return host.nowMillis() < endMillis.get();
+  }
+
+  /** Returns once every later write, through any node, obeys the catalog that this node has now. */
+  void enforce() {
+    long index = ledger.state().index();
+    outlastAll();
+    WinnowException.await(ledger.propose(new OrderCommand.Fence(index)));
   }
 
   /** Waits until no node holds a lease from before this call. */

@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import winnow.base.row.Field;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
@@ -15,143 +15,164 @@ import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.CatalogCommand.AddColumn;
 import winnow.cluster.ledger.CatalogCommand.CreateTable;
 import winnow.cluster.ledger.CatalogCommand.DropTable;
-import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.CatalogCommit;
+import winnow.cluster.ledger.CatalogCommit.Step;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.StagingCommand.Publish;
 
 /**
- * A transaction's changes to tables and roles. They reach the ledger only when it commits, so that
- * ROLLBACK undoes a DROP TABLE. Until then the transaction sees them laid over the real catalog.
+ * A transaction's changes to the catalog. One ledger entry makes them all when it commits. Until
+ * then the transaction sees them laid over the real catalog, and its new tables are staged.
  */
-final class Changes {
-  /** Far above any ledger index, for the ids and versions that exist only in a transaction. */
+final class Changes implements AutoCloseable {
+  /** Far above any ledger index, for the versions that exist only in a transaction. */
   private static final AtomicLong PROVISIONAL = new AtomicLong(Long.MAX_VALUE / 2);
 
   private static final int MAX_CHANGES = 10_000;
-  private static final Set<SqlState> UNANSWERED = Set.of(SqlState.UNAVAILABLE, SqlState.CANCELED);
 
+  private final Sessions node;
   private final List<Change> changes = new ArrayList<>();
-  private final Map<Long, Long> realIds = new HashMap<>();
-  private boolean mayHaveTakenEffect;
+  private final List<Table> staged = new ArrayList<>();
+  private final Map<Long, Long> adopted = new HashMap<>();
+  private @Nullable Catalog laidOver;
+  private @Nullable Catalog overlay;
 
   /**
    * One command.
    *
    * @param name of the table or property
-   * @param tolerated the error that IF EXISTS or IF NOT EXISTS lets pass
+   * @param position of the column that it adds, which the transaction's rows rely on
    */
-  private record Change(
-      CatalogCommand command, String name, long provisionalId, @Nullable SqlState tolerated) {}
+  private record Change(Step step, String name, int position) {}
+
+  Changes(Sessions node) {
+    this.node = node;
+  }
 
   int size() {
     return changes.size();
   }
 
+  boolean isUsed() {
+    return !changes.isEmpty() || !staged.isEmpty();
+  }
+
+  /**
+   * @param tolerated the error that IF EXISTS or IF NOT EXISTS lets pass
+   */
   void add(CatalogCommand command, String name, @Nullable SqlState tolerated) {
     if (changes.size() == MAX_CHANGES) {
       throw new WinnowException(
           SqlState.LIMIT_EXCEEDED, "a transaction may make at most " + MAX_CHANGES + " changes");
     }
-    changes.add(new Change(command, name, PROVISIONAL.incrementAndGet(), tolerated));
+    CatalogCommand kept =
+        command instanceof CreateTable create
+            ? new Publish(stage(create.fields(), create.key()).id(), create.name())
+            : command;
+    int position = 0;
+    if (command instanceof AddColumn add) {
+      position = CatalogCommand.find(over(node.ledger().state()), add.table()).fields().size();
+      changes.replaceAll(change -> insisting(change, add.table()));
+    }
+    changes.add(new Change(new Step(kept, tolerated), name, position));
+    laidOver = null;
+  }
+
+  /** Another connection's table of the same name cannot stand in for one that has been altered. */
+  private static Change insisting(Change change, long altered) {
+    return change.step.command() instanceof Publish publish && publish.table() == altered
+        ? new Change(new Step(publish, null), change.name, 0)
+        : change;
+  }
+
+  /** A hidden table that lasts as long as the transaction, unless a change publishes it. */
+  Table stage(List<Field> fields, List<Integer> key) {
+    staged.add(node.staged().stage(fields, key));
+    return staged.getLast();
   }
 
   void dropSince(int size) {
     changes.subList(size, changes.size()).clear();
+    laidOver = null;
   }
 
+  /** The state as the transaction sees it: with its own changes, and no staged tables. */
   LedgerState over(LedgerState real) {
-    if (changes.isEmpty()) {
+    if (changes.isEmpty() && real.catalog().staged().isEmpty()) {
       return real;
     }
-    Catalog catalog = real.catalog();
+    if (real.catalog() != laidOver || overlay == null) {
+      overlay = lay(real);
+      laidOver = real.catalog();
+    }
+    return real.with(overlay);
+  }
+
+  private Catalog lay(LedgerState real) {
+    if (changes.isEmpty()) {
+      return real.catalog().published();
+    }
+    // A state from before the last table was staged would lack it.
+    boolean recent = staged.isEmpty() || real.index() >= staged.getLast().id();
+    LedgerState state = recent ? real : node.ledger().state();
     for (Change change : changes) {
       try {
-        catalog = change.command().apply(real.with(catalog).at(change.provisionalId())).catalog();
+        if (change.step.command() instanceof AddColumn add
+            && CatalogCommand.find(state, add.table()).fields().size() != change.position) {
+          throw new WinnowException(SqlState.DUPLICATE_COLUMN, "it has added a column");
+        }
+        state = change.step.command().apply(state);
       } catch (WinnowException conflict) {
-        throw new WinnowException(
-            new SqlState("40001"),
-            "another connection changed the same table: " + conflict.getMessage());
+        throw CatalogCommit.conflict(conflict.getMessage());
       }
     }
-    return real.with(
-        new Catalog(PROVISIONAL.incrementAndGet(), catalog.tables(), catalog.properties()));
+    return state.catalog().published().at(PROVISIONAL.incrementAndGet());
   }
 
-  /** Commits all but the drops that can wait, so that a failed copy leaves its source in place. */
-  void commitBeforeRows(Ledger ledger) {
-    for (int i = 0; i < changes.size(); i++) {
-      if (!canWait(i)) {
-        commit(ledger, changes.get(i));
-      }
+  /**
+   * Leaves out what IF NOT EXISTS asked for and another connection has since made just the same, so
+   * that the transaction's rows go there. Says whether there was any.
+   */
+  boolean adoptEquals(Catalog real) {
+    laidOver = null;
+    return changes.removeIf(change -> change.step.tolerated() != null && adopt(change, real));
+  }
+
+  private boolean adopt(Change change, Catalog real) {
+    Table existing = real.tables().get(change.name);
+    if (existing == null || drops(existing.id())) {
+      return false;
     }
-  }
-
-  void commitAfterRows(Ledger ledger) {
-    for (int i = 0; i < changes.size(); i++) {
-      if (canWait(i)) {
-        commit(ledger, changes.get(i));
+    if (change.step.command() instanceof Publish publish) {
+      Table own = real.table(publish.table());
+      boolean same =
+          own != null && own.fields().equals(existing.fields()) && own.key().equals(existing.key());
+      if (same) {
+        adopted.put(publish.table(), existing.id());
       }
+      return same;
     }
+    return change.step.command() instanceof AddColumn add
+        && add.table() == existing.id()
+        && existing.fields().indexOf(add.field()) == change.position;
   }
 
-  /** Whether a change was committed, or was proposed and never answered. */
-  boolean mayHaveTakenEffect() {
-    return mayHaveTakenEffect;
+  /** The id of the table that takes the rows which were written to this one. */
+  long realId(long table) {
+    return adopted.getOrDefault(table, table);
   }
 
   boolean drops(long table) {
-    for (Change change : changes) {
-      if (change.command() instanceof DropTable drop && drop.table() == table) {
-        return true;
-      }
-    }
-    return false;
+    return changes.stream()
+        .anyMatch(one -> one.step.command() instanceof DropTable drop && drop.table() == table);
   }
 
-  /** The id that a table has in the ledger, once its creation is committed. */
-  long realId(long table) {
-    return realIds.getOrDefault(table, table);
+  List<Step> steps() {
+    return changes.stream().map(Change::step).toList();
   }
 
-  private boolean canWait(int index) {
-    Change drop = changes.get(index);
-    return drop.command() instanceof DropTable
-        && changes.subList(index, changes.size()).stream()
-            .noneMatch(
-                later ->
-                    later.command() instanceof CreateTable && later.name().equals(drop.name()));
-  }
-
-  private void commit(Ledger ledger, Change change) {
-    CatalogCommand command =
-        switch (change.command()) {
-          case DropTable drop -> new DropTable(realId(drop.table()));
-          case AddColumn add -> new AddColumn(realId(add.table()), add.field());
-          default -> change.command();
-        };
-    try {
-      realIds.put(change.provisionalId(), WinnowException.await(ledger.propose(command)));
-      mayHaveTakenEffect = true;
-    } catch (WinnowException rejected) {
-      mayHaveTakenEffect |= UNANSWERED.contains(rejected.state());
-      if (!rejected.state().equals(change.tolerated())) {
-        throw rejected;
-      }
-      Table existing = ledger.state().catalog().tables().get(change.name());
-      if (existing != null && isSameAsDefined(existing, command)) {
-        realIds.put(change.provisionalId(), existing.id());
-      } else if (!(command instanceof DropTable)) {
-        throw rejected;
-      }
-    }
-  }
-
-  /** Rows already checked against a definition fit only a table that another made just the same. */
-  private static boolean isSameAsDefined(Table existing, CatalogCommand command) {
-    return switch (command) {
-      case CreateTable create ->
-          existing.fields().equals(create.fields()) && existing.key().equals(create.key());
-      case AddColumn add -> existing.fields().contains(add.field());
-      default -> false;
-    };
+  @Override
+  public void close() {
+    staged.forEach(node.staged()::release);
   }
 }

@@ -2,19 +2,18 @@ package winnow.door.session;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import winnow.base.host.MemoryPool;
 import winnow.base.row.Batch;
 import winnow.base.row.Joining;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
-import winnow.door.copy.ClientPool;
 import winnow.door.copy.OpenRows;
 import winnow.rows.store.LogBlock;
 
@@ -32,15 +31,16 @@ final class PendingRows implements AutoCloseable {
   private static final int MAX_CHUNKS = 1 << 20;
 
   private final Sessions node;
-  private final ClientPool.Claim memory;
+  private final MemoryPool.Claim memory;
   private final Map<Long, List<Chunk>> chunks = new LinkedHashMap<>();
   private final Map<Long, OpenRows> open = new LinkedHashMap<>();
-  private final Set<Long> written = new HashSet<>();
+  private final Map<Long, Table> written = new HashMap<>();
   private final List<Batch> gathered = new ArrayList<>();
   private @Nullable Spool spool;
   private int gatheredRows;
   private long gatheredBytes;
   private long heldBytes;
+  private long statements;
   private boolean statementHasChunk;
 
   /**
@@ -119,13 +119,24 @@ final class PendingRows implements AutoCloseable {
     }
     statementHasChunk = false;
     if (open.containsKey(table.id()) || chunks.containsKey(table.id())) {
-      written.add(table.id());
+      written.putIfAbsent(table.id(), table);
+      statements++;
     }
   }
 
   /** The ids of the tables that have rows of finished statements. */
   Set<Long> written() {
-    return written;
+    return written.keySet();
+  }
+
+  /** The same tables, each as it was at its first statement. */
+  List<Table> writtenTables() {
+    return List.copyOf(written.values());
+  }
+
+  /** How many statements have added rows, those that were rolled back included. */
+  long statements() {
+    return statements;
   }
 
   /** Each table's chunks, by table id, with no rows left open. */
@@ -149,7 +160,7 @@ final class PendingRows implements AutoCloseable {
     statementHasChunk = false;
     chunks.forEach((table, list) -> list.subList(mark.getOrDefault(table, 0), list.size()).clear());
     chunks.values().removeIf(List::isEmpty);
-    written.retainAll(chunks.keySet());
+    written.keySet().retainAll(chunks.keySet());
   }
 
   /** The blocks of a chunk that is not loose. */

@@ -3,18 +3,23 @@ package winnow.door.session;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import winnow.base.host.MemoryPool;
 import winnow.base.row.Batch;
 import winnow.base.row.Joining;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
-import winnow.door.copy.ClientPool;
+import winnow.cluster.ledger.CatalogCommit;
 import winnow.door.session.PendingRows.Chunk;
+import winnow.rows.ingest.RowWrite;
 import winnow.rows.store.LogBlock;
 import winnow.verdict.round.SlowStart;
 
-/** Hands a transaction's rows to the cluster: each table's as one write, or as pipelined pieces. */
+/** Hands a transaction's rows to the cluster: all as one write, or as pipelined pieces. */
 final class RowCommit {
   /** Rows up to this size become readable all at once. */
   static final long ATOMIC_BYTES = 16 << 20;
@@ -28,45 +33,59 @@ final class RowCommit {
 
   private final Sessions node;
   private final long feed;
-  private final PendingRows pending;
+  private final @Nullable PendingRows pending;
+  private final RowWrite.Permit permit;
   private final ArrayDeque<CompletableFuture<Long>> inFlight = new ArrayDeque<>();
-  private int writes;
+  private boolean sent;
   private long acknowledged;
 
-  RowCommit(Sessions node, long feed, PendingRows pending) {
+  RowCommit(Sessions node, long feed, @Nullable PendingRows pending, RowWrite.Permit permit) {
     this.node = node;
     this.feed = feed;
     this.pending = pending;
+    this.permit = permit;
+  }
+
+  /**
+   * Stores these chunks and parts as one {@link RowWrite}, and returns what {@link #finish} does.
+   */
+  long writeAtOnce(
+      Map<Table, List<Chunk>> tables,
+      List<RowWrite.Part> more,
+      boolean whole,
+      @Nullable CatalogCommit changes) {
+    send(tables, more, whole, changes);
+    try {
+      return finish();
+    } catch (WinnowException failure) {
+      throw failure.state().equals(SqlState.CANCELED) ? unknown(failure) : failure;
+    }
   }
 
   /** Starts writing a table's chunks, and takes them out of the list. */
-  void write(Table table, List<Chunk> chunks) {
-    try {
-      if (bytes(chunks) > ATOMIC_BYTES) {
-        sendInPieces(table, chunks);
-      } else if (!chunks.isEmpty()) {
-        send(table, chunks);
-      }
-    } catch (RuntimeException failure) {
-      throw writes == 0 ? failure : unknown(WinnowException.of(failure));
+  void writeInPieces(Table table, List<Chunk> chunks) {
+    if (bytes(chunks) > ATOMIC_BYTES) {
+      sendInPieces(table, chunks);
+    } else {
+      sendPiece(table, chunks);
     }
   }
 
   /** Waits for every write, and returns one more than the highest sequence number given. */
   long finish() {
-    try {
-      awaitAllBut(0);
-      return acknowledged;
-    } catch (WinnowException failure) {
-      throw writes == 1 && !failure.state().equals(SqlState.CANCELED) ? failure : unknown(failure);
-    }
+    awaitAllBut(0);
+    return acknowledged;
+  }
+
+  boolean hasSent() {
+    return sent;
   }
 
   private static WinnowException unknown(WinnowException cause) {
     return new WinnowException(
         SqlState.OUTCOME_UNKNOWN,
-        "some or all of the rows may have been stored: " + cause.getMessage(),
-        "It is safe to send them again.");
+        "the transaction may or may not have been stored: " + cause.getMessage(),
+        "It is safe to send its rows again.");
   }
 
   private void sendInPieces(Table table, List<Chunk> chunks) {
@@ -79,7 +98,7 @@ final class RowCommit {
       }
       List<Chunk> piece = chunks.subList(0, pieceLength(chunks, maxRows));
       long rows = rows(piece);
-      send(table, piece);
+      sendPiece(table, piece);
       start.sent(rows, inFlight.getLast());
     }
   }
@@ -110,7 +129,7 @@ final class RowCommit {
     return end;
   }
 
-  private static long bytes(List<Chunk> chunks) {
+  static long bytes(List<Chunk> chunks) {
     long bytes = 0;
     for (Chunk chunk : chunks) {
       bytes += chunk.bytes();
@@ -122,50 +141,64 @@ final class RowCommit {
     return chunks.stream().mapToLong(Chunk::rows).sum();
   }
 
-  private void send(Table table, List<Chunk> piece) {
+  private void sendPiece(Table table, List<Chunk> piece) {
     awaitAllBut(PIECES_IN_FLIGHT - 1);
+    send(Map.of(table, piece), List.of(), false, null);
+    piece.clear();
+  }
+
+  private void send(
+      Map<Table, List<Chunk>> tables,
+      List<RowWrite.Part> more,
+      boolean whole,
+      @Nullable CatalogCommit changes) {
     Cancellation.check();
     long spooledBytes = 0;
-    for (Chunk chunk : piece) {
-      spooledBytes += chunk.spooled().isEmpty() ? 0 : chunk.bytes();
+    for (List<Chunk> chunks : tables.values()) {
+      for (Chunk chunk : chunks) {
+        spooledBytes += chunk.spooled().isEmpty() ? 0 : chunk.bytes();
+      }
     }
-    ClientPool.Claim memory = node.memory().writing().claim(0);
+    MemoryPool.Claim memory = node.memory().writing().claim(0);
     try {
       memory.resize(spooledBytes);
-      CompletableFuture<Long> write = start(table, piece);
-      piece.clear();
+      List<RowWrite.Part> parts = new ArrayList<>(more);
+      // Only a write with changes is ever tried again, and needs its blocks back.
+      tables.forEach((table, chunks) -> parts.add(part(table, chunks, changes != null)));
+      CompletableFuture<Long> write =
+          node.ingest().write(new RowWrite(feed, parts, whole, changes, permit));
       write.whenComplete((seq, failure) -> memory.close());
       inFlight.add(write);
-      writes++;
+      sent = true;
     } catch (RuntimeException failure) {
       memory.close();
       throw failure;
     }
   }
 
-  /** Sends the chunks' blocks as they are, except those that are tiny or lack a new column. */
-  private CompletableFuture<Long> start(Table table, List<Chunk> piece) {
+  /** Keeps the chunks' blocks as they are, except those that are tiny or lack a new column. */
+  private RowWrite.Part part(Table table, List<Chunk> piece, boolean copy) {
     List<byte[]> blocks = new ArrayList<>();
     List<Batch> loose = new ArrayList<>();
     for (Chunk chunk : piece) {
       if (chunk.loose() != null) {
         loose.add(chunk.loose());
       }
-      for (byte[] bytes : pending.blocks(chunk)) {
+      for (byte[] bytes : Objects.requireNonNull(pending).blocks(chunk)) {
         LogBlock block = new LogBlock(bytes, 0);
         if (block.columns() == table.fields().size() && block.plainBytes() >= TINY_BLOCK_BYTES) {
           encode(table, loose, blocks);
-          blocks.add(bytes);
+          blocks.add(copy && chunk.spooled().isEmpty() ? bytes.clone() : bytes);
         } else {
           loose.add(block.decode());
         }
       }
     }
     if (blocks.isEmpty()) {
-      return node.ingest().write(feed, table, Joining.join(table, loose));
+      return RowWrite.Part.of(table, Joining.join(table, loose));
     }
     encode(table, loose, blocks);
-    return node.ingest().write(feed, table, blocks);
+    return new RowWrite.Part(table, null, blocks);
   }
 
   private static void encode(Table table, List<Batch> loose, List<byte[]> blocks) {

@@ -167,7 +167,10 @@ public final class Session implements AutoCloseable {
    * in another session. They are stored whatever happens to the wait.
    */
   public void lingerUntilReadable() {
-    long needed = transaction.acknowledged();
+    linger(node, transaction.acknowledged());
+  }
+
+  static void linger(Sessions node, long needed) {
     node.ledger()
         .await(state -> state.watermark() >= needed, LINGER_MILLIS)
         .handle((state, late) -> true)
@@ -270,12 +273,28 @@ public final class Session implements AutoCloseable {
     if (!may(right)) {
       transaction.catchUp();
       if (!may(right)) {
-        throw new WinnowException(
-            SqlState.INSUFFICIENT_PRIVILEGE,
-            "permission denied: role \"" + login.user() + "\" may not " + action,
-            "An admin can GRANT " + right.word() + " TO it.");
+        throw denied(right, action);
       }
     }
+  }
+
+  /** A check, for any thread, that a later catalog still lets this session write to the tables. */
+  Consumer<Catalog> writeCheck(List<Table> tables) {
+    Roles.Role known = role();
+    return catalog -> {
+      Roles.Role own = Roles.find(catalog, login.user());
+      boolean same = !login.proven() || (own != null && known != null && own.id() == known.id());
+      if (!same || (own != null && !own.may(Right.FEED))) {
+        throw denied(Right.FEED, "write rows");
+      }
+    };
+  }
+
+  private WinnowException denied(Right right, String action) {
+    return new WinnowException(
+        SqlState.INSUFFICIENT_PRIVILEGE,
+        "permission denied: role \"" + login.user() + "\" may not " + action,
+        "An admin can GRANT " + right.word() + " TO it.");
   }
 
   void requireWriter(Right right, String action) {

@@ -18,13 +18,10 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Restoration;
 import winnow.query.engine.QueryEngine;
 
-/** A session's planned query, and the choice of the watermark that each run of it reads at. */
+/** A session's planned query. */
 public final class SessionQuery {
   /** Drivers know this error, and prepare the statement again. */
   public static final String RESULT_CHANGED = "cached plan must not change result type";
-
-  private static final long STALE_MILLIS = 5_000;
-  private static final long OWN_ROWS_MILLIS = 10_000;
 
   private final Sessions node;
   private final Session session;
@@ -56,12 +53,29 @@ public final class SessionQuery {
     return run(arguments);
   }
 
-  /** Runs in the middle of a statement, whose rows so far must not be stored. */
+  /**
+   * Runs in the middle of a statement, whose rows so far must not be stored. If another connection
+   * replaces a table before the first row has come, it starts over with the new one.
+   */
   Batches run(List<Argument> arguments) {
+    if (!plan.needsWatermark() || session.transaction().isPinned()) {
+      return attempt(arguments);
+    }
+    long step = session.step();
+    return new RestartedRead(
+        () -> {
+          session.transaction().unpin();
+          return attempt(arguments);
+        },
+        () -> session.step() == step);
+  }
+
+  private Batches attempt(List<Argument> arguments) {
     Transaction transaction = session.transaction();
-    LedgerState state = plan.needsWatermark() ? current() : node.ledger().state();
-    long watermark = plan.needsWatermark() ? watermark(state) : state.watermark();
-    state = transaction.changes().over(state);
+    ReadPoint point = plan.needsWatermark() ? ReadPoint.choose(node, session) : null;
+    LedgerState real = point == null ? node.ledger().state() : point.state();
+    long watermark = point == null ? real.watermark() : point.watermark();
+    LedgerState state = transaction.changes().over(real);
     if (plan.catalogVersion() != state.catalog().version()) {
       QueryEngine.Prepared fresh = node.engine().prepare(state.catalog(), sql, declared);
       if (!fresh.fields().equals(fields()) || !fresh.parameters().equals(parameters())) {
@@ -69,9 +83,10 @@ public final class SessionQuery {
       }
       plan = fresh;
     }
-    if (plan.needsWatermark()) {
+    if (point != null) {
       session.require(Roles.Right.READER, "read tables");
       refuseOwnRows();
+      point.requireSameTables(plan.tables());
       Restoration.requireReadable(state.catalog(), watermark);
     }
     Variables variables = session.variables();
@@ -85,57 +100,13 @@ public final class SessionQuery {
 
   /** Rows have no verdict before they are committed, so such a read would silently lack them. */
   private void refuseOwnRows() {
-    if (session.variables().asOf() == Variables.LIVE
+    if (session.variables().asOf() == null
         && !Collections.disjoint(plan.tables(), session.transaction().written())) {
       throw new WinnowException(
           SqlState.NOT_SUPPORTED,
           "a transaction cannot read a table that holds its own rows before they are committed",
           "COMMIT first, or use autocommit. SET winnow.as_of reads the table without them.");
     }
-  }
-
-  /** A linearizable state that covers the rows this session was told are stored. */
-  private LedgerState current() {
-    Transaction transaction = session.transaction();
-    LedgerState state = transaction.catchUp();
-    long asOf = session.variables().asOf();
-    long needed =
-        asOf == Variables.LIVE
-            ? transaction.acknowledged()
-            : asOf <= state.order().numbered() ? asOf : 0;
-    if (state.watermark() >= needed) {
-      return state;
-    }
-    try {
-      return WinnowException.await(
-          node.ledger().await(later -> later.watermark() >= needed, OWN_ROWS_MILLIS));
-    } catch (WinnowException late) {
-      throw new WinnowException(
-          SqlState.UNAVAILABLE,
-          "the watermark has not reached " + needed + ", which this connection must see",
-          "Try again. sys.coverage shows what holds it back.",
-          late);
-    }
-  }
-
-  private long watermark(LedgerState state) {
-    long asOf = session.variables().asOf();
-    if (asOf > state.watermark()) {
-      throw new WinnowException(
-          SqlState.INVALID_PARAMETER,
-          "winnow.as_of is " + asOf + ", but the watermark is only " + state.watermark(),
-          "Use a value that watermark() has returned, or RESET winnow.as_of.");
-    }
-    if (asOf != Variables.LIVE) {
-      return asOf;
-    }
-    long lagMillis = node.lag().millis();
-    if (lagMillis > STALE_MILLIS) {
-      session.notify(
-          Notice.note("the watermark is " + lagMillis / 1000 + " s behind acknowledged rows"));
-    }
-
-    return session.transaction().pin(state.watermark());
   }
 
   private Batch read(List<Argument> arguments, ZoneId zone) {

@@ -4,13 +4,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.CatalogCommand;
+import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.LedgerState;
 import winnow.door.session.syntax.Statement;
+import winnow.rows.ingest.RowWrite;
 
 /** A session's current transaction: begun with BEGIN, or implicit up to the next sync. */
 final class Transaction {
@@ -20,8 +23,12 @@ final class Transaction {
   private final Sessions node;
   private final Session session;
   private final List<Savepoint> savepoints = new ArrayList<>();
-  private Changes changes = new Changes();
+  private Changes changes;
   private @Nullable PendingRows rows;
+
+  /** The catalog at its first write. No statement was checked against an earlier one. */
+  private @Nullable Catalog basis;
+
   private Session.Status status = Session.Status.IDLE;
   private long watermark = UNPINNED;
   private long startMicros = UNPINNED;
@@ -35,6 +42,7 @@ final class Transaction {
   Transaction(Sessions node, Session session) {
     this.node = node;
     this.session = session;
+    changes = new Changes(node);
   }
 
   Session.Status status() {
@@ -74,12 +82,25 @@ final class Transaction {
     if (!caughtUp && !node.lease().holds()) {
       catchUp();
     }
+    if (basis == null) {
+      basis = node.ledger().state().catalog();
+    }
     caughtUp = true;
+  }
+
+  /** Whether an earlier read has fixed the watermark. */
+  boolean isPinned() {
+    return watermark != UNPINNED && status != Session.Status.IDLE;
+  }
+
+  /** Forgets the watermark of a first read that has shown nothing. */
+  void unpin() {
+    watermark = UNPINNED;
   }
 
   /** The watermark to read at: after BEGIN, the first that was offered. */
   long pin(long current) {
-    if (watermark == UNPINNED || status == Session.Status.IDLE) {
+    if (!isPinned()) {
       watermark = current;
     }
     return watermark;
@@ -176,6 +197,7 @@ final class Transaction {
     discard();
     savepoints.clear();
     caughtUp = false;
+    basis = null;
     storedForRead = false;
     status = Session.Status.IDLE;
     watermark = UNPINNED;
@@ -237,46 +259,34 @@ final class Transaction {
     if (rows == null && changes.size() == 0) {
       return;
     }
-    boolean rowsStored = false;
     try {
-      changes.commitBeforeRows(node.ledger());
-      if (rows != null) {
-        RowCommit commit = new RowCommit(node, session.id(), rows);
-        Map<Long, List<PendingRows.Chunk>> chunks = rows.chunks();
-        chunks.keySet().removeIf(changes::drops);
-        // All tables are looked up first, so that a missing one stores nothing.
-        List<Table> tables = new ArrayList<>();
-        for (long id : chunks.keySet()) {
-          tables.add(CatalogCommand.find(node.ledger().state(), changes.realId(id)));
-        }
-        int next = 0;
-        for (List<PendingRows.Chunk> list : chunks.values()) {
-          commit.write(tables.get(next++), list);
-        }
-        acknowledged = Math.max(acknowledged, commit.finish());
-        rowsStored = !tables.isEmpty();
-      }
-      changes.commitAfterRows(node.ledger());
-    } catch (WinnowException failure) {
-      throw rowsStored || changes.mayHaveTakenEffect() ? partlyDone(failure) : failure;
+      RowCommit writer = new RowCommit(node, session.id(), rows, permit());
+      long endSeq = new Commit(node, changes, rows, writer).run(status != Session.Status.IDLE);
+      acknowledged = Math.max(acknowledged, endSeq);
     } finally {
-      if (changes.size() > 0) {
-        CatalogLease.outlastAll();
-      }
       discard();
     }
   }
 
-  private static WinnowException partlyDone(WinnowException cause) {
-    return new WinnowException(
-        SqlState.OUTCOME_UNKNOWN,
-        "some of the transaction's changes may have taken effect: " + cause.getMessage(),
-        "Check which tables and roles exist, and do the rest again.");
+  /** Changes are checked by their own commit, against the tables as they will be. */
+  private RowWrite.Permit permit() {
+    if (rows == null) {
+      return RowWrite.Permit.ALWAYS;
+    }
+    List<Table> tables = changes.size() > 0 ? List.of() : rows.writtenTables();
+    Consumer<Catalog> rights = session.writeCheck(tables);
+    return new RowWrite.Permit(
+        basis,
+        catalog -> {
+          tables.forEach(table -> CatalogCommit.requireUnchanged(catalog, table));
+          rights.accept(catalog);
+        });
   }
 
   private void discard() {
-    if (changes.size() > 0) {
-      changes = new Changes();
+    if (changes.isUsed()) {
+      changes.close();
+      changes = new Changes(node);
     }
     if (rows != null) {
       rows.close();

@@ -46,7 +46,8 @@ public record Variable(String name, String initial, Function<String, @Nullable S
 
   static final Map<String, Variable> KNOWN =
       Stream.of(
-              new Variable("winnow.as_of", "", v -> v.matches("\\d{0,18}") ? v : null),
+              new Variable(AsOf.SETTING, "", v -> v),
+              new Variable("winnow.fresh", "off", Variable::onOrOff),
               new Variable("winnow.cache", "on", Variable::onOrOff),
               new Variable("TimeZone", "UTC", Variable::zone),
               new Variable("statement_timeout", "0", Variable::duration),

@@ -5,6 +5,7 @@ import java.time.ZoneOffset;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 import winnow.base.row.SqlState;
@@ -13,7 +14,6 @@ import winnow.base.value.Times;
 
 /** A session's settings by lower-case name. As in PostgreSQL, a rollback undoes a SET. */
 public final class Variables {
-  static final long LIVE = -1;
   private static final int MAX_COUNT = 200;
   private static final int MAX_LENGTH = 1000;
   private static final TreePMap<String, String> DEFAULTS = defaults();
@@ -28,7 +28,8 @@ public final class Variables {
   private ZoneId zone = ZoneOffset.UTC;
   private long timeoutMillis;
   private long idleMillis;
-  private long asOf;
+  private @Nullable AsOf asOf;
+  private boolean fresh;
   private boolean readOnly;
 
   record Mark(TreePMap<String, String> lasting, TreePMap<String, String> current) {}
@@ -39,8 +40,11 @@ public final class Variables {
             .plus("current_user", user)
             .plus("session_authorization", user)
             .plus("is_superuser", admin ? "on" : "off");
-    for (Map.Entry<String, String> setting : given.entrySet()) {
-      values = with(values, setting.getKey().toLowerCase(Locale.ROOT), setting.getValue());
+    // Sorted, so that a time for winnow.as_of is read in the given TimeZone.
+    Map<String, String> sorted = new TreeMap<>();
+    given.forEach((name, value) -> sorted.put(name.toLowerCase(Locale.ROOT), value));
+    for (Map.Entry<String, String> setting : sorted.entrySet()) {
+      values = with(values, setting.getKey(), setting.getValue());
     }
     initial = startingTransaction(values);
     committed = initial;
@@ -81,9 +85,14 @@ public final class Variables {
     return idleMillis;
   }
 
-  /** The watermark that reads are pinned to, or {@link #LIVE}. */
-  long asOf() {
+  /** What reads are pinned to, or null if they are live. */
+  @Nullable AsOf asOf() {
     return asOf;
+  }
+
+  /** Whether reads wait for all rows that anyone has had acknowledged. */
+  boolean fresh() {
+    return fresh;
   }
 
   boolean readOnly() {
@@ -137,7 +146,8 @@ public final class Variables {
     zone = Objects.requireNonNull(Times.zone(get("timezone")));
     timeoutMillis = Variable.millis(get("statement_timeout"));
     idleMillis = Variable.millis(get("idle_in_transaction_session_timeout"));
-    asOf = get("winnow.as_of").isEmpty() ? LIVE : Long.parseLong(get("winnow.as_of"));
+    asOf = AsOf.of(get("winnow.as_of"));
+    fresh = get("winnow.fresh").equals("on");
     readOnly = get("transaction_read_only").equals("on");
   }
 
@@ -152,6 +162,11 @@ public final class Variables {
       throw new WinnowException(SqlState.LIMIT_EXCEEDED, "too many or too long settings");
     }
     String checked = known == null ? value : known.check().apply(value);
+    if (checked != null && name.equals(AsOf.SETTING)) {
+      checked =
+          AsOf.canonical(
+              checked, Objects.requireNonNull(Times.zone(values.getOrDefault("timezone", "UTC"))));
+    }
     if (checked == null) {
       throw new WinnowException(
           SqlState.INVALID_PARAMETER,

@@ -18,7 +18,7 @@ final class Admission {
   private static final long PERIOD_MILLIS = 500;
   private static final long LEAST_WINDOW = 12 << 20;
 
-  private record Waiting(long start, long arrival, WriteStatement statement) {}
+  private record Waiting(long start, long arrival, PendingWrite write) {}
 
   private final long maxWindow;
   private final PriorityQueue<Waiting> queue =
@@ -42,7 +42,7 @@ final class Admission {
     return waitingCost;
   }
 
-  void offer(WriteStatement statement) {
+  void offer(PendingWrite statement) {
     long feed = statement.feed();
     if (queue.isEmpty() && hasRoom()) {
       // What a feed sent while nobody had to wait is not held against it.
@@ -56,28 +56,30 @@ final class Admission {
   }
 
   /** The next statement, if there is room for it. It counts until it is released. */
-  @Nullable WriteStatement poll(long nowMillis) {
+  @Nullable PendingWrite poll(long nowMillis) {
     roll(nowMillis);
     if (queue.isEmpty() || !hasRoom()) {
       return null;
     }
     Waiting next = queue.remove();
     virtualTime = next.start;
-    waitingCost -= next.statement.cost();
-    admittedCost += next.statement.cost();
-    return next.statement;
+    waitingCost -= next.write.cost();
+    admittedCost += next.write.cost();
+    return next.write;
   }
 
-  void release(WriteStatement statement, boolean numbered) {
-    admittedCost -= statement.cost();
-    numberedThisPeriod += numbered ? statement.cost() : 0;
+  void release(long cost, boolean numbered) {
+    admittedCost -= cost;
+    numberedThisPeriod += numbered ? cost : 0;
   }
 
   /** Takes a table's waiting statements out of the queue. */
-  List<WriteStatement> withdraw(long table) {
-    List<WriteStatement> withdrawn = new ArrayList<>();
+  List<PendingWrite> withdraw(long table) {
+    List<PendingWrite> withdrawn = new ArrayList<>();
     queue.removeIf(
-        waiting -> waiting.statement.table() == table && withdrawn.add(waiting.statement));
+        waiting ->
+            waiting.write.parts().stream().anyMatch(part -> part.table() == table)
+                && withdrawn.add(waiting.write));
     withdrawn.forEach(statement -> waitingCost -= statement.cost());
     return withdrawn;
   }

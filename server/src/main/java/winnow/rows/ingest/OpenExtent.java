@@ -8,7 +8,6 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +44,7 @@ final class OpenExtent implements Replication.Listener {
   private int columns;
   private int rows;
   private int durableRows;
+  private int reportedRows;
   private int rounds;
   private boolean closing;
   private boolean ended;
@@ -81,6 +81,15 @@ final class OpenExtent implements Replication.Listener {
     return context.holders().suffices(holders) && context.holders().doubts(holders) <= doubts;
   }
 
+  /** How many rows are on all its holders. */
+  int durableRows() {
+    return durableRows;
+  }
+
+  boolean hasRefused() {
+    return unnumbered.stream().anyMatch(placed -> placed.piece.hasRefused());
+  }
+
   boolean isIdle() {
     return unnumbered.isEmpty();
   }
@@ -114,7 +123,7 @@ final class OpenExtent implements Replication.Listener {
     long appendBytes = 0;
     while (!queue.isEmpty() && takes(queue.getFirst()) && !queue.getFirst().isFromAny(barred)) {
       StatementPiece piece = queue.removeFirst();
-      long waited = context.host().nowMillis() - piece.statements().getFirst().arrivalMillis();
+      long waited = context.host().nowMillis() - piece.parts().getFirst().write().arrivalMillis();
       context.waits().queued().record(waited, MILLISECONDS);
       if (rows == 0) {
         firstRowMillis = context.host().nowMillis();
@@ -133,6 +142,7 @@ final class OpenExtent implements Replication.Listener {
           appendBytes = 0;
         }
       }
+      piece.parts().forEach(part -> part.placeIn(this, rows));
       unnumbered.add(new Placed(piece, rows, context.host().nowMillis()));
     }
     if (!blocks.isEmpty()) {
@@ -140,20 +150,21 @@ final class OpenExtent implements Replication.Listener {
     }
   }
 
-  /** Acknowledges what the ledger has numbered, and notes whether it has closed the extent. */
-  void follow(LedgerState state, Consumer<WriteStatement> released) {
+  /** Notes what the ledger has numbered and whether it has closed it. True if it numbered any. */
+  boolean follow(LedgerState state) {
     if (state.index() < id) {
-      return;
+      return false;
     }
+    int waiting = unnumbered.size();
     Extent extent = state.extents().unfrozen().get(id);
     if (extent != null) {
       rounds = extent.seqs().runs();
-      acknowledge(extent.rows(), end -> extent.seqs().seqAt(end - 1) + 1, released);
+      acknowledge(extent.rows(), end -> extent.seqs().seqAt(end - 1) + 1);
     } else {
       Frozen segment = state.extents().frozenOf(table).get(id);
       if (segment != null) {
         // The state that numbered these rows was skipped. The extent's end is a safe bound.
-        acknowledge(segment.rows(), _ -> segment.endSeq(), released);
+        acknowledge(segment.rows(), _ -> segment.endSeq());
       }
     }
     if (extent == null || extent.closed()) {
@@ -161,12 +172,13 @@ final class OpenExtent implements Replication.Listener {
       ended = true;
       replication.stop();
     }
+    return unnumbered.size() < waiting;
   }
 
   /** The feeds that have unnumbered rows here. */
   Set<Long> feeds() {
     Set<Long> feeds = new HashSet<>();
-    unnumbered.forEach(placed -> placed.piece.statements().forEach(one -> feeds.add(one.feed())));
+    unnumbered.forEach(placed -> placed.piece.addFeeds(feeds));
     return feeds;
   }
 
@@ -195,12 +207,30 @@ final class OpenExtent implements Replication.Listener {
 
   @Override
   public void durable(int length) {
-    int[] boundaries =
-        unnumbered.stream().mapToInt(Placed::endRow).takeWhile(end -> end <= length).toArray();
-    if (boundaries.length > 0 && boundaries[boundaries.length - 1] > durableRows) {
-      durableRows = boundaries[boundaries.length - 1];
-      context.reports().submit(new Report.Durable(id, boundaries));
+    durableRows = length;
+    report();
+    context.joints().pump();
+  }
+
+  /** Tells the ledger of durable pieces that it has not heard of, up to the first joint one. */
+  void report() {
+    if (closing || durableRows == reportedRows) {
+      return;
     }
+    int[] boundaries =
+        unnumbered.stream()
+            .takeWhile(placed -> placed.endRow <= durableRows && !placed.piece.isJoint())
+            .mapToInt(Placed::endRow)
+            .toArray();
+    if (boundaries.length > 0 && boundaries[boundaries.length - 1] > reportedRows) {
+      reportedRows = boundaries[boundaries.length - 1];
+      context.reports().submit(new Report.Durable(id, boundaries, context.admitted().vettedAt()));
+    }
+  }
+
+  /** Has the next {@link #report} repeat the last. */
+  void forgetReport() {
+    reportedRows = 0;
   }
 
   @Override
@@ -224,8 +254,7 @@ final class OpenExtent implements Replication.Listener {
         });
   }
 
-  private void acknowledge(
-      int length, IntToLongFunction seqAfter, Consumer<WriteStatement> released) {
+  private void acknowledge(int length, IntToLongFunction seqAfter) {
     if (length > durableRows) {
       throw new IllegalStateException(
           "extent " + id + " is numbered to " + length + " but durable to " + durableRows);
@@ -237,10 +266,9 @@ final class OpenExtent implements Replication.Listener {
           .numbered()
           .record(context.host().nowMillis() - placed.sentMillis, MILLISECONDS);
       int end = placed.endRow - placed.piece.rows();
-      for (WriteStatement statement : placed.piece.statements()) {
-        end += statement.rows();
-        released.accept(statement);
-        statement.acknowledgement().complete(seqAfter.applyAsLong(end));
+      for (WritePart part : placed.piece.parts()) {
+        end += part.rows();
+        context.admitted().numbered(part, seqAfter.applyAsLong(end));
       }
     }
     if (!unnumbered.isEmpty()

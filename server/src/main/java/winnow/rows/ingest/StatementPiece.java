@@ -12,18 +12,18 @@ import winnow.rows.store.LogBlock;
  * Whole statements as whole blocks. Rounds end only between pieces, so a piece is numbered in full
  * or not at all, and can move to another extent as it is.
  */
-record StatementPiece(List<WriteStatement> statements, List<byte[]> blocks, int rows) {
-  /** Takes the next big statement, or as many small ones as fill a block. */
-  static StatementPiece take(Deque<WriteStatement> queue, int maxRows) {
-    WriteStatement first = queue.removeFirst();
+record StatementPiece(List<WritePart> parts, List<byte[]> blocks, int rows) {
+  /** Takes the next part that has its own blocks, or as many small ones as fill a block. */
+  static StatementPiece take(Deque<WritePart> queue, int maxRows) {
+    WritePart first = queue.removeFirst();
     if (first.small() == null) {
       return new StatementPiece(List.of(first), first.blocks(), first.rows());
     }
-    List<WriteStatement> statements = new ArrayList<>(List.of(first));
+    List<WritePart> parts = new ArrayList<>(List.of(first));
     List<Batch> batches = new ArrayList<>(List.of(first.small()));
     int rows = first.rows();
     long cost = first.cost();
-    for (WriteStatement next = queue.peekFirst(); next != null; next = queue.peekFirst()) {
+    for (WritePart next = queue.peekFirst(); next != null; next = queue.peekFirst()) {
       cost += next.cost();
       if (next.small() == null
           || next.columns() != first.columns()
@@ -31,23 +31,41 @@ record StatementPiece(List<WriteStatement> statements, List<byte[]> blocks, int 
           || cost > LogBlock.TARGET_BYTES) {
         break;
       }
-      statements.add(queue.removeFirst());
+      parts.add(queue.removeFirst());
       batches.add(next.small());
       rows += next.rows();
     }
-    return new StatementPiece(statements, LogBlock.encode(Joining.join(batches)), rows);
+    return new StatementPiece(parts, LogBlock.encode(Joining.join(batches)), rows);
+  }
+
+  /** Whether it is a part of a whole write, which only {@link Joints} may report. */
+  boolean isJoint() {
+    return parts.getFirst().write().isWhole();
+  }
+
+  boolean hasRefused() {
+    return parts.stream().anyMatch(part -> part.write().refusal() != null);
+  }
+
+  void addFeeds(Set<Long> feeds) {
+    parts.forEach(part -> feeds.add(part.write().feed()));
+    if (isJoint()) {
+      feeds.add(WritePart.WHOLE_FEED);
+    }
   }
 
   boolean isFromAny(Set<Long> feeds) {
-    return !feeds.isEmpty() && statements.stream().anyMatch(one -> feeds.contains(one.feed()));
+    return !feeds.isEmpty()
+        && ((isJoint() && feeds.contains(WritePart.WHOLE_FEED))
+            || parts.stream().anyMatch(part -> feeds.contains(part.write().feed())));
   }
 
   int columns() {
-    return statements.getFirst().columns();
+    return parts.getFirst().columns();
   }
 
   /** A piece that can be placed elsewhere, while messages in flight still hold this one's bytes. */
   StatementPiece copy() {
-    return new StatementPiece(statements, blocks.stream().map(byte[]::clone).toList(), rows);
+    return new StatementPiece(parts, blocks.stream().map(byte[]::clone).toList(), rows);
   }
 }

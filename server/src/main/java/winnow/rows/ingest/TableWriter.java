@@ -26,18 +26,18 @@ final class TableWriter {
 
   private final WriterContext context;
   private final long table;
-  private final Deque<WriteStatement> gathered = new ArrayDeque<>();
+  private final Deque<WritePart> gathered = new ArrayDeque<>();
   private final Deque<StatementPiece> unsent = new ArrayDeque<>();
   private @Nullable OpenExtent previous;
   private @Nullable OpenExtent current;
   private @Nullable OpenExtent next;
   private boolean opening;
   private boolean lingering;
+  private boolean mayHaveRefused;
   private long gatheredCost;
   private long sentMillis;
   private long progressMillis;
   private long openNotBeforeMillis;
-  private int unanswered;
   private String obstacle = "";
 
   TableWriter(WriterContext context, long table) {
@@ -47,7 +47,10 @@ final class TableWriter {
   }
 
   boolean isBusy() {
-    return unanswered > 0;
+    return !gathered.isEmpty()
+        || !unsent.isEmpty()
+        || (current != null && !current.isIdle())
+        || (previous != null && !previous.isIdle());
   }
 
   /** Whether it has nothing left to look after. */
@@ -60,26 +63,45 @@ final class TableWriter {
     return opening || extents().stream().anyMatch(open -> open.id() == extent);
   }
 
-  void add(WriteStatement statement) {
-    if (unanswered++ == 0) {
+  void add(WritePart part) {
+    if (!isBusy()) {
+      // An idle table follows no states, so that an entry costs nothing for it.
+      follow(context.admitted().state());
       progressMillis = now();
     }
-    gathered.add(statement);
-    gatheredCost += statement.cost();
+    gathered.add(part);
+    gatheredCost += part.cost();
   }
 
+  /** Notes the parts that a state has numbered, and takes back those that it never will. */
   void follow(LedgerState state) {
+    for (OpenExtent extent : extents()) {
+      if (extent.follow(state)) {
+        progressMillis = now();
+      }
+      if (extent.hasEnded()) {
+        extent.withdraw().reversed().forEach(piece -> unsent.addFirst(piece.copy()));
+        mayHaveRefused = true;
+      }
+    }
+  }
+
+  /** Fails everything if the table is gone. */
+  void checkTable(LedgerState state) {
     if (state.index() >= table && state.catalog().table(table) == null) {
       var dropped = new WinnowException(SqlState.UNDEFINED_TABLE, "the table has been dropped");
       giveUp(dropped, dropped);
-      return;
     }
-    for (OpenExtent extent : extents()) {
-      extent.follow(state, this::acknowledged);
-      if (extent.hasEnded()) {
-        extent.withdraw().reversed().forEach(piece -> unsent.addFirst(piece.copy()));
-      }
-    }
+  }
+
+  /** An extent that has refused rows is closed, since nothing behind them can be numbered. */
+  void closeBeforeRefused() {
+    extents().stream().filter(OpenExtent::hasRefused).forEach(OpenExtent::close);
+    mayHaveRefused = true;
+  }
+
+  void forgetReports() {
+    extents().forEach(OpenExtent::forgetReport);
   }
 
   /** Looks for holders that lag, and for writes that have waited too long. */
@@ -88,10 +110,7 @@ final class TableWriter {
     if (isBusy() && now() - progressMillis > context.limits().timeoutMillis()) {
       String cause = obstacle.isEmpty() ? "the ledger is not numbering rows" : obstacle;
       giveUp(
-          new WinnowException(
-              SqlState.OUTCOME_UNKNOWN,
-              "the rows may or may not have been stored: " + cause,
-              "Send them again. Repeated keys are excluded."),
+          PendingWrite.unknown(cause),
           new WinnowException(
               SqlState.UNAVAILABLE, "the cluster cannot take rows: " + cause, "Try again."));
     }
@@ -106,8 +125,15 @@ final class TableWriter {
 
   /** Does whatever can be done now. */
   void pump() {
+    if (mayHaveRefused) {
+      dropRefused();
+    }
     chooseExtent();
+    if (previous != null) {
+      previous.report();
+    }
     if (current != null && !current.isClosing()) {
+      current.report();
       seal(current);
       if (!unsent.isEmpty()) {
         current.send(unsent, previous == null ? Set.of() : previous.feeds());
@@ -229,44 +255,56 @@ final class TableWriter {
           opening = false;
           obstacle = failure.getMessage();
           openNotBeforeMillis = now() + RETRY_MILLIS;
-          if (failure.state().equals(SqlState.UNDEFINED_TABLE)) {
-            giveUp(failure, failure);
-          }
         });
   }
 
-  private void acknowledged(WriteStatement statement) {
-    unanswered--;
-    progressMillis = now();
-    context.admission().release(statement, true);
+  /** Fails the refused parts that are in no extent, and makes new pieces of their neighbours. */
+  private void dropRefused() {
+    mayHaveRefused = false;
+    for (int left = unsent.size(); left > 0; left--) {
+      StatementPiece piece = unsent.removeFirst();
+      if (!piece.hasRefused()) {
+        unsent.add(piece);
+        continue;
+      }
+      Deque<WritePart> rest = new ArrayDeque<>(piece.parts());
+      rest.removeIf(this::failIfRefused);
+      while (!rest.isEmpty()) {
+        unsent.add(StatementPiece.take(rest, context.limits().rows()));
+      }
+    }
+    gathered.removeIf(this::failIfRefused);
+    gatheredCost = gathered.stream().mapToLong(WritePart::cost).sum();
+  }
+
+  private boolean failIfRefused(WritePart part) {
+    WinnowException refusal = part.write().refusal();
+    if (refusal != null) {
+      context.admitted().failed(part, refusal);
+    }
+    return refusal != null;
   }
 
   private void giveUp(WinnowException ifSent, WinnowException ifNotSent) {
-    List<WriteStatement> sent = new ArrayList<>();
+    List<WritePart> sent = new ArrayList<>();
     for (OpenExtent extent : extents()) {
-      extent.withdraw().forEach(piece -> sent.addAll(piece.statements()));
+      extent.withdraw().forEach(piece -> sent.addAll(piece.parts()));
       extent.close();
     }
     previous = null;
     current = null;
     next = null;
-    List<WriteStatement> kept = new ArrayList<>();
-    unsent.forEach(piece -> kept.addAll(piece.statements()));
+    List<WritePart> kept = new ArrayList<>();
+    unsent.forEach(piece -> kept.addAll(piece.parts()));
     kept.addAll(gathered);
     unsent.clear();
     gathered.clear();
     gatheredCost = 0;
-    unanswered = 0;
-    sent.forEach(statement -> fail(statement, ifSent));
-    kept.forEach(statement -> fail(statement, ifNotSent));
-    for (WriteStatement waiting : context.admission().withdraw(table)) {
-      waiting.acknowledgement().completeExceptionally(ifNotSent);
+    for (WritePart part : sent) {
+      context.admitted().failed(part, part.write().mayBeNumbered() ? ifSent : ifNotSent);
     }
-  }
-
-  private void fail(WriteStatement statement, WinnowException failure) {
-    context.admission().release(statement, false);
-    statement.acknowledgement().completeExceptionally(failure);
+    kept.forEach(part -> context.admitted().failed(part, ifNotSent));
+    context.admission().withdraw(table).forEach(waiting -> waiting.fail(ifNotSent));
   }
 
   private long now() {

@@ -2,16 +2,15 @@ package winnow.rows.ingest;
 
 import io.micrometer.core.instrument.Counter;
 import java.util.HashSet;
-import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import winnow.base.host.Callbacks;
+import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
-import winnow.base.row.Batch;
 import winnow.base.row.SqlState;
-import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.ExtentCommand;
@@ -31,6 +30,10 @@ public final class Writer implements Ingest {
   private final Counter rowsOffered;
   private final Replays replays;
   private final TreeMap<Long, TableWriter> tables = new TreeMap<>();
+
+  /** Those with unanswered writes. Only they cost anything for each entry and statement. */
+  private final TreeMap<Long, TableWriter> busy = new TreeMap<>();
+
   private final Set<Long> sweeping = new HashSet<>();
   private boolean excusedLastCheck;
   private boolean checking;
@@ -46,8 +49,8 @@ public final class Writer implements Ingest {
 
   public static Ingest start(Host host, Ledger ledger, Reports reports) {
     Loop loop = host.loop("ingest");
-    // Half the share, since the network holds copies of what is in flight.
-    Admission admission = new Admission(host.memoryBytes() / 20);
+    Admission admission = new Admission(HeapShare.WRITES.of(host));
+    AdmittedWrites admitted = new AdmittedWrites(admission, ledger.state());
     Limits limits = Limits.of(host.settings());
     Writer writer =
         new Writer(
@@ -58,6 +61,8 @@ public final class Writer implements Ingest {
                 reports,
                 limits,
                 admission,
+                admitted,
+                new Joints(reports, admitted),
                 new HolderChoice(host, ledger, limits.slowMillis()),
                 Waits.of(host.meters())));
     ledger.subscribe(loop, writer::follow);
@@ -66,44 +71,28 @@ public final class Writer implements Ingest {
   }
 
   @Override
-  public CompletableFuture<Long> write(long feed, Table table, Batch rows) {
-    if (rows.rows() == 0) {
-      return CompletableFuture.completedFuture(0L);
+  public CompletableFuture<Long> write(RowWrite write) {
+    PendingWrite pending;
+    try {
+      pending = new PendingWrite(write, context.host().nowMillis());
+    } catch (WinnowException tooLarge) {
+      return CompletableFuture.failedFuture(tooLarge);
     }
-    if (rows.sizeBytes() > MAX_WRITE_BYTES) {
-      return CompletableFuture.failedFuture(
-          new WinnowException(
-              SqlState.LIMIT_EXCEEDED, "a write may hold " + MAX_WRITE_BYTES + " bytes at most"));
-    }
-    table.requireStored(rows);
-    return submit(WriteStatement.of(feed, table, rows, context.host().nowMillis()));
+    long feed = write.feed();
+    int rows = pending.rows();
+    rowsOffered.increment(rows);
+    context.loop().execute(() -> offer(pending));
+    return pending.acknowledgement().thenCompose(endSeq -> replays.hold(feed, rows, endSeq));
   }
 
-  @Override
-  public CompletableFuture<Long> write(long feed, Table table, List<byte[]> blocks) {
-    return blocks.isEmpty()
-        ? CompletableFuture.completedFuture(0L)
-        : submit(WriteStatement.of(feed, table, blocks, context.host().nowMillis()));
-  }
-
-  private CompletableFuture<Long> submit(WriteStatement statement) {
-    rowsOffered.increment(statement.rows());
-    context.loop().execute(() -> offer(statement));
-    long feed = statement.feed();
-    int rows = statement.rows();
-    return statement.acknowledgement().thenCompose(endSeq -> replays.hold(feed, rows, endSeq));
-  }
-
-  private void offer(WriteStatement statement) {
+  private void offer(PendingWrite write) {
     if (context.admission().waitingCost() > maxWaitingCost) {
-      statement
-          .acknowledgement()
-          .completeExceptionally(
-              new WinnowException(
-                  SqlState.UNAVAILABLE, "too many rows are waiting on this node", "Try again."));
+      write.fail(
+          new WinnowException(
+              SqlState.UNAVAILABLE, "too many rows are waiting on this node", "Try again."));
       return;
     }
-    context.admission().offer(statement);
+    context.admission().offer(write);
     // Behind the statements that have already arrived, so that they travel together.
     if (!pumping) {
       pumping = true;
@@ -112,7 +101,15 @@ public final class Writer implements Ingest {
   }
 
   private void follow(LedgerState state) {
-    tables.values().forEach(table -> table.follow(state));
+    busy.values().forEach(table -> table.follow(state));
+    if (context.admitted().follow(state)) {
+      closeBeforeRefused();
+      for (TableWriter table : busy.values()) {
+        table.checkTable(state);
+        table.forgetReports();
+      }
+      context.joints().reportAgain();
+    }
     pump();
   }
 
@@ -120,18 +117,45 @@ public final class Writer implements Ingest {
     pumping = false;
     long now = context.host().nowMillis();
     Admission admission = context.admission();
-    for (WriteStatement next = admission.poll(now); next != null; next = admission.poll(now)) {
-      tables.computeIfAbsent(next.table(), id -> new TableWriter(context, id)).add(next);
+    for (PendingWrite next = admission.poll(now); next != null; next = admission.poll(now)) {
+      admit(next);
     }
-    boolean busy = false;
-    for (TableWriter table : tables.values()) {
-      table.pump();
-      busy |= table.isBusy();
-    }
-    if (busy && !checking) {
+    do {
+      busy.values().forEach(TableWriter::pump);
+    } while (closeBeforeRefused());
+    context.joints().pump();
+    busy.values().removeIf(table -> !table.isBusy());
+    if (!busy.isEmpty() && !checking) {
       checking = true;
       context.loop().after(CHECK_MILLIS, () -> check(now));
     }
+  }
+
+  private void admit(PendingWrite write) {
+    LedgerState latest = context.ledger().state();
+    if (!write.vet(latest)) {
+      context.admission().release(write.cost(), false);
+      write.fail(Objects.requireNonNull(write.refusal()));
+      return;
+    }
+    context.admitted().add(write);
+    for (WritePart part : write.parts()) {
+      TableWriter table = tables.computeIfAbsent(part.table(), id -> new TableWriter(context, id));
+      table.add(part);
+      busy.put(part.table(), table);
+    }
+    if (write.isWhole()) {
+      context.joints().add(write);
+    }
+  }
+
+  /** Says whether any write has been refused since the last call. */
+  private boolean closeBeforeRefused() {
+    boolean any = context.admitted().takeRefusals();
+    if (any) {
+      busy.values().forEach(TableWriter::closeBeforeRefused);
+    }
+    return any;
   }
 
   private void check(long scheduledMillis) {
@@ -141,7 +165,7 @@ public final class Writer implements Ingest {
     if (context.host().nowMillis() - scheduledMillis < CHECK_MILLIS + STALL_MILLIS
         || excusedLastCheck) {
       excusedLastCheck = false;
-      tables.values().forEach(TableWriter::check);
+      busy.values().forEach(TableWriter::check);
     } else {
       excusedLastCheck = true;
     }
@@ -167,7 +191,13 @@ public final class Writer implements Ingest {
             _ -> forget.run());
       }
     }
-    tables.values().forEach(TableWriter::improve);
+    for (TableWriter table : tables.values()) {
+      if (!table.isBusy()) {
+        table.follow(context.admitted().state());
+      }
+      table.improve();
+      table.pump();
+    }
     pump();
     tables.values().removeIf(TableWriter::isDone);
   }

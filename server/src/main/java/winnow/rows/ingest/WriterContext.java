@@ -13,5 +13,7 @@ record WriterContext(
     Reports reports,
     Limits limits,
     Admission admission,
+    AdmittedWrites admitted,
+    Joints joints,
     HolderChoice holders,
     Waits waits) {}

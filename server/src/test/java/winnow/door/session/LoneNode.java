@@ -43,6 +43,7 @@ import winnow.door.pgwire.PgServer;
 import winnow.door.session.door.Door;
 import winnow.query.engine.QueryEngine;
 import winnow.rows.ingest.Ingest;
+import winnow.rows.ingest.RowWrite;
 import winnow.rows.store.LogBlock;
 import winnow.verdict.round.Lag;
 
@@ -127,21 +128,29 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
   }
 
   @Override
-  public synchronized CompletableFuture<Long> write(long feed, Table table, Batch rows) {
-    if (writes.size() >= writesAllowed) {
-      return CompletableFuture.failedFuture(
-          new WinnowException(SqlState.UNAVAILABLE, "no majority"));
+  public synchronized CompletableFuture<Long> write(RowWrite write) {
+    LedgerState next = state().at(state().index() + 1);
+    try {
+      if (writes.size() >= writesAllowed) {
+        throw new WinnowException(SqlState.UNAVAILABLE, "no majority");
+      }
+      write.permit().check().accept(next.catalog());
+      next = write.changes() == null ? next : write.changes().change(next);
+    } catch (WinnowException refused) {
+      return CompletableFuture.failedFuture(refused);
     }
-    writes.add(new Write(table, rows));
-    long end = state().order().numbered() + rows.rows();
+    replica.install(next);
+    long end = next.order().numbered();
+    for (RowWrite.Part part : write.parts()) {
+      List<Batch> blocks = part.blocks().stream().map(b -> new LogBlock(b, 0).decode()).toList();
+      Batch rows = part.loose() == null ? Joining.join(blocks) : part.loose();
+      if (next.catalog().table(part.table().id()) != null) {
+        writes.add(new Write(part.table(), rows));
+      }
+      end += rows.rows();
+    }
     advance(end, judging ? end : state().watermark());
     return CompletableFuture.completedFuture(end);
-  }
-
-  @Override
-  public CompletableFuture<Long> write(long feed, Table table, List<byte[]> blocks) {
-    List<Batch> parts = blocks.stream().map(block -> new LogBlock(block, 0).decode()).toList();
-    return write(feed, table, Joining.join(parts));
   }
 
   /** Stops the watermark, or lets it catch up. */

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.base.row.Table;
 
 /** Where a transaction cannot behave as PostgreSQL's does, it says so. */
 class TransactionTest {
@@ -52,12 +53,73 @@ class TransactionTest {
   }
 
   @Test
-  void aCommitThatFailsAfterADropDoesNotClaimThatNothingHappened() throws SQLException {
+  void aCommitThatFailsLeavesTheTableThatItWouldHaveReplaced() throws SQLException {
+    Table old = node.state().catalog().tables().get("t");
     node.writesAllowed = 0;
-    refused("57P03", db, "INSERT INTO t VALUES (1)");
     run(db, "BEGIN", "DROP TABLE t", "CREATE TABLE t (k text PRIMARY KEY)");
     run(db, "INSERT INTO t VALUES ('a')");
-    refused("40003", db, "COMMIT");
+
+    refused("57P03", db, "COMMIT");
+
+    assertThat(node.state().catalog().published().tables()).containsEntry("t", old).hasSize(2);
+  }
+
+  @Test
+  void soDoesOneThatFailsBetweenThePiecesOfALargeTransaction() throws SQLException {
+    Table old = node.state().catalog().tables().get("t");
+    node.writesAllowed = 2;
+    run(db, "BEGIN", "DROP TABLE t", "CREATE TABLE t (k text PRIMARY KEY)");
+    for (int i = 0; i < 20; i++) {
+      run(
+          db,
+          "INSERT INTO t VALUES ('"
+              + "a".repeat(1000)
+              + "')"
+              + (", ('" + "b".repeat(1000) + "')").repeat(1000));
+    }
+
+    refused("57P03", db, "COMMIT");
+
+    assertThat(node.writes).hasSize(2);
+    assertThat(node.state().catalog().published().tables()).containsEntry("t", old).hasSize(2);
+    node.await(state -> state.catalog().staged().isEmpty(), 10_000).join();
+  }
+
+  @Test
+  void rowsFollowAnEqualTableThatAnotherConnectionMadeFirst() throws SQLException {
+    String create = "CREATE TABLE IF NOT EXISTS u (k int PRIMARY KEY)";
+    run(db, "BEGIN", create, "INSERT INTO u VALUES (1)");
+    try (Connection other = node.connect("")) {
+      run(other, create);
+    }
+    run(db, "COMMIT");
+
+    assertThat(node.writes.getFirst().table()).isSameAs(node.state().catalog().tables().get("u"));
+  }
+
+  @Test
+  void rowsAreNotStoredUnderAColumnThatAnotherConnectionAddedFirst() throws SQLException {
+    run(db, "BEGIN", "ALTER TABLE t ADD COLUMN mine int", "INSERT INTO t VALUES (1, 2)");
+    try (Connection other = node.connect("")) {
+      run(other, "ALTER TABLE t ADD COLUMN theirs int");
+    }
+
+    refused("40001", db, "COMMIT");
+    assertThat(node.rows()).isEmpty();
+  }
+
+  @Test
+  void aFreshReadWaitsForTheRowsOfOtherConnections() throws Exception {
+    node.judge(false);
+    try (Connection feed = node.connect("")) {
+      run(feed, "INSERT INTO t VALUES (1)");
+    }
+    assertThat(firstColumn(db, "SELECT watermark()")).containsExactly("0");
+
+    run(db, "SET winnow.fresh = on", "SET statement_timeout = 100");
+    refused("57014", db, "SELECT watermark()");
+    node.judge(true);
+    assertThat(firstColumn(db, "SELECT watermark()")).containsExactly("1");
   }
 
   @Test

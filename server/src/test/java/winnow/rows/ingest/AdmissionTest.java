@@ -3,23 +3,32 @@ package winnow.rows.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import winnow.base.row.Batch;
+import winnow.base.row.BytesColumn;
+import winnow.base.row.Field;
+import winnow.base.row.Table;
+import winnow.base.row.Type;
 
 class AdmissionTest {
   private static final long HEAVY = 1;
   private static final long LIGHT = 2;
 
-  private final Admission admission = new Admission(1000);
+  private static final int SCALE = 40;
+  private static final Table TABLE =
+      new Table(1, "t", List.of(new Field("k", Type.TEXT, true)), List.of(0));
+
+  private final Admission admission = new Admission(1000 * SCALE);
 
   @Test
   void nothingIsAdmittedWhileTheWindowIsFull() {
     admission.offer(statement(HEAVY, 1, 1500));
     admission.offer(statement(HEAVY, 2, 10));
-    WriteStatement first = admission.poll(0);
+    PendingWrite first = admission.poll(0);
     assertThat(admission.poll(0)).isNull();
-    admission.release(first, true);
+    admission.release(first.cost(), true);
     assertThat(admission.poll(0).rows()).isEqualTo(2);
   }
 
@@ -28,20 +37,25 @@ class AdmissionTest {
     for (int i = 1; i <= 4; i++) {
       admission.offer(statement(HEAVY, i, 1000));
     }
-    WriteStatement first = admission.poll(0);
+    PendingWrite first = admission.poll(0);
     admission.offer(statement(LIGHT, 11, 100));
     admission.offer(statement(LIGHT, 12, 100));
-    admission.release(first, true);
+    admission.release(first.cost(), true);
     List<Integer> order = new ArrayList<>();
-    for (WriteStatement next = admission.poll(0); next != null; next = admission.poll(0)) {
+    for (PendingWrite next = admission.poll(0); next != null; next = admission.poll(0)) {
       order.add(next.rows());
-      admission.release(next, true);
+      admission.release(next.cost(), true);
     }
     assertThat(order).containsExactly(11, 12, 2, 3, 4);
   }
 
-  private static WriteStatement statement(long feed, int label, long cost) {
-    return new WriteStatement(
-        feed, 0, 1, label, 1, cost, null, List.of(), new CompletableFuture<>());
+  /** A write of this many rows, which its first row's length brings to about this cost. */
+  private static PendingWrite statement(long feed, int rows, int cost) {
+    String[] values = new String[rows];
+    Arrays.fill(values, "");
+    values[0] = "x".repeat(cost * SCALE);
+    RowWrite.Part part = RowWrite.Part.of(TABLE, Batch.of(BytesColumn.of(values)));
+    return new PendingWrite(
+        new RowWrite(feed, List.of(part), false, null, RowWrite.Permit.ALWAYS), 0);
   }
 }

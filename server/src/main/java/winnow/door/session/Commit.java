@@ -1,0 +1,204 @@
+package winnow.door.session;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Batch;
+import winnow.base.row.Field;
+import winnow.base.row.LongColumn;
+import winnow.base.row.SqlState;
+import winnow.base.row.Table;
+import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.CatalogCommand;
+import winnow.cluster.ledger.CatalogCommit;
+import winnow.cluster.ledger.CatalogCommit.Step;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Remakes;
+import winnow.cluster.ledger.StagingCommand;
+import winnow.door.session.PendingRows.Chunk;
+import winnow.rows.ingest.RowWrite;
+
+/**
+ * Stores one transaction. Up to {@link RowCommit#ATOMIC_BYTES}, one ledger entry numbers its rows
+ * and makes its changes. A larger one stores its rows first, those of new tables out of sight, so
+ * that it drops and replaces nothing unless all of them are in.
+ */
+final class Commit {
+  private static final Set<SqlState> UNANSWERED = Set.of(SqlState.UNAVAILABLE, SqlState.CANCELED);
+  private static final List<Field> MARKER = List.of(new Field("marker", Type.INT8, true));
+
+  private final Sessions node;
+  private final Changes changes;
+  private final @Nullable PendingRows rows;
+  private final RowCommit writer;
+  private boolean visible;
+
+  Commit(Sessions node, Changes changes, @Nullable PendingRows rows, RowCommit writer) {
+    this.node = node;
+    this.changes = changes;
+    this.rows = rows;
+    this.writer = writer;
+  }
+
+  /**
+   * Returns one more than the highest sequence number given, or 0.
+   *
+   * @param block whether the client asked for a transaction, with BEGIN
+   */
+  long run(boolean block) {
+    try {
+      long endSeq = 0;
+      if (changes.size() > 0) {
+        endSeq = storeWithChanges();
+        visible = true;
+        showAndEnforce(endSeq);
+      } else if (rows != null) {
+        Map<Table, List<Chunk>> tables = tables();
+        if (isLarge(tables)) {
+          endSeq = storeInPieces(tables);
+        } else if (!tables.isEmpty()) {
+          boolean whole = tables.size() > 1 || (block && rows.statements() > 1);
+          endSeq = writer.writeAtOnce(tables, List.of(), whole, null);
+        }
+      }
+      return endSeq;
+    } catch (WinnowException failure) {
+      throw visible && !failure.state().equals(SqlState.OUTCOME_UNKNOWN)
+          ? partlyDone(failure)
+          : failure;
+    }
+  }
+
+  private long storeWithChanges() {
+    changes.adoptEquals(node.ledger().state().catalog());
+    Map<Table, List<Chunk>> tables = tables();
+    if (isLarge(tables)) {
+      List<Step> rest = widenFirst(tables.keySet());
+      storeInPieces(tables);
+      return finish(rest, Map.of(), List.copyOf(tables.keySet()));
+    }
+    while (true) {
+      try {
+        return finish(changes.steps(), tables, List.copyOf(tables.keySet()));
+      } catch (WinnowException failure) {
+        if (!failure.state().equals(CatalogCommit.CONFLICT)
+            || !changes.adoptEquals(node.ledger().state().catalog())) {
+          throw failure;
+        }
+        tables = tables();
+      }
+    }
+  }
+
+  /** Each table that has rows, as the transaction leaves it. */
+  private Map<Table, List<Chunk>> tables() {
+    if (rows == null) {
+      return Map.of();
+    }
+    Map<Table, List<Chunk>> tables = new LinkedHashMap<>();
+    LedgerState seen = changes.over(node.ledger().state());
+    rows.chunks()
+        .forEach(
+            (id, chunks) -> {
+              if (!changes.drops(id)) {
+                tables.put(CatalogCommand.find(seen, changes.realId(id)), chunks);
+              }
+            });
+    return tables;
+  }
+
+  private static boolean isLarge(Map<Table, List<Chunk>> tables) {
+    long bytes = 0;
+    for (List<Chunk> chunks : tables.values()) {
+      bytes += RowCommit.bytes(chunks);
+    }
+    return bytes > RowCommit.ATOMIC_BYTES;
+  }
+
+  /** Adds the columns that these tables' rows need, and returns the other steps. */
+  private List<Step> widenFirst(Set<Table> written) {
+    List<Step> first = new ArrayList<>();
+    List<Step> rest = new ArrayList<>();
+    for (Step step : changes.steps()) {
+      boolean widens =
+          step.command() instanceof CatalogCommand.AddColumn add
+              && written.stream().anyMatch(table -> table.id() == add.table());
+      (widens ? first : rest).add(step);
+    }
+    if (!first.isEmpty()) {
+      List<Table> widened = new ArrayList<>();
+      for (Table table : written) {
+        String name = CatalogCommand.find(node.ledger().state(), table.id()).name();
+        widened.add(new Table(table.id(), name, table.fields(), table.key()));
+      }
+      propose(new CatalogCommit(first, widened));
+      visible = anyPublished(written);
+    }
+    return rest;
+  }
+
+  private long storeInPieces(Map<Table, List<Chunk>> tables) {
+    boolean published = anyPublished(tables.keySet());
+    try {
+      tables.forEach(writer::writeInPieces);
+      return writer.finish();
+    } finally {
+      visible |= published && writer.hasSent();
+    }
+  }
+
+  private boolean anyPublished(Set<Table> tables) {
+    Catalog catalog = node.ledger().state().catalog();
+    return tables.stream()
+        .map(table -> catalog.table(table.id()))
+        .anyMatch(table -> table != null && !StagingCommand.isStaged(table));
+  }
+
+  /**
+   * Commits the changes, with the rows that are still to be stored. If there are none but readers
+   * need a watermark that tells before from after, one row in a table of its own makes it.
+   */
+  private long finish(List<Step> steps, Map<Table, List<Chunk>> tables, List<Table> written) {
+    CatalogCommit commit = new CatalogCommit(steps, written);
+    if (!tables.isEmpty()) {
+      return writer.writeAtOnce(tables, List.of(), true, commit);
+    }
+    LedgerState state = node.ledger().state();
+    if (written.isEmpty() && !Remakes.any(state.catalog(), commit.change(state).catalog())) {
+      propose(commit);
+      return 0;
+    }
+    Table marker = changes.stage(MARKER, List.of(0));
+    List<Step> all = new ArrayList<>(steps);
+    all.add(new Step(new CatalogCommand.DropTable(marker.id()), null));
+    RowWrite.Part row = RowWrite.Part.of(marker, Batch.of(LongColumn.of(0)));
+    return writer.writeAtOnce(Map.of(), List.of(row), true, new CatalogCommit(all, written));
+  }
+
+  private void propose(CatalogCommit commit) {
+    try {
+      WinnowException.await(node.ledger().propose(commit));
+    } catch (WinnowException failure) {
+      visible |= UNANSWERED.contains(failure.state());
+      throw failure;
+    }
+  }
+
+  /** Readers wait for these rows' verdicts, so one who commits again and again waits too. */
+  private void showAndEnforce(long endSeq) {
+    Session.linger(node, endSeq);
+    node.lease().enforce();
+  }
+
+  private static WinnowException partlyDone(WinnowException cause) {
+    return new WinnowException(
+        SqlState.OUTCOME_UNKNOWN,
+        "some or all of the transaction may have taken effect: " + cause.getMessage(),
+        "It is safe to send rows again. Check whether its changes to tables and roles were made.");
+  }
+}

@@ -1,0 +1,121 @@
+package winnow.door.session;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Set;
+import winnow.base.row.SqlState;
+import winnow.base.row.Table;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.CatalogCommit;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Remakes;
+import winnow.cluster.ledger.TimelineCommand;
+
+/**
+ * The watermark that one run of a query reads at, and a linearizable state that covers it.
+ *
+ * @param chosen whether {@code winnow.as_of} chose it
+ */
+record ReadPoint(LedgerState state, long watermark, boolean chosen) {
+  private static final long STALE_MILLIS = 5_000;
+  private static final long PATIENCE_MILLIS = 10_000;
+
+  /** A client's clock may be this far ahead of the node's when it asks for "now". */
+  private static final long AHEAD_MILLIS = 1_000;
+
+  static ReadPoint choose(Sessions node, Session session) {
+    LedgerState state = session.transaction().catchUp();
+    return switch (session.variables().asOf()) {
+      case null -> live(node, session, state);
+      case AsOf.Watermark(long value) -> at(node, state, value);
+      case AsOf.Time(long millis) -> at(node, state, watermarkAt(node, state, millis));
+    };
+  }
+
+  /** Refuses tables whose names meant others at this watermark. */
+  void requireSameTables(Set<Long> ids) {
+    for (long id : ids) {
+      Table table = state.catalog().table(id);
+      long first = table == null ? 0 : Remakes.firstWatermark(state.catalog(), table.name());
+      if (table != null && watermark < first) {
+        String what = "\"" + table.name() + "\" was made again after watermark " + watermark;
+        throw chosen
+            ? new WinnowException(
+                SqlState.INVALID_PARAMETER,
+                "table " + what,
+                "Its earlier rows are gone. It can be read from watermark " + first + " on.")
+            : CatalogCommit.conflict(what);
+      }
+    }
+  }
+
+  private static ReadPoint live(Sessions node, Session session, LedgerState read) {
+    Transaction transaction = session.transaction();
+    long needed =
+        session.variables().fresh() ? read.order().numbered() : transaction.acknowledged();
+    LedgerState state = transaction.isPinned() ? read : covering(node, read, needed);
+    long lagMillis = node.lag().millis();
+    if (lagMillis > STALE_MILLIS) {
+      session.notify(
+          Notice.note("the watermark is " + lagMillis / 1000 + " s behind acknowledged rows"));
+    }
+    return new ReadPoint(state, transaction.pin(state.watermark()), false);
+  }
+
+  private static ReadPoint at(Sessions node, LedgerState read, long asOf) {
+    if (asOf > read.order().numbered()) {
+      throw new WinnowException(
+          SqlState.INVALID_PARAMETER,
+          "winnow.as_of is " + asOf + ", but the watermark is only " + read.watermark(),
+          "Use a value that watermark() has returned, or RESET winnow.as_of.");
+    }
+    LedgerState state = node.ledger().state();
+    if (state.watermark() < asOf) {
+      state = covering(node, state, asOf);
+    }
+    return new ReadPoint(state, node.stamps().outsideTransactions(state.timeline(), asOf), true);
+  }
+
+  /** While no rows come, no stamp does, and the reader has one made. */
+  private static long watermarkAt(Sessions node, LedgerState read, long millis) {
+    if (millis >= read.timeline().clockMillis()) {
+      long aheadMillis = millis - node.host().wallMillis();
+      if (aheadMillis > AHEAD_MILLIS) {
+        throw new WinnowException(
+            SqlState.INVALID_PARAMETER,
+            "winnow.as_of is " + Instant.ofEpochMilli(millis) + ", which is in the future",
+            "Use an earlier time, or RESET winnow.as_of.");
+      }
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(Math.max(0, aheadMillis + 1)));
+      long now = Math.max(millis + 1, node.host().wallMillis());
+      WinnowException.await(node.ledger().propose(new TimelineCommand.Tick(now)));
+    }
+    return node.stamps().watermarkAt(node.ledger().state().timeline(), millis);
+  }
+
+  /** A state whose watermark has this number, and the rows that came with its catalog. */
+  private static LedgerState covering(Sessions node, LedgerState state, long needed) {
+    if (covers(state, needed)) {
+      return state;
+    }
+    try {
+      return WinnowException.await(
+          node.ledger().await(later -> covers(later, needed), PATIENCE_MILLIS));
+    } catch (WinnowException late) {
+      if (!late.state().equals(SqlState.UNAVAILABLE)) {
+        throw late;
+      }
+      throw new WinnowException(
+          SqlState.UNAVAILABLE,
+          "the watermark has not reached %s, which this connection must see"
+              .formatted(Math.max(needed, state.barriers().shownAt())),
+          "Try again. sys.coverage shows what holds it back.",
+          late);
+    }
+  }
+
+  private static boolean covers(LedgerState state, long needed) {
+    return state.watermark() >= Math.max(needed, state.barriers().shownAt());
+  }
+}

@@ -1,0 +1,90 @@
+package winnow.rows.ingest;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.LedgerState;
+
+/**
+ * The writes between admission and their answers. Each has passed its check against the catalog as
+ * of {@link #vettedAt}, or is refused and never reported again.
+ */
+final class AdmittedWrites {
+  private final Admission admission;
+  private final Set<PendingWrite> open = new LinkedHashSet<>();
+  private final List<PendingWrite> numbered = new ArrayList<>();
+  private boolean anyRefused;
+  private LedgerState state;
+
+  AdmittedWrites(Admission admission, LedgerState state) {
+    this.admission = admission;
+    this.state = state;
+  }
+
+  /** The last state that the writer has followed. */
+  LedgerState state() {
+    return state;
+  }
+
+  long vettedAt() {
+    return state.index();
+  }
+
+  void add(PendingWrite write) {
+    open.add(write);
+  }
+
+  void numbered(WritePart part, long endSeq) {
+    PendingWrite write = part.write();
+    if (!write.isNumbered()) {
+      numbered.add(write);
+    }
+    write.partNumbered(endSeq);
+    release(part, true);
+  }
+
+  void failed(WritePart part, WinnowException failure) {
+    part.write().partFailed(failure);
+    release(part, false);
+    anyRefused |= part.write().isOpen();
+  }
+
+  /**
+   * Answers the writes that a state has numbered, once all their parts have been noted, and checks
+   * the others against its catalog.
+   *
+   * @return whether the ledger needs to hear again of the rows that were reported
+   */
+  boolean follow(LedgerState next) {
+    numbered.forEach(PendingWrite::acknowledge);
+    numbered.clear();
+    LedgerState before = state;
+    state = next;
+    if (next.catalog() == before.catalog()) {
+      return next.barriers().fence() != before.barriers().fence();
+    }
+    for (PendingWrite write : open) {
+      if (next.index() > before.index() + 1) {
+        write.noteSkippedEntries();
+      }
+      anyRefused |= !write.vet(next);
+    }
+    return true;
+  }
+
+  /** Whether, since the last call, a write has been refused that still has parts in a table. */
+  boolean takeRefusals() {
+    boolean any = anyRefused;
+    anyRefused = false;
+    return any;
+  }
+
+  private void release(WritePart part, boolean wasNumbered) {
+    admission.release(part.cost(), wasNumbered);
+    if (!part.write().isOpen()) {
+      open.remove(part.write());
+    }
+  }
+}

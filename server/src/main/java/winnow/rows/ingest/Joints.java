@@ -1,0 +1,98 @@
+package winnow.rows.ingest;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import winnow.cluster.ledger.CatalogCommit;
+import winnow.cluster.ledger.OrderCommand.Joint;
+import winnow.cluster.ledger.OrderCommand.Length;
+import winnow.verdict.round.Report;
+import winnow.verdict.round.Reports;
+
+/**
+ * Asks the ledger to number whole writes. Their parts lie in the tables' ordinary extents, whose
+ * own reports stop short of them. So a part is numbered only by a {@link Joint}, which names the
+ * other parts too, and is void if any of their extents closes first. The part that is lost then
+ * moves to a new extent, and a new joint names that.
+ *
+ * <p>Whole writes have the same order in every table, so the oldest never waits for another.
+ */
+final class Joints {
+  /** A joint takes no further write at this size, so that the leader can share out its rounds. */
+  private static final int ENOUGH_ROWS = 1 << 16;
+
+  private final Reports reports;
+  private final AdmittedWrites admitted;
+  private final List<PendingWrite> waiting = new ArrayList<>();
+  private @Nullable Joint reported;
+
+  Joints(Reports reports, AdmittedWrites admitted) {
+    this.reports = reports;
+    this.admitted = admitted;
+  }
+
+  void add(PendingWrite write) {
+    waiting.add(write);
+  }
+
+  /** Reports the writes that are ready, unless the last report is still under way. */
+  void pump() {
+    if (waiting.isEmpty() || (reported != null && !reported.isSettled(admitted.state()))) {
+      return;
+    }
+    waiting.removeIf(write -> !write.isOpen());
+    reported = nextJoint();
+    if (reported != null) {
+      reports.submit(new Report.Whole(reported, admitted.vettedAt()));
+    }
+  }
+
+  /**
+   * Makes the next report even if the last is under way, to say that the rows are still allowed.
+   */
+  void reportAgain() {
+    // The last one stays safe: an extent's later joint takes in all that an earlier one named.
+    reported = null;
+    pump();
+  }
+
+  /** A write that changes the catalog goes alone, since the ledger may reject it. */
+  private @Nullable Joint nextJoint() {
+    Map<Long, Length> lengths = new LinkedHashMap<>();
+    Set<Long> heldUp = new HashSet<>();
+    CatalogCommit changes = null;
+    long rows = 0;
+    for (int i = 0; i < waiting.size() && changes == null && rows < ENOUGH_ROWS; i++) {
+      PendingWrite write = waiting.get(i);
+      List<Length> own = lengths(write, heldUp);
+      if (own.isEmpty()) {
+        write.parts().forEach(part -> heldUp.add(part.table()));
+      } else if (write.changes() != null && !lengths.isEmpty()) {
+        break;
+      } else {
+        own.forEach(length -> lengths.put(length.extent(), length));
+        changes = write.changes();
+        rows += write.rows();
+        write.noteReported();
+      }
+    }
+    return lengths.isEmpty() ? null : new Joint(List.copyOf(lengths.values()), changes);
+  }
+
+  /** Where its parts end, or nothing unless all can be numbered now. */
+  private static List<Length> lengths(PendingWrite write, Set<Long> heldUp) {
+    List<Length> lengths = new ArrayList<>();
+    for (WritePart part : write.parts()) {
+      OpenExtent extent = part.durableIn();
+      if (extent == null || heldUp.contains(part.table()) || write.refusal() != null) {
+        return List.of();
+      }
+      lengths.add(new Length(extent.id(), part.endRow()));
+    }
+    return lengths;
+  }
+}

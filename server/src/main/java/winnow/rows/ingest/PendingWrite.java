@@ -1,0 +1,162 @@
+package winnow.rows.ingest;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.CatalogCommand;
+import winnow.cluster.ledger.CatalogCommit;
+import winnow.cluster.ledger.LedgerState;
+
+/** A {@link RowWrite} until it is answered. Once it is made, only the writer's loop uses it. */
+final class PendingWrite {
+  private final long feed;
+  private final long arrivalMillis;
+  private final boolean whole;
+  private final @Nullable CatalogCommit changes;
+  private final RowWrite.Permit permit;
+  private final List<WritePart> parts;
+  private final CompletableFuture<Long> acknowledgement = new CompletableFuture<>();
+  private @Nullable Catalog vetted;
+  private long vettedAt = Long.MIN_VALUE;
+  private @Nullable WinnowException refusal;
+  private int openParts;
+  private long endSeq;
+  private boolean reported;
+  private boolean unobserved;
+
+  PendingWrite(RowWrite write, long nowMillis) {
+    feed = write.feed();
+    arrivalMillis = nowMillis;
+    whole = write.whole();
+    changes = write.changes();
+    permit = write.permit();
+    vetted = changes == null ? permit.known() : null;
+    openParts = write.parts().size();
+    parts = new ArrayList<>(openParts);
+    for (RowWrite.Part part : write.parts()) {
+      parts.add(new WritePart(this, part));
+    }
+  }
+
+  long feed() {
+    return feed;
+  }
+
+  long arrivalMillis() {
+    return arrivalMillis;
+  }
+
+  boolean isWhole() {
+    return whole;
+  }
+
+  @Nullable CatalogCommit changes() {
+    return changes;
+  }
+
+  List<WritePart> parts() {
+    return parts;
+  }
+
+  CompletableFuture<Long> acknowledgement() {
+    return acknowledgement;
+  }
+
+  int rows() {
+    int rows = 0;
+    for (WritePart part : parts) {
+      rows += part.rows();
+    }
+    return rows;
+  }
+
+  long cost() {
+    long cost = 0;
+    for (WritePart part : parts) {
+      cost += part.cost();
+    }
+    return cost;
+  }
+
+  /** Why its rows must not be reported any more. An earlier report may still number them. */
+  @Nullable WinnowException refusal() {
+    return refusal;
+  }
+
+  /** Checks it against a later catalog than the last, and says whether it may go on. */
+  boolean vet(LedgerState state) {
+    if (refusal == null && state.index() > vettedAt && state.catalog() != vetted) {
+      try {
+        for (WritePart part : parts) {
+          if (part.table() <= state.index()) {
+            CatalogCommand.find(state, part.table());
+          }
+        }
+        permit.check().accept(state.catalog());
+        if (changes != null) {
+          changes.change(state);
+        }
+        vetted = state.catalog();
+      } catch (WinnowException refused) {
+        refusal = refused;
+      }
+    }
+    vettedAt = Math.max(vettedAt, state.index());
+    return refusal == null;
+  }
+
+  /** From now on the ledger may number a whole write's rows. */
+  void noteReported() {
+    reported = true;
+  }
+
+  /** This node has skipped entries, which may have numbered the rows and dropped their tables. */
+  void noteSkippedEntries() {
+    unobserved |= reported;
+  }
+
+  /** Whether a part that has been sent may be numbered, for all that its writer knows. */
+  boolean mayBeNumbered() {
+    return !whole || reported;
+  }
+
+  /** Whether some of its parts are still with their tables' writers. */
+  boolean isOpen() {
+    return openParts > 0;
+  }
+
+  boolean isNumbered() {
+    return endSeq > 0;
+  }
+
+  void partNumbered(long partEndSeq) {
+    openParts--;
+    endSeq = Math.max(endSeq, partEndSeq);
+  }
+
+  void acknowledge() {
+    acknowledgement.complete(endSeq);
+  }
+
+  /** One part that fails decides for all, since the ledger numbers none without it. */
+  void partFailed(WinnowException failure) {
+    openParts--;
+    fail(failure);
+  }
+
+  void fail(WinnowException failure) {
+    refusal = refusal == null ? failure : refusal;
+    acknowledgement.completeExceptionally(unobserved ? unknown(failure.getMessage()) : failure);
+  }
+
+  static WinnowException unknown(String cause) {
+    return new WinnowException(
+        SqlState.OUTCOME_UNKNOWN,
+        "the rows may or may not have been stored: " + cause,
+        "Send them again. Repeated keys are excluded.");
+  }
+}

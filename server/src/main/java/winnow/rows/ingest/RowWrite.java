@@ -1,0 +1,52 @@
+package winnow.rows.ingest;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Batch;
+import winnow.base.row.Table;
+import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.CatalogCommit;
+import winnow.rows.store.LogBlock;
+
+/**
+ * Checked rows that one ledger entry numbers, or none does.
+ *
+ * @param feed any number that names the sender, such as its connection
+ * @param parts at most one for each table, and none without rows
+ * @param whole whether no read, even at a number that never was the watermark, may see only some of
+ *     the rows. It must be set if there are several parts or any changes.
+ * @param changes made by the same entry
+ */
+public record RowWrite(
+    long feed, List<Part> parts, boolean whole, @Nullable CatalogCommit changes, Permit permit) {
+  /**
+   * One table's rows, with all its columns.
+   *
+   * @param loose the rows, or null if they are in {@code blocks}
+   * @param blocks {@link LogBlock}s, which the caller gives away
+   */
+  public record Part(Table table, @Nullable Batch loose, List<byte[]> blocks) {
+    public static Part of(Table table, Batch rows) {
+      table.requireStored(rows);
+      return new Part(table, rows, List.of());
+    }
+  }
+
+  /**
+   * Why the sender may write.
+   *
+   * @param known a catalog that passes the check
+   * @param check throws unless a catalog allows the write. It runs on the writer's loop whenever
+   *     the catalog changes before the rows are numbered.
+   */
+  public record Permit(@Nullable Catalog known, Consumer<Catalog> check) {
+    public static final Permit ALWAYS = new Permit(null, _ -> {});
+  }
+
+  public RowWrite {
+    if (parts.isEmpty() || (!whole && (parts.size() > 1 || changes != null))) {
+      throw new IllegalArgumentException("a write has one part, or is whole");
+    }
+  }
+}
