@@ -48,7 +48,10 @@ public final class Typing {
     return Coercions.toType(value, type);
   }
 
-  /** Whether it is a quoted literal, a NULL or a parameter that its use has yet to give a type. */
+  /** Whether an operator may turn values of one type into the other's kind by itself. */
+public static boolean widens(Type from, Type to) { return Coercions.isImplicit(from.kind(), to.kind()); }
+
+/** Whether it is a quoted literal, a NULL or a parameter that its use has yet to give a type. */
   public static boolean isUntyped(Expr value) {
     return Coercions.isUntyped(value);
   }

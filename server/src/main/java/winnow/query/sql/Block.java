@@ -1,5 +1,6 @@
 package winnow.query.sql;
 
+import winnow.query.sql.rel.Guards;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -75,10 +76,14 @@ final class Block {
     return windows.get(name);
   }
 
-  /** Whether these variables all belong to enclosing queries. */
-  boolean areOuter(BitSet variables) {
-    return !variables.isEmpty() && variables.length() <= firstVariable;
-  }
+  /** Whether these read columns of enclosing queries and none of this one's, also in subqueries. */
+boolean readOnlyOuter(List<Expr> exprs, Names names) {
+  BitSet read = new BitSet();
+  exprs.forEach(expr -> read.or(readBy(expr)));
+  BitSet own = names.variables();
+  own.clear(0, firstVariable);
+  return !read.get(0, firstVariable).isEmpty() && !read.intersects(own);
+}
 
   Ref want(Wanted value, Type type) {
     Ref variable = statement.variables().fresh(type);
@@ -159,7 +164,17 @@ final class Block {
     rows.free().stream().forEach(free -> into.or(readBy(new Ref(free, Type.BOOL))));
   }
 
-  boolean readsAggregate(Expr expr) {
+  /** Whether it is a subquery that some values make fail. */
+boolean mayFail(Wanted value) {
+  return switch (value) {
+    case Scalar(Rel rows, Expr result) -> Guards.mayFail(rows) || Guards.mayFail(result);
+    case Any(Rel rows, Expr test) -> Guards.mayFail(rows) || Guards.mayFail(test);
+    case Exists(Rel rows) -> Guards.mayFail(rows);
+    case Windowed _, Each _ -> false;
+  };
+}
+
+boolean readsAggregate(Expr expr) {
     return readBy(expr)
         .intersects(Exprs.reads(Rel.concat(variables(aggregates), variables(groupings))));
   }

@@ -55,8 +55,7 @@ record CallBinder(TermBinder terms) {
       Typing.call(name, arguments(call, terms));
       throw SqlErrors.wrongKind(name + " is not an aggregate function");
     } else if (name.equals("grouping")) {
-      requireGroups();
-      return terms.block().wantGrouping(within(IN_AGGREGATE).bindAll(call.arguments()));
+      return grouping(call);
     } else if (RowFunctions.NAMES.contains(name)) {
       return eachRow(call);
     }
@@ -147,9 +146,9 @@ record CallBinder(TermBinder terms) {
     Expr filter = filter(call, inner);
     List<Expr> read = new ArrayList<>(Rel.concat(arguments, SortKey.values(order)));
     read.add(filter);
-    if (terms.block().areOuter(Exprs.reads(read))) {
-      throw Tokens.unsupported("an aggregate of only an outer query's columns");
-    }
+    if (terms.block().readOnlyOuter(read, terms.scope().names())) {
+ return inEnclosingQuery(call);
+}
     requireGroups();
     if (call.distinct() && !Expr.map(arguments, Typing::typed).containsAll(SortKey.values(order))) {
       throw SqlErrors.badReference(
@@ -160,7 +159,25 @@ record CallBinder(TermBinder terms) {
     return terms.block().want(bound);
   }
 
-  private static Expr filter(Term.Call call, TermBinder binder) {
+  private Expr grouping(Term.Call call) {
+ List<Expr> keys = within(IN_AGGREGATE).bindAll(call.arguments());
+ if (terms.block().readOnlyOuter(keys, terms.scope().names())) {
+   return inEnclosingQuery(call);
+ }
+ requireGroups();
+ return terms.block().wantGrouping(keys);
+}
+
+/** An aggregate belongs to the innermost query whose columns it reads. */
+private Expr inEnclosingQuery(Term.Call call) {
+ TermBinder enclosing = terms.scope().enclosing();
+ if (enclosing == null) {
+   throw SqlErrors.grouping("aggregate functions are not allowed in " + terms.clause());
+ }
+ return enclosing.bind(call);
+}
+
+private static Expr filter(Term.Call call, TermBinder binder) {
     return call.filter() == null ? Expr.Literal.TRUE : binder.condition(call.filter());
   }
 

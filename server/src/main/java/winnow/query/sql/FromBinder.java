@@ -1,5 +1,6 @@
 package winnow.query.sql;
 
+import winnow.query.sql.rel.Guards;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -15,7 +16,6 @@ import winnow.query.sql.Names.Column;
 import winnow.query.sql.rel.Exprs;
 import winnow.query.sql.rel.Rel;
 import winnow.query.sql.rel.RelVariables;
-import winnow.query.sql.rel.Unnesting;
 import winnow.query.sql.syntax.QuerySyntax;
 import winnow.query.sql.syntax.Tokens;
 
@@ -52,7 +52,7 @@ final class FromBinder {
     for (QuerySyntax.From item : items.subList(1, items.size())) {
       Rows next = bind(item, outer.inner(all.names()));
       Rel pairs =
-          Unnesting.join(variables, JoinKind.INNER, all.rel(), next.rel(), Expr.Literal.TRUE);
+          joined(JoinKind.INNER, all.rel(), next.rel(), Expr.Literal.TRUE);
       all = new Rows(pairs, all.names().and(next.names()));
     }
     return all;
@@ -66,7 +66,7 @@ final class FromBinder {
       case QuerySyntax.Derived derived ->
           Rows.of(
               new QueryBinder(statement)
-                  .bind(derived.query(), derived.lateral() ? lateral : outer)
+                  .bind(derived.query(), derived.lateral() ? Scope.below(new TermBinder(block, lateral, "FROM")) : outer)
                   .computed(variables));
       case QuerySyntax.Function function -> function(function, function.call().name(), lateral);
       case QuerySyntax.Aliased(QuerySyntax.Function function, String name, List<String> columns) ->
@@ -116,7 +116,7 @@ final class FromBinder {
     if (kind == JoinKind.INNER) {
       SelectStage pairs =
           new SelectStage(
-              block, Unnesting.join(variables, kind, left.rel(), right.rel(), Expr.Literal.TRUE));
+              block, joined(kind, left.rel(), right.rel(), Expr.Literal.TRUE));
       pairs.filter(condition);
       return new Rows(pairs.rel(), names);
     }
@@ -127,11 +127,15 @@ final class FromBinder {
         names);
   }
 
-  private Rel outerJoin(JoinKind kind, Rel leftRows, Rel rightRows, Expr written) {
+  private Rel joined(JoinKind kind, Rel left, Rel right, Expr condition) {
+ return Guards.join(variables, kind, left, right, condition, List.of());
+}
+
+private Rel outerJoin(JoinKind kind, Rel leftRows, Rel rightRows, Expr written) {
     SelectStage left = new SelectStage(block, leftRows);
     SelectStage right = new SelectStage(block, rightRows);
     Expr condition = supplyOnOneSide(written, left, right);
-    return Unnesting.join(variables, kind, left.rel(), right.rel(), condition);
+    return joined(kind, left.rel(), right.rel(), condition);
   }
 
   /** An outer join's condition cannot wait until after the join for its subqueries. */

@@ -1,5 +1,8 @@
 package winnow.query.sql;
 
+import java.util.BitSet;
+import winnow.query.sql.rel.Exprs;
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -81,4 +84,9 @@ record Names(List<Names.Range> tables, List<Names.Column> columns) {
     }
     return "?column?";
   }
+
+/** The variables behind all these names. */
+BitSet variables() {
+  return Exprs.reads(Stream.concat(columns.stream(), tables.stream().flatMap(range -> range.columns().stream())).map(Column::value).toList());
+}
 }

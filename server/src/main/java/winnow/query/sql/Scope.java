@@ -13,29 +13,34 @@ import winnow.query.sql.syntax.Tokens;
  *
  * @param arguments what $1, $2 and so on stand for inside a built-in function's body
  * @param depth how many queries enclose it, counting those of the WITH entries that it is inside
+ * @param enclosing where the innermost subquery stands in the query around it
  */
 record Scope(
     @Nullable Scope outer,
     Names names,
     @Nullable WithEntry with,
-    @Nullable List<Expr> arguments,
-    int depth) {
-  static final Scope EMPTY = new Scope(null, Names.NONE, null, null, 0);
+    @Nullable List<Expr> arguments, int depth, @Nullable TermBinder enclosing) {
+  static final Scope EMPTY = new Scope(null, Names.NONE, null, null, 0, null);
 
   /** The scope of a built-in view's or function's body, which sees nothing of the query. */
   static Scope builtIn(List<Expr> arguments) {
-    return new Scope(null, Names.NONE, null, arguments, 0);
+    return new Scope(null, Names.NONE, null, arguments, 0, null);
   }
 
   Scope inner(Names more) {
-    return new Scope(this, more, null, arguments, depth);
-  }
+    return new Scope(this, more, null, arguments, depth, enclosing); }
+
+/** The scope of a subquery that stands where this binder works. */
+static Scope below(TermBinder terms) {
+ Scope scope = terms.scope();
+ return new Scope(scope.outer, scope.names, scope.with, scope.arguments, scope.depth, terms);
+}
 
   Scope inner(WithEntry entry) {
     if (depth >= Tokens.MAX_DEPTH) {
       throw Tokens.tooDeep();
     }
-    return new Scope(this, Names.NONE, entry, arguments, depth + 1);
+    return new Scope(this, Names.NONE, entry, arguments, depth + 1, enclosing);
   }
 
   @Nullable WithEntry withEntry(String name) {

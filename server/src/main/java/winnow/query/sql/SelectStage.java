@@ -1,5 +1,6 @@
 package winnow.query.sql;
 
+import winnow.query.sql.rel.Guards;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +26,8 @@ final class SelectStage {
   private final Block block;
   private final Subqueries rows;
   private final UnaryOperator<Expr> regroup;
-  private final Map<Expr, Expr> supplied = new HashMap<>();
+  /** By the wanted variable, and then the conditions under which it was computed. */
+private final Map<List<Expr>, Expr> supplied = new HashMap<>();
 
   SelectStage(Block block, Rel rel) {
     this(block, rel, UnaryOperator.identity());
@@ -42,11 +44,19 @@ final class SelectStage {
     return rows.rel();
   }
 
+Block block() { return block; }
+
+/** Puts operators over the rows that keep their variables. */
+void change(UnaryOperator<Rel> operators) { rows.change(operators); }
+
   /** The expression in a form that {@link #rel} can compute from now on. */
-  Expr take(Expr expr) {
-    Expr regrouped = regroup.apply(expr);
-    return block.wantedBy(regrouped).isEmpty() ? regrouped : supply(regrouped);
-  }
+  Expr take(Expr expr) { return takeIf(Expr.Literal.TRUE, expr); }
+
+/** As {@link #take}, for a value that only the rows that pass a filter need. */
+private Expr takeIf(Expr filter, Expr expr) {
+ Expr regrouped = regroup.apply(expr);
+ return block.wantedBy(regrouped).isEmpty() ? regrouped : supply(regrouped, new ArrayList<>(filter.conjuncts()));
+}
 
   /** As {@link #take}, for an operator that may compute it more than once for a row. */
   Expr takeFixed(Expr expr) {
@@ -55,8 +65,8 @@ final class SelectStage {
 
   /** An aggregate is computed in several parts, each of which evaluates its arguments. */
   AggregateCall takeFixed(AggregateCall written) {
-    AggregateCall call = written.mapExprs(this::take);
-    Expr filter = rows.fixed(call.filter());
+    Expr filter = takeFixed(written.filter());
+AggregateCall call = written.mapExprs(expr -> takeIf(filter, expr));
     List<Expr> arguments = Expr.map(call.arguments(), value -> fixedIf(filter, value));
     List<SortKey> order =
         SortKey.map(
@@ -95,34 +105,37 @@ final class SelectStage {
             rows.join(negated ? JoinKind.ANTI : JoinKind.SEMI, inside(subquery), Expr.Literal.TRUE);
         case Block.Any(Rel subquery, Expr test) ->
             rows.filterByAny(inside(subquery), fixedOutside(subquery, take(test)), negated);
-        case null, default -> rows.filter(List.of(supply(term)));
+        case null, default -> rows.filter(List.of(supply(term, new ArrayList<>())));
       }
     }
   }
 
-  private Expr supply(Expr expr) {
-    Block.Wanted wanted = block.wanted(expr);
-    if (wanted == null) {
-      return expr.mapOperands(this::supply);
-    }
-    Expr value = supplied.get(expr);
-    if (value == null) {
-      value =
-          switch (wanted) {
-            case Block.Scalar(Rel subquery, Expr only) -> rows.scalar(inside(subquery), take(only));
-            case Block.Exists(Rel subquery) -> rows.exists(inside(subquery));
-            case Block.Any(Rel subquery, Expr test) ->
-                rows.any(inside(subquery), fixedOutside(subquery, take(test)));
-            case Block.Windowed windowed -> window((Ref) expr, windowed);
-            case Block.Each(Rel values, Expr each) -> {
-              rows.join(JoinKind.INNER, inside(values), Expr.Literal.TRUE);
-              yield each;
-            }
-          };
-      supplied.put(expr, value);
-    }
-    return block.statement().variables().copy(value);
+  
+
+/** {@code reached} holds for the rows in which the expression is computed. */
+private Expr supply(Expr expr, List<Expr> reached) {
+  Block.Wanted wanted = block.wanted(expr);
+  if (wanted == null) {
+    return Guards.mapOperands(expr, reached, this::supply);
   }
+  List<Expr> guard = block.mayFail(wanted) ? List.copyOf(reached) : List.of();
+  List<Expr> key = Rel.concat(List.of(expr), guard);
+  Expr value = supplied.getOrDefault(key, supplied.get(List.of(expr)));
+  if (value == null) {
+    value = switch (wanted) {
+      case Block.Scalar(Rel subquery, Expr only) -> rows.scalar(inside(subquery), take(only), guard);
+      case Block.Exists(Rel subquery) -> rows.exists(inside(subquery), guard);
+      case Block.Any(Rel subquery, Expr test) -> rows.any(inside(subquery), fixedOutside(subquery, take(test)), guard);
+      case Block.Windowed windowed -> window((Ref) expr, windowed);
+      case Block.Each(Rel values, Expr each) -> {
+        rows.join(JoinKind.INNER, inside(values), Expr.Literal.TRUE);
+        yield each;
+      }
+    };
+    supplied.put(key, value);
+  }
+  return block.statement().variables().copy(value);
+}
 
   /** A subquery reads this query's values as they are at this stage. */
   private Rel inside(Rel subquery) {
@@ -132,8 +145,8 @@ final class SelectStage {
   private Expr window(Ref variable, Block.Windowed windowed) {
     List<Expr> partition = Expr.map(windowed.partition(), this::takeFixed);
     List<SortKey> order = SortKey.map(windowed.order(), this::takeFixed);
-    WindowCall call = windowed.call().mapExprs(this::take);
-    Expr filter = rows.fixed(call.filter());
+    Expr filter = takeFixed(windowed.call().filter());
+WindowCall call = windowed.call().mapExprs(expr -> takeIf(filter, expr));
     List<Expr> arguments = Expr.map(call.arguments(), value -> fixedIf(filter, value));
     rows.window(
         partition,

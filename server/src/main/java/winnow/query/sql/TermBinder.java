@@ -1,5 +1,6 @@
 package winnow.query.sql;
 
+import java.util.function.Supplier;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Set;
@@ -52,8 +53,9 @@ record TermBinder(Block block, Scope scope, String clause) {
       case Term.Operator operator -> learn(new ComparisonBinder(this).operator(operator));
       case Term.In in -> learn(new ComparisonBinder(this).in(in));
       case Term.Quantified quantified -> learn(new ComparisonBinder(this).quantified(quantified));
-      case Term.Call call -> learn(new CallBinder(this).bind(call));
-      case Term.Case choice -> learn(choice(choice));
+      case Term.Call call when call.name().equals("coalesce") -> learn(withoutRowFunction("COALESCE", () -> new CallBinder(this).bind(call)));
+case Term.Call call -> learn(new CallBinder(this).bind(call));
+      case Term.Case choice -> learn(withoutRowFunction("CASE", () -> choice(choice)));
       case Term.Subquery subquery -> block.once(term, scope, () -> scalar(subquery));
       case Term.Exists(QuerySyntax query) ->
           block.once(
@@ -68,8 +70,18 @@ record TermBinder(Block block, Scope scope, String clause) {
     };
   }
 
-  Bound subquery(QuerySyntax query) {
-    return new QueryBinder(block.statement()).bind(query, scope);
+  /** Its rows would be made also where its branch is not taken. */
+private Expr withoutRowFunction(String construct, Supplier<Expr> binding) {
+  boolean had = block.rowFunction() != null;
+  Expr bound = binding.get();
+  if (!had && block.rowFunction() != null && !block.statement().readsCatalog()) {
+    throw Tokens.unsupported("a set-returning function in " + construct);
+  }
+  return bound;
+}
+
+Bound subquery(QuerySyntax query) {
+    return new QueryBinder(block.statement()).bind(query, Scope.below(this));
   }
 
   private Expr scalar(Term.Subquery written) {

@@ -142,7 +142,10 @@ class PlannerTest {
           select id::jsonb from trades | jsonb
           select * from trades for update | locking
           select id collate "en_US" from trades | en_US
-          select (select sum(t.amount)) from trades t | outer query
+          select (array[1, 2])[1:2] | slice
+          select * from rows from (generate_series(1, 2)) | ROWS FROM
+          select concat(variadic array['a']) | VARIADIC
+          select '1'::interval day | qualifier
           select * from trades tablesample system (1) | TABLESAMPLE
           """)
   void whatIsNotSupportedIsNamed(String sql, String name) {

@@ -78,7 +78,10 @@ final class SessionGrammar {
     if (in.take("default") || (timeZone && in.take("local"))) {
       return new Statement.Assign("SET", name, null, local);
     }
-    List<String> values = new ArrayList<>();
+    if (timeZone && in.lexer.is("interval")) {
+ throw ScriptTokens.unsupported("an interval as the session's time zone", "Give its hours, as in SET TIME ZONE 5.5.");
+}
+List<String> values = new ArrayList<>();
     do {
       String sign = in.lexer.is('-') || in.lexer.is('+') ? in.value() : "";
       values.add(sign + in.value());

@@ -134,9 +134,10 @@ public final class Aggregates {
       }
       type = Decimals.type(input.kind() == Kind.NUMERIC ? input.scale() : 0);
     }
-    List<SortKey> keys = shownOrder(values.getFirst(), distinct, order);
-    return call(
-        name, values, distinct, condition, name.equals("string_agg") ? keys : List.of(), type);
+    // Floats round at each step, so their order shows in the result.
+boolean ordered = name.equals("string_agg") || type.kind().isFloat();
+List<SortKey> keys = shownOrder(values.getFirst(), distinct, order);
+return call(name, values, distinct, condition, ordered ? keys : List.of(), type);
   }
 
   /**

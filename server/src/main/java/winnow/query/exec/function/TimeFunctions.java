@@ -1,5 +1,9 @@
 package winnow.query.exec.function;
 
+import java.util.regex.Matcher;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.regex.Pattern;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.ZoneId;
@@ -25,7 +29,10 @@ final class TimeFunctions {
 
   private static final long POSTGRES_EPOCH = 946_684_800;
 
-  private TimeFunctions() {}
+  private static final int MAX_OFFSET_HOURS = 15;
+ private static final Pattern OFFSET = Pattern.compile("([+-])(\\d{1,9})(?::(\\d{1,9})(?::(\\d{1,9}))?)?");
+
+private TimeFunctions() {}
 
   static void define(Library library) {
     library.factory(
@@ -91,7 +98,7 @@ final class TimeFunctions {
         row -> row.context().toUtc(timestamp(row)));
     library.strict(
         "make_timestamptz(int4,int4,int4,int4,int4,float8,text) timestamptz",
-        row -> CallContext.toUtc(timestamp(row), zone(row.text(6))));
+        row -> CallContext.toUtc(timestamp(row), offsetOrZone(row.text(6))));
   }
 
   static long local(Row row, int position, Kind kind) {
@@ -110,7 +117,30 @@ final class TimeFunctions {
     return zone;
   }
 
-  private static ZoneId zone(Interval offset) {
+  /** As in a timestamp's text, and unlike in a zone's name, "+05:30" lies east of Greenwich. */
+private static ZoneId offsetOrZone(String name) {
+  Matcher offset = OFFSET.matcher(name);
+  if (!offset.matches()) {
+    if (!name.isEmpty() && Character.isDigit(name.charAt(0))) {
+      throw FunctionErrors.invalid("a numeric time zone must start with + or -: \"" + name + "\"");
+    }
+    return zone(name);
+  }
+  int[] parts = IntStream.of(2, 3, 4).map(i -> Integer.parseInt(Objects.toString(offset.group(i), "0"))).toArray();
+  boolean packed = offset.group(3) == null && offset.group(2).length() > 2;
+  ZoneOffset found = offset(offset.group(1).equals("-") ? -1 : 1, packed ? parts[0] / 100 : parts[0], packed ? parts[0] % 100 : parts[1], parts[2]);
+  if (found == null) {
+    throw FunctionErrors.invalid("numeric time zone \"" + name + "\" out of range");
+  }
+  return found;
+}
+
+/** Null if a part is out of range. */
+static @Nullable ZoneOffset offset(int sign, int hours, int minutes, int seconds) {
+  return Math.min(hours, minutes) < 0 || hours > MAX_OFFSET_HOURS || Math.max(minutes, seconds) > 59 ? null : ZoneOffset.ofHoursMinutesSeconds(sign * hours, sign * minutes, sign * seconds);
+}
+
+private static ZoneId zone(Interval offset) {
     if (offset.months() != 0
         || offset.days() != 0
         || Math.abs(offset.micros() / SECOND) > ZoneOffset.MAX.getTotalSeconds()) {
@@ -121,7 +151,7 @@ final class TimeFunctions {
   }
 
   /** A half is rounded away from PostgreSQL's epoch. */
-  private static long round(long time, long digits) {
+  static long round(long time, long digits) {
     if (digits < 0) {
       throw FunctionErrors.invalid("a timestamp's precision must not be negative");
     }

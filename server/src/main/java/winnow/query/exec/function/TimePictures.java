@@ -5,23 +5,15 @@ import java.time.Month;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.IsoFields;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Kind;
-import winnow.base.row.WinnowException;
 import winnow.base.value.Numerics;
 import winnow.base.value.Times;
-import winnow.base.value.ValueErrors;
 
 /** to_char, to_date and to_timestamp, with PostgreSQL's template patterns in English. */
 final class TimePictures {
@@ -39,16 +31,17 @@ final class TimePictures {
               .formatted(KEYWORDS, KEYWORDS.toLowerCase(Locale.ROOT)),
           Pattern.DOTALL);
 
-  private static final Pattern NUMBER = Pattern.compile(NUMBERS);
-
-  /** The few patterns that {@link #formOf} gives. */
-  private static final Map<String, Pattern> FORMS = new ConcurrentHashMap<>();
+  private static final Pattern NUMBER = Pattern.compile(NUMBERS + "|D|TZM");
+static final List<String> ROMAN_MONTHS = List.of("I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI", "XII");
 
   private String picture = "";
   private List<Item> items = List.of();
 
-  /** Literal text has an empty keyword. */
-  private record Item(String keyword, String text, boolean fill, String suffix) {}
+  /** Literal text has an empty keyword, and is {@code fill} unless it was quoted. */
+record Item(String keyword, String text, boolean fill, String suffix) {
+ boolean isNumber() { return NUMBER.matcher(keyword).matches(); }
+ boolean isOrdinal() { return suffix.equalsIgnoreCase("th"); }
+}
 
   private TimePictures() {}
 
@@ -63,11 +56,11 @@ final class TimePictures {
     define(
         library,
         "to_date(text,text) date",
-        (items, row) -> Math.floorDiv(parse(items, row.text(0)), Times.MICROS_PER_DAY));
+        (items, row) -> PictureReader.read(items, row.text(0)).day());
     define(
         library,
         "to_timestamp(text,text) timestamptz",
-        (items, row) -> row.context().toUtc(parse(items, row.text(0))));
+        (items, row) -> PictureReader.read(items, row.text(0)).instant(row.context().zone()));
   }
 
   private static void define(
@@ -98,9 +91,7 @@ final class TimePictures {
                               "",
                               item.group(1) != null
                                   ? item.group(1).replaceAll("\\\\(.)", "$1")
-                                  : Objects.toString(item.group(5), item.group()),
-                              true,
-                              ""))
+                                  : Objects.toString(item.group(5), item.group()), item.group(1) == null, ""))
               .toList();
       picture = text;
     }
@@ -165,7 +156,13 @@ final class TimePictures {
       case "AM", "PM" -> word(item, hour < 12 ? "AM" : "PM", 0);
       case "A.M.", "P.M." -> word(item, hour < 12 ? "A.M." : "P.M.", 0);
       case "AD", "BC" -> word(item, date.getYear() > 0 ? "AD" : "BC", 0);
-      case "TZH" -> sign + padded(Math.abs(offsetMinutes) / 60, 2);
+      case "A.D.", "B.C." -> word(item, date.getYear() > 0 ? "A.D." : "B.C.", 0);
+case "RM" -> word(item, ROMAN_MONTHS.get(date.getMonthValue() - 1), 4);
+case "IDDD" -> number(item, (date.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR) - 1) * 7L + date.getDayOfWeek().getValue(), 3);
+case "CC" -> (date.getYear() > 0 ? "" : "-") + number(item, (year + 99) / 100, 2);
+case "Y,YYY" -> year / 1000 + "," + number(new Item(key, item.text, true, item.suffix), year % 1000, 3);
+case "FX" -> "";
+case "TZH" -> sign + padded(Math.abs(offsetMinutes) / 60, 2);
       case "TZM" -> padded(Math.abs(offsetMinutes) % 60, 2);
       case "OF" ->
           sign
@@ -181,7 +178,7 @@ final class TimePictures {
     };
   }
 
-  private static int fractionDigits(String keyword) {
+  static int fractionDigits(String keyword) {
     return keyword.equals("MS") ? 3 : keyword.equals("US") ? 6 : keyword.charAt(2) - '0';
   }
 
@@ -192,7 +189,7 @@ final class TimePictures {
 
   private static String number(Item item, long value, int digits) {
     String text = padded(value, item.fill ? digits : 1);
-    if (!item.suffix.equalsIgnoreCase("th")) {
+    if (!item.isOrdinal()) {
       return text;
     }
     String ending =
@@ -213,121 +210,4 @@ final class TimePictures {
         + " ".repeat(item.fill ? Math.max(0, width - word.length()) : 0);
   }
 
-  /** The local time that a text gives. Separators match any separator, or none. */
-  private static long parse(List<Item> items, String text) {
-    Map<String, Long> fields = new HashMap<>();
-    int at = 0;
-    for (int i = 0; i < items.size() && at < text.length(); i++) {
-      Item item = items.get(i);
-      if (item.keyword.isEmpty()) {
-        at +=
-            item.text.chars().anyMatch(Character::isLetterOrDigit)
-                ? item.text.length()
-                : Character.isLetterOrDigit(text.charAt(at)) ? 0 : 1;
-        continue;
-      }
-      boolean packed =
-          item.fill
-              && i + 1 < items.size()
-              && item.suffix.isEmpty()
-              && NUMBER.matcher(items.get(i + 1).keyword).matches();
-      Matcher value =
-          FORMS
-              .computeIfAbsent(formOf(item, packed), Pattern::compile)
-              .matcher(text)
-              .region(at, text.length());
-      if (!value.lookingAt()) {
-        throw badValue(text.substring(at), item);
-      }
-      read(item, value.group(1).toUpperCase(Locale.ROOT), fields);
-      at = value.end();
-    }
-    long hour = fields.getOrDefault("HH24", fields.getOrDefault("HH", 0L));
-    if (fields.containsKey("HH") || fields.containsKey("PM")) {
-      if (hour < 1 || hour > 12) {
-        throw new WinnowException(
-            ValueErrors.BAD_DATETIME, "hour \"" + hour + "\" is invalid for the 12-hour clock");
-      }
-      hour = hour % 12 + fields.getOrDefault("PM", 0L);
-    }
-    long minute = fields.getOrDefault("MI", 0L);
-    long second = fields.getOrDefault("SS", 0L);
-    if (hour > 23 || minute > 59 || second > 59) {
-      throw FunctionErrors.timeRange("date/time field value");
-    }
-    long day =
-        TimeFunctions.date(
-            fields.getOrDefault("YYYY", -1L),
-            fields.getOrDefault("MM", 1L),
-            fields.getOrDefault("DD", 1L));
-    return TimeArithmetic.midnight(day)
-        + ((hour * 60 + minute) * 60 + second) * SECOND
-        + fields.getOrDefault("MS", 0L)
-        + fields.getOrDefault("US", 0L);
-  }
-
-  /** A number that another follows at once has its full width. */
-  private static String formOf(Item item, boolean packed) {
-    if (!NUMBER.matcher(item.keyword).matches()) {
-      return item.keyword.equals("MON") ? "\\s*([A-Za-z]{3})" : "\\s*([A-Za-z]+)";
-    }
-    int width =
-        switch (item.keyword) {
-          case "YYYY" -> 4;
-          case "MS", "US" -> fractionDigits(item.keyword);
-          default -> 2;
-        };
-    return "\\s*(\\d{"
-        + (packed ? width : "1,9")
-        + "})"
-        + (item.suffix.equalsIgnoreCase("th") ? "[A-Za-z]{2}" : "");
-  }
-
-  private static void read(Item item, String value, Map<String, Long> fields) {
-    switch (item.keyword) {
-      case "YYYY", "MM", "DD", "HH24", "MI", "SS" -> {
-        if (fields.computeIfAbsent(item.keyword, _ -> Long.parseLong(value))
-            != Long.parseLong(value)) {
-          throw badValue(value, item);
-        }
-      }
-      case "YY" ->
-          fields.put(
-              "YYYY",
-              Long.parseLong(value)
-                  + (value.length() > 2 ? 0 : Long.parseLong(value) < 70 ? 2000 : 1900));
-      case "HH", "HH12" -> fields.put("HH", Long.parseLong(value));
-      case "MS", "US" ->
-          fields.put(
-              item.keyword,
-              Optional.of(value)
-                  .filter(digits -> digits.length() <= fractionDigits(item.keyword))
-                  .map(digits -> Long.parseLong((digits + "00000").substring(0, 6)))
-                  .orElseThrow(() -> badValue(value, item)));
-      case "AM", "PM" ->
-          fields.put(
-              "PM",
-              Optional.ofNullable(Map.of("AM", 0L, "PM", 12L).get(value))
-                  .orElseThrow(() -> badValue(value, item)));
-      case "MON", "MONTH" ->
-          fields.put(
-              "MM",
-              (long)
-                  Arrays.stream(Month.values())
-                      .filter(
-                          month ->
-                              item.keyword.equals("MON")
-                                  ? month.name().startsWith(value)
-                                  : month.name().equals(value))
-                      .findAny()
-                      .orElseThrow(() -> badValue(value, item))
-                      .getValue());
-      default -> throw FunctionErrors.unsupported("reading the pattern " + item.keyword);
-    }
-  }
-
-  private static WinnowException badValue(String value, Item item) {
-    return new WinnowException(
-        ValueErrors.BAD_DATETIME, "invalid value \"%s\" for \"%s\"".formatted(value, item.text));
-  }
 }

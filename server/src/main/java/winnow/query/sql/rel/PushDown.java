@@ -26,7 +26,13 @@ public final class PushDown {
     this.joinOrder = new JoinOrder(tableRows);
   }
 
-  public static Rel rewrite(Rel rel, RelVariables variables, ToLongFunction<Table> tableRows) {
+  /** Conditions go down before subqueries become joins too, so that fewer rows ask for them. */
+public static Rel rewrite(Rel rel, RelVariables variables, ToLongFunction<Table> tableRows) {
+ Rel pushed = pass(rel, variables, tableRows);
+ return Unnesting.isNeededFor(pushed) ? pass(Unnesting.rewrite(pushed, variables), variables, tableRows) : pushed;
+}
+
+private static Rel pass(Rel rel, RelVariables variables, ToLongFunction<Table> tableRows) {
     PushDown pushDown = new PushDown(variables, tableRows);
     pushDown.countShared(rel);
     return pushDown.push(rel, List.of());
@@ -73,7 +79,8 @@ public final class PushDown {
               union(
                   new Rel.Union(List.of(shared.content()), shared.variables()),
                   remove(rest, _ -> true));
-          case Rel.Join join -> join(join, remove(rest, _ -> true));
+          case Rel.Join join when join.isDependent() -> new Rel.Join(join.kind(), push(join.left(), removeWithin(rest, join.left())), join.right(), join.condition());
+case Rel.Join join -> join(join, remove(rest, _ -> true));
           default -> into(rel, List.of());
         };
     return Rel.filter(pushed, rest);
@@ -184,7 +191,7 @@ public final class PushDown {
   }
 
   private static void flatten(Rel rel, List<Rel> inputs, List<Expr> terms) {
-    if (rel instanceof Rel.Join join && join.kind() == JoinKind.INNER) {
+    if (rel instanceof Rel.Join join && join.kind() == JoinKind.INNER && !join.isDependent()) {
       flatten(join.left(), inputs, terms);
       flatten(join.right(), inputs, terms);
       terms.addAll(Conditions.terms(join.condition()));

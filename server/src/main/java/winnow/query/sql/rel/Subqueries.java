@@ -1,5 +1,6 @@
 package winnow.query.sql.rel;
 
+import java.util.function.UnaryOperator;
 import static winnow.query.sql.rel.Exprs.bigint;
 import static winnow.query.sql.rel.Exprs.call;
 
@@ -38,7 +39,9 @@ public final class Subqueries {
     return rel;
   }
 
-  public void filter(List<Expr> conditions) {
+  public void change(UnaryOperator<Rel> operators) { rel = operators.apply(rel); }
+
+public void filter(List<Expr> conditions) {
     rel = Rel.filter(rel, conditions);
   }
 
@@ -53,8 +56,7 @@ public final class Subqueries {
   }
 
   public void join(JoinKind kind, Rel subquery, Expr condition) {
-    rel = Unnesting.join(variables, kind, rel, subquery, condition);
-  }
+    rel = Guards.join(variables, kind, rel, subquery, condition, List.of()); }
 
   /** Calls over one window share its sort. */
   public void window(List<Expr> partition, List<SortKey> order, Def<WindowCall> call) {
@@ -68,23 +70,25 @@ public final class Subqueries {
     }
   }
 
-  /** The subquery's only value. Having more is an error only where the value is read. */
-  public Expr scalar(Rel subquery, Expr value) {
-    if (subquery instanceof Rel.Aggregate total && total.keys().isEmpty()) {
-      join(JoinKind.INNER, subquery, Expr.Literal.TRUE);
+  /**
+ * The subquery's only value. Having more is an error only where the value is read.
+ *
+ * @param guard holds for the rows whose value is read
+ */
+public Expr scalar(Rel subquery, Expr value, List<Expr> guard) { if (subquery instanceof Rel.Aggregate total && total.keys().isEmpty() && !total.yielded().intersects(rel.yielded())) { addRow(subquery, guard);
       return value;
     }
     if (subquery.equals(Rel.unit()) && !Typing.isVolatile(value)) {
       return value;
     }
     List<Expr> found =
-        totals(subquery, Typing.aggregate("count"), Typing.aggregate("any_value", value));
+        totals(subquery, guard, Typing.aggregate("count"), Typing.aggregate("any_value", value));
     return Typing.call("single_row", found);
   }
 
-  public Expr exists(Rel subquery) {
-    Rel enough = subquery.free().isEmpty() ? new Rel.Limit(subquery, bigint(1), null) : subquery;
-    return isPositive(totals(enough, Typing.aggregate("count")).getFirst());
+  public Expr exists(Rel subquery, List<Expr> guard) {
+    Rel enough = subquery.free().isEmpty() && guard.isEmpty() ? new Rel.Limit(subquery, bigint(1), null) : subquery;
+    return isPositive(totals(enough, guard, Typing.aggregate("count")).getFirst());
   }
 
   /** Keeps the rows for which {@link #any} is true, or if negated, false. */
@@ -92,7 +96,7 @@ public final class Subqueries {
     if (!negated || test.conjuncts().stream().allMatch(term -> isDecided(term, subquery))) {
       join(negated ? JoinKind.ANTI : JoinKind.SEMI, subquery, test);
     } else {
-      Expr any = any(subquery, test);
+      Expr any = any(subquery, test, List.of());
       filter(List.of(call("not", any)));
     }
   }
@@ -104,7 +108,7 @@ public final class Subqueries {
   }
 
   /** True if the test is true for some row of the subquery; else NULL if it is NULL for some. */
-  public Expr any(Rel subquery, Expr test) {
+  public Expr any(Rel subquery, Expr test, List<Expr> guard) {
     BitSet inner = subquery.yielded();
     if (test instanceof Expr.Call(String operator, List<Expr> sides, _)
         && sides.size() == 2
@@ -117,16 +121,16 @@ public final class Subqueries {
       AggregateCall rows = Typing.aggregate("count");
       AggregateCall values = Typing.aggregate("count", value);
       if (extreme != null && !WITHOUT_EXTREMES.contains(value.type().kind())) {
-        List<Expr> totals = totals(subquery, rows, values, Typing.aggregate(extreme, value));
+        List<Expr> totals = totals(subquery, guard, rows, values, Typing.aggregate(extreme, value));
         return compared(call(operator, sought, totals.getLast()), sought, totals);
       }
       if (operator.equals("=") && (subquery.free().isEmpty() || Facts.isRepeatable(subquery))) {
         Rel twice = variables.rereadable(subquery);
-        Expr found = exists(new Rel.Filter(variables.copy(twice), test));
-        return compared(found, sought, totals(twice, rows, values));
+        Expr found = exists(new Rel.Filter(variables.copy(twice), test), guard);
+        return compared(found, sought, totals(twice, guard, rows, values));
       }
     }
-    List<Expr> counts = totals(subquery, countWhere(test), countWhere(call("is null", test)));
+    List<Expr> counts = totals(subquery, guard, countWhere(test), countWhere(call("is null", test)));
     return threeValued(isPositive(counts.getFirst()), isPositive(counts.getLast()));
   }
 
@@ -144,16 +148,20 @@ public final class Subqueries {
         Expr.Literal.FALSE);
   }
 
-  private List<Expr> totals(Rel subquery, AggregateCall... calls) {
+  private List<Expr> totals(Rel subquery, List<Expr> guard, AggregateCall... calls) {
     List<Def<AggregateCall>> defs = new ArrayList<>();
     for (AggregateCall call : calls) {
       defs.add(variables.define(call));
     }
-    join(JoinKind.INNER, new Rel.Aggregate(subquery, List.of(), defs), Expr.Literal.TRUE);
+    addRow(new Rel.Aggregate(subquery, List.of(), defs), guard);
     return List.copyOf(Def.variables(defs));
   }
 
-  private static AggregateCall countWhere(Expr condition) {
+  private void addRow(Rel total, List<Expr> guard) {
+ rel = Guards.join(variables, JoinKind.INNER, rel, total, Expr.Literal.TRUE, guard);
+}
+
+private static AggregateCall countWhere(Expr condition) {
     return Typing.aggregate("count", List.of(), false, condition, List.of());
   }
 

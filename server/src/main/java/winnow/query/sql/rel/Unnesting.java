@@ -24,7 +24,7 @@ import winnow.query.sql.syntax.Tokens;
  * distinct value of the outer variables (their domain), after Neumann and Kemper's "Unnesting
  * Arbitrary Queries".
  */
-public final class Unnesting {
+final class Unnesting {
   /** For each outer row, the subquery's rows are those of {@code rel} that pass the conditions. */
   private record Lifted(Rel rel, List<Expr> conditions) {}
 
@@ -46,30 +46,31 @@ public final class Unnesting {
     this.outer = outer;
   }
 
-  /** Joins each left row with the right side as computed for that row. */
-  public static Rel join(
-      RelVariables variables, JoinKind kind, Rel left, Rel right, Expr condition) {
-    variables.countJoin();
-    BitSet outer = right.free();
-    outer.and(left.yielded());
-    if (outer.isEmpty()) {
-      return new Rel.Join(kind, left, right, condition);
-    }
-    if (kind == JoinKind.FULL) {
-      throw Tokens.unsupported("a lateral reference in a FULL JOIN");
-    }
-    if (kind == JoinKind.INNER
-        && right instanceof Rel.Expand expand
-        && expand.input().equals(Rel.unit())) {
-      return Rel.filter(expand.map(_ -> left, expr -> expr), condition.conjuncts());
-    }
-    if (kind == JoinKind.INNER
-        && right instanceof Rel.Extend(Rel.Expand expand, List<Def<Expr>> defs)) {
-      return Rel.filter(
-          new Rel.Extend(join(variables, kind, left, expand, Expr.Literal.TRUE), defs),
-          condition.conjuncts());
-    }
-    Unnesting unnesting = new Unnesting(variables, left, outer);
+  /** Joins each left row with the right side as computed for that row. The join may be dependent. */
+static Rel join(RelVariables variables, JoinKind kind, Rel left, Rel right, Expr condition) {
+  variables.countJoin();
+  Rel.Join join = new Rel.Join(kind, left, right, condition);
+  if (kind != JoinKind.INNER || !isRowFunction(right) || !join.isDependent()) {
+    return join;
+  }
+  Rel expanded = right.map(input -> input instanceof Rel.Expand ? input.map(_ -> left, expr -> expr) : left, expr -> expr);
+  return Rel.filter(expanded, condition.conjuncts());
+}
+
+static boolean isNeededFor(Rel rel) {
+  return (rel instanceof Rel.Join join && join.isDependent()) || rel.inputs().stream().anyMatch(Unnesting::isNeededFor);
+}
+
+/** The same rows without a dependent join. The innermost go first. */
+static Rel rewrite(Rel rel, RelVariables variables) {
+  Rel below = rel.map(input -> rewrite(input, variables), expr -> expr);
+  return below instanceof Rel.Join join && join.isDependent() ? unnest(variables, join.kind(), join.left(), join.right(), join.condition()) : below;
+}
+
+private static Rel unnest(RelVariables variables, JoinKind kind, Rel left, Rel right, Expr condition) {
+  BitSet outer = right.free();
+  outer.and(left.yielded());
+Unnesting unnesting = new Unnesting(variables, left, outer);
     if (kind == JoinKind.INNER && right instanceof Rel.Aggregate total && total.keys().isEmpty()) {
       Lifted groups = unnesting.group(total);
       return Rel.filter(unnesting.padded(unnesting.left, groups), condition.conjuncts());
@@ -79,7 +80,13 @@ public final class Unnesting {
     return new Rel.Join(kind, unnesting.left, lifted.rel(), both);
   }
 
-  private Lifted lift(Rel rel) {
+  /** Whether it only expands its arguments, which are then computed for the left rows alone. */
+static boolean isRowFunction(Rel rel) {
+  Rel bare = rel instanceof Rel.Extend extend ? extend.input() : rel;
+  return bare instanceof Rel.Expand expand && expand.input().equals(Rel.unit());
+}
+
+private Lifted lift(Rel rel) {
     if (!rel.free().intersects(outer)) {
       return new Lifted(rel, List.of());
     }

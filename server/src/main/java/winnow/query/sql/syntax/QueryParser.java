@@ -164,7 +164,10 @@ public final class QueryParser {
     if (!in.accept("not", "materialized")) {
       in.accept("materialized");
     }
-    return new QuerySyntax.With(name, columns, in.inParentheses(this::query), recursive);
+    QuerySyntax query = in.inParentheses(this::query);
+in.refuse("the SEARCH clause", "search");
+in.refuse("the CYCLE clause", "cycle");
+return new QuerySyntax.With(name, columns, query, recursive);
   }
 
   private List<String> columnNames() {
@@ -260,6 +263,7 @@ public final class QueryParser {
       if (!cross && !natural) {
         if (in.accept("using")) {
           using = in.inParentheses(() -> in.list(in::name));
+in.refuse("an alias after USING", "as");
         } else {
           in.expect("on");
           on = terms.term();
@@ -283,6 +287,7 @@ public final class QueryParser {
 
   private From source() {
     boolean lateral = in.accept("lateral");
+in.refuse("ROWS FROM", "rows", "from", "(");
     From source;
     if (in.sees("(")) {
       source = in.inParentheses(() -> nested(lateral));
@@ -327,6 +332,7 @@ public final class QueryParser {
       schema = name;
       name = in.label();
     }
-    return new QuerySyntax.Named(schema, name);
+    in.accept("*");
+return new QuerySyntax.Named(schema, name);
   }
 }

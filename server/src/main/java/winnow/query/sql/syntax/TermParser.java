@@ -1,5 +1,6 @@
 package winnow.query.sql.syntax;
 
+import java.util.Locale;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -116,8 +117,7 @@ final class TermParser {
         default -> Level.OTHER;
       };
     }
-    if (token.sort() != Sort.WORD) {
-      return token.is("::") ? Level.CAST : Level.NONE;
+    if (token.sort() != Sort.WORD) { in.refuse("a named argument", ":", "="); return token.is("::") ? Level.CAST : Level.NONE;
     }
     return switch (token.text()) {
       case "or" -> Level.OR;
@@ -209,6 +209,9 @@ final class TermParser {
         return negatedIf(negated, Operator.of("is " + word, operand));
       }
     }
+for (String word : Identifiers.words("normalized nfc nfd nfkc nfkd document json")) {
+  in.refuse("IS " + word.toUpperCase(Locale.ROOT), word);
+}
     throw in.unexpected();
   }
 
@@ -219,7 +222,9 @@ final class TermParser {
       case "between" -> negatedIf(negated, between(left));
       case "in" -> negatedIf(negated, membership(left));
       case "similar" -> {
-        in.expect("to");
+        if (!in.accept("to")) {
+ throw Tokens.unsupported("SIMILAR without TO, as in SUBSTRING,");
+}
         yield negatedIf(negated, like(left, "similar to"));
       }
       default -> like(left, (negated ? "!" : "") + (word.equals("like") ? "~~" : "~~*"));
@@ -298,7 +303,9 @@ final class TermParser {
     while (in.sees("[") || in.sees(".")) {
       in.descend();
       if (in.accept("[")) {
-        term = new Term.Subscript(term, term());
+        in.refuse("a slice of an array", ":");
+term = new Term.Subscript(term, term());
+in.refuse("a slice of an array", ":");
         in.expect("]");
       } else {
         in.take();
@@ -321,7 +328,9 @@ final class TermParser {
       in.take();
       return new Term.Exists(in.inParentheses(queries::query));
     }
-    Term special = calls.special(first);
+    in.refuse("VARIADIC", "variadic");
+in.refuse("COLLATION FOR", "collation", "for");
+Term special = calls.special(first);
     if (special != null) {
       return special;
     }
@@ -340,8 +349,8 @@ final class TermParser {
     if (in.sees("(")) {
       return new Term.ArrayOf(in.inParentheses(queries::query));
     }
-    in.expect("[");
-    List<Term> elements = in.sees("]") ? List.of() : terms();
+    in.expect("["); in.refuse("an array of several dimensions", "[");
+List<Term> elements = in.sees("]") ? List.of() : terms();
     in.expect("]");
     return new Term.Array(elements);
   }

@@ -1,5 +1,7 @@
 package winnow.query.sql.syntax;
 
+import winnow.base.value.Identifiers;
+import java.util.Set;
 import java.util.List;
 import java.util.Map;
 import winnow.base.row.SqlState;
@@ -21,7 +23,9 @@ public final class TypeParser {
           "decimal", "numeric",
           "dec", "numeric");
 
-  private TypeParser() {}
+  private static final Set<String> INTERVAL_UNITS = Identifiers.words("year month day hour minute second");
+
+private TypeParser() {}
 
   /** The name that pg_type has for a type's unquoted one-word spelling. */
   public static String usualName(String word) {
@@ -30,6 +34,9 @@ public final class TypeParser {
 
   public static TypeName type(Tokens in) {
     TypeName element = element(in, false);
+if (seesQualifier(element, in)) {
+  throw Tokens.unsupported("an interval qualifier in a cast");
+}
     boolean array = in.accept("array");
     while (in.accept("[")) {
       if (!in.sees("]")) {
@@ -41,7 +48,12 @@ public final class TypeParser {
     return new TypeName(element.name(), element.modifiers(), array);
   }
 
-  /** A bare {@code char} is char(1), except before a string, where it has no limit. */
+  /** Whether a unit follows, as in {@code interval '3' day}. */
+static boolean seesQualifier(TypeName type, Tokens in) {
+  return type.name().equals("interval") && in.peek().sort() == Sort.WORD && INTERVAL_UNITS.contains(in.peek().text());
+}
+
+/** A bare {@code char} is char(1), except before a string, where it has no limit. */
   static TypeName element(Tokens in, boolean beforeString) {
     if (in.peek(1).is(".")) {
       in.take();
@@ -51,9 +63,11 @@ public final class TypeParser {
     if (in.accept("double", "precision")) {
       return TypeName.of("float8");
     }
-    boolean quoted = in.peek().sort() == Sort.QUOTED_NAME;
+    in.accept("national");
+in.refuse("type varbit", "bit", "varying");
+boolean quoted = in.peek().sort() == Sort.QUOTED_NAME;
     String word = in.name();
-    boolean character = !quoted && (word.equals("char") || word.equals("character"));
+    boolean character = !quoted && (word.equals("char") || word.equals("character") || word.equals("nchar"));
     String name = quoted ? word : usualName(word);
     if (character) {
       name = in.accept("varying") ? "varchar" : "bpchar";
@@ -74,7 +88,7 @@ public final class TypeParser {
     return new TypeName(name, modifiers, false);
   }
 
-  private static List<Integer> modifiers(Tokens in) {
+  static List<Integer> modifiers(Tokens in) {
     return in.sees("(") ? in.inParentheses(() -> in.list(() -> integer(in))) : List.of();
   }
 
