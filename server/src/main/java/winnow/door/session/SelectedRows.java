@@ -2,6 +2,7 @@ package winnow.door.session;
 
 import java.time.ZoneId;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
@@ -12,6 +13,8 @@ import winnow.base.row.Field;
 import winnow.base.row.WinnowException;
 import winnow.door.copy.OpenRows;
 import winnow.door.copy.Target;
+import winnow.query.exec.function.ColumnCast;
+import winnow.query.exec.vector.Vectors;
 
 /** A query's rows as checked rows of the table that INSERT ... SELECT fills. */
 final class SelectedRows implements Batches {
@@ -19,7 +22,7 @@ final class SelectedRows implements Batches {
   private final List<Field> fields;
   private final Target target;
   private final ZoneId zone;
-  private final @Nullable Assignment[] assignments;
+  private final @Nullable ColumnCast[] casts;
   private Batch current = new Batch(0, List.of());
   private int offset;
   private long count;
@@ -29,7 +32,7 @@ final class SelectedRows implements Batches {
     this.fields = fields;
     this.target = target;
     this.zone = zone;
-    assignments = new Assignment[fields.size()];
+    casts = new ColumnCast[fields.size()];
   }
 
   @Override
@@ -42,41 +45,54 @@ final class SelectedRows implements Batches {
       current = next;
       offset = 0;
     }
-    OpenRows open = new OpenRows(target.table());
-    long overheadBytes = target.overheadBytes();
-    long firstNumber = count + 1;
-    for (; offset < current.rows() && open.bytes < 2 * PendingRows.CHUNK_BYTES; offset++) {
-      count++;
-      long bytes = overheadBytes;
-      for (int column = 0; column < assignments.length; column++) {
-        bytes += assign(column, open);
+    int start = offset;
+    for (long bytes = 0; offset < current.rows() && bytes < 2 * PendingRows.CHUNK_BYTES; offset++) {
+      bytes += target.overheadBytes();
+      for (Column values : current.columns()) {
+        bytes += length(values, offset);
       }
-      open.endRow(bytes);
+    }
+    Batch selected = current.slice(start, offset);
+    OpenRows open = new OpenRows(target.table());
+    for (int column = 0; column < casts.length; column++) {
+      open.columns[target.position(column)].addAll(
+          convert(column, selected.column(column), count), 0, selected.rows());
+    }
+    for (int row = 0; row < selected.rows(); row++) {
+      open.endRow(0);
     }
     Batch rows = open.batch();
+    long firstNumber = count + 1;
     target.check(rows, 0, row -> firstNumber + row);
+    count += rows.rows();
     return rows;
   }
 
-  /** Returns the length of a value that is held as bytes. */
-  private int assign(int column, OpenRows open) {
-    Column values = current.column(column);
-    if (values.isNull(offset)) {
-      return 0;
+  /** An error names its row. NULLs fit any column, whatever their type. */
+  private Column convert(int column, Column values, long rowsBefore) {
+    Field field = target.field(column);
+    if (IntStream.range(0, values.size()).allMatch(values::isNull)) {
+      return values;
     }
     try {
-      Assignment assignment = assignments[column];
-      if (assignment == null) {
-        assignment = new Assignment(fields.get(column).type(), target.field(column).type(), zone);
-        assignments[column] = assignment;
+      ColumnCast cast = casts[column];
+      if (cast == null) {
+        cast = new ColumnCast(fields.get(column).type(), field.type(), target.isKey(column), zone);
+        casts[column] = cast;
       }
-      assignment.assign(values, offset, open.columns[target.position(column)]);
+      return cast.apply(values);
     } catch (WinnowException error) {
-      throw target.locate(error, count, target.field(column).name());
+      for (int row = 0; values.size() > 1 && row < values.size(); row++) {
+        convert(column, Vectors.slice(values, row, row + 1), rowsBefore + row);
+      }
+      throw target.locate(error, rowsBefore + 1, field.name());
     }
+  }
+
+  private static int length(Column values, int row) {
     return switch (values) {
-      case BytesColumn bytes -> bytes.length(offset);
-      case DictColumn coded -> coded.dictionary().length(coded.codes()[offset]);
+      case BytesColumn bytes -> bytes.length(row);
+      case DictColumn coded -> coded.dictionary().length(coded.codes()[row]);
       default -> 0;
     };
   }

@@ -24,6 +24,7 @@ import winnow.door.copy.Target;
 import winnow.door.session.syntax.Cell;
 import winnow.door.session.syntax.Statement;
 import winnow.door.session.syntax.ValueRows;
+import winnow.query.exec.function.ColumnCast;
 import winnow.query.sql.syntax.Sql;
 
 /** INSERT ... VALUES. Constants and parameters go straight from their bytes into columns. */
@@ -186,10 +187,7 @@ final class ValuesInsert {
       return last.reader();
     }
     Type type = target.field(column).type();
-    ValueReader reader =
-        cast == null || cast.equals(source)
-            ? Assignment.reader(source, binary, type, zone)
-            : Assignment.then(Assignment.reader(source, binary, cast, zone), cast, type, zone);
+    ValueReader reader = new CellReaders(type, target.isKey(column), zone).of(source, binary, cast);
     readings[column] = new Reading(source, binary, cast, reader);
     return reader;
   }
@@ -200,8 +198,13 @@ final class ValuesInsert {
     List<Argument> used = expression.parameters().stream().map(arguments::get).toList();
     try (Batches rows = query.run(used)) {
       Batch value = Objects.requireNonNull(rows.next());
-      new Assignment(query.fields().getFirst().type(), target.field(column).type(), zone)
-          .assign(value.column(0), 0, into);
+      Type source = query.fields().getFirst().type();
+      if (!value.column(0).isNull(0)) {
+        into.add(
+            new ColumnCast(source, target.field(column).type(), target.isKey(column), zone)
+                .apply(value.column(0)),
+            0);
+      }
       return value.sizeBytes();
     }
   }

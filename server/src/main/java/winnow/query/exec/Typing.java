@@ -49,9 +49,11 @@ public final class Typing {
   }
 
   /** Whether an operator may turn values of one type into the other's kind by itself. */
-public static boolean widens(Type from, Type to) { return Coercions.isImplicit(from.kind(), to.kind()); }
+  public static boolean widens(Type from, Type to) {
+    return Coercions.isImplicit(from.kind(), to.kind());
+  }
 
-/** Whether it is a quoted literal, a NULL or a parameter that its use has yet to give a type. */
+  /** Whether it is a quoted literal, a NULL or a parameter that its use has yet to give a type. */
   public static boolean isUntyped(Expr value) {
     return Coercions.isUntyped(value);
   }

@@ -1,6 +1,5 @@
 package winnow.query.sql;
 
-import winnow.query.sql.rel.Guards;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -18,6 +17,7 @@ import winnow.query.plan.Expr.Ref;
 import winnow.query.plan.SortKey;
 import winnow.query.plan.WindowCall;
 import winnow.query.sql.rel.Exprs;
+import winnow.query.sql.rel.Guards;
 import winnow.query.sql.rel.Rel;
 import winnow.query.sql.rel.RelVariables;
 import winnow.query.sql.syntax.Term;
@@ -77,13 +77,13 @@ final class Block {
   }
 
   /** Whether these read columns of enclosing queries and none of this one's, also in subqueries. */
-boolean readOnlyOuter(List<Expr> exprs, Names names) {
-  BitSet read = new BitSet();
-  exprs.forEach(expr -> read.or(readBy(expr)));
-  BitSet own = names.variables();
-  own.clear(0, firstVariable);
-  return !read.get(0, firstVariable).isEmpty() && !read.intersects(own);
-}
+  boolean readOnlyOuter(List<Expr> exprs, Names names) {
+    BitSet read = new BitSet();
+    exprs.forEach(expr -> read.or(readBy(expr)));
+    BitSet own = names.variables();
+    own.clear(0, firstVariable);
+    return !read.get(0, firstVariable).isEmpty() && !read.intersects(own);
+  }
 
   Ref want(Wanted value, Type type) {
     Ref variable = statement.variables().fresh(type);
@@ -165,16 +165,16 @@ boolean readOnlyOuter(List<Expr> exprs, Names names) {
   }
 
   /** Whether it is a subquery that some values make fail. */
-boolean mayFail(Wanted value) {
-  return switch (value) {
-    case Scalar(Rel rows, Expr result) -> Guards.mayFail(rows) || Guards.mayFail(result);
-    case Any(Rel rows, Expr test) -> Guards.mayFail(rows) || Guards.mayFail(test);
-    case Exists(Rel rows) -> Guards.mayFail(rows);
-    case Windowed _, Each _ -> false;
-  };
-}
+  boolean mayFail(Wanted value) {
+    return switch (value) {
+      case Scalar(Rel rows, Expr result) -> Guards.mayFail(rows) || Guards.mayFail(result);
+      case Any(Rel rows, Expr test) -> Guards.mayFail(rows) || Guards.mayFail(test);
+      case Exists(Rel rows) -> Guards.mayFail(rows);
+      case Windowed _, Each _ -> false;
+    };
+  }
 
-boolean readsAggregate(Expr expr) {
+  boolean readsAggregate(Expr expr) {
     return readBy(expr)
         .intersects(Exprs.reads(Rel.concat(variables(aggregates), variables(groupings))));
   }

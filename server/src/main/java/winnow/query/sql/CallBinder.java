@@ -147,8 +147,8 @@ record CallBinder(TermBinder terms) {
     List<Expr> read = new ArrayList<>(Rel.concat(arguments, SortKey.values(order)));
     read.add(filter);
     if (terms.block().readOnlyOuter(read, terms.scope().names())) {
- return inEnclosingQuery(call);
-}
+      return inEnclosingQuery(call);
+    }
     requireGroups();
     if (call.distinct() && !Expr.map(arguments, Typing::typed).containsAll(SortKey.values(order))) {
       throw SqlErrors.badReference(
@@ -160,24 +160,24 @@ record CallBinder(TermBinder terms) {
   }
 
   private Expr grouping(Term.Call call) {
- List<Expr> keys = within(IN_AGGREGATE).bindAll(call.arguments());
- if (terms.block().readOnlyOuter(keys, terms.scope().names())) {
-   return inEnclosingQuery(call);
- }
- requireGroups();
- return terms.block().wantGrouping(keys);
-}
+    List<Expr> keys = within(IN_AGGREGATE).bindAll(call.arguments());
+    if (terms.block().readOnlyOuter(keys, terms.scope().names())) {
+      return inEnclosingQuery(call);
+    }
+    requireGroups();
+    return terms.block().wantGrouping(keys);
+  }
 
-/** An aggregate belongs to the innermost query whose columns it reads. */
-private Expr inEnclosingQuery(Term.Call call) {
- TermBinder enclosing = terms.scope().enclosing();
- if (enclosing == null) {
-   throw SqlErrors.grouping("aggregate functions are not allowed in " + terms.clause());
- }
- return enclosing.bind(call);
-}
+  /** An aggregate belongs to the innermost query whose columns it reads. */
+  private Expr inEnclosingQuery(Term.Call call) {
+    TermBinder enclosing = terms.scope().enclosing();
+    if (enclosing == null) {
+      throw SqlErrors.grouping("aggregate functions are not allowed in " + terms.clause());
+    }
+    return enclosing.bind(call);
+  }
 
-private static Expr filter(Term.Call call, TermBinder binder) {
+  private static Expr filter(Term.Call call, TermBinder binder) {
     return call.filter() == null ? Expr.Literal.TRUE : binder.condition(call.filter());
   }
 

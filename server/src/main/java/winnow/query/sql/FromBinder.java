@@ -1,6 +1,5 @@
 package winnow.query.sql;
 
-import winnow.query.sql.rel.Guards;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -14,6 +13,7 @@ import winnow.query.plan.Expr;
 import winnow.query.plan.Plan.JoinKind;
 import winnow.query.sql.Names.Column;
 import winnow.query.sql.rel.Exprs;
+import winnow.query.sql.rel.Guards;
 import winnow.query.sql.rel.Rel;
 import winnow.query.sql.rel.RelVariables;
 import winnow.query.sql.syntax.QuerySyntax;
@@ -51,8 +51,7 @@ final class FromBinder {
     Rows all = bind(items.getFirst(), outer);
     for (QuerySyntax.From item : items.subList(1, items.size())) {
       Rows next = bind(item, outer.inner(all.names()));
-      Rel pairs =
-          joined(JoinKind.INNER, all.rel(), next.rel(), Expr.Literal.TRUE);
+      Rel pairs = joined(JoinKind.INNER, all.rel(), next.rel(), Expr.Literal.TRUE);
       all = new Rows(pairs, all.names().and(next.names()));
     }
     return all;
@@ -66,7 +65,11 @@ final class FromBinder {
       case QuerySyntax.Derived derived ->
           Rows.of(
               new QueryBinder(statement)
-                  .bind(derived.query(), derived.lateral() ? Scope.below(new TermBinder(block, lateral, "FROM")) : outer)
+                  .bind(
+                      derived.query(),
+                      derived.lateral()
+                          ? Scope.below(new TermBinder(block, lateral, "FROM"))
+                          : outer)
                   .computed(variables));
       case QuerySyntax.Function function -> function(function, function.call().name(), lateral);
       case QuerySyntax.Aliased(QuerySyntax.Function function, String name, List<String> columns) ->
@@ -115,8 +118,7 @@ final class FromBinder {
     Expr condition = Expr.and(conditions);
     if (kind == JoinKind.INNER) {
       SelectStage pairs =
-          new SelectStage(
-              block, joined(kind, left.rel(), right.rel(), Expr.Literal.TRUE));
+          new SelectStage(block, joined(kind, left.rel(), right.rel(), Expr.Literal.TRUE));
       pairs.filter(condition);
       return new Rows(pairs.rel(), names);
     }
@@ -128,10 +130,10 @@ final class FromBinder {
   }
 
   private Rel joined(JoinKind kind, Rel left, Rel right, Expr condition) {
- return Guards.join(variables, kind, left, right, condition, List.of());
-}
+    return Guards.join(variables, kind, left, right, condition, List.of());
+  }
 
-private Rel outerJoin(JoinKind kind, Rel leftRows, Rel rightRows, Expr written) {
+  private Rel outerJoin(JoinKind kind, Rel leftRows, Rel rightRows, Expr written) {
     SelectStage left = new SelectStage(block, leftRows);
     SelectStage right = new SelectStage(block, rightRows);
     Expr condition = supplyOnOneSide(written, left, right);

@@ -1,12 +1,12 @@
 package winnow.query.sql;
 
-import java.util.BitSet;
-import winnow.query.sql.rel.Exprs;
-import java.util.stream.Stream;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.query.plan.Expr;
+import winnow.query.sql.rel.Exprs;
 import winnow.query.sql.rel.Rel;
 
 /**
@@ -85,8 +85,11 @@ record Names(List<Names.Range> tables, List<Names.Column> columns) {
     return "?column?";
   }
 
-/** The variables behind all these names. */
-BitSet variables() {
-  return Exprs.reads(Stream.concat(columns.stream(), tables.stream().flatMap(range -> range.columns().stream())).map(Column::value).toList());
-}
+  /** The variables behind all these names. */
+  BitSet variables() {
+    return Exprs.reads(
+        Stream.concat(columns.stream(), tables.stream().flatMap(range -> range.columns().stream()))
+            .map(Column::value)
+            .toList());
+  }
 }

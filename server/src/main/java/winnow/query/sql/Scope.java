@@ -19,7 +19,9 @@ record Scope(
     @Nullable Scope outer,
     Names names,
     @Nullable WithEntry with,
-    @Nullable List<Expr> arguments, int depth, @Nullable TermBinder enclosing) {
+    @Nullable List<Expr> arguments,
+    int depth,
+    @Nullable TermBinder enclosing) {
   static final Scope EMPTY = new Scope(null, Names.NONE, null, null, 0, null);
 
   /** The scope of a built-in view's or function's body, which sees nothing of the query. */
@@ -28,13 +30,14 @@ record Scope(
   }
 
   Scope inner(Names more) {
-    return new Scope(this, more, null, arguments, depth, enclosing); }
+    return new Scope(this, more, null, arguments, depth, enclosing);
+  }
 
-/** The scope of a subquery that stands where this binder works. */
-static Scope below(TermBinder terms) {
- Scope scope = terms.scope();
- return new Scope(scope.outer, scope.names, scope.with, scope.arguments, scope.depth, terms);
-}
+  /** The scope of a subquery that stands where this binder works. */
+  static Scope below(TermBinder terms) {
+    Scope scope = terms.scope();
+    return new Scope(scope.outer, scope.names, scope.with, scope.arguments, scope.depth, terms);
+  }
 
   Scope inner(WithEntry entry) {
     if (depth >= Tokens.MAX_DEPTH) {

@@ -126,23 +126,27 @@ final class SelectBinder {
   private Bound output(
       SelectStage stage, SelectList list, List<SortKey> order, List<Expr> distinctOn) {
     boolean late = !distinctOn.isEmpty() && expandsLast(stage.block(), order, distinctOn);
-List<Expr> values = new ArrayList<>(late ? List.of() : Expr.map(list.values(), stage::take));
-List<Def<Expr>> computed = new ArrayList<>();
-List<SortKey> keys = SortKey.map(order, key -> once(stage.take(key), values, computed));
-List<Expr> partition = Expr.map(distinctOn, key -> once(stage.take(key), values, computed));
-stage.change(rel -> computed.isEmpty() ? rel : new Rel.Extend(rel, computed));
-if (!partition.isEmpty()) {
-  stage.change(rel -> firstOfEach(rel, partition, keys));
-}
-List<Expr> outputs = late ? Expr.map(list.values(), stage::take) : values;
-return new Bound(sorted(stage.rel(), keys), outputs, list.names());
-}
+    List<Expr> values = new ArrayList<>(late ? List.of() : Expr.map(list.values(), stage::take));
+    List<Def<Expr>> computed = new ArrayList<>();
+    List<SortKey> keys = SortKey.map(order, key -> once(stage.take(key), values, computed));
+    List<Expr> partition = Expr.map(distinctOn, key -> once(stage.take(key), values, computed));
+    stage.change(rel -> computed.isEmpty() ? rel : new Rel.Extend(rel, computed));
+    if (!partition.isEmpty()) {
+      stage.change(rel -> firstOfEach(rel, partition, keys));
+    }
+    List<Expr> outputs = late ? Expr.map(list.values(), stage::take) : values;
+    return new Bound(sorted(stage.rel(), keys), outputs, list.names());
+  }
 
-/** In PostgreSQL, a function that returns rows runs after a sort that does not need its values. */
-private static boolean expandsLast(Block block, List<SortKey> order, List<Expr> distinctOn) {
-  Expr.Ref each = block.rowFunction();
-  return each != null && !order.isEmpty() && !Exprs.reads(Rel.concat(SortKey.values(order), distinctOn)).get(each.index());
-}
+  /**
+   * In PostgreSQL, a function that returns rows runs after a sort that does not need its values.
+   */
+  private static boolean expandsLast(Block block, List<SortKey> order, List<Expr> distinctOn) {
+    Expr.Ref each = block.rowFunction();
+    return each != null
+        && !order.isEmpty()
+        && !Exprs.reads(Rel.concat(SortKey.values(order), distinctOn)).get(each.index());
+  }
 
   /**
    * A sort key as a variable, which the outputs that equal it share: random() sorts as it shows.

@@ -1,6 +1,5 @@
 package winnow.query.sql;
 
-import winnow.query.sql.rel.Guards;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +13,7 @@ import winnow.query.plan.Plan.JoinKind;
 import winnow.query.plan.SortKey;
 import winnow.query.plan.WindowCall;
 import winnow.query.sql.rel.Exprs;
+import winnow.query.sql.rel.Guards;
 import winnow.query.sql.rel.Rel;
 import winnow.query.sql.rel.Rel.Def;
 import winnow.query.sql.rel.Subqueries;
@@ -26,8 +26,9 @@ final class SelectStage {
   private final Block block;
   private final Subqueries rows;
   private final UnaryOperator<Expr> regroup;
+
   /** By the wanted variable, and then the conditions under which it was computed. */
-private final Map<List<Expr>, Expr> supplied = new HashMap<>();
+  private final Map<List<Expr>, Expr> supplied = new HashMap<>();
 
   SelectStage(Block block, Rel rel) {
     this(block, rel, UnaryOperator.identity());
@@ -44,19 +45,27 @@ private final Map<List<Expr>, Expr> supplied = new HashMap<>();
     return rows.rel();
   }
 
-Block block() { return block; }
+  Block block() {
+    return block;
+  }
 
-/** Puts operators over the rows that keep their variables. */
-void change(UnaryOperator<Rel> operators) { rows.change(operators); }
+  /** Puts operators over the rows that keep their variables. */
+  void change(UnaryOperator<Rel> operators) {
+    rows.change(operators);
+  }
 
   /** The expression in a form that {@link #rel} can compute from now on. */
-  Expr take(Expr expr) { return takeIf(Expr.Literal.TRUE, expr); }
+  Expr take(Expr expr) {
+    return takeIf(Expr.Literal.TRUE, expr);
+  }
 
-/** As {@link #take}, for a value that only the rows that pass a filter need. */
-private Expr takeIf(Expr filter, Expr expr) {
- Expr regrouped = regroup.apply(expr);
- return block.wantedBy(regrouped).isEmpty() ? regrouped : supply(regrouped, new ArrayList<>(filter.conjuncts()));
-}
+  /** As {@link #take}, for a value that only the rows that pass a filter need. */
+  private Expr takeIf(Expr filter, Expr expr) {
+    Expr regrouped = regroup.apply(expr);
+    return block.wantedBy(regrouped).isEmpty()
+        ? regrouped
+        : supply(regrouped, new ArrayList<>(filter.conjuncts()));
+  }
 
   /** As {@link #take}, for an operator that may compute it more than once for a row. */
   Expr takeFixed(Expr expr) {
@@ -66,7 +75,7 @@ private Expr takeIf(Expr filter, Expr expr) {
   /** An aggregate is computed in several parts, each of which evaluates its arguments. */
   AggregateCall takeFixed(AggregateCall written) {
     Expr filter = takeFixed(written.filter());
-AggregateCall call = written.mapExprs(expr -> takeIf(filter, expr));
+    AggregateCall call = written.mapExprs(expr -> takeIf(filter, expr));
     List<Expr> arguments = Expr.map(call.arguments(), value -> fixedIf(filter, value));
     List<SortKey> order =
         SortKey.map(
@@ -110,32 +119,33 @@ AggregateCall call = written.mapExprs(expr -> takeIf(filter, expr));
     }
   }
 
-  
-
-/** {@code reached} holds for the rows in which the expression is computed. */
-private Expr supply(Expr expr, List<Expr> reached) {
-  Block.Wanted wanted = block.wanted(expr);
-  if (wanted == null) {
-    return Guards.mapOperands(expr, reached, this::supply);
+  /** {@code reached} holds for the rows in which the expression is computed. */
+  private Expr supply(Expr expr, List<Expr> reached) {
+    Block.Wanted wanted = block.wanted(expr);
+    if (wanted == null) {
+      return Guards.mapOperands(expr, reached, this::supply);
+    }
+    List<Expr> guard = block.mayFail(wanted) ? List.copyOf(reached) : List.of();
+    List<Expr> key = Rel.concat(List.of(expr), guard);
+    Expr value = supplied.getOrDefault(key, supplied.get(List.of(expr)));
+    if (value == null) {
+      value =
+          switch (wanted) {
+            case Block.Scalar(Rel subquery, Expr only) ->
+                rows.scalar(inside(subquery), take(only), guard);
+            case Block.Exists(Rel subquery) -> rows.exists(inside(subquery), guard);
+            case Block.Any(Rel subquery, Expr test) ->
+                rows.any(inside(subquery), fixedOutside(subquery, take(test)), guard);
+            case Block.Windowed windowed -> window((Ref) expr, windowed);
+            case Block.Each(Rel values, Expr each) -> {
+              rows.join(JoinKind.INNER, inside(values), Expr.Literal.TRUE);
+              yield each;
+            }
+          };
+      supplied.put(key, value);
+    }
+    return block.statement().variables().copy(value);
   }
-  List<Expr> guard = block.mayFail(wanted) ? List.copyOf(reached) : List.of();
-  List<Expr> key = Rel.concat(List.of(expr), guard);
-  Expr value = supplied.getOrDefault(key, supplied.get(List.of(expr)));
-  if (value == null) {
-    value = switch (wanted) {
-      case Block.Scalar(Rel subquery, Expr only) -> rows.scalar(inside(subquery), take(only), guard);
-      case Block.Exists(Rel subquery) -> rows.exists(inside(subquery), guard);
-      case Block.Any(Rel subquery, Expr test) -> rows.any(inside(subquery), fixedOutside(subquery, take(test)), guard);
-      case Block.Windowed windowed -> window((Ref) expr, windowed);
-      case Block.Each(Rel values, Expr each) -> {
-        rows.join(JoinKind.INNER, inside(values), Expr.Literal.TRUE);
-        yield each;
-      }
-    };
-    supplied.put(key, value);
-  }
-  return block.statement().variables().copy(value);
-}
 
   /** A subquery reads this query's values as they are at this stage. */
   private Rel inside(Rel subquery) {
@@ -146,7 +156,7 @@ private Expr supply(Expr expr, List<Expr> reached) {
     List<Expr> partition = Expr.map(windowed.partition(), this::takeFixed);
     List<SortKey> order = SortKey.map(windowed.order(), this::takeFixed);
     Expr filter = takeFixed(windowed.call().filter());
-WindowCall call = windowed.call().mapExprs(expr -> takeIf(filter, expr));
+    WindowCall call = windowed.call().mapExprs(expr -> takeIf(filter, expr));
     List<Expr> arguments = Expr.map(call.arguments(), value -> fixedIf(filter, value));
     rows.window(
         partition,

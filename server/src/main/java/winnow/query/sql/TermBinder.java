@@ -1,9 +1,9 @@
 package winnow.query.sql;
 
-import java.util.function.Supplier;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import winnow.base.row.SqlState;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
@@ -53,8 +53,9 @@ record TermBinder(Block block, Scope scope, String clause) {
       case Term.Operator operator -> learn(new ComparisonBinder(this).operator(operator));
       case Term.In in -> learn(new ComparisonBinder(this).in(in));
       case Term.Quantified quantified -> learn(new ComparisonBinder(this).quantified(quantified));
-      case Term.Call call when call.name().equals("coalesce") -> learn(withoutRowFunction("COALESCE", () -> new CallBinder(this).bind(call)));
-case Term.Call call -> learn(new CallBinder(this).bind(call));
+      case Term.Call call when call.name().equals("coalesce") ->
+          learn(withoutRowFunction("COALESCE", () -> new CallBinder(this).bind(call)));
+      case Term.Call call -> learn(new CallBinder(this).bind(call));
       case Term.Case choice -> learn(withoutRowFunction("CASE", () -> choice(choice)));
       case Term.Subquery subquery -> block.once(term, scope, () -> scalar(subquery));
       case Term.Exists(QuerySyntax query) ->
@@ -71,16 +72,16 @@ case Term.Call call -> learn(new CallBinder(this).bind(call));
   }
 
   /** Its rows would be made also where its branch is not taken. */
-private Expr withoutRowFunction(String construct, Supplier<Expr> binding) {
-  boolean had = block.rowFunction() != null;
-  Expr bound = binding.get();
-  if (!had && block.rowFunction() != null && !block.statement().readsCatalog()) {
-    throw Tokens.unsupported("a set-returning function in " + construct);
+  private Expr withoutRowFunction(String construct, Supplier<Expr> binding) {
+    boolean had = block.rowFunction() != null;
+    Expr bound = binding.get();
+    if (!had && block.rowFunction() != null && !block.statement().readsCatalog()) {
+      throw Tokens.unsupported("a set-returning function in " + construct);
+    }
+    return bound;
   }
-  return bound;
-}
 
-Bound subquery(QuerySyntax query) {
+  Bound subquery(QuerySyntax query) {
     return new QueryBinder(block.statement()).bind(query, Scope.below(this));
   }
 

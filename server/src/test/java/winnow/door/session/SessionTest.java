@@ -113,13 +113,16 @@ class SessionTest {
 
   @Test
   void constantsAreAssignedAsPostgresqlAssignsThem() throws SQLException {
+    run(db, "CREATE TABLE w (k int PRIMARY KEY, n int, s text)");
     run(
         db,
-        "INSERT INTO public.t (s, k) VALUES (1.50, 2.5), (true, -2.5), (E'a\\n\\u00e9', '7'),"
-            + " ($x$'$$x$, '8.5'::float8), (DEFAULT, 1e1), (DATE 'Jan 5 2024', /* ; */ 11)"
+        "INSERT INTO public.w (s, n, k) VALUES (1.50, 2.5, 1), (true, -2.5, 2.0), (E'a\\n\\u00e9', '7', '3'),"
+            + " ($x$'$$x$, '8.5'::float8, 4), (DEFAULT, 1e1, 5), (DATE 'Jan 5 2024', /* ; */ 11, 6)"
             + " ON CONFLICT (k) DO NOTHING");
     assertThat(node.rows())
-        .containsExactly("3|1.50", "-3|true", "7|a\né", "8|'$", "10|NULL", "11|2024-01-05");
+        .containsExactly(
+            "1|3|1.50", "2|-3|true", "3|7|a\né", "4|8|'$", "5|10|NULL", "6|11|2024-01-05");
+    refused("22000", db, "INSERT INTO t VALUES (2.5)");
     refused("42804", db, "INSERT INTO t VALUES (true)");
     refused("22003", db, "INSERT INTO t VALUES (2147483648)");
   }

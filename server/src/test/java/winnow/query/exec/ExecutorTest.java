@@ -23,11 +23,11 @@ class ExecutorTest {
   }
 
   @Test
-void guardsOuterAggregatesOrdersAndTemplatesGiveWhatPostgresGave() throws IOException {
- assertThat(differences(new Sandbox(folder, Map.of()), "corners.sql")).isEmpty();
-}
+  void guardsOuterAggregatesOrdersAndTemplatesGiveWhatPostgresGave() throws IOException {
+    assertThat(differences(new Sandbox(folder, Map.of()), "corners.sql")).isEmpty();
+  }
 
-@Test
+  @Test
   void operatorsGiveWhatPostgresGave() throws IOException {
     Sandbox sandbox = new Sandbox(folder, Map.of());
     assertThat(differences(sandbox, "relations.sql")).isEmpty();

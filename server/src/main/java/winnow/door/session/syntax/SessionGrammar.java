@@ -79,9 +79,10 @@ final class SessionGrammar {
       return new Statement.Assign("SET", name, null, local);
     }
     if (timeZone && in.lexer.is("interval")) {
- throw ScriptTokens.unsupported("an interval as the session's time zone", "Give its hours, as in SET TIME ZONE 5.5.");
-}
-List<String> values = new ArrayList<>();
+      throw ScriptTokens.unsupported(
+          "an interval as the session's time zone", "Give its hours, as in SET TIME ZONE 5.5.");
+    }
+    List<String> values = new ArrayList<>();
     do {
       String sign = in.lexer.is('-') || in.lexer.is('+') ? in.value() : "";
       values.add(sign + in.value());

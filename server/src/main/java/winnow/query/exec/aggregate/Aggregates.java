@@ -135,9 +135,9 @@ public final class Aggregates {
       type = Decimals.type(input.kind() == Kind.NUMERIC ? input.scale() : 0);
     }
     // Floats round at each step, so their order shows in the result.
-boolean ordered = name.equals("string_agg") || type.kind().isFloat();
-List<SortKey> keys = shownOrder(values.getFirst(), distinct, order);
-return call(name, values, distinct, condition, ordered ? keys : List.of(), type);
+    boolean ordered = name.equals("string_agg") || type.kind().isFloat();
+    List<SortKey> keys = shownOrder(values.getFirst(), distinct, order);
+    return call(name, values, distinct, condition, ordered ? keys : List.of(), type);
   }
 
   /**

@@ -53,11 +53,15 @@ public final class Calculator {
   }
 
   /** Whether the order of adding and merging shows in a result's last digits. */
-public boolean rounds() {
-  return parts.stream().anyMatch(part -> part.kind().equals("moments") || (part.kind().equals("sum") && part.result().kind().isFloat()));
-}
+  public boolean rounds() {
+    return parts.stream()
+        .anyMatch(
+            part ->
+                part.kind().equals("moments")
+                    || (part.kind().equals("sum") && part.result().kind().isFloat()));
+  }
 
-public void ensure(int groups) {
+  public void ensure(int groups) {
     if (groups > capacity) {
       capacity = Math.max(groups, capacity + capacity / 2);
       accumulators.forEach(accumulator -> accumulator.grow(capacity));

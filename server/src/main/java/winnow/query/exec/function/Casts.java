@@ -113,18 +113,20 @@ public final class Casts {
 
   private static Kernel parse(Type to, CallContext context) {
     ValueReader reader = ValueReader.text(to, context.zone());
-    return (arguments, rows) -> {
-      BytesColumn text = DictColumn.plain(Vectors.bounded(arguments[0]));
-      ColumnBuilder out = new ColumnBuilder(to.form(), rows);
-      for (int row = 0; row < rows; row++) {
-        if (text.isNull(row)) {
-          out.addNull();
-        } else {
-          reader.read(text.data(), text.offsets()[row], text.offsets()[row + 1], out);
-        }
+    return (arguments, rows) -> read(reader, arguments[0], to);
+  }
+
+  static Column read(ValueReader reader, Column texts, Type to) {
+    BytesColumn text = DictColumn.plain(Vectors.bounded(texts));
+    ColumnBuilder out = new ColumnBuilder(to.form(), text.size());
+    for (int row = 0; row < text.size(); row++) {
+      if (text.isNull(row)) {
+        out.addNull();
+      } else {
+        reader.read(text.data(), text.offsets()[row], text.offsets()[row + 1], out);
       }
-      return out.build();
-    };
+    }
+    return out.build();
   }
 
   private static Kernel time(Kind from, Kind to, CallContext context) {

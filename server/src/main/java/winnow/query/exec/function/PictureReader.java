@@ -1,26 +1,29 @@
 package winnow.query.exec.function;
 
-import java.util.Arrays;
-import winnow.base.value.Identifiers;
-import java.util.stream.IntStream;
-import java.util.function.IntUnaryOperator;
 import com.google.common.primitives.Ints;
-import java.util.List;
-import java.time.Month;
-import winnow.base.value.Numerics;
-import java.util.Set;
-import winnow.base.value.ValueErrors;
-import winnow.base.row.WinnowException;
-import winnow.query.exec.function.TimePictures.Item;
-import winnow.query.exec.function.TimeParts.Slot;
 import java.time.DayOfWeek;
+import java.time.Month;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import winnow.base.row.WinnowException;
+import winnow.base.value.Identifiers;
+import winnow.base.value.Numerics;
+import winnow.base.value.ValueErrors;
+import winnow.query.exec.function.TimeParts.Slot;
+import winnow.query.exec.function.TimePictures.Item;
 
 /** Reads a text by a template, with PostgreSQL's rules for blanks, separators and widths. */
 final class PictureReader {
-  private static final List<String> MONTHS = Arrays.stream(Month.values()).map(Month::name).toList();
-  private static final List<String> DAYS = IntStream.range(0, 7).mapToObj(i -> DayOfWeek.SUNDAY.plus(i).name()).toList();
+  private static final List<String> MONTHS =
+      Arrays.stream(Month.values()).map(Month::name).toList();
+  private static final List<String> DAYS =
+      IntStream.range(0, 7).mapToObj(i -> DayOfWeek.SUNDAY.plus(i).name()).toList();
   private static final Set<String> ISO = Identifiers.words("IYYY IYY IY I IW ID IDDD");
-  private static final Set<String> GREGORIAN = Identifiers.words("YYYY YYY YY Y Y,YYY MONTH MON MM RM DDD DD D WW W");
+  private static final Set<String> GREGORIAN =
+      Identifiers.words("YYYY YYY YY Y Y,YYY MONTH MON MM RM DDD DD D WW W");
 
   private final String text;
   private final TimeParts parts = new TimeParts();
@@ -32,7 +35,9 @@ final class PictureReader {
   /** How many more characters were passed over since the last field than the template has. */
   private int skipped;
 
-  private PictureReader(String text) { this.text = text; }
+  private PictureReader(String text) {
+    this.text = text;
+  }
 
   static TimeParts read(List<Item> items, String text) {
     PictureReader reader = new PictureReader(text);
@@ -44,7 +49,12 @@ final class PictureReader {
       if (item.keyword().isEmpty()) {
         item.text().codePoints().forEach(c -> reader.literal(item.fill() && isSeparator(c)));
       } else {
-        reader.field(item, i + 1 < items.size() && item.fill() && !item.isOrdinal() && startsWithDigit(items.get(i + 1)));
+        reader.field(
+            item,
+            i + 1 < items.size()
+                && item.fill()
+                && !item.isOrdinal()
+                && startsWithDigit(items.get(i + 1)));
       }
     }
     return reader.parts;
@@ -78,10 +88,17 @@ final class PictureReader {
         parts.set(Slot.HALF_DAYS, 1, item);
       }
       case "AM", "PM", "A.M.", "P.M." -> {
-        parts.set(Slot.AFTERNOON, word(item, key.length() == 2 ? List.of("AM", "PM") : List.of("A.M.", "P.M."), 4), item);
+        parts.set(
+            Slot.AFTERNOON,
+            word(item, key.length() == 2 ? List.of("AM", "PM") : List.of("A.M.", "P.M."), 4),
+            item);
         parts.set(Slot.HALF_DAYS, 1, item);
       }
-      case "AD", "BC", "A.D.", "B.C." -> parts.set(Slot.BC, word(item, key.length() == 2 ? List.of("AD", "BC") : List.of("A.D.", "B.C."), 4), item);
+      case "AD", "BC", "A.D.", "B.C." ->
+          parts.set(
+              Slot.BC,
+              word(item, key.length() == 2 ? List.of("AD", "BC") : List.of("A.D.", "B.C."), 4),
+              item);
       case "MS", "US", "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" -> {
         int value = digits.applyAsInt(TimePictures.fractionDigits(key));
         boolean millis = key.equals("MS");
@@ -92,12 +109,15 @@ final class PictureReader {
       case "TZH" -> {
         boolean signed = peek() == '+' || peek() == '-' || peek() == ' ';
         // A minus may have been taken for a separator.
-        boolean west = signed ? text.charAt(at++) == '-' : skipped > 0 && text.charAt(at - 1) == '-';
+        boolean west =
+            signed ? text.charAt(at++) == '-' : skipped > 0 && text.charAt(at - 1) == '-';
         parts.sign(west ? -1 : 1);
         parts.set(Slot.TZH, digits.applyAsInt(2), item);
       }
-      case "MONTH", "MON" -> parts.set(Slot.MM, 1 + word(item, MONTHS, key.equals("MON") ? 3 : 9), item);
-      case "RM" -> parts.set(Slot.MM, 12 - word(item, TimePictures.ROMAN_MONTHS.reversed(), 4), item);
+      case "MONTH", "MON" ->
+          parts.set(Slot.MM, 1 + word(item, MONTHS, key.equals("MON") ? 3 : 9), item);
+      case "RM" ->
+          parts.set(Slot.MM, 12 - word(item, TimePictures.ROMAN_MONTHS.reversed(), 4), item);
       case "DAY", "DY" -> parts.set(Slot.D, 1 + word(item, DAYS, key.equals("DY") ? 3 : 9), item);
       case "ID" -> parts.set(Slot.D, Math.min(7, digits.applyAsInt(1)) % 7 + 1, item);
       case "IDDD" -> parts.set(Slot.DDD, digits.applyAsInt(3), item);
@@ -110,10 +130,13 @@ final class PictureReader {
       }
       case "YYYY", "IYYY", "YYY", "IYY", "YY", "IY", "Y", "I" -> {
         int year = digits.applyAsInt(key.length());
-        parts.setYear(key.length() < 4 && at - start < 4 ? nearestYear(year) : year, key.length(), item);
+        parts.setYear(
+            key.length() < 4 && at - start < 4 ? nearestYear(year) : year, key.length(), item);
       }
       case "TZ", "OF" -> throw FunctionErrors.unsupported("reading the pattern " + key);
-      default -> parts.set(Slot.valueOf(key), digits.applyAsInt(key.equals("TZM") ? 2 : key.length()), item);
+      default ->
+          parts.set(
+              Slot.valueOf(key), digits.applyAsInt(key.equals("TZM") ? 2 : key.length()), item);
     }
     if (item.isOrdinal()) {
       advance();
@@ -171,15 +194,21 @@ final class PictureReader {
     at += at < text.length() ? Character.charCount(text.codePointAt(at)) : 0;
   }
 
-  private char peek() { return at < text.length() ? text.charAt(at) : 0; }
+  private char peek() {
+    return at < text.length() ? text.charAt(at) : 0;
+  }
 
-  private static boolean isDigit(int c) { return c >= '0' && c <= '9'; }
+  private static boolean isDigit(int c) {
+    return c >= '0' && c <= '9';
+  }
 
   private static boolean isSeparator(int c) {
     return c > 0 && c < 0x7f && !Character.isLetterOrDigit(c);
   }
 
   private WinnowException badValue(int from, Item item) {
-    return new WinnowException(ValueErrors.BAD_DATETIME, "invalid value \"%s\" for \"%s\"".formatted(text.substring(from), item.text()));
+    return new WinnowException(
+        ValueErrors.BAD_DATETIME,
+        "invalid value \"%s\" for \"%s\"".formatted(text.substring(from), item.text()));
   }
 }

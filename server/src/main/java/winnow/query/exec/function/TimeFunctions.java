@@ -1,16 +1,16 @@
 package winnow.query.exec.function;
 
-import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.regex.Pattern;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import winnow.base.row.Column;
 import winnow.base.row.Interval;
 import winnow.base.row.Kind;
@@ -30,9 +30,10 @@ final class TimeFunctions {
   private static final long POSTGRES_EPOCH = 946_684_800;
 
   private static final int MAX_OFFSET_HOURS = 15;
- private static final Pattern OFFSET = Pattern.compile("([+-])(\\d{1,9})(?::(\\d{1,9})(?::(\\d{1,9}))?)?");
+  private static final Pattern OFFSET =
+      Pattern.compile("([+-])(\\d{1,9})(?::(\\d{1,9})(?::(\\d{1,9}))?)?");
 
-private TimeFunctions() {}
+  private TimeFunctions() {}
 
   static void define(Library library) {
     library.factory(
@@ -118,29 +119,42 @@ private TimeFunctions() {}
   }
 
   /** As in a timestamp's text, and unlike in a zone's name, "+05:30" lies east of Greenwich. */
-private static ZoneId offsetOrZone(String name) {
-  Matcher offset = OFFSET.matcher(name);
-  if (!offset.matches()) {
-    if (!name.isEmpty() && Character.isDigit(name.charAt(0))) {
-      throw FunctionErrors.invalid("a numeric time zone must start with + or -: \"" + name + "\"");
+  private static ZoneId offsetOrZone(String name) {
+    Matcher offset = OFFSET.matcher(name);
+    if (!offset.matches()) {
+      if (!name.isEmpty() && Character.isDigit(name.charAt(0))) {
+        throw FunctionErrors.invalid(
+            "a numeric time zone must start with + or -: \"" + name + "\"");
+      }
+      return zone(name);
     }
-    return zone(name);
+    int[] parts =
+        IntStream.of(2, 3, 4)
+            .map(i -> Integer.parseInt(Objects.toString(offset.group(i), "0")))
+            .toArray();
+    boolean packed = offset.group(3) == null && offset.group(2).length() > 2;
+    ZoneOffset found =
+        offset(
+            offset.group(1).equals("-") ? -1 : 1,
+            packed ? parts[0] / 100 : parts[0],
+            packed ? parts[0] % 100 : parts[1],
+            parts[2]);
+    if (found == null) {
+      throw FunctionErrors.invalid("numeric time zone \"" + name + "\" out of range");
+    }
+    return found;
   }
-  int[] parts = IntStream.of(2, 3, 4).map(i -> Integer.parseInt(Objects.toString(offset.group(i), "0"))).toArray();
-  boolean packed = offset.group(3) == null && offset.group(2).length() > 2;
-  ZoneOffset found = offset(offset.group(1).equals("-") ? -1 : 1, packed ? parts[0] / 100 : parts[0], packed ? parts[0] % 100 : parts[1], parts[2]);
-  if (found == null) {
-    throw FunctionErrors.invalid("numeric time zone \"" + name + "\" out of range");
+
+  /** Null if a part is out of range. */
+  static @Nullable ZoneOffset offset(int sign, int hours, int minutes, int seconds) {
+    return Math.min(hours, minutes) < 0
+            || hours > MAX_OFFSET_HOURS
+            || Math.max(minutes, seconds) > 59
+        ? null
+        : ZoneOffset.ofHoursMinutesSeconds(sign * hours, sign * minutes, sign * seconds);
   }
-  return found;
-}
 
-/** Null if a part is out of range. */
-static @Nullable ZoneOffset offset(int sign, int hours, int minutes, int seconds) {
-  return Math.min(hours, minutes) < 0 || hours > MAX_OFFSET_HOURS || Math.max(minutes, seconds) > 59 ? null : ZoneOffset.ofHoursMinutesSeconds(sign * hours, sign * minutes, sign * seconds);
-}
-
-private static ZoneId zone(Interval offset) {
+  private static ZoneId zone(Interval offset) {
     if (offset.months() != 0
         || offset.days() != 0
         || Math.abs(offset.micros() / SECOND) > ZoneOffset.MAX.getTotalSeconds()) {

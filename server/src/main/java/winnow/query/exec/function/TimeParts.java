@@ -1,24 +1,46 @@
 package winnow.query.exec.function;
 
-import java.time.DateTimeException;
-import java.util.EnumMap;
 import com.google.common.primitives.Ints;
+import java.time.DateTimeException;
+import java.time.DayOfWeek;
 import java.time.LocalDate;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import winnow.base.value.Times;
-import winnow.base.value.ValueErrors;
-import winnow.base.row.WinnowException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.WinnowException;
+import winnow.base.value.Times;
+import winnow.base.value.ValueErrors;
 import winnow.query.exec.function.TimePictures.Item;
-import java.time.DayOfWeek;
 
 /** The fields that a {@link PictureReader} found, and the time that they make together. */
 final class TimeParts {
   /** Most are named as their pattern. As in PostgreSQL, a field that is 0 counts as absent. */
-  enum Slot { YEAR, BC, CC, Q, MM, WW, W, DDD, DD, D, J, HOUR, HALF_DAYS, AFTERNOON, MI, SS, SSSS, MS, US, TZH, TZM }
+  enum Slot {
+    YEAR,
+    BC,
+    CC,
+    Q,
+    MM,
+    WW,
+    W,
+    DDD,
+    DD,
+    D,
+    J,
+    HOUR,
+    HALF_DAYS,
+    AFTERNOON,
+    MI,
+    SS,
+    SSSS,
+    MS,
+    US,
+    TZH,
+    TZM
+  }
 
   private final Map<Slot, Integer> values = new EnumMap<>(Slot.class);
   private @Nullable Boolean isoWeeks;
@@ -45,9 +67,13 @@ final class TimeParts {
     isoWeeks = iso;
   }
 
-  void roundTo(int digits) { fractionDigits = digits; }
+  void roundTo(int digits) {
+    fractionDigits = digits;
+  }
 
-  void sign(int ofOffset) { sign = ofOffset; }
+  void sign(int ofOffset) {
+    sign = ofOffset;
+  }
 
   /** The date. The other fields are checked too. */
   long day() {
@@ -89,7 +115,11 @@ final class TimeParts {
       }
       hour = hour % 12 + 12 * get(Slot.AFTERNOON);
     }
-    if ((hour | minute | second | micros) < 0 || hour > 23 || minute > 59 || second > 59 || micros >= Times.MICROS_PER_SECOND) {
+    if ((hour | minute | second | micros) < 0
+        || hour > 23
+        || minute > 59
+        || second > 59
+        || micros >= Times.MICROS_PER_SECOND) {
       throw outOfRange();
     }
     return ((hour * 60L + minute) * 60 + second) * Times.MICROS_PER_SECOND + micros;
@@ -97,14 +127,20 @@ final class TimeParts {
 
   private LocalDate date() {
     boolean iso = Objects.equals(isoWeeks, true);
-    LocalDate base = get(Slot.J) != 0 ? LocalDate.ofEpochDay(get(Slot.J) - (long) TimeFields.JULIAN_EPOCH) : LocalDate.of(year(), 1, 1);
+    LocalDate base =
+        get(Slot.J) != 0
+            ? LocalDate.ofEpochDay(get(Slot.J) - (long) TimeFields.JULIAN_EPOCH)
+            : LocalDate.of(year(), 1, 1);
     long week = get(Slot.WW);
     if (iso && week != 0) {
       base = firstMonday(base.getYear()).plusWeeks(week - 1).plusDays((or(Slot.D, 2) + 5) % 7);
     }
     long ofYear = !iso && week != 0 ? (week - 1) * 7 + 1 : get(Slot.DDD);
     int month = or(Slot.MM, base.getMonthValue());
-    int day = get(Slot.W) != 0 ? Ints.saturatedCast(get(Slot.W) * 7L - 6) : or(Slot.DD, base.getDayOfMonth());
+    int day =
+        get(Slot.W) != 0
+            ? Ints.saturatedCast(get(Slot.W) * 7L - 6)
+            : or(Slot.DD, base.getDayOfMonth());
     if (ofYear == 0 || (month > 1 && day > 1)) {
       return LocalDate.of(base.getYear(), month, day);
     }
@@ -115,7 +151,10 @@ final class TimeParts {
       return firstMonday(base.getYear()).plusDays(ofYear - 1);
     }
     LocalDate counted = base.withDayOfYear(Ints.saturatedCast(ofYear));
-    return LocalDate.of(base.getYear(), month > 1 ? month : counted.getMonthValue(), day > 1 ? day : counted.getDayOfMonth());
+    return LocalDate.of(
+        base.getYear(),
+        month > 1 ? month : counted.getMonthValue(),
+        day > 1 ? day : counted.getDayOfMonth());
   }
 
   private static LocalDate firstMonday(int year) {
@@ -133,9 +172,13 @@ final class TimeParts {
     return Ints.saturatedCast(year < 0 ? year + 1 : year);
   }
 
-  private int get(Slot slot) { return values.getOrDefault(slot, 0); }
+  private int get(Slot slot) {
+    return values.getOrDefault(slot, 0);
+  }
 
-  private int or(Slot slot, int absent) { return get(slot) != 0 ? get(slot) : absent; }
+  private int or(Slot slot, int absent) {
+    return get(slot) != 0 ? get(slot) : absent;
+  }
 
   private static WinnowException invalid(String message) {
     return new WinnowException(ValueErrors.BAD_DATETIME, message);

@@ -1,7 +1,6 @@
 package winnow.query.exec.function;
 
 import java.time.LocalDate;
-import java.time.Month;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.IsoFields;
@@ -32,16 +31,22 @@ final class TimePictures {
           Pattern.DOTALL);
 
   private static final Pattern NUMBER = Pattern.compile(NUMBERS + "|D|TZM");
-static final List<String> ROMAN_MONTHS = List.of("I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI", "XII");
+  static final List<String> ROMAN_MONTHS =
+      List.of("I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI", "XII");
 
   private String picture = "";
   private List<Item> items = List.of();
 
   /** Literal text has an empty keyword, and is {@code fill} unless it was quoted. */
-record Item(String keyword, String text, boolean fill, String suffix) {
- boolean isNumber() { return NUMBER.matcher(keyword).matches(); }
- boolean isOrdinal() { return suffix.equalsIgnoreCase("th"); }
-}
+  record Item(String keyword, String text, boolean fill, String suffix) {
+    boolean isNumber() {
+      return NUMBER.matcher(keyword).matches();
+    }
+
+    boolean isOrdinal() {
+      return suffix.equalsIgnoreCase("th");
+    }
+  }
 
   private TimePictures() {}
 
@@ -91,7 +96,9 @@ record Item(String keyword, String text, boolean fill, String suffix) {
                               "",
                               item.group(1) != null
                                   ? item.group(1).replaceAll("\\\\(.)", "$1")
-                                  : Objects.toString(item.group(5), item.group()), item.group(1) == null, ""))
+                                  : Objects.toString(item.group(5), item.group()),
+                              item.group(1) == null,
+                              ""))
               .toList();
       picture = text;
     }
@@ -157,12 +164,18 @@ record Item(String keyword, String text, boolean fill, String suffix) {
       case "A.M.", "P.M." -> word(item, hour < 12 ? "A.M." : "P.M.", 0);
       case "AD", "BC" -> word(item, date.getYear() > 0 ? "AD" : "BC", 0);
       case "A.D.", "B.C." -> word(item, date.getYear() > 0 ? "A.D." : "B.C.", 0);
-case "RM" -> word(item, ROMAN_MONTHS.get(date.getMonthValue() - 1), 4);
-case "IDDD" -> number(item, (date.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR) - 1) * 7L + date.getDayOfWeek().getValue(), 3);
-case "CC" -> (date.getYear() > 0 ? "" : "-") + number(item, (year + 99) / 100, 2);
-case "Y,YYY" -> year / 1000 + "," + number(new Item(key, item.text, true, item.suffix), year % 1000, 3);
-case "FX" -> "";
-case "TZH" -> sign + padded(Math.abs(offsetMinutes) / 60, 2);
+      case "RM" -> word(item, ROMAN_MONTHS.get(date.getMonthValue() - 1), 4);
+      case "IDDD" ->
+          number(
+              item,
+              (date.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR) - 1) * 7L
+                  + date.getDayOfWeek().getValue(),
+              3);
+      case "CC" -> (date.getYear() > 0 ? "" : "-") + number(item, (year + 99) / 100, 2);
+      case "Y,YYY" ->
+          year / 1000 + "," + number(new Item(key, item.text, true, item.suffix), year % 1000, 3);
+      case "FX" -> "";
+      case "TZH" -> sign + padded(Math.abs(offsetMinutes) / 60, 2);
       case "TZM" -> padded(Math.abs(offsetMinutes) % 60, 2);
       case "OF" ->
           sign
@@ -209,5 +222,4 @@ case "TZH" -> sign + padded(Math.abs(offsetMinutes) / 60, 2);
         + word.substring(capitals).toLowerCase(Locale.ROOT)
         + " ".repeat(item.fill ? Math.max(0, width - word.length()) : 0);
   }
-
 }

@@ -38,7 +38,8 @@ final class BatchFrames {
     int size = rows.rows();
     if (!calculator.hasBoundedState()
         || direct <= size
-        || ((growing > size || calculator.rounds()) && direct <= (long) DIRECT_ROWS_PER_ROW * size)) {
+        || ((growing > size || calculator.rounds())
+            && direct <= (long) DIRECT_ROWS_PER_ROW * size)) {
       addRows(frame -> from[frame]);
     } else if (growing <= size) {
       addRows(this::firstNew);

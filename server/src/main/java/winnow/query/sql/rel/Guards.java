@@ -1,17 +1,18 @@
 package winnow.query.sql.rel;
 
-import java.util.BitSet;
+import static winnow.query.sql.rel.Exprs.call;
+
 import java.util.ArrayList;
-import java.util.function.BiFunction;
-import winnow.query.plan.Datum;
-import winnow.query.plan.Expr;
-import winnow.base.value.Identifiers;
-import winnow.query.plan.Plan.JoinKind;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import winnow.base.row.Type;
+import winnow.base.value.Identifiers;
 import winnow.query.exec.Typing;
-import static winnow.query.sql.rel.Exprs.call;
+import winnow.query.plan.Datum;
+import winnow.query.plan.Expr;
+import winnow.query.plan.Plan.JoinKind;
 
 /**
  * Keeps a subquery from failing on values that no outer row asks it for. As a join, it would be
@@ -22,21 +23,23 @@ public final class Guards {
   private static final Set<String> DIVISIONS = Set.of("/", "%", "mod", "div");
 
   /** The functions that refuse ordinary values. An overflow is too rare to slow a plan for. */
-  private static final Set<String> PARTIAL = Identifiers.words("""
+  private static final Set<String> PARTIAL =
+      Identifiers.words(
+          """
       single_row sqrt ln log log10 power pow ^ exp acos asin acosh atanh factorial width_bucket chr
       decode convert_from to_date to_timestamp to_number make_date make_timestamp make_timestamptz""");
 
   private final BitSet outer;
-private final Expr flag;
+  private final Expr flag;
 
-/** Whether the flag may be false. If not, it only keeps unmatched rows from an expression. */
-private final boolean selective;
+  /** Whether the flag may be false. If not, it only keeps unmatched rows from an expression. */
+  private final boolean selective;
 
-private Guards(BitSet outer, Expr flag, boolean selective) {
- this.outer = outer;
- this.flag = flag;
- this.selective = selective;
-}
+  private Guards(BitSet outer, Expr flag, boolean selective) {
+    this.outer = outer;
+    this.flag = flag;
+    this.selective = selective;
+  }
 
   /** Whether ordinary values, such as a zero or a word, make it fail. */
   public static boolean mayFail(Expr expr) {
@@ -44,55 +47,70 @@ private Guards(BitSet outer, Expr flag, boolean selective) {
   }
 
   public static boolean mayFail(Rel rel) {
-    return canReadOuter(rel) && (rel.exprs().stream().anyMatch(Guards::mayFail) || rel.inputs().stream().anyMatch(Guards::mayFail));
+    return canReadOuter(rel)
+        && (rel.exprs().stream().anyMatch(Guards::mayFail)
+            || rel.inputs().stream().anyMatch(Guards::mayFail));
   }
 
   private static boolean isPartial(Expr expr) {
     return switch (expr) {
-      case Expr.Call call when DIVISIONS.contains(call.function()) -> !isNonZero(call.arguments().getLast());
+      case Expr.Call call when DIVISIONS.contains(call.function()) ->
+          !isNonZero(call.arguments().getLast());
       case Expr.Call call -> PARTIAL.contains(call.function());
       case Expr.Cast(Expr.Literal _, _) -> false;
-      case Expr.Cast(Expr operand, Type to) -> !to.kind().isText()
-          && (operand.type().kind().isText() || to.precision() != Type.ANY || (to.kind().isInteger() && !Typing.widens(operand.type(), to)));
+      case Expr.Cast(Expr operand, Type to) ->
+          !to.kind().isText()
+              && (operand.type().kind().isText()
+                  || to.precision() != Type.ANY
+                  || (to.kind().isInteger() && !Typing.widens(operand.type(), to)));
       default -> false;
     };
   }
 
   private static boolean isNonZero(Expr expr) {
-    return expr instanceof Expr.Cast cast ? Typing.widens(cast.operand().type(), cast.type()) && isNonZero(cast.operand())
+    return expr instanceof Expr.Cast cast
+        ? Typing.widens(cast.operand().type(), cast.type()) && isNonZero(cast.operand())
         : expr instanceof Expr.Literal(Datum.Word(long value), _) && value != 0;
   }
 
   private static boolean canReadOuter(Rel rel) {
-    return !(rel instanceof Rel.Shared || rel instanceof Rel.Recursion || (rel instanceof Rel.Join join && join.kind() == JoinKind.FULL));
+    return !(rel instanceof Rel.Shared
+        || rel instanceof Rel.Recursion
+        || (rel instanceof Rel.Join join && join.kind() == JoinKind.FULL));
   }
 
   /**
    * Replaces each operand in the order of computing.
    *
-   * @param reached the conditions under which the expression is computed; {@code change} sees it grown by those of its operand
+   * @param reached the conditions under which the expression is computed; {@code change} sees it
+   *     grown by those of its operand
    */
-  public static Expr mapOperands(Expr expr, List<Expr> reached, BiFunction<Expr, List<Expr>, Expr> change) {
+  public static Expr mapOperands(
+      Expr expr, List<Expr> reached, BiFunction<Expr, List<Expr>, Expr> change) {
     int size = reached.size();
-    Expr changed = switch (expr) {
-      case Expr.Case choice -> mapBranches(choice, reached, change);
-      case Expr.Call call when Set.of("and", "or", "coalesce").contains(call.function()) ->
-        call.mapOperands(written -> {
-          Expr operand = change.apply(written, reached);
-          reached.add(switch (call.function()) {
-            case "and" -> call("not", call("is false", operand));
-            case "or" -> call("not", call("is true", operand));
-            default -> call("is null", operand);
-          });
-          return operand;
-        });
-      default -> expr.mapOperands(operand -> change.apply(operand, reached));
-    };
+    Expr changed =
+        switch (expr) {
+          case Expr.Case choice -> mapBranches(choice, reached, change);
+          case Expr.Call call when Set.of("and", "or", "coalesce").contains(call.function()) ->
+              call.mapOperands(
+                  written -> {
+                    Expr operand = change.apply(written, reached);
+                    reached.add(
+                        switch (call.function()) {
+                          case "and" -> call("not", call("is false", operand));
+                          case "or" -> call("not", call("is true", operand));
+                          default -> call("is null", operand);
+                        });
+                    return operand;
+                  });
+          default -> expr.mapOperands(operand -> change.apply(operand, reached));
+        };
     reached.subList(size, reached.size()).clear();
     return changed;
   }
 
-  private static Expr mapBranches(Expr.Case choice, List<Expr> reached, BiFunction<Expr, List<Expr>, Expr> change) {
+  private static Expr mapBranches(
+      Expr.Case choice, List<Expr> reached, BiFunction<Expr, List<Expr>, Expr> change) {
     List<Expr> conditions = new ArrayList<>();
     List<Expr> results = new ArrayList<>();
     for (int i = 0; i < choice.conditions().size(); i++) {
@@ -101,46 +119,65 @@ private Guards(BitSet outer, Expr flag, boolean selective) {
       results.add(change.apply(choice.results().get(i), reached));
       reached.add(call("not", reached.removeLast()));
     }
-    return new Expr.Case(List.copyOf(conditions), List.copyOf(results), change.apply(choice.otherwise(), reached), choice.type());
+    return new Expr.Case(
+        List.copyOf(conditions),
+        List.copyOf(results),
+        change.apply(choice.otherwise(), reached),
+        choice.type());
   }
 
   /** As {@link Unnesting#join}, where only the left rows that pass a guard need their partners. */
-  public static Rel join(RelVariables variables, JoinKind kind, Rel left, Rel right, Expr condition, List<Expr> guard) {
+  public static Rel join(
+      RelVariables variables,
+      JoinKind kind,
+      Rel left,
+      Rel right,
+      Expr condition,
+      List<Expr> guard) {
     List<Expr> steady = guard.stream().takeWhile(term -> !Typing.isVolatile(term)).toList();
-    if (!mayFail(right) || Unnesting.isRowFunction(right) || !(left.free().isEmpty() || Facts.isRepeatable(left))) {
-  return Unnesting.join(variables, kind, left, right, condition);
-}
-Rel.Def<Expr> flag = variables.define(variables.copy(Expr.and(steady)));
-Guards guards = new Guards(left.yielded(), flag.variable(), !steady.isEmpty());
-Rel flagged = guards.flagged(right, guards.selective && !guards.isCorrelated(right));
-Rel flagging = flagged.equals(right) ? left : new Rel.Extend(left, List.of(flag));
-return Unnesting.join(variables, kind, flagging, flagged, condition);
-}
-
-/**
- * The flag never goes below a correlation or into a join's key, where it would pair all rows with all.
- *
- * @param alone whether the flag is all that ties these rows to the outer ones
- */
-private Rel flagged(Rel rel, boolean alone) {
-  if (!canReadOuter(rel) || rel.inputs().isEmpty() || !(alone || isCorrelated(rel))) {
-    return rel;
+    if (!mayFail(right)
+        || Unnesting.isRowFunction(right)
+        || !(left.free().isEmpty() || Facts.isRepeatable(left))) {
+      return Unnesting.join(variables, kind, left, right, condition);
+    }
+    Rel.Def<Expr> flag = variables.define(variables.copy(Expr.and(steady)));
+    Guards guards = new Guards(left.yielded(), flag.variable(), !steady.isEmpty());
+    Rel flagged = guards.flagged(right, guards.selective && !guards.isCorrelated(right));
+    Rel flagging = flagged.equals(right) ? left : new Rel.Extend(left, List.of(flag));
+    return Unnesting.join(variables, kind, flagging, flagged, condition);
   }
-  boolean single = rel.inputs().size() == 1;
-  Rel first = rel.inputs().getFirst();
-  if (rel instanceof Rel.Filter(_, Expr condition)) {
-    List<Expr> terms = Expr.map(condition.conjuncts(), term -> flagged(term, alone && (Equality.of(term) == null || first.inputs().isEmpty())));
-    return new Rel.Filter(flagged(first, alone), Expr.and(terms));
+
+  /**
+   * The flag never goes below a correlation or into a join's key, where it would pair all rows with
+   * all.
+   *
+   * @param alone whether the flag is all that ties these rows to the outer ones
+   */
+  private Rel flagged(Rel rel, boolean alone) {
+    if (!canReadOuter(rel) || rel.inputs().isEmpty() || !(alone || isCorrelated(rel))) {
+      return rel;
+    }
+    boolean single = rel.inputs().size() == 1;
+    Rel first = rel.inputs().getFirst();
+    if (rel instanceof Rel.Filter(_, Expr condition)) {
+      List<Expr> terms =
+          Expr.map(
+              condition.conjuncts(),
+              term ->
+                  flagged(term, alone && (Equality.of(term) == null || first.inputs().isEmpty())));
+      return new Rel.Filter(flagged(first, alone), Expr.and(terms));
+    }
+    boolean all = single && (alone || isCorrelated(first));
+    return rel.map(input -> flagged(input, alone && single), expr -> flagged(expr, all));
   }
-  boolean all = single && (alone || isCorrelated(first));
-  return rel.map(input -> flagged(input, alone && single), expr -> flagged(expr, all));
-}
 
-private Expr flagged(Expr expr, boolean all) {
-  return isPartial(expr) && (all || (selective && Exprs.readsAny(expr, outer))) ? Expr.onlyIf(flag, expr) : expr.mapOperands(operand -> flagged(operand, all));
-}
+  private Expr flagged(Expr expr, boolean all) {
+    return isPartial(expr) && (all || (selective && Exprs.readsAny(expr, outer)))
+        ? Expr.onlyIf(flag, expr)
+        : expr.mapOperands(operand -> flagged(operand, all));
+  }
 
-private boolean isCorrelated(Rel rel) {
-  return rel.free().intersects(outer);
-}
+  private boolean isCorrelated(Rel rel) {
+    return rel.free().intersects(outer);
+  }
 }

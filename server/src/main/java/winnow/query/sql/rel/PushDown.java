@@ -27,12 +27,14 @@ public final class PushDown {
   }
 
   /** Conditions go down before subqueries become joins too, so that fewer rows ask for them. */
-public static Rel rewrite(Rel rel, RelVariables variables, ToLongFunction<Table> tableRows) {
- Rel pushed = pass(rel, variables, tableRows);
- return Unnesting.isNeededFor(pushed) ? pass(Unnesting.rewrite(pushed, variables), variables, tableRows) : pushed;
-}
+  public static Rel rewrite(Rel rel, RelVariables variables, ToLongFunction<Table> tableRows) {
+    Rel pushed = pass(rel, variables, tableRows);
+    return Unnesting.isNeededFor(pushed)
+        ? pass(Unnesting.rewrite(pushed, variables), variables, tableRows)
+        : pushed;
+  }
 
-private static Rel pass(Rel rel, RelVariables variables, ToLongFunction<Table> tableRows) {
+  private static Rel pass(Rel rel, RelVariables variables, ToLongFunction<Table> tableRows) {
     PushDown pushDown = new PushDown(variables, tableRows);
     pushDown.countShared(rel);
     return pushDown.push(rel, List.of());
@@ -79,8 +81,13 @@ private static Rel pass(Rel rel, RelVariables variables, ToLongFunction<Table> t
               union(
                   new Rel.Union(List.of(shared.content()), shared.variables()),
                   remove(rest, _ -> true));
-          case Rel.Join join when join.isDependent() -> new Rel.Join(join.kind(), push(join.left(), removeWithin(rest, join.left())), join.right(), join.condition());
-case Rel.Join join -> join(join, remove(rest, _ -> true));
+          case Rel.Join join when join.isDependent() ->
+              new Rel.Join(
+                  join.kind(),
+                  push(join.left(), removeWithin(rest, join.left())),
+                  join.right(),
+                  join.condition());
+          case Rel.Join join -> join(join, remove(rest, _ -> true));
           default -> into(rel, List.of());
         };
     return Rel.filter(pushed, rest);

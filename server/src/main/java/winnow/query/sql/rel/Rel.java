@@ -74,13 +74,13 @@ public sealed interface Rel {
   record Limit(Rel input, @Nullable Expr count, @Nullable Expr offset) implements Rel {}
 
   /** Never a RIGHT join: its sides are swapped instead. */
-record Join(Plan.JoinKind kind, Rel left, Rel right, Expr condition) implements Rel {
- /** Whether the right side reads the left's variables, and so is computed for each left row. */
- boolean isDependent() {
-   BitSet outer = right.free();
-   return !outer.isEmpty() && outer.intersects(left.yielded());
- }
-}
+  record Join(Plan.JoinKind kind, Rel left, Rel right, Expr condition) implements Rel {
+    /** Whether the right side reads the left's variables, and so is computed for each left row. */
+    boolean isDependent() {
+      BitSet outer = right.free();
+      return !outer.isEmpty() && outer.intersects(left.yielded());
+    }
+  }
 
   /** UNION ALL. Each branch gives each variable a value. */
   record Union(List<Branch> branches, List<Ref> variables) implements Rel {}
@@ -135,9 +135,9 @@ record Join(Plan.JoinKind kind, Rel left, Rel right, Expr condition) implements 
       inputs.forEach(input -> free.andNot(input.yielded()));
     }
     inputs.forEach(input -> free.or(input.free()));
-if (this instanceof Join join && !free.isEmpty()) {
-  free.andNot(join.left.yielded());
-}
+    if (this instanceof Join join && !free.isEmpty()) {
+      free.andNot(join.left.yielded());
+    }
     return free;
   }
 

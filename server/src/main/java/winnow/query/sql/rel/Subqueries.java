@@ -1,6 +1,5 @@
 package winnow.query.sql.rel;
 
-import java.util.function.UnaryOperator;
 import static winnow.query.sql.rel.Exprs.bigint;
 import static winnow.query.sql.rel.Exprs.call;
 
@@ -9,6 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import winnow.base.row.Kind;
 import winnow.base.row.Type;
 import winnow.query.exec.Typing;
@@ -39,9 +39,11 @@ public final class Subqueries {
     return rel;
   }
 
-  public void change(UnaryOperator<Rel> operators) { rel = operators.apply(rel); }
+  public void change(UnaryOperator<Rel> operators) {
+    rel = operators.apply(rel);
+  }
 
-public void filter(List<Expr> conditions) {
+  public void filter(List<Expr> conditions) {
     rel = Rel.filter(rel, conditions);
   }
 
@@ -56,7 +58,8 @@ public void filter(List<Expr> conditions) {
   }
 
   public void join(JoinKind kind, Rel subquery, Expr condition) {
-    rel = Guards.join(variables, kind, rel, subquery, condition, List.of()); }
+    rel = Guards.join(variables, kind, rel, subquery, condition, List.of());
+  }
 
   /** Calls over one window share its sort. */
   public void window(List<Expr> partition, List<SortKey> order, Def<WindowCall> call) {
@@ -71,11 +74,15 @@ public void filter(List<Expr> conditions) {
   }
 
   /**
- * The subquery's only value. Having more is an error only where the value is read.
- *
- * @param guard holds for the rows whose value is read
- */
-public Expr scalar(Rel subquery, Expr value, List<Expr> guard) { if (subquery instanceof Rel.Aggregate total && total.keys().isEmpty() && !total.yielded().intersects(rel.yielded())) { addRow(subquery, guard);
+   * The subquery's only value. Having more is an error only where the value is read.
+   *
+   * @param guard holds for the rows whose value is read
+   */
+  public Expr scalar(Rel subquery, Expr value, List<Expr> guard) {
+    if (subquery instanceof Rel.Aggregate total
+        && total.keys().isEmpty()
+        && !total.yielded().intersects(rel.yielded())) {
+      addRow(subquery, guard);
       return value;
     }
     if (subquery.equals(Rel.unit()) && !Typing.isVolatile(value)) {
@@ -87,7 +94,10 @@ public Expr scalar(Rel subquery, Expr value, List<Expr> guard) { if (subquery in
   }
 
   public Expr exists(Rel subquery, List<Expr> guard) {
-    Rel enough = subquery.free().isEmpty() && guard.isEmpty() ? new Rel.Limit(subquery, bigint(1), null) : subquery;
+    Rel enough =
+        subquery.free().isEmpty() && guard.isEmpty()
+            ? new Rel.Limit(subquery, bigint(1), null)
+            : subquery;
     return isPositive(totals(enough, guard, Typing.aggregate("count")).getFirst());
   }
 
@@ -130,7 +140,8 @@ public Expr scalar(Rel subquery, Expr value, List<Expr> guard) { if (subquery in
         return compared(found, sought, totals(twice, guard, rows, values));
       }
     }
-    List<Expr> counts = totals(subquery, guard, countWhere(test), countWhere(call("is null", test)));
+    List<Expr> counts =
+        totals(subquery, guard, countWhere(test), countWhere(call("is null", test)));
     return threeValued(isPositive(counts.getFirst()), isPositive(counts.getLast()));
   }
 
@@ -158,10 +169,10 @@ public Expr scalar(Rel subquery, Expr value, List<Expr> guard) { if (subquery in
   }
 
   private void addRow(Rel total, List<Expr> guard) {
- rel = Guards.join(variables, JoinKind.INNER, rel, total, Expr.Literal.TRUE, guard);
-}
+    rel = Guards.join(variables, JoinKind.INNER, rel, total, Expr.Literal.TRUE, guard);
+  }
 
-private static AggregateCall countWhere(Expr condition) {
+  private static AggregateCall countWhere(Expr condition) {
     return Typing.aggregate("count", List.of(), false, condition, List.of());
   }
 

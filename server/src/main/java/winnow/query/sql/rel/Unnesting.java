@@ -46,31 +46,40 @@ final class Unnesting {
     this.outer = outer;
   }
 
-  /** Joins each left row with the right side as computed for that row. The join may be dependent. */
-static Rel join(RelVariables variables, JoinKind kind, Rel left, Rel right, Expr condition) {
-  variables.countJoin();
-  Rel.Join join = new Rel.Join(kind, left, right, condition);
-  if (kind != JoinKind.INNER || !isRowFunction(right) || !join.isDependent()) {
-    return join;
+  /**
+   * Joins each left row with the right side as computed for that row. The join may be dependent.
+   */
+  static Rel join(RelVariables variables, JoinKind kind, Rel left, Rel right, Expr condition) {
+    variables.countJoin();
+    Rel.Join join = new Rel.Join(kind, left, right, condition);
+    if (kind != JoinKind.INNER || !isRowFunction(right) || !join.isDependent()) {
+      return join;
+    }
+    Rel expanded =
+        right.map(
+            input -> input instanceof Rel.Expand ? input.map(_ -> left, expr -> expr) : left,
+            expr -> expr);
+    return Rel.filter(expanded, condition.conjuncts());
   }
-  Rel expanded = right.map(input -> input instanceof Rel.Expand ? input.map(_ -> left, expr -> expr) : left, expr -> expr);
-  return Rel.filter(expanded, condition.conjuncts());
-}
 
-static boolean isNeededFor(Rel rel) {
-  return (rel instanceof Rel.Join join && join.isDependent()) || rel.inputs().stream().anyMatch(Unnesting::isNeededFor);
-}
+  static boolean isNeededFor(Rel rel) {
+    return (rel instanceof Rel.Join join && join.isDependent())
+        || rel.inputs().stream().anyMatch(Unnesting::isNeededFor);
+  }
 
-/** The same rows without a dependent join. The innermost go first. */
-static Rel rewrite(Rel rel, RelVariables variables) {
-  Rel below = rel.map(input -> rewrite(input, variables), expr -> expr);
-  return below instanceof Rel.Join join && join.isDependent() ? unnest(variables, join.kind(), join.left(), join.right(), join.condition()) : below;
-}
+  /** The same rows without a dependent join. The innermost go first. */
+  static Rel rewrite(Rel rel, RelVariables variables) {
+    Rel below = rel.map(input -> rewrite(input, variables), expr -> expr);
+    return below instanceof Rel.Join join && join.isDependent()
+        ? unnest(variables, join.kind(), join.left(), join.right(), join.condition())
+        : below;
+  }
 
-private static Rel unnest(RelVariables variables, JoinKind kind, Rel left, Rel right, Expr condition) {
-  BitSet outer = right.free();
-  outer.and(left.yielded());
-Unnesting unnesting = new Unnesting(variables, left, outer);
+  private static Rel unnest(
+      RelVariables variables, JoinKind kind, Rel left, Rel right, Expr condition) {
+    BitSet outer = right.free();
+    outer.and(left.yielded());
+    Unnesting unnesting = new Unnesting(variables, left, outer);
     if (kind == JoinKind.INNER && right instanceof Rel.Aggregate total && total.keys().isEmpty()) {
       Lifted groups = unnesting.group(total);
       return Rel.filter(unnesting.padded(unnesting.left, groups), condition.conjuncts());
@@ -81,12 +90,12 @@ Unnesting unnesting = new Unnesting(variables, left, outer);
   }
 
   /** Whether it only expands its arguments, which are then computed for the left rows alone. */
-static boolean isRowFunction(Rel rel) {
-  Rel bare = rel instanceof Rel.Extend extend ? extend.input() : rel;
-  return bare instanceof Rel.Expand expand && expand.input().equals(Rel.unit());
-}
+  static boolean isRowFunction(Rel rel) {
+    Rel bare = rel instanceof Rel.Extend extend ? extend.input() : rel;
+    return bare instanceof Rel.Expand expand && expand.input().equals(Rel.unit());
+  }
 
-private Lifted lift(Rel rel) {
+  private Lifted lift(Rel rel) {
     if (!rel.free().intersects(outer)) {
       return new Lifted(rel, List.of());
     }

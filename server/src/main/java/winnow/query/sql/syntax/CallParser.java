@@ -22,8 +22,9 @@ final class CallParser {
           current_catalog current_date current_role current_schema current_time current_timestamp
           current_user localtime localtimestamp session_user user""");
   private static final Set<String> TYPES_WITH_MODIFIERS =
-      Identifiers.words("bit char character dec decimal float interval nchar numeric time timestamp timestamptz varchar");
-  
+      Identifiers.words(
+          "bit char character dec decimal float interval nchar numeric time timestamp timestamptz varchar");
+
   private static final List<String> INTERVAL_PARTS =
       List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
   private static final Set<String> FRAME_UNITS = Identifiers.words("rows range groups");
@@ -49,25 +50,25 @@ final class CallParser {
       return Call.of(in.take().text());
     }
     if (word.equals("n") && second.sort() == Sort.STRING) {
- in.take();
- return new Term.Cast(new Term.Text(in.take().text()), TypeName.of("bpchar"));
-}
-if (startsTypedString(word, second)) {
+      in.take();
+      return new Term.Cast(new Term.Text(in.take().text()), TypeName.of("bpchar"));
+    }
+    if (startsTypedString(word, second)) {
       return typedString();
     }
     if (!second.is("(")) {
       return null;
     }
     if (word.startsWith("xml")) {
-  throw Tokens.unsupported("the function " + word);
-}
-return switch (word) {
-case "current_timestamp", "localtimestamp", "current_time", "localtime" -> {
-  in.take();
-  String type = word.replaceFirst("current_(.*)", "$1tz").replace("local", "");
-  yield new Term.Cast(Call.of(word), new TypeName(type, TypeParser.modifiers(in), false));
-}
-case "cast", "extract", "position", "trim", "substring", "overlay", "row" -> {
+      throw Tokens.unsupported("the function " + word);
+    }
+    return switch (word) {
+      case "current_timestamp", "localtimestamp", "current_time", "localtime" -> {
+        in.take();
+        String type = word.replaceFirst("current_(.*)", "$1tz").replace("local", "");
+        yield new Term.Cast(Call.of(word), new TypeName(type, TypeParser.modifiers(in), false));
+      }
+      case "cast", "extract", "position", "trim", "substring", "overlay", "row" -> {
         in.take();
         yield in.inParentheses(() -> keywordArguments(word));
       }
@@ -77,7 +78,10 @@ case "cast", "extract", "position", "trim", "substring", "overlay", "row" -> {
 
   private boolean startsTypedString(String word, Token second) {
     return (second.sort() == Sort.STRING && in.seesName())
-        || (second.is("(") && in.peek(2).sort() == Sort.NUMBER && TYPES_WITH_MODIFIERS.contains(word)) || (word.equals("national") && (second.is("character") || second.is("char")))
+        || (second.is("(")
+            && in.peek(2).sort() == Sort.NUMBER
+            && TYPES_WITH_MODIFIERS.contains(word))
+        || (word.equals("national") && (second.is("character") || second.is("char")))
         || in.sees("double", "precision")
         || (second.is("varying") && TYPES_WITH_MODIFIERS.contains(word))
         || ((second.is("with") || second.is("without")) && in.peek(2).is("time"));
@@ -86,7 +90,9 @@ case "cast", "extract", "position", "trim", "substring", "overlay", "row" -> {
   private Term typedString() {
     TypeName type = TypeParser.element(in, true);
     String text = in.expect(Sort.STRING).text();
-    Token unit = in.peek(); if (TypeParser.seesQualifier(type, in)) { in.take();
+    Token unit = in.peek();
+    if (TypeParser.seesQualifier(type, in)) {
+      in.take();
       boolean whole = text.matches(unit.is("second") ? "[-+]?\\d+(\\.\\d+)?" : "[-+]?\\d+");
       if (!whole || in.sees("to")) {
         throw Tokens.unsupported("an interval qualifier other than one unit after a whole number");

@@ -165,9 +165,9 @@ public final class QueryParser {
       in.accept("materialized");
     }
     QuerySyntax query = in.inParentheses(this::query);
-in.refuse("the SEARCH clause", "search");
-in.refuse("the CYCLE clause", "cycle");
-return new QuerySyntax.With(name, columns, query, recursive);
+    in.refuse("the SEARCH clause", "search");
+    in.refuse("the CYCLE clause", "cycle");
+    return new QuerySyntax.With(name, columns, query, recursive);
   }
 
   private List<String> columnNames() {
@@ -263,7 +263,7 @@ return new QuerySyntax.With(name, columns, query, recursive);
       if (!cross && !natural) {
         if (in.accept("using")) {
           using = in.inParentheses(() -> in.list(in::name));
-in.refuse("an alias after USING", "as");
+          in.refuse("an alias after USING", "as");
         } else {
           in.expect("on");
           on = terms.term();
@@ -287,7 +287,7 @@ in.refuse("an alias after USING", "as");
 
   private From source() {
     boolean lateral = in.accept("lateral");
-in.refuse("ROWS FROM", "rows", "from", "(");
+    in.refuse("ROWS FROM", "rows", "from", "(");
     From source;
     if (in.sees("(")) {
       source = in.inParentheses(() -> nested(lateral));
@@ -333,6 +333,6 @@ in.refuse("ROWS FROM", "rows", "from", "(");
       name = in.label();
     }
     in.accept("*");
-return new QuerySyntax.Named(schema, name);
+    return new QuerySyntax.Named(schema, name);
   }
 }

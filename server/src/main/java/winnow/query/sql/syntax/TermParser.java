@@ -1,8 +1,8 @@
 package winnow.query.sql.syntax;
 
-import java.util.Locale;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import winnow.base.value.Identifiers;
 import winnow.query.sql.syntax.Term.Call;
@@ -117,7 +117,9 @@ final class TermParser {
         default -> Level.OTHER;
       };
     }
-    if (token.sort() != Sort.WORD) { in.refuse("a named argument", ":", "="); return token.is("::") ? Level.CAST : Level.NONE;
+    if (token.sort() != Sort.WORD) {
+      in.refuse("a named argument", ":", "=");
+      return token.is("::") ? Level.CAST : Level.NONE;
     }
     return switch (token.text()) {
       case "or" -> Level.OR;
@@ -209,9 +211,9 @@ final class TermParser {
         return negatedIf(negated, Operator.of("is " + word, operand));
       }
     }
-for (String word : Identifiers.words("normalized nfc nfd nfkc nfkd document json")) {
-  in.refuse("IS " + word.toUpperCase(Locale.ROOT), word);
-}
+    for (String word : Identifiers.words("normalized nfc nfd nfkc nfkd document json")) {
+      in.refuse("IS " + word.toUpperCase(Locale.ROOT), word);
+    }
     throw in.unexpected();
   }
 
@@ -223,8 +225,8 @@ for (String word : Identifiers.words("normalized nfc nfd nfkc nfkd document json
       case "in" -> negatedIf(negated, membership(left));
       case "similar" -> {
         if (!in.accept("to")) {
- throw Tokens.unsupported("SIMILAR without TO, as in SUBSTRING,");
-}
+          throw Tokens.unsupported("SIMILAR without TO, as in SUBSTRING,");
+        }
         yield negatedIf(negated, like(left, "similar to"));
       }
       default -> like(left, (negated ? "!" : "") + (word.equals("like") ? "~~" : "~~*"));
@@ -304,8 +306,8 @@ for (String word : Identifiers.words("normalized nfc nfd nfkc nfkd document json
       in.descend();
       if (in.accept("[")) {
         in.refuse("a slice of an array", ":");
-term = new Term.Subscript(term, term());
-in.refuse("a slice of an array", ":");
+        term = new Term.Subscript(term, term());
+        in.refuse("a slice of an array", ":");
         in.expect("]");
       } else {
         in.take();
@@ -329,8 +331,8 @@ in.refuse("a slice of an array", ":");
       return new Term.Exists(in.inParentheses(queries::query));
     }
     in.refuse("VARIADIC", "variadic");
-in.refuse("COLLATION FOR", "collation", "for");
-Term special = calls.special(first);
+    in.refuse("COLLATION FOR", "collation", "for");
+    Term special = calls.special(first);
     if (special != null) {
       return special;
     }
@@ -349,8 +351,9 @@ Term special = calls.special(first);
     if (in.sees("(")) {
       return new Term.ArrayOf(in.inParentheses(queries::query));
     }
-    in.expect("["); in.refuse("an array of several dimensions", "[");
-List<Term> elements = in.sees("]") ? List.of() : terms();
+    in.expect("[");
+    in.refuse("an array of several dimensions", "[");
+    List<Term> elements = in.sees("]") ? List.of() : terms();
     in.expect("]");
     return new Term.Array(elements);
   }

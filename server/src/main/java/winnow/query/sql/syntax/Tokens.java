@@ -71,13 +71,13 @@ public final class Tokens {
   }
 
   /** Refuses a feature of PostgreSQL's by name, if the words that begin it come next. */
-public void refuse(String feature, String... texts) {
-  if (sees(texts)) {
-    throw unsupported(feature);
+  public void refuse(String feature, String... texts) {
+    if (sees(texts)) {
+      throw unsupported(feature);
+    }
   }
-}
 
-public Token expect(Sort sort) {
+  public Token expect(Sort sort) {
     if (peek().sort() != sort) {
       throw unexpected();
     }

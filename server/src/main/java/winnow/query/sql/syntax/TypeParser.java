@@ -1,11 +1,11 @@
 package winnow.query.sql.syntax;
 
-import winnow.base.value.Identifiers;
-import java.util.Set;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.base.value.Identifiers;
 import winnow.query.sql.syntax.Term.TypeName;
 import winnow.query.sql.syntax.Token.Sort;
 
@@ -23,9 +23,10 @@ public final class TypeParser {
           "decimal", "numeric",
           "dec", "numeric");
 
-  private static final Set<String> INTERVAL_UNITS = Identifiers.words("year month day hour minute second");
+  private static final Set<String> INTERVAL_UNITS =
+      Identifiers.words("year month day hour minute second");
 
-private TypeParser() {}
+  private TypeParser() {}
 
   /** The name that pg_type has for a type's unquoted one-word spelling. */
   public static String usualName(String word) {
@@ -34,9 +35,9 @@ private TypeParser() {}
 
   public static TypeName type(Tokens in) {
     TypeName element = element(in, false);
-if (seesQualifier(element, in)) {
-  throw Tokens.unsupported("an interval qualifier in a cast");
-}
+    if (seesQualifier(element, in)) {
+      throw Tokens.unsupported("an interval qualifier in a cast");
+    }
     boolean array = in.accept("array");
     while (in.accept("[")) {
       if (!in.sees("]")) {
@@ -49,11 +50,13 @@ if (seesQualifier(element, in)) {
   }
 
   /** Whether a unit follows, as in {@code interval '3' day}. */
-static boolean seesQualifier(TypeName type, Tokens in) {
-  return type.name().equals("interval") && in.peek().sort() == Sort.WORD && INTERVAL_UNITS.contains(in.peek().text());
-}
+  static boolean seesQualifier(TypeName type, Tokens in) {
+    return type.name().equals("interval")
+        && in.peek().sort() == Sort.WORD
+        && INTERVAL_UNITS.contains(in.peek().text());
+  }
 
-/** A bare {@code char} is char(1), except before a string, where it has no limit. */
+  /** A bare {@code char} is char(1), except before a string, where it has no limit. */
   static TypeName element(Tokens in, boolean beforeString) {
     if (in.peek(1).is(".")) {
       in.take();
@@ -64,10 +67,11 @@ static boolean seesQualifier(TypeName type, Tokens in) {
       return TypeName.of("float8");
     }
     in.accept("national");
-in.refuse("type varbit", "bit", "varying");
-boolean quoted = in.peek().sort() == Sort.QUOTED_NAME;
+    in.refuse("type varbit", "bit", "varying");
+    boolean quoted = in.peek().sort() == Sort.QUOTED_NAME;
     String word = in.name();
-    boolean character = !quoted && (word.equals("char") || word.equals("character") || word.equals("nchar"));
+    boolean character =
+        !quoted && (word.equals("char") || word.equals("character") || word.equals("nchar"));
     String name = quoted ? word : usualName(word);
     if (character) {
       name = in.accept("varying") ? "varchar" : "bpchar";

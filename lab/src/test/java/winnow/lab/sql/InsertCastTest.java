@@ -1,0 +1,113 @@
+package winnow.lab.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.lab.cluster.Sql.execute;
+import static winnow.lab.cluster.Sql.rows;
+import static winnow.lab.sql.Refusal.refused;
+
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import winnow.lab.cluster.ProcessCluster;
+
+/** What INSERT makes of a value whose type is not its column's. */
+class InsertCastTest {
+  @TempDir static Path folder;
+  private static ProcessCluster node;
+  private static Connection db;
+
+  @BeforeAll
+  static void start() throws Exception {
+    node = ProcessCluster.start(folder, 1);
+    db = node.connect(0);
+    execute(db, "SET TIME ZONE 'America/New_York'");
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    db.close();
+    node.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      real          | 16777217::float8 / 16777216::float8
+      real          | 0.1::float8
+      float8        | 0.1::real
+      numeric(20,3) | 1.0005::float8
+      numeric(10,0) | 2.5::real
+      integer       | 2.5::float8
+      integer       | 2.5
+      text          | 1 = 1
+      text          | array[1, 2]
+      varchar(9)    | 'a'::char(3)
+      date          | timestamptz '2026-01-01 02:00Z'
+      timestamptz   | date '2026-07-01'
+      """)
+  void aStoredValueIsWhatTheCastGives(String type, String value) throws SQLException {
+    execute(db, "DROP TABLE IF EXISTS t; CREATE TABLE t (k int PRIMARY KEY, v " + type + ")");
+    execute(db, "INSERT INTO t VALUES (1, " + value + "); INSERT INTO t SELECT 2, " + value);
+
+    String cast = rows(db, "SELECT (" + value + ")::" + type + "::text").getFirst();
+    assertThat(rows(db, "SELECT v::text FROM t")).containsExactly(cast, cast);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      numeric(10,2) | 1.001                                | 1.100
+      numeric(10,2) | '1.001'                              | 1.001::numeric(10,2)
+      numeric(30,2) | 1.0 / 3                              | 1.0 / 4
+      numeric(20,2) | 0.1::float8 + 0.2::float8            | 0.3::float8
+      bigint        | 1.5                                  | 2.0
+      bigint        | 1.5::float8                          | 1e17::float8
+      date          | timestamp '2026-01-01 10:00'         | timestamp '2026-01-01'
+      date          | '2026-01-01 10:00'                   | timestamptz '2026-01-01 05:00Z'
+      timestamp     | timestamptz '2026-11-01 05:30Z'      | timestamptz '2026-11-01 08:30Z'
+      timestamp     | '2026-01-01 10:00:00.0000001'        | '2026-01-01 10:00:00.000001'
+      timestamptz   | timestamp '2026-03-08 02:30'         | date '2026-03-08'
+      varchar(2)    | concat('ab', ' ')                    | 12
+      """)
+  void aKeyIsNeverStoredInPart(String type, String lossy, String exact) throws SQLException {
+    execute(db, "DROP TABLE IF EXISTS t; CREATE TABLE t (k " + type + " PRIMARY KEY)");
+
+    assertThat(refused("22000", db, "INSERT INTO t VALUES (" + exact + "), (" + lossy + ")"))
+        .contains("row 2, column k");
+    assertThat(refused("22000", db, "INSERT INTO t SELECT " + lossy)).contains("row 1, column k");
+    execute(db, "INSERT INTO t VALUES (" + exact + "); INSERT INTO t SELECT " + exact);
+    assertThat(rows(db, "SELECT _excluded FROM raw.t ORDER BY _seq")).containsExactly("f", "t");
+  }
+
+  @Test
+  void aParameterOrASelectedRowThatWouldLosePartOfItsKeyIsNamed() throws SQLException {
+    execute(db, "DROP TABLE IF EXISTS t; CREATE TABLE t (k int PRIMARY KEY)");
+    try (PreparedStatement insert = db.prepareStatement("INSERT INTO t VALUES (?)")) {
+      insert.setDouble(1, 1.25);
+      refused("22000", insert::execute);
+      insert.setBigDecimal(1, new BigDecimal("1.25"));
+      refused("22000", insert::execute);
+    }
+    assertThat(
+            refused(
+                "22000",
+                db,
+                "INSERT INTO t SELECT g + (g = 5000)::int / 2.0 FROM generate_series(1, 6000) g"))
+        .contains("row 5000");
+    assertThat(rows(db, "TABLE t")).isEmpty();
+  }
+}

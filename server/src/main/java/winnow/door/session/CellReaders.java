@@ -1,0 +1,85 @@
+package winnow.door.session;
+
+import com.google.common.base.Suppliers;
+import java.time.ZoneId;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.ColumnBuilder;
+import winnow.base.row.Kind;
+import winnow.base.row.Type;
+import winnow.base.value.ValueReader;
+import winnow.query.exec.Typing;
+import winnow.query.exec.function.ColumnCast;
+
+/**
+ * Chooses how the constants and parameters of an INSERT reach one column. Where reading the bytes
+ * as the column's type gives what a cast would, they are read so.
+ *
+ * @param key whether the column refuses a value that it cannot hold exactly
+ */
+record CellReaders(Type target, boolean key, ZoneId zone) {
+  /** For values that were sent as the source type, and are perhaps cast to another on the way. */
+  ValueReader of(Type source, boolean binary, @Nullable Type cast) {
+    if (cast == null || cast.equals(source)) {
+      return of(source, binary);
+    }
+    return converting(new CellReaders(cast, key && isImplied(cast), zone).of(source, binary), cast);
+  }
+
+  private ValueReader of(Type source, boolean binary) {
+    Kind from = source.kind();
+    Kind to = target.kind();
+    if (source.precision() == Type.ANY) {
+      if (from == Kind.TEXT || from == Kind.VARCHAR) {
+        return plain(target, false);
+      } else if (from == to) {
+        return plain(target, binary);
+      } else if (binary && from.isInteger() && to.isInteger() && Typing.widens(source, target)) {
+        return plain(source, true);
+      } else if (!binary && to.isNumber() && (from.isInteger() || from == Kind.NUMERIC)) {
+        ValueReader direct = plain(target, false);
+        return to.isInteger()
+            ? wholeOr(direct, () -> converting(plain(source, false), source))
+            : direct;
+      }
+    }
+    return converting(plain(source, binary), source);
+  }
+
+  /** Drivers name a value's bare type. Digits after it are the user's wish to round. */
+  private static boolean isImplied(Type type) {
+    return type.precision() == Type.ANY;
+  }
+
+  private ValueReader plain(Type type, boolean binary) {
+    boolean exact = key && (type.equals(target) || isImplied(type));
+    if (binary) {
+      return exact ? ValueReader.exactBinary(type) : ValueReader.binary(type);
+    }
+    return ColumnCast.textReader(type, exact, zone);
+  }
+
+  private ValueReader converting(ValueReader first, Type middle) {
+    ColumnCast cast = new ColumnCast(middle, target, key, zone);
+    return (bytes, from, to, into) -> {
+      ColumnBuilder one = new ColumnBuilder(middle.form(), 1);
+      first.read(bytes, from, to, one);
+      into.add(cast.apply(one.build()), 0);
+    };
+  }
+
+  private static ValueReader wholeOr(ValueReader whole, Supplier<ValueReader> rounding) {
+    Supplier<ValueReader> other = Suppliers.memoize(rounding::get);
+    return (bytes, from, to, into) ->
+        (isWhole(bytes, from, to) ? whole : other.get()).read(bytes, from, to, into);
+  }
+
+  private static boolean isWhole(byte[] bytes, int from, int to) {
+    for (int at = from; at < to; at++) {
+      if (bytes[at] == '.' || bytes[at] > '9') {
+        return false;
+      }
+    }
+    return true;
+  }
+}
