@@ -43,7 +43,6 @@ import winnow.verdict.round.Lag;
 public final class Node {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final int EXIT_BROKEN = 70;
-  private static final long LISTEN_MILLIS = 2000;
 
   private Node() {}
 
@@ -63,19 +62,8 @@ public final class Node {
       PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
       NettyNetwork network =
           new NettyNetwork(config.listenAt(NodeConfig.LINK_PORT_OFFSET), credentials, meters);
-      if (config.founding().isPresent() && secrets != null && RaftLedger.isBlank(disk)) {
-        refuseToFoundAgain(network);
-      }
       Host host = new Machine(disk, network, config.settings(), meters, Node::halt);
-      RaftLedger ledger =
-          RaftLedger.start(
-              host,
-              config.folder(),
-              config.place(),
-              config.seedLinks(),
-              config.founding().isPresent()
-                  ? new RaftLedger.Founding(config.founding().getAsInt())
-                  : null);
+      RaftLedger ledger = LedgerStart.of(config, host, network);
       if (secrets != null) {
         Roles.ensureAdmin(ledger, secrets.firstPassword());
       }
@@ -83,16 +71,6 @@ public final class Node {
       LOG.info("Node {} serves SQL at {}", ledger.self(), config.place().sql());
       LOG.warn("Stopping: {}", ledger.stopped().join());
       return 0;
-    }
-  }
-
-  /** Two clusters behind one list of addresses would each let the same key win. */
-  private static void refuseToFoundAgain(NettyNetwork network) {
-    if (network.isSought(LISTEN_MILLIS)) {
-      throw new WinnowException(
-          SqlState.WRONG_STATE,
-          "a running cluster has a member at this address, so --found would begin a second one",
-          "Use --join instead. To begin anew, stop the other nodes first.");
     }
   }
 
