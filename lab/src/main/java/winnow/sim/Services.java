@@ -13,6 +13,8 @@ record Services(Ingest ingest, KeyLookup lookup, Reads reads) {
   static Services start(Host host, Ledger ledger) {
     DataPath data = DataPath.start(host, ledger);
     return new Services(
-        data.ingest(), data.lookup(), Reads.start(host, ledger, data.store(), new Workspace(host)));
+        data.ingest(),
+        data.lookup(),
+        Reads.start(data.host(), ledger, data.store(), new Workspace(host)));
   }
 }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.host.Loop;
 import winnow.base.host.Message;
 import winnow.base.host.Network;
+import winnow.base.host.Patience;
 import winnow.base.host.Request;
 import winnow.base.net.Handlers;
 import winnow.base.row.SqlState;
@@ -35,6 +36,7 @@ public final class SimNetwork implements Network {
   private final World world;
   private final SimHost host;
   private final Loop io;
+  private final Patience patience;
   private final Handlers handlers = new Handlers();
   private final Set<Integer> suspects = new HashSet<>();
 
@@ -50,6 +52,8 @@ public final class SimNetwork implements Network {
     this.world = world;
     this.host = host;
     this.io = host.loop("link");
+    this.patience = new Patience(host::nowMillis);
+    io.every(Patience.TICK_MILLIS, patience::tick);
   }
 
   /** How many messages this process has sent and received. */
@@ -108,6 +112,17 @@ public final class SimNetwork implements Network {
   @Override
   public boolean suspects(int node) {
     return suspects.contains(node);
+  }
+
+  @Override
+  public boolean isBroken(int node) {
+    SimNode target = world.consensus().machineOf(node);
+    return suspects(node) && (target == null || !target.isRunning() || target.id() != node);
+  }
+
+  @Override
+  public Patience patience() {
+    return patience;
   }
 
   @Override

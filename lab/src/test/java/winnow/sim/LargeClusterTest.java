@@ -17,10 +17,12 @@ class LargeClusterTest {
     run.world.runFor(25_000);
     assertThat(run.lookUps.getTotalCount()).isGreaterThan(700);
     assertThat(run.dials().elementSet())
-        .contains("winnow.rows.store.Append")
-        .noneMatch(kind -> kind.matches("winnow.(judge|read.RowFetch|read.Relay).*"));
-    assertThat(run.failedReads).isZero();
-    // The first group's writers take a third of the rows, so it would hold over three times the
+        .contains("winnow.cluster.ledger.LinkKeeper$Knock")
+        .noneMatch(kind -> kind.matches("winnow.(verdict.shard|query|cluster.ledger.Overlay).*"));
+
+    assertThat(run.failedReads)
+        .isZero(); // The first group's writers take a third of the rows, so it would hold over
+    // three times the
     // mean.
     assertThat(run.fullestOverMean()).isLessThan(2.4);
     assertThat(run.holderSets()).isLessThanOrEqualTo(NODES / 5);

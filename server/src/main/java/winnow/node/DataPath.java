@@ -2,7 +2,8 @@ package winnow.node;
 
 import winnow.base.host.Host;
 import winnow.cluster.ledger.Ledger;
-import winnow.cluster.ledger.LinkKeeper;
+import winnow.cluster.ledger.Overlay;
+import winnow.cluster.ledger.StampKeeper;
 import winnow.rows.freeze.Freezer;
 import winnow.rows.ingest.Ingest;
 import winnow.rows.ingest.Writer;
@@ -14,15 +15,20 @@ import winnow.verdict.round.Sequencer;
 import winnow.verdict.shard.Judging;
 import winnow.verdict.shard.KeyLookup;
 
-/** The parts of a node that a row passes through, wired alike on a machine and in the simulator. */
-public record DataPath(Ingest ingest, Store store, KeyLookup lookup) {
-  public static DataPath start(Host host, Ledger ledger) {
-    LinkKeeper.start(host, ledger);
+/**
+ * The parts of a node that a row passes through, wired alike on a machine and in the simulator.
+ *
+ * @param host with the overlay as its network, for the parts that are built on these
+ */
+public record DataPath(Host host, Ingest ingest, Store store, KeyLookup lookup) {
+  public static DataPath start(Host machine, Ledger ledger) {
+    Host host = Overlay.start(machine, ledger);
+    StampKeeper.start(host, ledger);
     Reports reports = Sequencer.start(host, ledger);
     LocalStore store = LocalStore.start(host, ledger);
     KeyLookup lookup = Judging.start(host, ledger, store, reports);
     Freezer.start(host, ledger, store);
     Repair.start(host, ledger, store);
-    return new DataPath(Writer.start(host, ledger, reports), store, lookup);
+    return new DataPath(host, Writer.start(host, ledger, reports), store, lookup);
   }
 }

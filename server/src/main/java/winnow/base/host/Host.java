@@ -24,6 +24,10 @@ public interface Host {
 
   Network network();
 
+  default Patience patience() {
+    return network().patience();
+  }
+
   Settings settings();
 
   MeterRegistry meters();

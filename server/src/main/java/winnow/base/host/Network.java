@@ -50,6 +50,15 @@ public interface Network {
   boolean suspects(int node);
 
   /**
+   * Whether a suspect has hung up or refused a link, as one whose process has ended does. A node
+   * that is merely slow does neither.
+   */
+  boolean isBroken(int node);
+
+  /** What these links, and whoever uses them, make of silence. */
+  Patience patience();
+
+  /**
    * Tells the network who this node is. From then on it drops what is meant for another member or
    * another cluster, such as the node that had this address before.
    */

@@ -2,12 +2,15 @@ package winnow.base.net;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Message.Lane;
+import winnow.base.host.Patience;
 
 /**
  * Cuts a connection's bytes into frames. It reads a frame only once its lane's {@link LinkIntake}
@@ -16,6 +19,9 @@ import winnow.base.host.Message.Lane;
 final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
   /** A sender that stops inside a frame must not keep its room from the others for long. */
   private static final int EVICT_AT_TICK = 3;
+
+  /** Also the most that a connection holds while it waits for room. */
+  private static final int MAX_READ_BYTES = 128 << 10;
 
   /**
    * What the next handler gets. The body is valid only during that call.
@@ -28,6 +34,7 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
   private record Begun(Frame.Prefix prefix, LinkIntake.Claim room) {}
 
   private final Function<Lane, LinkIntake> intakes;
+  private final Patience patience;
   private final ByteBuf prefix = Unpooled.wrappedBuffer(new byte[Frame.Prefix.BYTES]).clear();
   private @Nullable Begun begun;
   private @Nullable ByteBuf partial;
@@ -38,8 +45,14 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
   private boolean ticking;
   private int stuckTicks;
 
-  FrameReader(Function<Lane, LinkIntake> intakes) {
+  FrameReader(Function<Lane, LinkIntake> intakes, Patience patience) {
+    this.patience = patience;
     this.intakes = intakes;
+  }
+
+  /** A channel keeps the sizes with which it first reads. */
+  static RecvByteBufAllocator readSizes() {
+    return new AdaptiveRecvByteBufAllocator(256, 4096, MAX_READ_BYTES);
   }
 
   @Override
@@ -144,7 +157,8 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
       return;
     }
     boolean inTheWay = unread == null && begun.room.holdsUpOthers();
-    if (++stuckTicks >= (inTheWay ? EVICT_AT_TICK : Link.CLOSE_AT_TICK)) {
+    long limitMillis = (inTheWay ? EVICT_AT_TICK : Link.CLOSE_AT_TICK) * Link.TICK_MILLIS;
+    if (++stuckTicks * Link.TICK_MILLIS >= patience.millis(limitMillis)) {
       context.close();
     } else {
       tickLater(context);

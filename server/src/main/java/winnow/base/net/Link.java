@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import winnow.base.host.Patience;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.wire.Codec;
@@ -22,14 +24,14 @@ import winnow.base.wire.Codec;
  * One outgoing connection, and the calls that await an answer on it. A peer that has been written
  * to must show signs of life: otherwise it is pinged, then suspected, then hung up on, since TCP
  * alone would take minutes to notice a partition or its end. Silence is counted in ticks, so that a
- * pause of this node is not blamed on its peers.
+ * pause of this node is not blamed on its peers, and is stretched by its {@link Patience}.
  *
  * <p>All but {@link #send} and {@link #call} runs on the channel's thread.
  */
 final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
   static final long TICK_MILLIS = 250;
   private static final int PING_AT_TICK = 2;
-  private static final int SUSPECT_AT_TICK = 4;
+  private static final long SUSPECT_MILLIS = 1000;
   static final int CLOSE_AT_TICK = 16;
   private static final int IDLE_TICKS = 240;
 
@@ -38,6 +40,11 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
     void heard();
 
     void silent();
+
+    /** The peer hung up, or refused the connection. */
+    default void broken() {
+      silent();
+    }
 
     void closed(Link link);
   }
@@ -57,6 +64,11 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
   private boolean owesAnswer;
   private int silentTicks;
   private int idleTicks;
+  private boolean givenUp;
+  private boolean suspected;
+
+  /** Whether one call that times out in silence is evidence enough against the peer. */
+  private boolean hasty;
 
   Link(Channel channel, String address, Frame ping, Queues queues, Watcher watcher) {
     this.channel = channel;
@@ -70,6 +82,7 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
     connecting.addListener(
         result -> {
           connected = result.isSuccess();
+          givenUp |= result.cause() instanceof ConnectTimeoutException;
           if (connected) {
             // A write that fails closes the channel at once, which frees whatever is still early.
             List<ByteBuf> frames = List.copyOf(early);
@@ -109,15 +122,18 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
     return answer;
   }
 
-  void tick() {
+  void tick(Patience patience) {
+    hasty = !patience.isLargeCluster() && patience.latenessMillis() < TICK_MILLIS;
     if (owesAnswer || !calls.isEmpty()) {
-      silentTicks++;
+      long silentMillis = ++silentTicks * TICK_MILLIS;
       if (silentTicks == PING_AT_TICK) {
         ping();
-      } else if (silentTicks == SUSPECT_AT_TICK) {
-        watcher.silent();
-      } else if (silentTicks >= CLOSE_AT_TICK) {
+      } else if (silentMillis >= patience.millis(CLOSE_AT_TICK * TICK_MILLIS)) {
+        givenUp = true;
         channel.close();
+      } else if (silentMillis >= patience.millis(SUSPECT_MILLIS) && !suspected) {
+        suspected = true;
+        watcher.silent();
       }
     } else if (++idleTicks >= IDLE_TICKS) {
       channel.close();
@@ -135,6 +151,7 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
     ByteBuf in = arrival.body();
     owesAnswer = false;
     silentTicks = 0;
+    suspected = false;
     if (frame.kind() != Frame.Kind.FAILURE) {
       watcher.heard();
     }
@@ -177,7 +194,7 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
   private void expire(long id) {
     Call call = take(id);
     if (call != null) {
-      if (silentTicks > 0) {
+      if (silentTicks > 0 && hasty) {
         watcher.silent();
       }
       call.answer.completeExceptionally(unavailable("did not answer in time"));
@@ -197,8 +214,10 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
     early.forEach(ByteBuf::release);
     early.clear();
     watcher.closed(this);
-    if (idleTicks < IDLE_TICKS) {
+    if (givenUp) {
       watcher.silent();
+    } else if (idleTicks < IDLE_TICKS) {
+      watcher.broken();
     }
     List<Call> lost = new ArrayList<>(calls.values());
     calls.clear();

@@ -1,15 +1,16 @@
 package winnow.base.net;
 
+import com.google.common.collect.Multimaps;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -23,7 +24,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -32,8 +32,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import winnow.base.host.HeapShare;
 import winnow.base.host.Message;
 import winnow.base.host.Network;
+import winnow.base.host.Patience;
 import winnow.base.host.Request;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -43,28 +45,36 @@ import winnow.base.wire.Codec;
 public final class NettyNetwork implements Network, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
   private static final int CONNECT_TIMEOUT_MILLIS = 1500;
-  private static final int LANES_IN_HEAP = 16;
-
-  /** Also the most that a connection holds while it waits for room. */
-  private static final int MAX_READ_BYTES = 128 << 10;
 
   private record Identity(long cluster, int self, Directory directory) {}
 
   private record Route(int node, String address, Message.Lane lane) {}
 
+  /** Why a node is a suspect, and the lane on which it is probed. */
+  private record Suspicion(Message.Lane lane, boolean broken) {}
+
   private final Handlers handlers = new Handlers();
   private final Map<Route, Link> links = new ConcurrentHashMap<>();
-  private final Set<Integer> suspects = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Suspicion> suspects = new ConcurrentHashMap<>();
+  private final Patience patience = new Patience(() -> System.nanoTime() / 1_000_000);
   private final AtomicLong calls = new AtomicLong();
   private final LinkIntake ingest =
-      new LinkIntake(Runtime.getRuntime().maxMemory() / LANES_IN_HEAP);
-  private final LinkIntake bulk = new LinkIntake(Runtime.getRuntime().maxMemory() / LANES_IN_HEAP);
+      new LinkIntake(HeapShare.INGEST_LINKS.of(Runtime.getRuntime().maxMemory()));
+  private final LinkIntake bulk =
+      new LinkIntake(HeapShare.BULK_LINKS.of(Runtime.getRuntime().maxMemory()));
 
   /** For what is urgent, and for answers, whose callers bound what they ask for. */
   private final LinkIntake unbounded = new LinkIntake(Long.MAX_VALUE);
 
   private final CompletableFuture<Boolean> sought = new CompletableFuture<>();
   private final EventLoopGroup threads;
+
+  /** For the {@code CONTROL} lane alone, so that consensus and liveness wait for no data. */
+  private final EventLoop control =
+      new MultiThreadIoEventLoopGroup(
+              1, new DefaultThreadFactory("control", true), NioIoHandler.newFactory())
+          .next();
+
   private final Bootstrap dialer;
   private final Traffic traffic;
   private volatile Identity identity = new Identity(0, NOBODY, _ -> Optional.empty());
@@ -81,17 +91,19 @@ public final class NettyNetwork implements Network, AutoCloseable {
     SslContext acceptingTls = credentials == null ? null : credentials.forAcceptingNodes();
     dialer =
         new Bootstrap()
-            .group(threads)
             .channel(NioSocketChannel.class)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .option(ChannelOption.RECVBUF_ALLOCATOR, FrameReader.readSizes())
             .handler(pipeline(dialingTls, false));
+    ChannelHandler accepting = pipeline(acceptingTls, true);
     new ServerBootstrap()
         .group(threads)
         .channel(NioServerSocketChannel.class)
         .childOption(ChannelOption.SO_KEEPALIVE, true)
-        .childHandler(pipeline(acceptingTls, true))
+        .childHandler(new ControlMark(control, accepting))
         .bind(Addresses.resolve(address))
         .syncUninterruptibly();
+    control.scheduleWithFixedDelay(
+        patience::tick, Patience.TICK_MILLIS, Patience.TICK_MILLIS, TimeUnit.MILLISECONDS);
     threads.scheduleWithFixedDelay(
         this::tick, Link.TICK_MILLIS, Link.TICK_MILLIS, TimeUnit.MILLISECONDS);
   }
@@ -158,7 +170,18 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   @Override
   public boolean suspects(int node) {
-    return suspects.contains(node);
+    return suspects.containsKey(node);
+  }
+
+  @Override
+  public boolean isBroken(int node) {
+    Suspicion suspicion = suspects.get(node);
+    return suspicion != null && suspicion.broken;
+  }
+
+  @Override
+  public Patience patience() {
+    return patience;
   }
 
   @Override
@@ -177,6 +200,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   @Override
   public void close() {
     threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    control.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
   }
 
   private <R> CompletableFuture<R> callSelf(int self, Request<R> request, long timeoutMillis) {
@@ -212,8 +236,14 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private Link dial(Route route) {
     Identity me = identity;
     traffic.dialed();
-    var registering = dialer.register();
-    Channel channel = registering.channel();
+    boolean urgent = route.lane == Message.Lane.CONTROL;
+    Channel channel =
+        dialer
+            .clone(urgent ? control : threads)
+            .option(
+                ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) patience.millis(CONNECT_TIMEOUT_MILLIS))
+            .register()
+            .channel();
     Frame ping = new Frame(Frame.Kind.PING, 0, 0, me.cluster, me.self, route.node);
     Link link = new Link(channel, route.address, ping, Queues.OF_PROCESS, watcher(route));
     channel
@@ -221,6 +251,9 @@ public final class NettyNetwork implements Network, AutoCloseable {
         .execute(
             () -> {
               channel.pipeline().addLast(link);
+              if (urgent) {
+                channel.pipeline().addFirst(ControlMark.sender());
+              }
               link.begin(channel.connect(Addresses.resolve(route.address)));
             });
     return link;
@@ -237,7 +270,14 @@ public final class NettyNetwork implements Network, AutoCloseable {
       @Override
       public void silent() {
         if (route.node != NOBODY) {
-          suspects.add(route.node);
+          suspects.putIfAbsent(route.node, new Suspicion(route.lane, false));
+        }
+      }
+
+      @Override
+      public void broken() {
+        if (route.node != NOBODY) {
+          suspects.put(route.node, new Suspicion(route.lane, true));
         }
       }
 
@@ -250,29 +290,29 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   private void tick() {
-    links.values().forEach(link -> link.channel().eventLoop().execute(link::tick));
-    for (int node : suspects) {
-      identity
-          .directory
-          .addressOf(node)
-          .ifPresent(address -> link(node, address, Message.Lane.CONTROL).ping());
-    }
+    Multimaps.index(links.values(), link -> link.channel().eventLoop())
+        .asMap()
+        .forEach((thread, own) -> thread.execute(() -> own.forEach(link -> link.tick(patience))));
+    suspects.forEach(
+        (node, suspicion) ->
+            identity
+                .directory
+                .addressOf(node)
+                .ifPresent(address -> link(node, address, suspicion.lane).ping()));
   }
 
   private ChannelHandler pipeline(@Nullable SslContext tls, boolean accepted) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
-        channel
-            .config()
-            .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(256, 4096, MAX_READ_BYTES));
+
         if (tls != null) {
           channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
         channel
             .pipeline()
             .addLast(new FlushConsolidationHandler(64, true))
-            .addLast(new FrameReader(lane -> accepted ? intakeOf(lane) : unbounded));
+            .addLast(new FrameReader(lane -> accepted ? intakeOf(lane) : unbounded, patience));
         if (accepted) {
           channel.pipeline().addLast(new Accepted());
         }
@@ -282,7 +322,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   private LinkIntake intakeOf(Message.Lane lane) {
     return switch (lane) {
-      case CONTROL -> unbounded;
+      case CONTROL, QUICK -> unbounded;
       case INGEST -> ingest;
       case BULK -> bulk;
     };

@@ -2,8 +2,10 @@ package winnow.cluster.ledger;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import winnow.base.host.Host;
+import winnow.base.host.Loop;
 import winnow.base.host.Message.Lane;
 import winnow.base.host.Request;
 
@@ -11,10 +13,14 @@ import winnow.base.host.Request;
  * Opens the links of a large cluster's {@link Routes} a few at a time, and uses each before it
  * would be closed as idle. So neither a rare look-up nor a sudden load waits for handshakes.
  */
-public final class LinkKeeper {
+final class LinkKeeper {
   private static final long TICK_MILLIS = 500;
   private static final int LINKS_A_TICK = 6;
-  private static final long PASS_MILLIS = 30_000;
+
+  /** Links that are open need less haste, but no network should see a neighbour idle for long. */
+  private static final int OPEN_LINKS_A_TICK = 3;
+
+  private static final long PASS_MILLIS = 20_000;
   private static final long TIMEOUT_MILLIS = 4000;
 
   record Knock(Lane lane) implements Request<Boolean> {}
@@ -27,6 +33,7 @@ public final class LinkKeeper {
   private final Deque<Link> due = new ArrayDeque<>();
   private long nextPassMillis;
   private int members;
+  private int passes;
 
   private LinkKeeper(Host host, Ledger ledger) {
     this.host = host;
@@ -34,29 +41,44 @@ public final class LinkKeeper {
     this.routes = new Routes(host, ledger);
   }
 
-  public static void start(Host host, Ledger ledger) {
+  static void start(Host host, Ledger ledger, Loop loop) {
     host.network()
         .serve(Knock.class, Runnable::run, (_, _) -> CompletableFuture.completedFuture(true));
-    host.loop("link-keeper").every(TICK_MILLIS, new LinkKeeper(host, ledger)::tick);
+    loop.every(TICK_MILLIS, new LinkKeeper(host, ledger)::tick);
   }
 
   private void tick() {
     long now = host.nowMillis();
-    int size = ledger.state().cluster().members().size();
+    Cluster cluster = ledger.state().cluster();
+    int size = cluster.members().size() + cluster.seats().groups().size();
+    host.patience().setLargeCluster(routes.seating().size() > Routes.SMALL_MEMBERS);
     if (size != members) {
       // While nodes are joining, the grid's shape does not last.
       members = size;
+      passes = 0;
       due.clear();
       nextPassMillis = now + 4 * TICK_MILLIS;
     } else if (due.isEmpty() && now >= nextPassMillis && !routes.isDirect()) {
       nextPassMillis = now + PASS_MILLIS;
-      for (Lane lane : Lane.values()) {
+      passes++;
+      ledgerPeers().forEach(node -> due.add(new Link(node, Lane.CONTROL)));
+      for (Lane lane : List.of(Lane.INGEST, Lane.QUICK, Lane.BULK)) {
         routes.neighbours().forEach(node -> due.add(new Link(node, lane)));
       }
     }
-    for (int i = 0; i < LINKS_A_TICK && !due.isEmpty(); i++) {
+    for (int i = 0; i < (passes > 1 ? OPEN_LINKS_A_TICK : LINKS_A_TICK) && !due.isEmpty(); i++) {
       Link link = due.remove();
-      var _ = host.network().call(link.node, new Knock(link.lane), TIMEOUT_MILLIS);
+      var _ =
+          host.network()
+              .call(link.node, new Knock(link.lane), host.patience().millis(TIMEOUT_MILLIS));
     }
+  }
+
+  /** Those whom this node will need at once, should its relay or the leader fail. */
+  private List<Integer> ledgerPeers() {
+    Seating seating = routes.seating();
+    return seating.relayOf(ledger.self()) == ledger.self()
+        ? seating.cluster().voters().stream().filter(routes::seemsUp).toList()
+        : Routes.standInsForRelay(seating, ledger.self()).stream().limit(1).toList();
   }
 }

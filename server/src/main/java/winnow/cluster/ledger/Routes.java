@@ -1,52 +1,42 @@
 package winnow.cluster.ledger;
 
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import winnow.base.host.Host;
 import winnow.base.host.Network;
-import winnow.base.host.Request;
+import winnow.base.host.Settings;
 
 /**
- * The way from this node to each other. In a large cluster the members stand in a square grid, and
- * the way goes along this node's row and then along the destination's column. So a node needs links
- * to only about 2√N others, which {@link LinkKeeper} keeps open. Safe from any thread.
+ * The ways from this node to the others. In a small cluster every node links to every other. In a
+ * large one a way goes along a row and a column of the {@link Seating}, and turns at a
+ * <em>corner</em>. So a node needs links to only about 2√N others. Safe from any thread.
  */
 public final class Routes {
-  /** A middle hop gives up first, so that its caller does not blame it for another's silence. */
-  private static final long HOP_MILLIS = 1000;
-
-  /** The members that are not retired, by ascending id, read as rows of {@code side}. */
-  private record Grid(Cluster cluster, int[] nodes, int side) {
-    static Grid of(Cluster cluster) {
-      int[] nodes =
-          cluster.members().values().stream()
-              .filter(member -> member.phase() != Member.Phase.RETIRED)
-              .mapToInt(Member::id)
-              .toArray();
-      return new Grid(cluster, nodes, (int) Math.ceil(Math.sqrt(nodes.length)));
-    }
-
-    int cellOf(int node) {
-      return Arrays.binarySearch(nodes, node);
-    }
-  }
+  /** A cluster with more members than this is large. */
+  public static final int SMALL_MEMBERS = 32;
 
   private final Host host;
   private final Ledger ledger;
-  private final int directNodes;
-  private volatile Grid grid = Grid.of(Cluster.UNFOUNDED);
+  private final int directMembers;
+  private volatile Seating seating = Seating.of(Cluster.UNFOUNDED);
 
   public Routes(Host host, Ledger ledger) {
     this.host = host;
     this.ledger = ledger;
-    this.directNodes = host.settings().getInt("judge.directNodes", 32);
+    this.directMembers = directMembers(host.settings());
+  }
+
+  /** The most members that do without the overlay. */
+  public static int directMembers(Settings settings) {
+    return settings.getInt("judge.directNodes", SMALL_MEMBERS);
   }
 
   /** Whether the cluster is so small that every node links to every other. */
   public boolean isDirect() {
-    return grid().nodes.length <= directNodes;
+    return seating().size() <= directMembers;
   }
 
   /** A hint, from the ledger and this node's own links. */
@@ -59,25 +49,23 @@ public final class Routes {
     return node == ledger.self() || seemsUp(ledger.state().cluster(), host.network(), node);
   }
 
-  /** Negative for a node that is not in the grid. */
+  /** Negative for a node that is in no column. */
   public int columnOf(int node) {
-    Grid now = grid();
-    int cell = now.cellOf(node);
-    return cell < 0 ? -1 : cell % now.side;
+    return seating().columnOf(node);
   }
 
   /**
-   * The node of the destination's column in this node's row, or the next below that seems up. That
-   * may be this node, or the destination.
+   * Where to hand over what is for a node's whole column: the member of it in this node's row, or
+   * the next below that seems up. That may be this node, or the destination.
    */
   public int cornerTo(int destination) {
-    Grid now = grid();
-    int from = now.cellOf(ledger.self());
-    int to = now.cellOf(destination);
-    for (int down = 0; from >= 0 && to >= 0 && down < now.side; down++) {
-      int cell = (from / now.side + down) % now.side * now.side + to % now.side;
-      if (cell < now.nodes.length && seemsUp(now.nodes[cell])) {
-        return now.nodes[cell];
+    Seating now = seating();
+    int row = now.rowOf(ledger.self());
+    int column = now.columnOf(destination);
+    for (int down = 0; row >= 0 && down < now.height(column); down++) {
+      int corner = now.at((row + down) % now.height(column), column);
+      if (seemsUp(corner)) {
+        return corner;
       }
     }
     return destination;
@@ -85,44 +73,65 @@ public final class Routes {
 
   /** Whether a message gets there in one hop. */
   public boolean isNeighbour(int node) {
-    if (isDirect()) {
-      return true;
-    }
-    int corner = cornerTo(node);
-    return corner == node || corner == ledger.self();
+    Seating now = seating();
+    return isDirect() || now.rowOf(node) < 0 || now.areNeighbours(ledger.self(), node);
   }
 
   /**
-   * Sends a small request over links that are open already, since a handshake costs far more than a
-   * hop.
-   *
-   * @param onward has its receiver call {@code node} with the request and this timeout
+   * Up to two neighbours that seem up, through which a node that is no neighbour can be reached.
+   * They are its two corners if those will do, and otherwise one hop further from it.
    */
-  public <R> CompletableFuture<R> call(
-      int node, Request<R> request, Request<R> onward, long timeoutMillis) {
-    return isNeighbour(node)
-        ? host.network().call(node, request, timeoutMillis)
-        : host.network().call(cornerTo(node), onward, timeoutMillis + HOP_MILLIS);
-  }
-
-  /** The others that seem up and to which a first or a second hop may lead. */
-  List<Integer> neighbours() {
-    Grid now = grid();
-    int column = columnOf(ledger.self());
-    return IntStream.range(0, now.nodes.length)
-        .filter(cell -> cell < now.side || cell % now.side == column)
-        .map(cell -> cell % now.side == column ? now.nodes[cell] : cornerTo(now.nodes[cell]))
-        .filter(node -> node != ledger.self() && seemsUp(node))
-        .boxed()
+  List<Integer> waysTo(int destination, int except) {
+    Seating now = seating();
+    int row = now.rowOf(ledger.self());
+    int column = now.columnOf(ledger.self());
+    Stream<Integer> corners =
+        Stream.of(now.at(now.rowOf(destination), column), now.at(row, now.columnOf(destination)));
+    int lines = Math.max(now.rows(), now.columns());
+    Stream<Integer> detours =
+        IntStream.range(0, lines)
+            .mapToObj(step -> (destination + step) % lines)
+            .flatMap(line -> Stream.of(now.at(line, column), now.at(row, line)));
+    return Stream.concat(corners, detours)
+        .filter(way -> way != Network.NOBODY && way != except && way != ledger.self())
+        .filter(this::seemsUp)
+        .distinct()
+        .limit(2)
         .toList();
   }
 
-  private Grid grid() {
+  /** The others that seem up, and to which a first or a second hop may lead. */
+  List<Integer> neighbours() {
+    Seating now = seating();
+    return Stream.of(
+            now.row(now.rowOf(ledger.self())).stream(),
+            now.column(now.columnOf(ledger.self())).stream(),
+            IntStream.range(0, now.columns()).mapToObj(column -> cornerTo(now.at(0, column))))
+        .flatMap(nodes -> nodes)
+        .filter(node -> node != ledger.self() && seemsUp(node))
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * The members through which a node reaches the ledger while its relay fails, best first. They are
+   * of other rows where it has a column, so they have other relays, and no voter is troubled.
+   */
+  public static List<Integer> standInsForRelay(Seating seating, int node) {
+    int column = seating.columnOf(node);
+    List<Integer> line =
+        new ArrayList<>(column < 0 ? seating.row(seating.rowOf(node)) : seating.column(column));
+    Collections.rotate(line, -line.indexOf(node));
+    line.removeIf(other -> other == node || !seating.cluster().isUp(other));
+    return line;
+  }
+
+  public Seating seating() {
     Cluster cluster = ledger.state().cluster();
-    Grid known = grid;
-    if (known.cluster != cluster) {
-      known = Grid.of(cluster);
-      grid = known;
+    Seating known = seating;
+    if (known.cluster() != cluster) {
+      known = Seating.of(cluster);
+      seating = known;
     }
     return known;
   }

@@ -7,12 +7,15 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Network;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Replica;
+import winnow.cluster.ledger.Routes;
+import winnow.cluster.ledger.Seating;
 import winnow.cluster.raft.ReadPoll.Answer;
 import winnow.cluster.raft.ReadPoll.Claim;
 import winnow.cluster.raft.ReadPoll.Mark;
@@ -57,11 +60,13 @@ final class Core implements Voter.Sink {
     random = host.random();
     entries = host.meters().counter("winnow.ledger.entries");
     replica = new Replica(loop);
-    history = new History(Math.min(MAX_RECENT_BYTES, host.memoryBytes() / 100), this::advanced);
+    history =
+        new History(Math.min(MAX_RECENT_BYTES, HeapShare.LEDGER_HISTORY.of(host)), this::advanced);
     voter = new Voter(host, chores, roster, folder, this);
     proposer = new Proposer(host, loop, roster.self(), this::append);
     ImageTransfer images = new ImageTransfer(host, loop, chores, history);
-    feed = new EntryRelay(host, loop, roster, history, images, this::heard, this::reroute);
+    feed =
+        new EntryRelay(host, loop, roster, history, images, this::heard, this::gone, this::reroute);
     reads = new LedgerReads(host, loop, roster, this::answerRead);
     host.network().serve(Steward.Ping.class, loop, this::pinged);
   }
@@ -204,6 +209,7 @@ final class Core implements Voter.Sink {
     if (closed) {
       return;
     }
+    host.patience().setLargeCluster(Seating.of(roster.cluster()).size() > Routes.SMALL_MEMBERS);
     if (steward != null && !steward.isInOffice()) {
       LOG.info("This node no longer leads the ledger");
       steward = null;
@@ -252,6 +258,13 @@ final class Core implements Voter.Sink {
     Steward office = steward;
     if (office != null) {
       office.heard(member);
+    }
+  }
+
+  private void gone(int member) {
+    Steward office = steward;
+    if (office != null) {
+      office.gone(member);
     }
   }
 

@@ -1,6 +1,7 @@
 package winnow.cluster.raft;
 
 import io.micrometer.core.instrument.Counter;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -25,8 +26,13 @@ final class EntryRelay {
    * @param alive the sender and those below it that were heard of since its last beat, so far as
    *     they hear the leader. Only a parent that brings pulses is told of others, so that word of a
    *     dead node cannot go round a cycle.
+   * @param gone those of a relay's row whose links to it have broken
    */
-  record Follow(long applied, boolean rewind, int[] alive) implements Message {}
+  record Follow(long applied, boolean rewind, int[] alive, int[] gone) implements Message {
+    Follow(long applied, boolean rewind, int... alive) {
+      this(applied, rewind, alive, new int[0]);
+    }
+  }
 
   /**
    * @param pulse none if the sender does not hear the leader
@@ -56,6 +62,7 @@ final class EntryRelay {
   private final History history;
   private final ImageTransfer images;
   private final IntConsumer onAlive;
+  private final IntConsumer onGone;
   private final Upstream upstream;
   private final RandomGenerator random;
   private final Counter pushes;
@@ -67,6 +74,8 @@ final class EntryRelay {
   private long relayHeardAtMillis = Long.MIN_VALUE / 2;
 
   private boolean rewound;
+  private int unfedBeats;
+  private @Nullable RelayTree led;
 
   EntryRelay(
       Host host,
@@ -75,6 +84,7 @@ final class EntryRelay {
       History history,
       ImageTransfer images,
       IntConsumer onAlive,
+      IntConsumer onGone,
       Runnable afterPush) {
     this.host = host;
     this.self = roster.self();
@@ -82,10 +92,11 @@ final class EntryRelay {
     this.history = history;
     this.images = images;
     this.onAlive = onAlive;
-    upstream = new Upstream(self, host.network()::suspects);
+    this.onGone = onGone;
+    upstream = new Upstream(self, host.network()::suspects, host.patience());
     random = host.random();
     pushes = host.meters().counter("winnow.ledger.pushes");
-    tree = new RelayTree(roster.cluster());
+    tree = new RelayTree(roster.cluster(), host.settings());
     host.network().listen(Follow.class, loop, this::onFollow);
     host.network()
         .listen(
@@ -98,15 +109,16 @@ final class EntryRelay {
   }
 
   Route route() {
-    return new Route(upstream.pulse().term(), upstream.leader(host.nowMillis()), upstream.parent());
+    return new Route(upstream.pulse().term(), upstream.leader(now()), upstream.parent());
   }
 
-  /** The leader's beat. A new leader does not wait for its children to find it. */
+  /** The leader's beat. It does not wait for new children to find it. */
   void lead(long term) {
-    if (upstream.parent() != self || upstream.pulse().term() != term) {
+    if (upstream.parent() != self || upstream.pulse().term() != term || led != tree()) {
+      led = tree();
       tree().childrenOfLeader(self).forEach(node -> child(node, history.index()));
     }
-    upstream.lead(term, host.nowMillis());
+    upstream.lead(term, now());
     dropSilentChildren();
     flush();
   }
@@ -117,19 +129,25 @@ final class EntryRelay {
       upstream.resign();
     }
     dropSilentChildren();
-    boolean fed = upstream.isFed(host.nowMillis());
+    boolean fed = upstream.isFed(now());
     alive.add(self);
     int[] below = alive.stream().mapToInt(Integer::intValue).toArray();
     alive.clear();
     rewound = false;
     int preferred = preferredParent();
-    // While a new leader is chosen, hundreds of nodes must not all dial the voters.
+    // While a new leader is chosen, a relay that still answers is as good as any.
     boolean patient =
-        upstream.leader(host.nowMillis()) != Network.NOBODY
+        upstream.leader(now()) != Network.NOBODY
             && preferred != upstream.pulse().leader()
-            && host.nowMillis() - relayHeardAtMillis <= Upstream.FRESH_MILLIS;
+            && now() - relayHeardAtMillis <= upstream.freshMillis();
+    unfedBeats = fed || patient ? 0 : unfedBeats + 1;
     int other = fed ? upstream.parent() : patient ? Network.NOBODY : anyOther();
-    send(other, new Follow(history.index(), false, fed ? below : new int[0]));
+    int[] gone =
+        tree().charges(self).stream()
+            .mapToInt(Integer::intValue)
+            .filter(host.network()::isBroken)
+            .toArray();
+    send(other, new Follow(history.index(), false, fed ? below : new int[0], gone));
     if (preferred != other) {
       send(preferred, new Follow(history.index(), false, fed ? new int[] {self} : new int[0]));
     }
@@ -137,7 +155,7 @@ final class EntryRelay {
 
   /** The leader has asked after this node, and so shown where entries can be had. */
   void foundBy(int leader) {
-    if (!upstream.isFed(host.nowMillis())) {
+    if (!upstream.isFed(now())) {
       rewind(leader);
     }
   }
@@ -149,7 +167,7 @@ final class EntryRelay {
 
   /** A child that has just asked is answered even if there is no leader to tell of. */
   private void flush(int node, Child child, boolean asked) {
-    boolean useful = upstream.isFed(host.nowMillis()) && !history.isContradicted();
+    boolean useful = upstream.isFed(now()) && !history.isContradicted();
     Pulse pulse = useful ? upstream.pulse() : null;
     if (child.sent >= history.index() && (pulse == null ? !asked : pulse.equals(child.told))) {
       return;
@@ -173,6 +191,7 @@ final class EntryRelay {
         alive.add(node);
       }
     }
+    Arrays.stream(follow.gone()).forEach(onGone);
     flush(from, child, true);
   }
 
@@ -180,9 +199,9 @@ final class EntryRelay {
     Pulse pulse = push.pulse();
     if (pulse != null) {
       int preferred = tree().parentOf(self, pulse.leader());
-      upstream.hear(pulse, push.path(), preferred, host.nowMillis());
+      upstream.hear(pulse, push.path(), preferred, now());
     } else if (from == preferredParent()) {
-      relayHeardAtMillis = host.nowMillis();
+      relayHeardAtMillis = now();
     }
     if (history.isContradicted()) {
       return;
@@ -199,7 +218,7 @@ final class EntryRelay {
   }
 
   private void rewind(int parent) {
-    send(parent, new Follow(history.index(), true, new int[0]));
+    send(parent, new Follow(history.index(), true));
   }
 
   private Child child(int node, long applied) {
@@ -209,22 +228,37 @@ final class EntryRelay {
       child.sent = applied;
       children.put(node, child);
     }
-    child.heardAtMillis = host.nowMillis();
+    child.heardAtMillis = now();
     return child;
   }
 
   private void dropSilentChildren() {
-    children.values().removeIf(child -> host.nowMillis() - child.heardAtMillis > CHILD_MILLIS);
+    children
+        .values()
+        .removeIf(child -> now() - child.heardAtMillis > host.patience().millis(CHILD_MILLIS));
   }
 
   private int preferredParent() {
     return tree().parentOf(self, upstream.pulse().leader());
   }
 
-  /** Mostly a voter, but not always: the ones that this node knows may all be out of reach. */
+  /**
+   * Only the leader's own children turn to the voters, so that their load does not depend on how
+   * many nodes have lost their relay. The others try one stand-in after another.
+   */
   private int anyOther() {
+    if (!tree().followsLeader(self)) {
+      List<Integer> standIns =
+          tree().standIns(self).stream().filter(node -> !host.network().suspects(node)).toList();
+      if (!standIns.isEmpty()) {
+        return standIns.get(
+            (int) (unfedBeats * Pulse.BEAT_MILLIS / upstream.freshMillis() % standIns.size()));
+      }
+    }
+    // The voters that this node knows may all be out of reach.
+    int odds = host.patience().isLargeCluster() ? 32 : 4;
     List<Integer> others =
-        random.nextInt(4) == 0
+        random.nextInt(odds) == 0
             ? List.copyOf(roster.others())
             : roster.cluster().voters().stream().filter(id -> id != self).toList();
     return others.isEmpty() ? Network.NOBODY : others.get(random.nextInt(others.size()));
@@ -232,9 +266,13 @@ final class EntryRelay {
 
   private RelayTree tree() {
     if (tree.cluster() != roster.cluster()) {
-      tree = new RelayTree(roster.cluster());
+      tree = new RelayTree(roster.cluster(), host.settings());
     }
     return tree;
+  }
+
+  private long now() {
+    return host.patience().awakeMillis();
   }
 
   private void send(int node, Message message) {

@@ -41,6 +41,9 @@ final class LedgerReads {
   private static final long WHOLE_POLL_MILLIS = 80;
   private static final long MAX_RETRY_MILLIS = 320;
 
+  /** Between a relay's polls, so that the voters' work does not grow with the queries. */
+  private static final long LARGE_GAP_MILLIS = 10;
+
   private final Host host;
   private final Loop timers;
   private final Roster roster;
@@ -59,13 +62,14 @@ final class LedgerReads {
    */
   private List<Integer> quickest = List.of();
 
-  private EntryRelay.Route route = EntryRelay.Route.NONE;
+  private volatile EntryRelay.Route route = EntryRelay.Route.NONE;
   private Voters voters = Voters.NONE;
   private long batches;
   private long attemptAtMillis;
   private long retryMillis;
   private long lastPollMillis;
   private boolean ticking;
+  private boolean resting;
   private boolean viaLeader;
 
   LedgerReads(Host host, Loop timers, Roster roster, Supplier<Answer> ownAnswer) {
@@ -111,6 +115,14 @@ final class LedgerReads {
     if (open == null || !asked.isEmpty()) {
       return null;
     }
+    long restMillis = attemptAtMillis + LARGE_GAP_MILLIS - host.nowMillis();
+    if (restMillis > 0 && polls() && host.patience().isLargeCluster()) {
+      if (!resting) {
+        resting = true;
+        timers.after(restMillis, this::endRest);
+      }
+      return null;
+    }
     if (host.nowMillis() - attemptAtMillis > RARE_MILLIS + 2 * lastPollMillis) {
       quickest = List.of();
     }
@@ -125,6 +137,15 @@ final class LedgerReads {
     return plan();
   }
 
+  private void endRest() {
+    Attempt attempt;
+    synchronized (this) {
+      resting = false;
+      attempt = beginIfIdle();
+    }
+    send(attempt);
+  }
+
   /** Earlier attempts stay in the race, so that a slow network gets an answer through. */
   private Attempt plan() {
     if (open != null) {
@@ -137,6 +158,13 @@ final class LedgerReads {
     List<Integer> polled =
         !polls() || viaLeader ? List.of() : quickest.isEmpty() ? everyVoter() : quickest;
     return new Attempt(asked.getLast().number(), polled, route.parent());
+  }
+
+  /** Overload is no reason to refuse, so long as somebody leads. */
+  private long patienceMillis() {
+    return route.leader() == Network.NOBODY
+        ? Refusals.PATIENCE_MILLIS
+        : host.patience().millis(Refusals.PATIENCE_MILLIS);
   }
 
   private boolean polls() {
@@ -157,7 +185,7 @@ final class LedgerReads {
     attempts.increment();
     if (attempt.voters().isEmpty()) {
       host.network()
-          .call(attempt.parent(), new AskParent(), Refusals.PATIENCE_MILLIS + MAX_RETRY_MILLIS)
+          .call(attempt.parent(), new AskParent(), patienceMillis() + MAX_RETRY_MILLIS)
           .thenAccept(mark -> finish(attempt.upTo(), mark));
       return;
     }
@@ -165,7 +193,7 @@ final class LedgerReads {
     for (int voter : attempt.voters()) {
       if (voter != roster.self()) {
         host.network()
-            .call(voter, new AskVoter(), Refusals.PATIENCE_MILLIS)
+            .call(voter, new AskVoter(), patienceMillis())
             .thenAccept(answer -> count(poll, attempt.upTo(), voter, answer));
       }
     }
@@ -219,13 +247,12 @@ final class LedgerReads {
     Attempt attempt = null;
     synchronized (this) {
       long now = host.nowMillis();
-      while (!asked.isEmpty()
-          && now - asked.getFirst().madeAtMillis() >= Refusals.PATIENCE_MILLIS) {
+      while (!asked.isEmpty() && now - asked.getFirst().madeAtMillis() >= patienceMillis()) {
         expired.add(asked.removeFirst());
       }
       if (asked.isEmpty()) {
         attempt = beginIfIdle();
-      } else if (now - attemptAtMillis >= retryMillis) {
+      } else if (now - attemptAtMillis >= host.patience().millis(retryMillis)) {
         retryMillis = Math.min(2 * retryMillis, MAX_RETRY_MILLIS);
         quickest = List.of();
         attempt = plan();

@@ -94,7 +94,7 @@ final class LinkRpc implements RaftServerRpc, ServerFactory {
     return network.call(
         Peers.member(RaftPeerId.valueOf(header.getReplyId())),
         new RaftCall(kind, request.toByteArray()),
-        kind == RaftCall.Kind.SNAPSHOT ? SNAPSHOT_MILLIS : CALL_MILLIS);
+        kind == RaftCall.Kind.SNAPSHOT ? SNAPSHOT_MILLIS : network.patience().millis(CALL_MILLIS));
   }
 
   private static byte[] await(CompletableFuture<byte[]> answer) throws IOException {

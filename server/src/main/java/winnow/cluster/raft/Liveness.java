@@ -1,22 +1,29 @@
 package winnow.cluster.raft;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import winnow.base.host.Patience;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.MemberCommand.SetUp;
 
 /**
- * One leader's view of who is up. Silence alone never marks a member down, since its relay may be
- * the one that failed: it must also miss a direct ping.
+ * One leader's view of who is up. A short silence never marks a member down, since its relay may be
+ * the one that failed: it must also miss a direct ping. In a large cluster a ping takes a new link,
+ * so they are few and late, unless the member's links are known to have broken.
  */
 final class Liveness {
   private static final class Watch {
     long heardAtMillis;
     long pingedAtMillis = Long.MIN_VALUE / 2;
     boolean pinging;
+
+    /** Whether a link to it has broken since it was last heard. */
+    boolean gone;
 
     /** What the last evidence says, which the ledger should show. */
     boolean up;
@@ -29,12 +36,17 @@ final class Liveness {
   /** The silence it takes while more than F members have fallen silent at once. */
   private static final long SWAMPED_MILLIS = 4000;
 
+  private static final long LARGE_SILENCE_MILLIS = 1000;
+  private static final int LARGE_PINGS_A_BEAT = 2;
+
   private final int self;
+  private final Patience patience;
   private final Map<Integer, Watch> watches = new HashMap<>();
   private long beatAtMillis;
   private long awakeSinceMillis;
 
-  Liveness(int self, long nowMillis) {
+  Liveness(int self, long nowMillis, Patience patience) {
+    this.patience = patience;
     this.self = self;
     beatAtMillis = nowMillis;
     awakeSinceMillis = nowMillis;
@@ -45,6 +57,14 @@ final class Liveness {
     if (watch != null) {
       watch.heardAtMillis = nowMillis;
       watch.up = true;
+      watch.gone = false;
+    }
+  }
+
+  void gone(int member) {
+    Watch watch = watches.get(member);
+    if (watch != null) {
+      watch.gone = true;
     }
   }
 
@@ -52,8 +72,8 @@ final class Liveness {
   List<Integer> beat(Cluster cluster, int formerLeader, long nowMillis) {
     noteStall(nowMillis);
     beatAtMillis = nowMillis;
-    // Word of a member behind a relay takes two beats to arrive.
-    long silenceMillis = SILENCE_MILLIS * (watches.size() > RelayTree.FLAT_MEMBERS ? 2 : 1);
+    boolean large = patience.isLargeCluster();
+    long silenceMillis = patience.millis(large ? LARGE_SILENCE_MILLIS : SILENCE_MILLIS);
     List<Integer> silent = new ArrayList<>();
     for (Member member : cluster.members().values()) {
       if (member.phase() == Member.Phase.RETIRED) {
@@ -64,6 +84,7 @@ final class Liveness {
       if (watch == null) {
         watch = new Watch();
         watch.up = member.up();
+        watch.gone = member.id() == formerLeader;
         long assumedSilence =
             !member.up() ? SWAMPED_MILLIS : member.id() == formerLeader ? 2 * SILENCE_MILLIS : 0;
         watch.heardAtMillis = nowMillis - assumedSilence;
@@ -71,14 +92,40 @@ final class Liveness {
       }
       if (member.id() == self) {
         heard(self, nowMillis);
-      } else if (!watch.pinging
-          && nowMillis - Math.max(watch.heardAtMillis, watch.pingedAtMillis) >= silenceMillis) {
-        watch.pinging = true;
-        watch.pingedAtMillis = nowMillis;
+        continue;
+      }
+      long quietMillis = nowMillis - Math.max(watch.heardAtMillis, watch.pingedAtMillis);
+      if (!watch.pinging
+          && quietMillis >= (watch.gone && watch.up ? SILENCE_MILLIS : silenceMillis)) {
         silent.add(member.id());
       }
+      // By then a member that is alive has found another relay.
+      if (large
+          && nowMillis - Math.max(watch.heardAtMillis, awakeSinceMillis) >= 2 * silenceMillis) {
+        watch.up = false;
+      }
     }
-    return silent;
+    List<Integer> chosen = large ? mostUrgent(silent) : silent;
+    for (int member : chosen) {
+      watchOf(member).pinging = true;
+      watchOf(member).pingedAtMillis = nowMillis;
+    }
+    return chosen;
+  }
+
+  private List<Integer> mostUrgent(List<Integer> silent) {
+    Comparator<Watch> urgency =
+        Comparator.comparing((Watch watch) -> !watch.up)
+            .thenComparing(watch -> !(watch.up && watch.gone))
+            .thenComparingLong(watch -> watch.pingedAtMillis);
+    return silent.stream()
+        .sorted(Comparator.comparing(this::watchOf, urgency))
+        .limit(LARGE_PINGS_A_BEAT)
+        .toList();
+  }
+
+  private Watch watchOf(int member) {
+    return Objects.requireNonNull(watches.get(member));
   }
 
   void pinged(int member, boolean answered, long nowMillis) {

@@ -133,7 +133,7 @@ final class Proposer {
     }
     pending.forEach(
         (number, proposal) -> {
-          if (now - proposal.sentAtMillis >= RESEND_MILLIS) {
+          if (now - proposal.sentAtMillis >= host.patience().millis(RESEND_MILLIS)) {
             send(number, proposal);
           }
         });

@@ -1,35 +1,24 @@
 package winnow.cluster.raft;
 
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import winnow.base.host.Settings;
 import winnow.cluster.ledger.Cluster;
-import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.Routes;
+import winnow.cluster.ledger.Seating;
 
 /**
- * Whom each node would rather follow. Voters follow the leader. The others fall, by id, into about
- * √N groups, and follow their group's first live member, which follows the leader.
+ * Whom each node would rather follow. In a small cluster that is the leader. In a large one the
+ * voters and the relays of the {@link Seating} follow the leader, and the others their row's relay.
  */
 final class RelayTree {
-  /** Up to this size, a second hop would cost more than it saves. */
-  static final int FLAT_MEMBERS = 12;
-
   private final Cluster cluster;
-  private final int groups;
-  private final SortedMap<Integer, Integer> relayByGroup = new TreeMap<>();
+  private final Seating seating;
+  private final boolean flat;
 
-  RelayTree(Cluster cluster) {
+  RelayTree(Cluster cluster, Settings settings) {
     this.cluster = cluster;
-    List<Member> members =
-        cluster.members().values().stream().filter(m -> m.phase() != Member.Phase.RETIRED).toList();
-    groups = (int) Math.max(1, Math.round(Math.sqrt(members.size())));
-    if (members.size() > FLAT_MEMBERS) {
-      for (Member member : members) {
-        if (member.up() && !member.voter()) {
-          relayByGroup.putIfAbsent(member.id() % groups, member.id());
-        }
-      }
-    }
+    seating = Seating.of(cluster);
+    flat = seating.size() <= Routes.directMembers(settings);
   }
 
   Cluster cluster() {
@@ -37,9 +26,25 @@ final class RelayTree {
   }
 
   int parentOf(int node, int leader) {
-    Member member = cluster.member(node);
-    int relay = relayByGroup.getOrDefault(node % groups, node);
-    return relay == node || (member != null && member.voter()) ? leader : relay;
+    return followsLeader(node) ? leader : seating.relayOf(node);
+  }
+
+  boolean followsLeader(int node) {
+    return flat || seating.relayOf(node) == node;
+  }
+
+  /** Whom a node that does not follow the leader turns to while its relay fails. */
+  List<Integer> standIns(int node) {
+    return Routes.standInsForRelay(seating, node);
+  }
+
+  /** The members that are up and whose relay this is. */
+  List<Integer> charges(int relay) {
+    return flat
+        ? List.of()
+        : seating.row(seating.rowOf(relay)).stream()
+            .filter(node -> node != relay && cluster.isUp(node) && seating.relayOf(node) == relay)
+            .toList();
   }
 
   List<Integer> childrenOfLeader(int leader) {

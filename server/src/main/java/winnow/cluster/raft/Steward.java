@@ -53,7 +53,7 @@ final class Steward {
     this.self = server.self();
     this.formerLeader = formerLeader;
     this.ping = ping;
-    liveness = new Liveness(self, host.nowMillis());
+    liveness = new Liveness(self, host.nowMillis(), host.patience());
     awayMillis = awayMillis(host);
   }
 
@@ -77,11 +77,16 @@ final class Steward {
     liveness.heard(member, host.nowMillis());
   }
 
+  void gone(int member) {
+    liveness.gone(member);
+  }
+
   void beat(LedgerState state) {
     long now = host.nowMillis();
     decreedAtMillis.values().removeIf(at -> now - at >= REPEAT_MILLIS);
     failedAtMillis.values().removeIf(at -> now - at >= awayMillis);
-    if (server.hasLostMajority(2 * RatisOptions.silenceMillis(host.settings()))) {
+    if (server.hasLostMajority(
+        host.patience().millis(2 * RatisOptions.silenceMillis(host.settings())))) {
       LOG.warn("Most voters are out of reach, so this node steps down");
       List<Integer> told = server.voters().all();
       server
@@ -94,6 +99,7 @@ final class Steward {
       return;
     }
     Voters voters = server.voters();
+    cluster.members().keySet().stream().filter(host.network()::isBroken).forEach(liveness::gone);
     liveness.beat(cluster, formerLeader, now).forEach(this::ping);
     liveness.corrections(cluster, voters, now).forEach(this::decree);
     if (reconfiguring || !server.isConfigurationSettled()) {
@@ -116,14 +122,14 @@ final class Steward {
 
   private void ping(int member) {
     host.network()
-        .call(member, ping, Liveness.PING_MILLIS)
+        .call(member, ping, host.patience().millis(Liveness.PING_MILLIS))
         .whenComplete(
             (_, failure) ->
                 loop.execute(() -> liveness.pinged(member, failure == null, host.nowMillis())));
   }
 
   private boolean adjustVoters(Cluster cluster, List<Integer> voters) {
-    Set<Integer> away = new HashSet<>(server.silentFor(awayMillis));
+    Set<Integer> away = new HashSet<>(server.silentFor(host.patience().millis(awayMillis)));
     away.addAll(failedAtMillis.keySet());
     Set<Integer> silent = Set.copyOf(server.silentFor(REPEAT_MILLIS));
     List<Integer> next = new VoterPlan(cluster, self, away, silent).next(voters);
@@ -150,7 +156,7 @@ final class Steward {
       heldUpEntry = entry;
       heldUpSinceMillis = now;
     }
-    return entry >= 0 && now - heldUpSinceMillis >= STUCK_MILLIS;
+    return entry >= 0 && now - heldUpSinceMillis >= host.patience().millis(STUCK_MILLIS);
   }
 
   private boolean handOver(Cluster cluster, List<Integer> voters) {

@@ -6,6 +6,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import winnow.base.host.Network;
+import winnow.base.host.Patience;
 
 /**
  * Who leads, and through whom this node hears of it. The parent is any node that brings new pulses,
@@ -14,19 +15,20 @@ import winnow.base.host.Network;
 final class Upstream {
   private record Source(Pulse pulse, long freshAtMillis) {}
 
-  static final long FRESH_MILLIS = 3 * Pulse.BEAT_MILLIS;
+  private static final long FRESH_MILLIS = 3 * Pulse.BEAT_MILLIS;
   private static final long LEADERLESS_MILLIS = 2000;
-  private static final long MAX_LAG_PULSES = 3;
 
   private final int self;
   private final IntPredicate suspects;
+  private final Patience patience;
   private final SortedMap<Integer, Source> sources = new TreeMap<>();
   private Pulse pulse = Pulse.NONE;
-  private long pulseAtMillis = -LEADERLESS_MILLIS;
+  private long pulseAtMillis = Long.MIN_VALUE / 2;
   private int parent = Network.NOBODY;
   private List<Integer> path = List.of();
 
-  Upstream(int self, IntPredicate suspects) {
+  Upstream(int self, IntPredicate suspects, Patience patience) {
+    this.patience = patience;
     this.self = self;
     this.suspects = suspects;
   }
@@ -46,11 +48,18 @@ final class Upstream {
   }
 
   int leader(long nowMillis) {
-    return nowMillis - pulseAtMillis < LEADERLESS_MILLIS ? pulse.leader() : Network.NOBODY;
+    return nowMillis - pulseAtMillis < patience.millis(LEADERLESS_MILLIS)
+        ? pulse.leader()
+        : Network.NOBODY;
   }
 
   boolean isFed(long nowMillis) {
     return parent == self || isFresh(parent, nowMillis);
+  }
+
+  /** How long a parent may bring no new pulse. */
+  long freshMillis() {
+    return patience.millis(FRESH_MILLIS);
   }
 
   /** This node leads, and gives the next pulse. */
@@ -83,7 +92,7 @@ final class Upstream {
     int from = along.getLast();
     Source before = sources.get(from);
     if (heard.term() != pulse.term()
-        || heard.count() < pulse.count() - MAX_LAG_PULSES
+        || heard.count() < pulse.count() - freshMillis() / Pulse.BEAT_MILLIS
         || (before != null && !heard.isAfter(before.pulse()))) {
       return;
     }
@@ -100,7 +109,7 @@ final class Upstream {
     Source source = sources.get(node);
     return source != null
         && source.pulse().term() == pulse.term()
-        && nowMillis - source.freshAtMillis() <= FRESH_MILLIS
+        && nowMillis - source.freshAtMillis() <= freshMillis()
         && !suspects.test(node);
   }
 }

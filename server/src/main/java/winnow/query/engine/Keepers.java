@@ -16,6 +16,7 @@ import winnow.base.wire.Codec;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.Routes;
+import winnow.cluster.ledger.Seating;
 import winnow.query.engine.Versions.Question;
 import winnow.query.engine.Versions.Version;
 import winnow.query.exec.vector.Vectors;
@@ -25,9 +26,6 @@ import winnow.query.exec.vector.Vectors;
  * made of it. A keeper that is slow, new or gone costs only the work of making it again.
  */
 final class Keepers {
-  /** Every coordinator opens a link to each. */
-  private static final int MAX_KEEPERS = 8;
-
   private static final long PATIENCE_MILLIS = 50;
 
   /** A call that times out makes its node a suspect, so it outlasts the wait for it. */
@@ -75,7 +73,7 @@ final class Keepers {
     try {
       return network
           .call(keeper, new Recall(question, watermark), CALL_TIMEOUT_MILLIS)
-          .get(PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
+          .get(network.patience().millis(PATIENCE_MILLIS), TimeUnit.MILLISECONDS)
           .version;
     } catch (ExecutionException | TimeoutException _) {
       return null;
@@ -91,15 +89,13 @@ final class Keepers {
     }
   }
 
-  /**
-   * Among the newest members, since the oldest are the voters. One that fails moves only its own.
-   */
+  /** Among the workers. One that fails moves only its own. */
   private int keeperOf(Cluster cluster, Question question) {
     long hash = Hashing.komihash5_0().hashBytesToLong(Codec.encode(Question.class, question));
-    return cluster.active().reversed().stream()
+    Seating seating = Seating.of(cluster);
+    return cluster.active().stream()
         .map(Member::id)
-        .filter(node -> Routes.seemsUp(cluster, network, node))
-        .limit(MAX_KEEPERS)
+        .filter(node -> !seating.isSpared(node) && Routes.seemsUp(cluster, network, node))
         .max(Comparator.comparingLong(node -> Hashing.komihash5_0().hashLongLongToLong(hash, node)))
         .orElse(self);
   }

@@ -8,7 +8,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.Frozen;
+import winnow.cluster.ledger.Routes;
 
 /**
  * Chooses the holder that reads each segment when it can. Each in turn gets the one that is home to
@@ -37,6 +40,19 @@ final class Homes {
 
   static List<Homed> of(Map<Long, Frozen> segments) {
     return KNOWN.get(segments, Homes::choose);
+  }
+
+  /**
+   * A log's holders, with its home first. That is its writer, except in a large cluster, where a
+   * single feed can fill its writer's core.
+   */
+  static List<Integer> ofLog(Extent log, Cluster cluster) {
+    List<Integer> holders = log.holders();
+    int home = holders.indexOf(log.writer());
+    if (cluster.members().size() > Routes.SMALL_MEMBERS && holders.size() > 1) {
+      home = (int) ((home + 1 + log.id() % (holders.size() - 1)) % holders.size());
+    }
+    return startingAt(home, holders);
   }
 
   static List<Integer> startingAt(int first, List<Integer> holders) {

@@ -80,6 +80,10 @@ public final class Read implements AutoCloseable {
   private final ArrayDeque<Attempt> unsent = new ArrayDeque<>();
   private final Set<Attempt> awaited = new LinkedHashSet<>();
   private final ArrayDeque<Page> pages = new ArrayDeque<>();
+
+  /** Those whose call is still out, whether or not their rows have been asked of others. */
+  private final Set<Attempt> unanswered = new LinkedHashSet<>();
+
   private final Set<Long> fruitful = new HashSet<>();
   private @Nullable CompletableFuture<Optional<List<Batch>>> consumer;
   private @Nullable WinnowException failure;
@@ -260,7 +264,9 @@ public final class Read implements AutoCloseable {
     boolean alive =
         shared.ledger().leader() != Network.NOBODY
             && need.holders.stream().anyMatch(state.cluster()::isUp);
-    return metSilence && alive ? BUSY_PATIENCE_MILLIS : PATIENCE_MILLIS;
+    return metSilence && alive
+        ? shared.host().patience().millis(BUSY_PATIENCE_MILLIS)
+        : PATIENCE_MILLIS;
   }
 
   private WinnowException unavailable(Need need) {
@@ -300,6 +306,7 @@ public final class Read implements AutoCloseable {
       stopAwaiting(attempt);
       return;
     }
+    unanswered.add(attempt);
     attempt.sentMillis = shared.host().nowMillis();
     attempt.hedgeMillis = request.isLookup() ? HEDGE_LOOKUP_MILLIS : HEDGE_SCAN_MILLIS;
     attempt.timer = loop.after(Probes.PAUSE_MILLIS, () -> watch(attempt));
@@ -310,7 +317,7 @@ public final class Read implements AutoCloseable {
         shares.isEmpty() ? request : new Relay.Ask(request.of(List.of()), shares);
     shared
         .network()
-        .call(attempt.node, message, CALL_TIMEOUT_MILLIS)
+        .call(attempt.node, message, shared.host().patience().millis(CALL_TIMEOUT_MILLIS))
         .whenCompleteAsync((page, error) -> answered(attempt, page, error), loop);
   }
 
@@ -326,7 +333,7 @@ public final class Read implements AutoCloseable {
       return;
     }
     long waited = shared.host().nowMillis() - attempt.sentMillis;
-    if (lagsBehind(attempt, waited)) {
+    if (lagsBehind(attempt, waited) && mayReplace(attempt)) {
       List<Need> kept = new ArrayList<>();
       List<Need> moved = new ArrayList<>();
       attempt.needs.forEach(need -> (need.hasHolderBesides(attempt.node) ? moved : kept).add(need));
@@ -353,11 +360,17 @@ public final class Read implements AutoCloseable {
         || (mostAnswered && waitedMillis >= Math.max(attempt.hedgeMillis, LAG * slowestMillis));
   }
 
+  /** Asking others for what a node that seems up is slow with draws on the node's budget. */
+  private boolean mayReplace(Attempt attempt) {
+    return !shared.routes().seemsUp(attempt.node)
+        || shared.host().patience().retries().spend(Math.max(1, attempt.relayed.size()));
+  }
+
   private void probed(Attempt attempt, boolean alive) {
     if (!awaited.contains(attempt)) {
       return;
     }
-    if (alive) {
+    if (alive || !mayReplace(attempt)) {
       long waited = shared.host().nowMillis() - attempt.sentMillis;
       long pause = Math.clamp(waited / 2, Probes.PAUSE_MILLIS, MAX_PROBE_PAUSE_MILLIS);
       attempt.timer = loop.after(pause, () -> watch(attempt));
@@ -371,12 +384,14 @@ public final class Read implements AutoCloseable {
 
   /** A page that comes after its rows were asked of another holder still counts, if it is first. */
   private void answered(Attempt attempt, @Nullable Page page, @Nullable Throwable error) {
+    unanswered.remove(attempt);
     List<Need> needs = stopAwaiting(attempt);
     if (failure != null) {
       return;
     }
     if (page != null) {
       answers++;
+      shared.host().patience().retries().succeeded();
       slowestMillis = Math.max(slowestMillis, shared.host().nowMillis() - attempt.sentMillis);
       accept(page);
       boolean idle = page.covered().isEmpty() && page.lacking().isEmpty();
@@ -458,12 +473,13 @@ public final class Read implements AutoCloseable {
 
   private void fail(WinnowException cause) {
     failure = failure == null ? cause : failure;
-    for (Attempt attempt : List.copyOf(awaited)) {
+    for (Attempt attempt : unanswered) {
       for (Attempt asked : attempt.relayed.isEmpty() ? List.of(attempt) : attempt.relayed) {
         shared.network().send(asked.node, new Cancel(id));
       }
-      stopAwaiting(attempt);
     }
+    unanswered.clear();
+    List.copyOf(awaited).forEach(this::stopAwaiting);
     pages.forEach(page -> shared.buffers().hold(-page.sizeBytes()));
     pages.clear();
     advance();

@@ -44,9 +44,7 @@ public record ReadPlan(
         ReadPiece piece =
             ReadPiece.of(log.id(), log.seqs().rowsBelow(firstSeq), log.seqs().rowsBelow(endSeq));
         if (!piece.isEmpty()) {
-          parts.add(
-              new Part(
-                  piece, Homes.startingAt(log.holders().indexOf(log.writer()), log.holders())));
+          parts.add(new Part(piece, Homes.ofLog(log, state.cluster())));
         }
       }
     }

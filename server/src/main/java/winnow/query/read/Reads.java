@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Network;
@@ -19,7 +20,7 @@ import winnow.rows.store.Store;
 
 /** A node's part in reading: it coordinates its own reads, and serves pages to anyone's. */
 public final class Reads {
-  private static final int BUFFER_PERCENT = 6;
+
   private static final int DIRECT_NODES = 24;
   private static final int SMALL_ROWS = 1 << 17;
 
@@ -51,7 +52,7 @@ public final class Reads {
   public static Reads start(Host host, Ledger ledger, Store store, Workspace workspace) {
     Loop loop = host.loop("read");
     RowFetch rowFetch = Holder.start(host, ledger, store, workspace, loop);
-    Buffers buffers = new Buffers(host.memoryBytes() * BUFFER_PERCENT / 100);
+    Buffers buffers = new Buffers(HeapShare.READ_PAGES.of(host));
     int directNodes = host.settings().getInt("read.directNodes", DIRECT_NODES);
     int smallRows = host.settings().getInt("read.smallRows", SMALL_ROWS);
     Counter retries = host.meters().counter("winnow.read.retries");

@@ -62,7 +62,10 @@ final class Relay {
       shared
           .host()
           .network()
-          .call(share.node, ask.request.of(share.pieces), Read.CALL_TIMEOUT_MILLIS)
+          .call(
+              share.node,
+              ask.request.of(share.pieces),
+              shared.host().patience().millis(Read.CALL_TIMEOUT_MILLIS))
           .whenCompleteAsync((page, error) -> answered(share, page, error), loop);
     }
     timer = loop.after(Probes.PAUSE_MILLIS, () -> watch(loop));
@@ -78,6 +81,7 @@ final class Relay {
     }
     if (page != null) {
       pages.add(page);
+      shared.host().patience().retries().succeeded();
     }
     if (awaited.isEmpty()) {
       stopWaiting();
@@ -90,10 +94,14 @@ final class Relay {
   /** Half of the holders may never answer, so it also stops when all that are left seem down. */
   private void watch(Loop loop) {
     long left = cutOffMillis - shared.host().nowMillis();
-    if (left <= 0 || awaited.stream().noneMatch(share -> routes.seemsUp(share.node))) {
+    int slow = (int) awaited.stream().filter(share -> routes.seemsUp(share.node)).count();
+    if (slow == 0 || (left <= 0 && shared.host().patience().retries().spend(slow))) {
       stopWaiting();
     } else {
-      timer = loop.after(Math.min(left, Probes.PAUSE_MILLIS), () -> watch(loop));
+      timer =
+          loop.after(
+              left > 0 ? Math.min(left, Probes.PAUSE_MILLIS) : Probes.PAUSE_MILLIS,
+              () -> watch(loop));
     }
   }
 

@@ -74,21 +74,34 @@ public final class RowFetch {
 
   private void race(List<Integer> holders, int turn, Ask ask, CompletableFuture<Batch> row) {
     int holder = holders.get(turn);
-    routes
-        .call(holder, ask, new Onward(holder, ask), Read.CALL_TIMEOUT_MILLIS)
+    host.network()
+        .call(holder, ask, Read.CALL_TIMEOUT_MILLIS)
         .whenComplete(
             (found, error) -> {
               if (error == null) {
+                host.patience().retries().succeeded();
                 row.complete(found);
               } else {
                 row.completeExceptionally(error);
               }
             });
     if (turn + 1 < holders.size()) {
-      Loop.Timer next =
-          loop.after(hedge.millisAfter(turn + 1), () -> race(holders, turn + 1, ask, row));
-      row.whenComplete((_, _) -> next.cancel());
+      raceLater(holders, turn + 1, ask, row);
     }
+  }
+
+  private void raceLater(List<Integer> holders, int turn, Ask ask, CompletableFuture<Batch> row) {
+    Loop.Timer next =
+        loop.after(
+            hedge.millisAfter(turn),
+            () -> {
+              if (!routes.seemsUp(holders.get(turn - 1)) || host.patience().retries().spend(1)) {
+                race(holders, turn, ask, row);
+              } else {
+                raceLater(holders, turn, ask, row);
+              }
+            });
+    row.whenComplete((_, _) -> next.cancel());
   }
 
   CompletableFuture<Batch> passOn(Onward onward) {

@@ -5,7 +5,16 @@ import winnow.base.host.Message;
 
 /** Reports on their way to the leader. */
 sealed interface Bundle extends Message {
-  /** For a relay, which gathers those of its group. */
+  /** They are the ledger's own traffic, and follow its tree. */
+  @Override
+  default boolean goesStraight() {
+    return true;
+  }
+
+  /** For a node of another row, which hands them to its own relay. */
+  record ToStandIn(List<Report> reports) implements Bundle {}
+
+  /** For a relay, which gathers those of its row. */
   record ToRelay(List<Report> reports) implements Bundle {}
 
   record ToLeader(List<Report> reports) implements Bundle {}

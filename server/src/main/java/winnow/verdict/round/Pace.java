@@ -10,10 +10,10 @@ import winnow.cluster.ledger.Round;
  *
  * @param leastMillis between two of the leader's entries
  * @param mostMillis between them, however many writers there are
- * @param openRounds how many may await their answers. In a large cluster a round's messages cost
- *     more than its rows, so one that is short of processor time must make fewer, not queue them.
+ * @param large whether a round's messages cost more than its rows. Such a cluster must make fewer
+ *     rounds when it is short of processor time, and not queue them.
  */
-public record Pace(long leastMillis, long mostMillis, int openRounds) {
+public record Pace(long leastMillis, long mostMillis, boolean large) {
   public static final int LARGEST_SMALL_CLUSTER = 16;
 
   private static final int SHORTEST_MILLIS = 2;
@@ -21,7 +21,6 @@ public record Pace(long leastMillis, long mostMillis, int openRounds) {
   private static final int LOADED_MILLIS = 16;
   private static final int MILLIS_PER_SLICE = 2;
   private static final int LARGE_SLICE_ROWS = 16_384;
-  private static final int OPEN_ROUNDS = 2;
 
   /** The least time between two of the leader's entries, by default. */
   public static long millis(Cluster cluster) {
@@ -34,7 +33,7 @@ public record Pace(long leastMillis, long mostMillis, int openRounds) {
     return new Pace(
         leastMillis,
         Math.max(leastMillis, Math.clamp(2L * nodes, LOADED_MILLIS, LONGEST_MILLIS)),
-        nodes > LARGEST_SMALL_CLUSTER ? OPEN_ROUNDS : Integer.MAX_VALUE);
+        nodes > LARGEST_SMALL_CLUSTER);
   }
 
   /**

@@ -66,5 +66,10 @@ public sealed interface Report {
    * @param losers sequence numbers of the losing rows, less the round's first
    */
   record Verdict(int node, long round, long hashFrom, long hashTo, int rows, RoaringBitmap losers)
-      implements Report {}
+      implements Report {
+    /** The same answer, from another copy. */
+    Verdict from(int other) {
+      return new Verdict(other, round, hashFrom, hashTo, rows, losers);
+    }
+  }
 }

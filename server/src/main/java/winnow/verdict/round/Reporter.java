@@ -14,22 +14,27 @@ import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.Routes;
+import winnow.cluster.ledger.Seating;
 
 /**
  * Carries a node's reports to the leader, and repeats them until the ledger shows their effect. In
- * a large cluster they pass through one of about √N relays.
+ * a large cluster they pass through the relay of the node's row.
  */
 final class Reporter implements Reports {
   private static final long REPEAT_MILLIS = 100;
   private static final int PACES_BEFORE_REPEAT = 4;
+  private static final int MAX_DOUBLINGS = 2;
+  private static final long GATHER_MILLIS = 15;
 
   private record Answer(long round, long hashFrom) {}
 
-  private record Sent(Report report, long atMillis) {}
+  private record Sent(Report report, long atMillis, int repeats) {}
 
   private final Host host;
   private final Ledger ledger;
   private final Loop loop;
+  private final Routes routes;
 
   /** By extent id for lengths, and by {@link Answer} for verdicts. */
   private final Map<Object, Sent> unsettled = new LinkedHashMap<>();
@@ -37,7 +42,7 @@ final class Reporter implements Reports {
   private List<Report> fresh = new ArrayList<>();
   private List<Report> relayed = new ArrayList<>();
   private @Nullable Cluster cluster;
-  private List<Integer> relays = List.of();
+
   private Pace pace;
   private int lastLeader = Network.NOBODY;
   private int repeats;
@@ -47,8 +52,11 @@ final class Reporter implements Reports {
     this.host = host;
     this.ledger = ledger;
     this.loop = loop;
+    this.routes = new Routes(host, ledger);
     this.pace = Pace.of(ledger.state().cluster(), host.settings());
     host.network().listen(Bundle.ToRelay.class, loop, (_, bundle) -> relay(bundle.reports()));
+    host.network()
+        .listen(Bundle.ToStandIn.class, loop, (_, bundle) -> sendToRelay(bundle.reports()));
   }
 
   @Override
@@ -67,8 +75,8 @@ final class Reporter implements Reports {
     long now = host.nowMillis();
     switch (report) {
       case Report.Verdict verdict ->
-          unsettled.put(new Answer(verdict.round(), verdict.hashFrom()), new Sent(report, now));
-      case Report.Whole whole -> unsettled.put(whole.key(), new Sent(report, now));
+          unsettled.put(new Answer(verdict.round(), verdict.hashFrom()), new Sent(report, now, 0));
+      case Report.Whole whole -> unsettled.put(whole.key(), new Sent(report, now, 0));
       case Report.Durable durable -> {
         Sent older = unsettled.get(durable.extent());
         Extent extent = ledger.state().extents().unfrozen().get(durable.extent());
@@ -77,8 +85,8 @@ final class Reporter implements Reports {
         unsettled.put(
             durable.extent(),
             older != null && older.report instanceof Report.Durable old && old.rows() > numbered
-                ? new Sent(old.merge(durable, numbered), older.atMillis)
-                : new Sent(report, now));
+                ? new Sent(old.merge(durable, numbered), older.atMillis, 0)
+                : new Sent(report, now, 0));
       }
     }
     if (!watching) {
@@ -104,10 +112,9 @@ final class Reporter implements Reports {
       Sent sent = entry.getValue();
       if (isSettled(sent.report, state)) {
         all.remove();
-      } else if (newLeader
-          || now - sent.atMillis >= REPEAT_MILLIS + PACES_BEFORE_REPEAT * usualMillis()) {
+      } else if (newLeader || now - sent.atMillis >= repeatMillis(sent.repeats)) {
         overdue.add(sent.report);
-        entry.setValue(new Sent(sent.report, now));
+        entry.setValue(new Sent(sent.report, now, newLeader ? 0 : sent.repeats + 1));
       }
     }
     if (!overdue.isEmpty()) {
@@ -119,8 +126,12 @@ final class Reporter implements Reports {
     }
   }
 
-  private long usualMillis() {
-    return relays.isEmpty() ? pace.leastMillis() : pace.mostMillis();
+  /** On the overlay repeats grow rarer, since a slow round has every node make them at once. */
+  private long repeatMillis(int repeated) {
+    return routes.isDirect()
+        ? host.patience().millis(REPEAT_MILLIS) + PACES_BEFORE_REPEAT * pace().leastMillis()
+        : (REPEAT_MILLIS + PACES_BEFORE_REPEAT * pace().mostMillis())
+            << Math.min(repeated, MAX_DOUBLINGS);
   }
 
   private static boolean isSettled(Report report, LedgerState state) {
@@ -131,42 +142,51 @@ final class Reporter implements Reports {
     };
   }
 
-  /** Repeats take turns through the group, so that a stuck relay costs one delay. */
+  /** Every other repeat goes another way, so that a stuck relay costs one delay. */
   private void send(List<Report> reports, int attempt) {
-    findRelays();
-    for (int i = 0; i < relays.size(); i++) {
-      int relay = relays.get(Math.floorMod(attempt + i, relays.size()));
-      if (!host.network().suspects(relay)) {
-        host.network().send(relay, new Bundle.ToRelay(reports));
-        return;
+    Seating seating = routes.seating();
+    int relay = seating.relayOf(ledger.self());
+    if (routes.isDirect() || relay == ledger.self()) {
+      sendToLeader(reports);
+      // A node may reach most others and not the leader.
+      if (attempt > 0 || host.network().suspects(ledger.leader())) {
+        Cluster members = seating.cluster();
+        sendToOneOf(
+            routes.isDirect()
+                ? members.active().stream().map(Member::id).toList()
+                : members.voters(),
+            attempt,
+            new Bundle.ToRelay(reports));
       }
-    }
-    sendToLeader(reports);
-    if (attempt > 0 || host.network().suspects(ledger.leader())) {
-      sendByDetour(reports, attempt);
+    } else if ((attempt % 2 == 0 && routes.seemsUp(relay))
+        || !sendToOneOf(
+            Routes.standInsForRelay(seating, ledger.self()),
+            attempt / 2 % 2,
+            new Bundle.ToStandIn(reports))) {
+      sendToRelay(reports);
     }
   }
 
-  /** A node may reach most others and not the leader. */
-  private void sendByDetour(List<Report> reports, int attempt) {
+  private boolean sendToOneOf(List<Integer> nodes, int turn, Bundle bundle) {
     List<Integer> others =
-        ledger.state().cluster().active().stream()
-            .filter(Member::up)
-            .map(Member::id)
-            .filter(
-                id -> id != ledger.self() && id != ledger.leader() && !host.network().suspects(id))
+        nodes.stream()
+            .filter(id -> id != ledger.self() && id != ledger.leader() && routes.seemsUp(id))
             .toList();
     if (!others.isEmpty()) {
-      int other = others.get(Math.floorMod(attempt, others.size()));
-      host.network().send(other, new Bundle.ToRelay(reports));
+      host.network().send(others.get(Math.floorMod(turn, others.size())), bundle);
     }
+    return !others.isEmpty();
+  }
+
+  private void sendToRelay(List<Report> reports) {
+    int relay = routes.seating().relayOf(ledger.self());
+    host.network().send(routes.seemsUp(relay) ? relay : ledger.self(), new Bundle.ToRelay(reports));
   }
 
   private void relay(List<Report> reports) {
-    findRelays();
     if (relayed.isEmpty()) {
       loop.after(
-          pace.leastMillis() / 4,
+          Math.min(GATHER_MILLIS, pace().leastMillis() / 4),
           () -> {
             sendToLeader(relayed);
             relayed = new ArrayList<>();
@@ -182,23 +202,12 @@ final class Reporter implements Reports {
     }
   }
 
-  private void findRelays() {
+  private Pace pace() {
     Cluster current = ledger.state().cluster();
-    if (current == cluster) {
-      return;
+    if (current != cluster) {
+      cluster = current;
+      pace = Pace.of(current, host.settings());
     }
-    cluster = current;
-    pace = Pace.of(current, host.settings());
-    List<Integer> members = current.active().stream().map(Member::id).toList();
-    relays = List.of();
-    if (members.size() > Pace.LARGEST_SMALL_CLUSTER) {
-      int groupSize = (int) Math.ceil(Math.sqrt(members.size()));
-      int first = Math.max(0, members.indexOf(ledger.self())) / groupSize * groupSize;
-      // From the group's end, since the oldest members are the voters and have other work.
-      relays =
-          members.subList(first, Math.min(members.size(), first + groupSize)).reversed().stream()
-              .filter(current::isUp)
-              .toList();
-    }
+    return pace;
   }
 }

@@ -31,7 +31,10 @@ public final class Sequencer {
 
   private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
 
-  /** No rows are numbered while a round has waited this long, since they would wait longer. */
+  /** In a large cluster, no rows are numbered while this many rounds await their verdicts. */
+  private static final int OPEN_ROUNDS = 2;
+
+  /** In a small one, none are while a round has waited this long, since they would wait longer. */
   private static final long STALL_MILLIS = 500;
 
   private static final long TIE_MILLIS = 2_000;
@@ -203,8 +206,9 @@ public final class Sequencer {
       intake.clear();
       return;
     }
-    if (proposal != null && !proposal.isDone() && now < proposedMillis + PROPOSAL_PATIENCE_MILLIS) {
-      wakeAt(proposedMillis + PROPOSAL_PATIENCE_MILLIS);
+    long patienceMillis = host.patience().millis(PROPOSAL_PATIENCE_MILLIS);
+    if (proposal != null && !proposal.isDone() && now < proposedMillis + patienceMillis) {
+      wakeAt(proposedMillis + patienceMillis);
       return;
     }
     refresh();
@@ -221,7 +225,7 @@ public final class Sequencer {
     nextEntryMillis = now + pace.millisAfter(uncovered);
     proposal = ledger.propose(new OrderCommand.Cut(coverage, rows, host.wallMillis()));
     proposal.whenComplete((_, _) -> loop.execute(() -> wakeAt(nextEntryMillis)));
-    wakeAt(now + PROPOSAL_PATIENCE_MILLIS);
+    wakeAt(now + patienceMillis);
   }
 
   private List<OrderCommand.Coverage> finishedRounds(long now) {
@@ -230,7 +234,7 @@ public final class Sequencer {
       Entry entry = entry(round.number());
       RoaringBitmap losers = entry.tally.losers(round);
       if (losers == null) {
-        if (now - entry.sinceMillis > TIE_MILLIS) {
+        if (now - entry.sinceMillis > host.patience().millis(TIE_MILLIS)) {
           entry.tally.takeTied().forEach(this::orderRebuild);
         }
         break;
@@ -246,8 +250,9 @@ public final class Sequencer {
     long watermark = order.numbered();
     if (covering < order.uncovered().size()) {
       Round oldest = order.uncovered().get(covering);
-      if (order.uncovered().size() - covering >= pace.openRounds()
-          || now - entry(oldest.number()).sinceMillis > STALL_MILLIS + 2 * pace.leastMillis()) {
+      if (pace.large()
+          ? order.uncovered().size() - covering >= OPEN_ROUNDS
+          : now - entry(oldest.number()).sinceMillis > STALL_MILLIS + 2 * pace.leastMillis()) {
         return 0;
       }
       watermark = oldest.firstSeq();

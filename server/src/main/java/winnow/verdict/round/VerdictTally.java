@@ -24,7 +24,13 @@ final class VerdictTally {
   void add(Verdict verdict) {
     List<Verdict> ofRange = answers.computeIfAbsent(verdict.hashFrom(), _ -> new ArrayList<>());
     ofRange.removeIf(old -> old.node() == verdict.node());
-    ofRange.add(verdict);
+    // Copies that agree share one bitmap, since answers are kept for seconds.
+    ofRange.add(
+        ofRange.stream()
+            .filter(other -> agree(other, verdict))
+            .findAny()
+            .map(other -> other.from(verdict.node()))
+            .orElse(verdict));
   }
 
   /**

@@ -53,15 +53,10 @@ final class Chaser {
     this.chased = context.host().meters().counter("winnow.judge.slices.chased");
   }
 
-  /** Entries reach the nodes of a large cluster further apart, and keys take two hops there. */
-  static long overdueMillis(ShardContext context, LedgerState state) {
-    return context.tuning().overdueMillis() + state.keyMap().ranges().size() / 3;
-  }
-
   /** Chases what is overdue of the rounds from {@code head} on that the shard has to judge. */
   void chase(LedgerState state, Arrivals head, Predicate<Round> judged) {
     chases.headMap(head.round.firstSeq()).clear();
-    long dueBefore = context.now() - overdueMillis(context, state);
+    long dueBefore = context.now() - inbox.overdueMillis();
     for (Arrivals arrivals : inbox.from(head)) {
       if (arrivals.seenMillis > dueBefore || (arrivals != head && !inbox.hasRoom())) {
         return;
@@ -81,14 +76,14 @@ final class Chaser {
   }
 
   private boolean mayBeComing(LedgerState state, Arrivals arrivals, int slice) {
-    long patienceMillis = PATIENCE * overdueMillis(context, state) + rowsMillis(arrivals.round);
+    long patienceMillis = PATIENCE * inbox.overdueMillis() + rowsMillis(arrivals.round);
     if (context.now() - arrivals.seenMillis >= patienceMillis || !arrivals.expects(slice)) {
       return false;
     }
     Extent log = state.extents().unfrozen().get(arrivals.round.slices().get(slice).extent());
     return log != null
-        && Shuffle.inOrderOfDuty(log).stream()
-            .limit(2)
+        && Shuffle.inOrderOfDuty(context, log, arrivals.round).stream()
+            .limit(context.routes().isDirect() ? 2 : log.holders().size())
             .anyMatch(node -> context.seemsUp(state, node));
   }
 
@@ -104,10 +99,10 @@ final class Chaser {
     if (source == null) {
       return;
     }
-    List<Integer> holders = candidates(state, source);
+    List<Integer> holders = candidates(state, source, arrivals.round);
     int holder = holders.get(chase.attempts++ % holders.size());
     int attempt = chase.attempts;
-    long waitMillis = overdueMillis(context, state) + rowsMillis(arrivals.round);
+    long waitMillis = inbox.overdueMillis() + rowsMillis(arrivals.round);
     chase.againMillis =
         context.now()
             + Math.min(TIMEOUT_MILLIS, waitMillis << Math.min(attempt - 1, MAX_DOUBLINGS));
@@ -116,7 +111,7 @@ final class Chaser {
     ReadKeys request = new ReadKeys(state.index(), source.span(), range, ReadKeys.WHOLE);
     Callbacks.on(
         context.loop(),
-        context.network().call(holder, request, TIMEOUT_MILLIS),
+        context.network().call(holder, request, context.host().patience().millis(TIMEOUT_MILLIS)),
         stretch -> {
           inFlight--;
           arrivals.put(range, position, stretch.pieces());
@@ -131,11 +126,11 @@ final class Chaser {
   }
 
   /** The holder that should have sent the slice comes last. */
-  private List<Integer> candidates(LedgerState state, Source source) {
+  private List<Integer> candidates(LedgerState state, Source source, Round round) {
     List<Integer> holders = context.byPromise(state, source.holders());
     Extent log = state.extents().unfrozen().get(source.span().extent());
     if (log != null) {
-      Integer sender = Shuffle.senders(context, state, log).getFirst();
+      Integer sender = Shuffle.senders(context, state, log, round).getFirst();
       int live = (int) holders.stream().filter(node -> context.seemsUp(state, node)).count();
       if (sender != context.self() && live > 0 && holders.remove(/* element */ sender)) {
         holders.add(live - 1, sender);

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Gauge;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.Routes;
 import winnow.rows.store.Store;
 import winnow.verdict.round.Reports;
 
@@ -14,7 +15,8 @@ public final class Judging {
   /** Starts the shuffle, this node's key shards and, whenever it leads, their placement. */
   public static KeyLookup start(Host host, Ledger ledger, Store store, Reports reports) {
     ShardContext context =
-        new ShardContext(host, ledger, reports, Tuning.of(host), host.loop("judge"));
+        new ShardContext(
+            host, ledger, new Routes(host, ledger), reports, Tuning.of(host), host.loop("judge"));
     KeyReader reader = new KeyReader(store);
     Loop sending = host.loop("judge-shuffle");
     Shards shards = new Shards(context);

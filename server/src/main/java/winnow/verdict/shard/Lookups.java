@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.host.Callbacks;
 import winnow.base.host.Hedge;
 import winnow.base.host.Loop;
+import winnow.base.host.Patience;
 import winnow.base.host.Request;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.SqlState;
@@ -36,11 +37,9 @@ final class Lookups implements KeyLookup {
   private static final long GIVE_UP_MILLIS = 4000;
   private static final int MAX_PAUSE_MILLIS = 100;
 
-  /** Asks a node at a corner of the grid to pass a small look-up on. */
-  record Onward(int node, FindWinners request) implements Request<Winners> {}
-
   private final ShardContext context;
   private final Routes routes;
+  private final Patience patience;
   private final Hedge hedge = new Hedge();
   private final Shards shards;
   private final Loop loop;
@@ -49,20 +48,14 @@ final class Lookups implements KeyLookup {
   Lookups(ShardContext context, Shards shards) {
     this.context = context;
     this.shards = shards;
-    this.routes = new Routes(context.host(), context.ledger());
+    this.patience = context.host().patience();
+    this.routes = context.routes();
     this.loop = context.host().loop("judge-lookup");
     this.bulk = context.host().loop("judge-lookup-bulk");
   }
 
   void start() {
     context.network().serve(FindWinners.class, loop, (_, request) -> answerSoon(request));
-    context
-        .network()
-        .serve(
-            Onward.class,
-            Runnable::run,
-            (_, onward) ->
-                context.network().call(onward.node, onward.request, CALL_TIMEOUT_MILLIS));
   }
 
   @Override
@@ -151,17 +144,14 @@ final class Lookups implements KeyLookup {
     }
   }
 
-  /**
-   * Asks a range's copies in turn, the next when one fails or is slow, until one answers. The first
-   * pass for a few keys follows the grid. Later ones go straight, in case the fault is a corner's.
-   */
+  /** Asks a range's copies in turn, the next when one fails or is slow, until one answers. */
   private final class Search {
     private final FindWinners request;
     private final CompletableFuture<Winners> result = new CompletableFuture<>();
     private final long startMillis = context.now();
     private final boolean small;
 
-    /** Those that were called straight, and have yet to answer. */
+    /** Those that were called, and have yet to answer. */
     private final List<Integer> asked = new ArrayList<>();
 
     private List<Integer> untried = new ArrayList<>();
@@ -183,7 +173,7 @@ final class Lookups implements KeyLookup {
 
     /** The newest map names the copies, since the range may have moved or split. */
     private void pass() {
-      if (context.now() - startMillis >= GIVE_UP_MILLIS) {
+      if (context.now() - startMillis >= patience.millis(GIVE_UP_MILLIS)) {
         result.completeExceptionally(
             new WinnowException(
                 SqlState.UNAVAILABLE, "cannot look up the key: " + reason, "Try again."));
@@ -194,15 +184,20 @@ final class Lookups implements KeyLookup {
       untried =
           context.byPromise(state, map.ranges().get(map.indexAt(request.range().from())).copies());
       untried.removeAll(asked);
-      if (followsGrid()) {
+      if (!routes.isDirect()) {
         untried.sort(
             Comparator.comparing(node -> !routes.seemsUp(node) || !routes.isNeighbour(node)));
       }
       askNext();
     }
 
-    private boolean followsGrid() {
-      return small && passes == 0 && !routes.isDirect();
+    /** A copy that is slow and seems up is raced only while the node can afford it. */
+    private void hedge(long waitMillis) {
+      if (asked.stream().noneMatch(routes::seemsUp) || patience.retries().spend(1)) {
+        askNext();
+      } else {
+        timer = loop.after(waitMillis, () -> hedge(waitMillis));
+      }
     }
 
     private void askNext() {
@@ -212,17 +207,11 @@ final class Lookups implements KeyLookup {
         return;
       }
       Integer node = untried.removeFirst();
-      boolean straight = !followsGrid() || routes.isNeighbour(node);
-      CompletableFuture<Winners> answer;
-      if (straight) {
-        asked.add(node);
-        answer =
-            node == context.self()
-                ? answerSoon(request)
-                : context.network().call(node, request, CALL_TIMEOUT_MILLIS);
-      } else {
-        answer = routes.call(node, request, new Onward(node, request), CALL_TIMEOUT_MILLIS);
-      }
+      asked.add(node);
+      CompletableFuture<Winners> answer =
+          node == context.self()
+              ? answerSoon(request)
+              : context.network().call(node, request, patience.millis(CALL_TIMEOUT_MILLIS));
       if (answer.state() == Future.State.SUCCESS) {
         result.complete(answer.resultNow());
         return;
@@ -231,20 +220,19 @@ final class Lookups implements KeyLookup {
           small
               ? hedge.millisAfter(++calls)
               : HEDGE_MILLIS + request.keys().size() / HEDGE_KEYS_PER_MILLI;
-      timer = loop.after(waitMillis, this::askNext);
+      timer = loop.after(waitMillis, () -> hedge(waitMillis));
       Callbacks.on(
           loop,
           answer,
           found -> {
             cancelTimer();
+            patience.retries().succeeded();
             if (result.complete(found) && small) {
               hedge.note(context.now() - startMillis);
             }
           },
           failure -> {
-            if (straight) {
-              asked.remove(/* element */ node);
-            }
+            asked.remove(/* element */ node);
             if (!result.isDone()) {
               failed(failure);
             }

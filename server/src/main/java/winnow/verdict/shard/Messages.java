@@ -1,5 +1,6 @@
 package winnow.verdict.shard;
 
+import java.util.ArrayList;
 import java.util.List;
 import winnow.base.host.Message;
 import winnow.base.host.Request;
@@ -12,16 +13,20 @@ import winnow.verdict.index.Stretch;
 final class Messages {
   private Messages() {}
 
-  /** Keys for the range of the round's key map that starts at {@code hashFrom}. */
-  record Part(long hashFrom, KeyPiece piece) {}
+  /**
+   * Keys for the range of the round's key map that starts at {@code hashFrom}.
+   *
+   * @param copies a bit for each node of its consignment that is a copy of the range
+   */
+  record Part(long hashFrom, long copies, KeyPiece piece) {}
 
   /**
-   * All the keys of one slice for every range that {@code node} is a copy of in the round. So it
-   * also says which of those ranges have none.
+   * All the keys of one slice for every range that this node is a copy of in the round. So it also
+   * says which of those ranges have none.
    *
    * @param slice its position in the round
    */
-  record Delivery(int node, long round, int slice, List<Part> parts) {
+  record Delivery(long round, int slice, List<Part> parts) {
     long sizeBytes() {
       long bytes = 64;
       for (Part part : parts) {
@@ -31,8 +36,33 @@ final class Messages {
     }
   }
 
-  /** Deliveries for the node that gets them, or for it to pass on. */
-  record Parcel(List<Delivery> deliveries) implements Message {
+  /** The deliveries of one slice for up to 64 nodes of one column, with each key once. */
+  record Consignment(int[] nodes, long round, int slice, List<Part> parts) {
+    Delivery toDelivery() {
+      return new Delivery(round, slice, parts);
+    }
+
+    long sizeBytes() {
+      return toDelivery().sizeBytes();
+    }
+
+    List<Consignment> byNode() {
+      List<Consignment> each = new ArrayList<>(nodes.length);
+      for (int node : nodes) {
+        each.add(new Consignment(new int[] {node}, round, slice, new ArrayList<>()));
+      }
+      for (Part part : parts) {
+        Part own = new Part(part.hashFrom, 1, part.piece);
+        for (long left = part.copies; left != 0; left &= left - 1) {
+          each.get(Long.numberOfTrailingZeros(left)).parts.add(own);
+        }
+      }
+      return each;
+    }
+  }
+
+  /** Keys for the node that gets them, or for it to pass on. */
+  record Parcel(List<Consignment> consignments) implements Message {
     @Override
     public Lane lane() {
       return Lane.INGEST;
@@ -59,6 +89,11 @@ final class Messages {
     @Override
     public Lane lane() {
       return maxBytes == WHOLE ? Lane.INGEST : Lane.BULK;
+    }
+
+    @Override
+    public boolean goesStraight() {
+      return false;
     }
   }
 

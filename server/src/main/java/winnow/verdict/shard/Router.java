@@ -1,128 +1,169 @@
 package winnow.verdict.shard;
 
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+import winnow.base.host.Loop;
 import winnow.base.host.Network;
+import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.Routes;
+import winnow.cluster.ledger.Round;
+import winnow.cluster.ledger.Seating;
+import winnow.verdict.shard.Messages.Consignment;
 import winnow.verdict.shard.Messages.Delivery;
 import winnow.verdict.shard.Messages.Parcel;
 
 /**
- * Carries deliveries between nodes: straight in a small cluster, and in two hops in a large one.
+ * Carries keys between nodes: straight in a small cluster, and in two hops in a large one.
  *
- * <p>A delivery goes to the corner of its {@link Routes route}, waits there a moment for others,
- * and goes on. So a node sends each of its neighbours about one message a round.
+ * <p>There a slice's keys for a whole column go once to its corner, and fan out to the copies only
+ * then. The corner waits for all the senders of its row, since a shard can do nothing with part of
+ * a round. So a node sends each of its neighbours about one message a round.
  */
 final class Router {
-  private static final long LINGER_MILLIS = 20;
+  /** A corner waits no longer for a sender, which may be gone or have chosen another corner. */
+  private static final long LINGER_MILLIS = 100;
+
   private static final long PARCEL_BYTES = 4 << 20;
 
   private final ShardContext context;
-  private final Routes routes;
   private final Consumer<List<Delivery>> arrivals;
 
-  private List<Delivery> lingering = new ArrayList<>();
+  /** By round, the slices that this node has had as a corner. */
+  private final TreeMap<Long, BitSet> had = new TreeMap<>();
+
+  /** By round, the slices that the senders of its row owe it. */
+  private final TreeMap<Long, BitSet> owed = new TreeMap<>();
+
+  private List<Consignment> lingering = new ArrayList<>();
   private long lingeringBytes;
+  private Loop.@Nullable Timer timer;
 
   /** Hands this node's deliveries to {@code arrivals}, on the context's loop. */
   Router(ShardContext context, Consumer<List<Delivery>> arrivals) {
     this.context = context;
     this.arrivals = arrivals;
-    this.routes = new Routes(context.host(), context.ledger());
   }
 
   void start() {
     context.network().listen(Parcel.class, context.loop(), (_, parcel) -> receive(parcel));
   }
 
-  /** Sends deliveries on their first hop. */
-  void send(LedgerState state, List<Delivery> deliveries) {
-    post(state, deliveries, routes.isDirect() ? node -> node : routes::cornerTo);
+  /** Sends keys on their first hop. Safe from any thread. */
+  void send(LedgerState state, List<Consignment> consignments) {
+    Map<Integer, List<Consignment>> byHop = new TreeMap<>();
+    for (Consignment each : consignments) {
+      int node = each.nodes()[0];
+      int hop = context.routes().isDirect() ? node : context.routes().cornerTo(node);
+      byHop.computeIfAbsent(hop, _ -> new ArrayList<>()).add(each);
+    }
+    post(state, byHop);
   }
 
   private void receive(Parcel parcel) {
     List<Delivery> own = new ArrayList<>();
-    for (Delivery delivery : parcel.deliveries()) {
-      if (delivery.node() == context.self()) {
-        own.add(delivery);
+    boolean complete = false;
+    for (Consignment each : parcel.consignments()) {
+      if (each.nodes().length == 1 && each.nodes()[0] == context.self()) {
+        own.add(each.toDelivery());
       } else {
-        if (lingering.isEmpty()) {
-          context.loop().after(LINGER_MILLIS, this::passOn);
-        }
-        lingering.add(delivery);
-        lingeringBytes += delivery.sizeBytes();
+        lingering.add(each);
+        lingeringBytes += each.sizeBytes();
+        complete |= completes(each);
       }
     }
-    if (lingeringBytes > context.tuning().inboxBytes() / 4) {
+    if (complete || lingeringBytes > context.tuning().inboxBytes() / 4) {
       passOn();
+    } else if (timer == null && !lingering.isEmpty()) {
+      timer = context.loop().after(LINGER_MILLIS, this::passOn);
     }
     if (!own.isEmpty()) {
       arrivals.accept(own);
     }
   }
 
-  private void passOn() {
-    List<Delivery> due = lingering;
-    lingering = new ArrayList<>();
-    lingeringBytes = 0;
-    post(context.ledger().state(), due, node -> node);
+  /** Notes its arrival, and says whether nothing more of its round is to come. */
+  private boolean completes(Consignment arrived) {
+    LedgerState state = context.ledger().state();
+    long first = state.order().firstUncoveredRound();
+    had.headMap(first).clear();
+    owed.headMap(first).clear();
+    BitSet slices = had.computeIfAbsent(arrived.round(), _ -> new BitSet());
+    slices.set(arrived.slice());
+    if (arrived.round() < first || arrived.round() >= state.order().nextRound()) {
+      return arrived.round() < first;
+    }
+    Round round = state.order().uncovered().get((int) (arrived.round() - first));
+    return owed.computeIfAbsent(round.number(), _ -> sentFromThisRow(state, round)).stream()
+        .allMatch(slices::get);
   }
 
-  private void post(LedgerState state, List<Delivery> deliveries, IntUnaryOperator nextHop) {
-    Map<Integer, List<Delivery>> byHop = new TreeMap<>();
-    Map<Integer, Integer> hops = new HashMap<>();
-    for (Delivery delivery : deliveries) {
-      int hop =
-          hops.computeIfAbsent(
-              delivery.node(),
-              node -> isWorthSending(state, node) ? nextHop.applyAsInt(node) : Network.NOBODY);
-      if (hop != Network.NOBODY) {
-        byHop.computeIfAbsent(hop, _ -> new ArrayList<>()).add(delivery);
+  private BitSet sentFromThisRow(LedgerState state, Round round) {
+    Seating seating = context.routes().seating();
+    BitSet slices = new BitSet();
+    for (int slice = 0; slice < round.slices().size(); slice++) {
+      Extent extent = state.extents().unfrozen().get(round.slices().get(slice).extent());
+      if (extent != null) {
+        int sender = Shuffle.senders(context, state, extent, round).getFirst();
+        slices.set(slice, seating.rowOf(sender) == seating.rowOf(context.self()));
       }
     }
-    byHop.forEach(this::pack);
+    return slices;
   }
 
-  /**
-   * In a large cluster a node's share is small, while each slice that it misses costs a new link to
-   * a holder. So one that is merely slow to answer still gets its share.
-   */
+  private void passOn() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+    Map<Integer, List<Consignment>> byNode = new TreeMap<>();
+    for (Consignment whole : lingering) {
+      for (Consignment one : whole.byNode()) {
+        byNode.computeIfAbsent(one.nodes()[0], _ -> new ArrayList<>()).add(one);
+      }
+    }
+    lingering = new ArrayList<>();
+    lingeringBytes = 0;
+    post(context.ledger().state(), byNode);
+  }
+
+  private void post(LedgerState state, Map<Integer, List<Consignment>> byHop) {
+    byHop.forEach(
+        (hop, consignments) -> {
+          if (isWorthSending(state, hop)) {
+            pack(hop, consignments);
+          }
+        });
+  }
+
+  /** In a large cluster a node's share is small, so one that is merely slow still gets it. */
   private boolean isWorthSending(LedgerState state, int node) {
-    return context.seemsUp(state, node) || (!routes.isDirect() && state.cluster().isUp(node));
+    return context.seemsUp(state, node)
+        || (!context.routes().isDirect() && state.cluster().isUp(node));
   }
 
-  private void pack(int hop, List<Delivery> deliveries) {
-    List<Delivery> packed = new ArrayList<>();
+  private void pack(int hop, List<Consignment> consignments) {
+    List<Consignment> packed = new ArrayList<>();
     long bytes = 0;
-    for (Delivery delivery : deliveries) {
-      long size = delivery.sizeBytes();
+    for (Consignment each : consignments) {
+      long size = each.sizeBytes();
       if (size > Network.MAX_MESSAGE_BYTES / 2) {
         continue; // Its shards ask for it, a range at a time.
       }
-      packed.add(delivery);
+      packed.add(each);
       bytes += size;
       if (bytes >= PARCEL_BYTES) {
-        dispatch(hop, new Parcel(packed));
+        context.network().send(hop, new Parcel(packed));
         packed = new ArrayList<>();
         bytes = 0;
       }
     }
     if (!packed.isEmpty()) {
-      dispatch(hop, new Parcel(packed));
-    }
-  }
-
-  private void dispatch(int hop, Parcel parcel) {
-    if (hop == context.self()) {
-      context.loop().execute(() -> receive(parcel));
-    } else {
-      context.network().send(hop, parcel);
+      context.network().send(hop, new Parcel(packed));
     }
   }
 }

@@ -200,7 +200,7 @@ final class Shard {
   private boolean isExpected(LedgerState state, @Nullable Arrivals covered) {
     return covered != null
         && judges(state, covered.round)
-        && context.now() - covered.seenMillis < PATIENCE * Chaser.overdueMillis(context, state);
+        && context.now() - covered.seenMillis < PATIENCE * inbox.overdueMillis();
   }
 
   /**

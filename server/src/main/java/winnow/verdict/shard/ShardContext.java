@@ -16,7 +16,8 @@ import winnow.verdict.round.Reports;
  *
  * @param loop directs the shards, and never waits for the disk
  */
-record ShardContext(Host host, Ledger ledger, Reports reports, Tuning tuning, Loop loop) {
+record ShardContext(
+    Host host, Ledger ledger, Routes routes, Reports reports, Tuning tuning, Loop loop) {
   int self() {
     return ledger.self();
   }

@@ -90,6 +90,11 @@ final class Shards {
     return keys;
   }
 
+  /** See {@link SliceInbox#overdueMillis}. */
+  long overdueMillis() {
+    return inbox.overdueMillis();
+  }
+
   /** Whether this node is still waiting for a slice to be delivered. */
   boolean awaits(Round round, int slice) {
     SliceInbox.Arrivals arrivals = inbox.at(round.firstSeq());

@@ -1,7 +1,7 @@
 package winnow.verdict.shard;
 
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -12,19 +12,21 @@ import winnow.base.host.Loop;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Round;
-import winnow.verdict.index.KeyPiece;
-import winnow.verdict.shard.Messages.Delivery;
-import winnow.verdict.shard.Messages.Part;
+import winnow.cluster.ledger.Seating;
+import winnow.verdict.shard.Messages.Consignment;
 
 /**
  * Sends the keys of each new round's slices to the shards, from one holder of each. It promises
  * nothing: a shard asks for whatever does not arrive.
  *
  * <p>If a sender is paused, that would be every shard calling a few holders. So a second holder
- * stands by, and sends a slice to all if it has not had its own share of it in time.
+ * stands by, and sends a slice to all if it has not had its own share of it in time. On the overlay
+ * a corner may be what failed, so the holders take turns to send all of an overdue round again.
  */
 final class Shuffle {
   private static final Logger LOG = LoggerFactory.getLogger(Shuffle.class);
+
+  private static final int MAX_DOUBLINGS = 3;
 
   private final ShardContext context;
   private final KeySplitter splitter;
@@ -32,6 +34,8 @@ final class Shuffle {
   private final Shards shards;
   private final Loop loop;
   private @Nullable KeyLayout layout;
+  private @Nullable Seating seated;
+  private List<Addressees> addressees = List.of();
   private long nextRound;
 
   Shuffle(ShardContext context, KeyReader reader, Router router, Shards shards, Loop loop) {
@@ -46,11 +50,10 @@ final class Shuffle {
     context.ledger().subscribe(loop, _ -> sendNewRounds());
   }
 
-  /**
-   * An extent's holders in their order of duty: the writer first, and those that seem down last.
-   */
-  static List<Integer> senders(ShardContext context, LedgerState state, Extent extent) {
-    List<Integer> holders = inOrderOfDuty(extent);
+  /** An extent's holders in their order of duty, with those that seem down last. */
+  static List<Integer> senders(
+      ShardContext context, LedgerState state, Extent extent, Round round) {
+    List<Integer> holders = inOrderOfDuty(context, extent, round);
     List<Integer> senders = new ArrayList<>(holders.size());
     for (Integer holder : holders) {
       if (context.seemsUp(state, holder)) {
@@ -62,10 +65,18 @@ final class Shuffle {
     return senders;
   }
 
-  /** An extent's holders, the writer first. */
-  static List<Integer> inOrderOfDuty(Extent extent) {
+  /**
+   * The writer is first in a small cluster. In a large one a single feed can fill its writer's
+   * core, so the other holders take turns.
+   */
+  static List<Integer> inOrderOfDuty(ShardContext context, Extent extent, Round round) {
     List<Integer> holders = new ArrayList<>(extent.holders());
-    holders.sort(Comparator.comparing(node -> node != extent.writer()));
+    boolean holds = holders.remove(Integer.valueOf(extent.writer()));
+    boolean direct = context.routes().isDirect();
+    Collections.rotate(holders, direct ? 0 : (int) (round.number() + extent.id()));
+    if (holds) {
+      holders.add(direct ? 0 : holders.size(), extent.writer());
+    }
     return holders;
   }
 
@@ -78,7 +89,11 @@ final class Shuffle {
     for (Round round : state.order().uncovered()) {
       if (round.number() >= nextRound) {
         send(state, round, slicesOnDuty(state, round, 0));
-        standBy(state, round, slicesOnDuty(state, round, 1));
+        if (context.routes().isDirect()) {
+          standBy(round, slicesOnDuty(state, round, 1));
+        } else {
+          sendAgainIfOverdue(round, 1);
+        }
       }
     }
     nextRound = state.order().nextRound();
@@ -91,14 +106,30 @@ final class Shuffle {
       Extent extent = state.extents().unfrozen().get(round.slices().get(slice).extent());
       if (extent != null
           && extent.holders().contains(context.self())
-          && senders(context, state, extent).indexOf(context.self()) == rank) {
+          && senders(context, state, extent, round).indexOf(context.self())
+              == rank % extent.holders().size()) {
         slices.add(slice);
       }
     }
     return slices;
   }
 
-  private void standBy(LedgerState state, Round round, List<Integer> slices) {
+  /** Each wait is twice the last, so a round that is merely slow is seldom sent twice. */
+  private void sendAgainIfOverdue(Round round, int attempt) {
+    loop.after(
+        shards.overdueMillis() << Math.min(attempt - 1, MAX_DOUBLINGS),
+        () -> {
+          LedgerState state = context.ledger().state();
+          if (round.firstSeq() >= state.watermark()) {
+            List<Integer> slices = slicesOnDuty(state, round, attempt);
+            context.host().meters().counter("winnow.judge.slices.resent").increment(slices.size());
+            send(state, round, slices);
+            sendAgainIfOverdue(round, attempt + 1);
+          }
+        });
+  }
+
+  private void standBy(Round round, List<Integer> slices) {
     Runnable check =
         () -> {
           slices.removeIf(slice -> !shards.awaits(round, slice));
@@ -107,7 +138,7 @@ final class Shuffle {
           }
         };
     if (!slices.isEmpty()) {
-      context.loop().after(Chaser.overdueMillis(context, state), check);
+      context.loop().after(shards.overdueMillis(), check);
     }
   }
 
@@ -115,20 +146,25 @@ final class Shuffle {
     if (slices.isEmpty()) {
       return;
     }
-    if (layout == null || layout.map().version() != round.keyMap().version()) {
+    Seating seating = context.routes().seating();
+    if (layout == null || layout.map().version() != round.keyMap().version() || seating != seated) {
       layout = new KeyLayout(round.keyMap());
+      seated = seating;
+      addressees = Addressees.of(layout, context.routes());
     }
     KeyLayout by = layout;
-    List<Delivery> ready = new ArrayList<>();
+    List<Addressees> to = addressees;
+    List<Consignment> ready = new ArrayList<>();
     for (int slice : slices) {
       Extent extent = state.extents().unfrozen().get(round.slices().get(slice).extent());
       if (extent == null) {
         continue;
       }
-      CompletableFuture<List<Delivery>> split =
+      CompletableFuture<List<Consignment>> split =
           splitter
               .split(state, round.slices().get(slice), extent.key(), by)
-              .thenApply(byRange -> deliveries(round, slice, by, byRange))
+              .thenApply(
+                  byRange -> to.stream().map(some -> some.consign(round, slice, byRange)).toList())
               .exceptionally(
                   failure -> {
                     LOG.warn(
@@ -142,23 +178,5 @@ final class Shuffle {
       }
     }
     router.send(state, ready);
-  }
-
-  private static List<Delivery> deliveries(
-      Round round, int slice, KeyLayout layout, List<List<KeyPiece>> byRange) {
-    List<Delivery> deliveries = new ArrayList<>();
-    layout
-        .rangesByNode()
-        .forEach(
-            (node, ranges) -> {
-              List<Part> parts = new ArrayList<>();
-              for (int range : ranges) {
-                for (KeyPiece piece : byRange.get(range)) {
-                  parts.add(new Part(round.keyMap().ranges().get(range).from(), piece));
-                }
-              }
-              deliveries.add(new Delivery(node, round.number(), slice, parts));
-            });
-    return deliveries;
   }
 }

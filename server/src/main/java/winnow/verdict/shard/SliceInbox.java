@@ -138,6 +138,10 @@ final class SliceInbox {
   private final TreeMap<Long, List<Delivery>> early = new TreeMap<>();
 
   private long nextRound;
+
+  /** The longest that a round has lately taken from being seen to being covered. */
+  private volatile long roundMillis;
+
   private long lastRefusedRound = -1;
   private long watermark;
   private long bytes;
@@ -148,7 +152,17 @@ final class SliceInbox {
     this.context = context;
   }
 
+  /** How long a slice may take before something is done about it. Safe from any thread. */
+  long overdueMillis() {
+    return context.host().patience().millis(context.tuning().overdueMillis())
+        + (context.host().patience().isLargeCluster() ? 2 * roundMillis : 0);
+  }
+
   void observe(LedgerState state) {
+    Arrivals awaited = rounds.get(watermark);
+    if (awaited != null && state.watermark() > watermark) {
+      roundMillis = Math.max(roundMillis * 3 / 4, context.now() - awaited.seenMillis);
+    }
     for (Round round : state.order().uncovered()) {
       if (round.number() >= nextRound) {
         Arrivals arrivals = new Arrivals(round, ownRanges(round.keyMap()));

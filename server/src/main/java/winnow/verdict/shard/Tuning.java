@@ -1,5 +1,6 @@
 package winnow.verdict.shard;
 
+import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
 import winnow.base.host.Settings;
 
@@ -31,11 +32,11 @@ record Tuning(
   static Tuning of(Host host) {
     Settings settings = host.settings();
     return new Tuning(
-        settings.getLong("index.memoryBytes", host.memoryBytes() / 4),
+        settings.getLong("index.memoryBytes", HeapShare.KEY_INDEX.of(host)),
         settings.getInt("index.fingerprintBits", Long.SIZE),
         settings.getLong("index.checkpointMillis", 5000),
         settings.getLong("index.scrubMillis", 10_000),
-        settings.getLong("judge.inboxBytes", host.memoryBytes() * 4 / 100),
+        settings.getLong("judge.inboxBytes", HeapShare.KEY_INBOX.of(host)),
         settings.getLong("judge.overdueMillis", 150),
         settings.getLong("judge.replaceAfterMillis", 30_000),
         settings.getLong("judge.splitBytes", 32L << 30),

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import winnow.base.host.Patience;
 import winnow.base.wire.Codec;
 
 class FrameReaderTest {
@@ -98,7 +99,7 @@ class FrameReaderTest {
   private EmbeddedChannel connection() {
     EmbeddedChannel channel =
         new EmbeddedChannel(
-            new FrameReader(_ -> intake),
+            new FrameReader(_ -> intake, new Patience(() -> 0)),
             new SimpleChannelInboundHandler<FrameReader.Arrival>() {
               @Override
               protected void channelRead0(ChannelHandlerContext context, FrameReader.Arrival got) {

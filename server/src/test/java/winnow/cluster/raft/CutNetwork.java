@@ -6,6 +6,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import winnow.base.host.Message;
 import winnow.base.host.Network;
+import winnow.base.host.Patience;
 import winnow.base.host.Request;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -73,6 +74,16 @@ final class CutNetwork implements Network {
   @Override
   public <R, Q extends Request<R>> void serve(Class<Q> type, Executor on, Handler<Q, R> handler) {
     real.serve(type, on, handler);
+  }
+
+  @Override
+  public boolean isBroken(int node) {
+    return real.isBroken(node);
+  }
+
+  @Override
+  public Patience patience() {
+    return real.patience();
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import winnow.base.host.Network;
+import winnow.base.host.Patience;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.MemberCommand.SetTolerance;
 import winnow.cluster.ledger.MemberCommand.SetUp;
@@ -13,7 +14,8 @@ import winnow.cluster.ledger.MemberCommand.SetUp;
 class LivenessTest {
   private static final Voters VOTERS = Voters.of(List.of(1, 2, 3));
 
-  private final Liveness liveness = new Liveness(1, 0);
+  private final Patience patience = new Patience(() -> 0);
+  private final Liveness liveness = new Liveness(1, 0, patience);
   private Cluster cluster = Clusters.inZones("aaa").cluster();
   private long now;
 
@@ -62,6 +64,30 @@ class LivenessTest {
     beats(25, 2, 3);
 
     assertThat(corrections()).containsExactly(new SetUp(4, false), new SetUp(5, false));
+  }
+
+  @Test
+  void aLargeClusterThatFallsSilentGetsFewPingsAndLateOnes() {
+    patience.setLargeCluster(true);
+    cluster = Clusters.inZones("a".repeat(600)).cluster();
+
+    assertThat(beats(20, 2, 3)).isEmpty();
+    assertThat(beats(20, 2, 3)).hasSizeBetween(1, 40);
+    assertThat(corrections()).isEmpty();
+    beats(20, 2, 3);
+    assertThat(corrections()).hasSize(597);
+  }
+
+  @Test
+  void aMemberOfALargeClusterWhoseLinkBrokeIsPingedSoon() {
+    patience.setLargeCluster(true);
+    cluster = Clusters.inZones("a".repeat(600)).cluster();
+    beats(1, 2, 3);
+    liveness.gone(77);
+
+    assertThat(beats(3, 2, 3)).containsExactly(77);
+    liveness.pinged(77, false, now);
+    assertThat(corrections()).containsExactly(new SetUp(77, false));
   }
 
   @Test

@@ -20,6 +20,7 @@ import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.base.host.Settings;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Cluster;
@@ -36,7 +37,8 @@ class RaftLedgerTest {
 
   @Test
   void everyNodeOfARelayTreeSeesEachCommitAndOutlivesItsRelay() {
-    try (TestCluster cluster = new TestCluster(folder, 16, 1, Map.of())) {
+    Map<String, String> relayed = Map.of("judge.directNodes", "12");
+    try (TestCluster cluster = new TestCluster(folder, 16, 1, relayed)) {
       for (TestNode node : cluster.nodes) {
         long version = write(node, 1);
         cluster.nodes.forEach(reader -> assertThat(version(reader)).isEqualTo(version));
@@ -46,7 +48,7 @@ class RaftLedgerTest {
       assertThat(cluster.nodes.stream().filter(node -> !node.files("raft-meta").isEmpty()))
           .hasSize(3);
 
-      RelayTree tree = new RelayTree(state.cluster());
+      RelayTree tree = new RelayTree(state.cluster(), new Settings(relayed));
       TestNode leaf =
           cluster.others(leader).stream()
               .filter(node -> tree.parentOf(node.id(), leader.id()) != leader.id())

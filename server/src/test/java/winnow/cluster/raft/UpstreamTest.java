@@ -7,13 +7,15 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import winnow.base.host.Network;
+import winnow.base.host.Patience;
+import winnow.base.host.Settings;
 import winnow.cluster.ledger.Cluster;
 
 class UpstreamTest {
   private static final int SELF = 9;
   private static final int RELAY = 5;
 
-  private final Upstream upstream = new Upstream(SELF, _ -> false);
+  private final Upstream upstream = new Upstream(SELF, _ -> false, new Patience(() -> 0));
 
   private void hear(long count, Integer... path) {
     upstream.hear(new Pulse(1, 1, count), List.of(path), RELAY, count * Pulse.BEAT_MILLIS);
@@ -52,7 +54,7 @@ class UpstreamTest {
   @Test
   void noNodeOfSixHundredFeedsMuchMoreThanTheSquareRoot() {
     Cluster cluster = Clusters.inZones("a".repeat(600)).cluster();
-    RelayTree tree = new RelayTree(cluster);
+    RelayTree tree = new RelayTree(cluster, Settings.DEFAULTS);
     Map<Integer, Long> children =
         cluster.members().keySet().stream()
             .filter(id -> id != 1)

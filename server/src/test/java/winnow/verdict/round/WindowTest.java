@@ -21,7 +21,7 @@ class WindowTest {
 
   @Test
   void itStaysNarrowWhileTheShardsAreSlow() {
-    assertThat(rowsAfterTenSeconds(1000)).isEqualTo(leastRows);
+    assertThat(rowsAfterTenSeconds(2000)).isEqualTo(leastRows / 20);
   }
 
   /** The shards judge one window's rows in this time, evenly. */

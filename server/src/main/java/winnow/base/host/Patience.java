@@ -1,0 +1,85 @@
+package winnow.base.host;
+
+import java.util.Arrays;
+import java.util.function.LongSupplier;
+
+/**
+ * How long a node waits before it takes silence for a fault. Slow is not dead: a node that is short
+ * of processor time, or one of hundreds of which some are always late, waits longer. Only speed
+ * rests on this, never safety. Safe from any thread.
+ */
+public final class Patience {
+  /** How often {@link #tick} is due. */
+  public static final long TICK_MILLIS = 100;
+
+  private static final int LARGE_CLUSTER_FACTOR = 4;
+  private static final int LATENESS_FACTOR = 4;
+  private static final long MAX_LATENESS_MILLIS = 2000;
+  private static final int REMEMBERED_SECONDS = 20;
+
+  private record Tick(long atMillis, long awakeMillis) {}
+
+  private final LongSupplier clock;
+  private final RetryBudget retries = new RetryBudget();
+
+  /** The worst lateness in each of the last seconds during which this node ran. */
+  private final long[] worstBySecond = new long[REMEMBERED_SECONDS];
+
+  private volatile Tick last;
+  private volatile long latenessMillis;
+  private volatile boolean large;
+  private long second;
+  private int slot;
+
+  public Patience(LongSupplier clock) {
+    this.clock = clock;
+    last = new Tick(clock.getAsLong(), 0);
+  }
+
+  /** The wait to use in place of one that suits a small cluster with time to spare. */
+  public long millis(long promptMillis) {
+    return promptMillis * (large ? LARGE_CLUSTER_FACTOR : 1) + LATENESS_FACTOR * latenessMillis;
+  }
+
+  /** A clock that stands while this node is paused or starved. Count a peer's silence by it. */
+  public long awakeMillis() {
+    return awakeAt(last, clock.getAsLong());
+  }
+
+  /** How late this node's timers have lately been. A single pause does not count. */
+  public long latenessMillis() {
+    return latenessMillis;
+  }
+
+  public RetryBudget retries() {
+    return retries;
+  }
+
+  public boolean isLargeCluster() {
+    return large;
+  }
+
+  public void setLargeCluster(boolean isLarge) {
+    large = isLarge;
+  }
+
+  /** Called by one thread, with a pause of {@link #TICK_MILLIS} between calls. */
+  public void tick() {
+    long now = clock.getAsLong();
+    long lateMillis = Math.clamp(now - last.atMillis - TICK_MILLIS, 0, MAX_LATENESS_MILLIS);
+    last = new Tick(now, awakeAt(last, now));
+    if (now / 1000 != second) {
+      second = now / 1000;
+      slot = (slot + 1) % REMEMBERED_SECONDS;
+      worstBySecond[slot] = 0;
+    }
+    worstBySecond[slot] = Math.max(worstBySecond[slot], lateMillis);
+    long[] sorted = worstBySecond.clone();
+    Arrays.sort(sorted);
+    latenessMillis = sorted[REMEMBERED_SECONDS - 3];
+  }
+
+  private static long awakeAt(Tick tick, long nowMillis) {
+    return tick.awakeMillis + Math.clamp(nowMillis - tick.atMillis, 0, 2 * TICK_MILLIS);
+  }
+}

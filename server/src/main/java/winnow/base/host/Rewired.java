@@ -1,0 +1,52 @@
+package winnow.base.host;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.random.RandomGenerator;
+
+/** A host with another network in place of its own. */
+public record Rewired(Host host, Network network) implements Host {
+  @Override
+  public Loop loop(String name) {
+    return host.loop(name);
+  }
+
+  @Override
+  public long nowMillis() {
+    return host.nowMillis();
+  }
+
+  @Override
+  public long wallMillis() {
+    return host.wallMillis();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return host.random();
+  }
+
+  @Override
+  public Disk disk() {
+    return host.disk();
+  }
+
+  @Override
+  public Settings settings() {
+    return host.settings();
+  }
+
+  @Override
+  public MeterRegistry meters() {
+    return host.meters();
+  }
+
+  @Override
+  public long memoryBytes() {
+    return host.memoryBytes();
+  }
+
+  @Override
+  public int cores() {
+    return host.cores();
+  }
+}
