@@ -30,8 +30,6 @@ public final class Overlay implements Network {
   /** How long a way on which a call failed is avoided. */
   private static final long FAILED_WAY_MILLIS = 1000;
 
-  
-
   /** A message, which the nodes on its way do not decode. */
   record Packet(int from, int to, int hopsLeft, Message.Lane lane, int tag, byte[] body) {
     Packet onward() {
@@ -59,10 +57,13 @@ public final class Overlay implements Network {
   private final Loop loop;
   private final Handlers handlers = new Handlers();
 
-  /** The next hops of the calls that have just failed. Otherwise a node is always reached the same way. */
- private final Multiset<Integer> failures = ConcurrentHashMultiset.create();
+  /**
+   * The next hops of the calls that have just failed. Otherwise a node is always reached the same
+   * way.
+   */
+  private final Multiset<Integer> failures = ConcurrentHashMultiset.create();
 
-private Overlay(Host host, Ledger ledger) {
+  private Overlay(Host host, Ledger ledger) {
     this.links = host.network();
     this.ledger = ledger;
     this.routes = new Routes(host, ledger);

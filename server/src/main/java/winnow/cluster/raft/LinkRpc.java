@@ -7,7 +7,6 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -27,6 +26,7 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.jspecify.annotations.Nullable;
 import winnow.base.host.Network;
 
 /**
@@ -40,7 +40,8 @@ final class LinkRpc implements RaftServerRpc, ServerFactory {
   private final Network network;
   private final Ballots ballots;
   private final LogMachine machine;
-  private final Map<Integer, Long> answeredAtNanos = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> answeredAtMillis = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> reachedAtMillis = new ConcurrentHashMap<>();
 
   LinkRpc(Network network, Ballots ballots, LogMachine machine) {
     this.network = network;
@@ -51,8 +52,8 @@ final class LinkRpc implements RaftServerRpc, ServerFactory {
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     ballots.beforeAsking(request);
-    return RequestVoteReplyProto.parseFrom(
-        await(send(RaftCall.Kind.VOTE, request.getServerRequest(), request)));
+    byte[] reply = await(send(RaftCall.Kind.VOTE, request.getServerRequest(), request));
+    return ballots.count(request, RequestVoteReplyProto.parseFrom(reply));
   }
 
   @Override
@@ -103,13 +104,25 @@ final class LinkRpc implements RaftServerRpc, ServerFactory {
 
   /** A follower has taken a call to its end, or has only now been given an appender. */
   void noteAnswer(RaftPeerId follower) {
-    answeredAtNanos.put(Peers.member(follower), System.nanoTime());
+    answeredAtMillis.put(Peers.member(follower), network.patience().awakeMillis());
+    noteReached(follower);
+  }
+
+  /** A follower still follows, though it may be waiting for its disk. */
+  void noteReached(RaftPeerId follower) {
+    reachedAtMillis.put(Peers.member(follower), network.patience().awakeMillis());
   }
 
   boolean isSilentFor(int follower, long millis) {
-    Long answeredAt = answeredAtNanos.get(follower);
-    return answeredAt == null
-        || System.nanoTime() - answeredAt >= TimeUnit.MILLISECONDS.toNanos(millis);
+    return isLongAgo(answeredAtMillis.get(follower), millis);
+  }
+
+  boolean isOutOfReachFor(int follower, long millis) {
+    return isLongAgo(reachedAtMillis.get(follower), millis);
+  }
+
+  private boolean isLongAgo(@Nullable Long awakeMillis, long millis) {
+    return awakeMillis == null || network.patience().awakeMillis() - awakeMillis >= millis;
   }
 
   @Override

@@ -174,6 +174,7 @@ final class RaftAppender extends LogAppenderBase {
               boolean starting = !rpc.isSilentFor(Peers.member(getFollowerId()), START_MILLIS);
               if (isNewcomer() ? starting : followerTerm == term) {
                 getFollower().updateLastRpcResponseTime();
+                rpc.noteReached(getFollowerId());
               }
             });
   }
