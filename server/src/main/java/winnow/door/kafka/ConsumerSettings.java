@@ -3,33 +3,28 @@ package winnow.door.kafka;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import winnow.door.session.Subscription;
 
 /** The settings of Kafka's client for a subscription. */
 final class ConsumerSettings {
-  private static final int MAX_FETCH_BYTES = 4 << 20;
   private static final int SESSION_MILLIS = 10_000;
 
   private ConsumerSettings() {}
 
-  static Map<String, Object> of(Subscription subscription, long heapBytes) {
-    int fetchBytes = (int) Math.min(MAX_FETCH_BYTES, heapBytes / 256);
+  static Map<String, Object> of(Subscription subscription, String brokers) {
     Map<String, Object> settings = new HashMap<>();
-    settings.put("bootstrap.servers", subscription.brokers());
+    settings.put("bootstrap.servers", brokers);
     settings.put("group.id", subscription.group());
+    settings.put("key.deserializer", ByteArrayDeserializer.class);
+    settings.put("value.deserializer", ByteArrayDeserializer.class);
     settings.put("enable.auto.commit", false);
-    // Any other value would skip deleted messages without a word.
     settings.put("auto.offset.reset", "none");
-    settings.put("isolation.level", "read_committed");
     settings.put("allow.auto.create.topics", false);
     settings.put("enable.metrics.push", false);
     settings.put("session.timeout.ms", SESSION_MILLIS);
     settings.put("heartbeat.interval.ms", SESSION_MILLIS / 10);
     settings.put("metadata.max.age.ms", 30_000);
-    settings.put("max.poll.records", 50_000);
-    settings.put("fetch.max.bytes", fetchBytes);
-    settings.put("max.partition.fetch.bytes", fetchBytes);
-    settings.put("receive.buffer.bytes", -1);
     addSecurity(subscription, settings);
     return settings;
   }

@@ -7,8 +7,7 @@ import java.io.ByteArrayInputStream;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.ColumnBuilder;
@@ -26,8 +25,8 @@ import winnow.door.session.Session;
 import winnow.door.session.Subscription;
 
 /**
- * Stores the messages of one poll: each one's rows if all of them are good, and otherwise the
- * message itself. Messages are read many at a time, and one by one only when that fails.
+ * Stores some messages: each one's rows if all of them are good, and otherwise the message itself.
+ * Messages are read many at a time, and one by one only when that fails.
  */
 final class Delivery {
   private static final int MESSAGES_AT_ONCE = 500;
@@ -36,13 +35,13 @@ final class Delivery {
   private final Subscription subscription;
   private final Session session;
   private final ClientMemory memory;
+  private final long maxHeldBytes;
   private final CopyOptions csv;
-  private final List<Rejection> rejections = new ArrayList<>();
+  private final List<KafkaMessage> rejections = new ArrayList<>();
   private long rows;
 
-  private record Rejection(ConsumerRecord<byte[], byte[]> message, String error) {}
-
-  Delivery(Subscription subscription, Session session, ClientMemory memory) {
+  Delivery(Subscription subscription, Session session, ClientMemory memory, long maxHeldBytes) {
+    this.maxHeldBytes = maxHeldBytes;
     this.subscription = subscription;
     this.session = session;
     this.memory = memory;
@@ -58,43 +57,29 @@ final class Delivery {
   }
 
   /** Returns once everything is acknowledged. */
-  void store(List<ConsumerRecord<byte[], byte[]>> messages) {
-    List<String> columns = subscription.csv() ? subscription.columns() : List.of();
-    for (List<ConsumerRecord<byte[], byte[]>> some : Lists.partition(messages, MESSAGES_AT_ONCE)) {
-      rows += session.load("MESSAGE", subscription.table(), columns, target -> read(some, target));
+  void store(List<KafkaMessage> messages) {
+    List<KafkaMessage> readable = new ArrayList<>();
+    messages.forEach(message -> (message.problem().isEmpty() ? readable : rejections).add(message));
+    for (List<KafkaMessage> some : Lists.partition(readable, MESSAGES_AT_ONCE)) {
+      if (!some.stream().allMatch(message -> standsApart(message.value()))
+          || !tryLoad(some).isEmpty()) {
+        for (KafkaMessage message : some) {
+          String error = tryLoad(List.of(message));
+          if (!error.isEmpty()) {
+            rejections.add(message.rejected(error));
+          }
+        }
+      }
     }
-    for (List<Rejection> some : Lists.partition(rejections, MESSAGES_AT_ONCE)) {
+    for (KafkaMessage rejected : rejections) {
       session.load(
-          "MESSAGE", subscription.rejectedTable(), List.of(), target -> keep(some, target));
+          "MESSAGE", subscription.rejectedTable(), List.of(), target -> keep(rejected, target));
     }
     session.sync();
   }
 
-  /** Records that messages from this offset on cannot be read, and returns once that is stored. */
-  void storeGap(TopicPartition partition, long offset, String problem) {
-    rejections.add(
-        new Rejection(
-            new ConsumerRecord<>(partition.topic(), partition.partition(), offset, null, null),
-            problem));
-    store(List.of());
-  }
-
-  private Batches read(List<ConsumerRecord<byte[], byte[]>> messages, Target target) {
-    List<Batch> good = new ArrayList<>();
-    boolean apart = messages.stream().allMatch(message -> standsApart(message.value()));
-    if (!apart || !tryRead(messages, target, good).isEmpty()) {
-      for (ConsumerRecord<byte[], byte[]> message : messages) {
-        String error = tryRead(List.of(message), target, good);
-        if (!error.isEmpty()) {
-          rejections.add(new Rejection(message, error));
-        }
-      }
-    }
-    return Batches.of(good);
-  }
-
   /** Whether a message reads the same among others as it does alone. */
-  private boolean standsApart(byte[] value) {
+  private boolean standsApart(byte @Nullable [] value) {
     if (value == null || value.length == 0) {
       return false;
     }
@@ -110,23 +95,44 @@ final class Delivery {
   }
 
   /** Adds all the messages' rows and returns nothing, or adds none and returns what is wrong. */
-  private String tryRead(
-      List<ConsumerRecord<byte[], byte[]>> messages, Target target, List<Batch> into) {
-    List<Batch> batches = new ArrayList<>();
+  private String tryLoad(List<KafkaMessage> messages) {
+    List<String> columns = subscription.csv() ? subscription.columns() : List.of();
     List<byte[]> values =
         messages.stream().map(m -> m.value() == null ? new byte[0] : m.value()).toList();
+    String[] problem = {"the message holds no row"};
+    long added =
+        session.load(
+            "MESSAGE",
+            subscription.table(),
+            columns,
+            target -> {
+              try {
+                return checked(values, target);
+              } catch (WinnowException error) {
+                if (error.state().equals(SqlState.OUT_OF_MEMORY)) {
+                  throw error;
+                }
+                problem[0] = error.getMessage();
+                return Batches.of(List.of());
+              }
+            });
+    rows += added;
+    return added > 0 ? "" : problem[0];
+  }
+
+  /** A few bytes can make many wide rows. Too many to hold are read again once all have passed. */
+  private Batches checked(List<byte[]> values, Target target) {
+    List<Batch> batches = new ArrayList<>();
+    long bytes = 0;
     try (Batches reader = reader(values, target)) {
       for (Batch batch = reader.next(); batch != null; batch = reader.next()) {
-        batches.add(batch);
+        bytes += batch.sizeBytes();
+        if (bytes <= maxHeldBytes) {
+          batches.add(batch);
+        }
       }
-    } catch (WinnowException error) {
-      if (error.state().equals(SqlState.OUT_OF_MEMORY)) {
-        throw error;
-      }
-      return error.getMessage();
     }
-    into.addAll(batches);
-    return batches.isEmpty() ? "the message holds no row" : "";
+    return bytes <= maxHeldBytes ? Batches.of(batches) : reader(values, target);
   }
 
   private Batches reader(List<byte[]> values, Target target) {
@@ -145,26 +151,22 @@ final class Delivery {
     return new CopyReader(in::read, target, csv, zone, memory);
   }
 
-  private static Batches keep(List<Rejection> rejected, Target target) {
-    List<Batch> batches = new ArrayList<>();
-    for (Rejection rejection : rejected) {
-      ConsumerRecord<byte[], byte[]> message = rejection.message();
-      OpenRows row = new OpenRows(target.table());
-      ColumnBuilder[] columns = row.columns;
-      columns[0].addString(message.topic());
-      columns[1].addLong(message.partition());
-      columns[2].addLong(message.offset());
-      columns[3].addLong(Math.clamp(message.timestamp(), 0, Times.MAX_MICROS / 1000 - 1) * 1000);
-      columns[4].addString(printable(rejection.error()));
-      if (message.value() != null) {
-        int length = Math.min(MAX_KEPT_BYTES, message.value().length);
-        columns[5].addString(printable(new String(message.value(), 0, length, UTF_8)));
-        columns[6].addBytes(message.value(), 0, length);
-      }
-      row.endRow(0);
-      batches.add(row.batch());
+  private Batches keep(KafkaMessage message, Target target) {
+    OpenRows row = new OpenRows(target.table());
+    ColumnBuilder[] columns = row.columns;
+    columns[0].addString(subscription.topic());
+    columns[1].addLong(message.partition());
+    columns[2].addLong(message.offset());
+    columns[3].addLong(Math.clamp(message.timeMillis(), 0, Times.MAX_MICROS / 1000 - 1) * 1000);
+    columns[4].addString(printable(message.problem()));
+    byte[] value = message.value();
+    if (value != null) {
+      int length = Math.min(MAX_KEPT_BYTES, value.length);
+      columns[5].addString(printable(new String(value, 0, length, UTF_8)));
+      columns[6].addBytes(value, 0, length);
     }
-    return Batches.of(batches);
+    row.endRow(0);
+    return Batches.of(List.of(row.batch()));
   }
 
   private static String printable(String text) {

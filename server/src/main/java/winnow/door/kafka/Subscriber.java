@@ -1,24 +1,17 @@
 package winnow.door.kafka;
 
 import io.micrometer.core.instrument.Counter;
-import java.time.Duration;
-import java.util.ArrayList;
+import io.micrometer.core.instrument.Gauge;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Host;
+import winnow.base.row.WinnowException;
 import winnow.door.session.Session;
 import winnow.door.session.Sessions;
 import winnow.door.session.Subscription;
@@ -30,10 +23,11 @@ import winnow.door.session.Subscription;
  */
 final class Subscriber {
   private static final Logger LOG = LoggerFactory.getLogger(Subscriber.class);
-  private static final Duration POLL = Duration.ofSeconds(1);
-  private static final Duration ASK = Duration.ofSeconds(10);
   private static final long FIRST_PAUSE_MILLIS = 500;
   private static final long LONGEST_PAUSE_MILLIS = 10_000;
+  private static final long TROUBLE_PAUSE_MILLIS = 200;
+  private static final long TROUBLE_PATIENCE_MILLIS = 30_000;
+  private static final long LOOK_MILLIS = 5_000;
 
   /** No role can have an empty name, so nothing limits this login. */
   private static final Session.Login LOGIN = new Session.Login("", false);
@@ -41,35 +35,50 @@ final class Subscriber {
   private final Host host;
   private final Sessions sessions;
   private final Subscription subscription;
+  private final PasswordKeys keys;
+  private final KafkaBudget budget;
   private final CountDownLatch stopped = new CountDownLatch(1);
   private final Counter stored;
   private final Counter rejected;
   private final Counter failures;
+  private final AtomicLong lag = new AtomicLong();
+  private final Gauge lagGauge;
   private volatile String status = "connecting";
   private long pauseMillis = FIRST_PAUSE_MILLIS;
 
-  private Subscriber(Host host, Sessions sessions, Subscription subscription) {
+  Subscriber(
+      Host host,
+      Sessions sessions,
+      Subscription subscription,
+      PasswordKeys keys,
+      KafkaBudget budget) {
     this.host = host;
     this.sessions = sessions;
     this.subscription = subscription;
+    this.keys = keys;
+    this.budget = budget;
     stored = counter("winnow.kafka.rows");
     rejected = counter("winnow.kafka.rejected");
     failures = counter("winnow.kafka.failures");
+    lagGauge =
+        Gauge.builder("winnow.kafka.lag", lag::get)
+            .tag("subscription", subscription.name())
+            .register(host.meters());
   }
 
-  static Subscriber start(Host host, Sessions sessions, Subscription subscription) {
-    Subscriber subscriber = new Subscriber(host, sessions, subscription);
-    Thread.ofPlatform().name("kafka-" + subscription.name()).daemon().start(subscriber::run);
-    return subscriber;
+  Subscriber start() {
+    Thread.ofPlatform().name("kafka-" + subscription.name()).daemon().start(this::run);
+    return this;
   }
 
   String status() {
     return status;
   }
 
-  /** Asks it to stop after the messages it has in hand. */
+  /** Asks it to stop after the messages it is storing. */
   void stop() {
     stopped.countDown();
+    host.meters().remove(lagGauge);
   }
 
   private Counter counter(String name) {
@@ -77,89 +86,120 @@ final class Subscriber {
   }
 
   private void run() {
-    do {
-      try {
-        consume();
-      } catch (RuntimeException failure) {
+    while (stopped.getCount() > 0) {
+      try (budget;
+          Session session =
+              sessions.open(LOGIN, Map.of("timezone", subscription.zone()), _ -> {})) {
+        consume(keys.unseal(subscription), session);
+      } catch (IOException | RuntimeException failure) {
         Throwable cause = failure.getCause();
         status =
             "retrying: " + failure.getMessage() + (cause == null ? "" : ": " + cause.getMessage());
-        failures.increment();
-        LOG.warn("The consumer of {} is {}", subscription, status);
-      }
-    } while (pause());
-  }
-
-  /** Waits a little longer each time, and says whether to go on. */
-  private boolean pause() {
-    pauseMillis = Math.min(LONGEST_PAUSE_MILLIS, pauseMillis * 2);
-    try {
-      return !stopped.await(pauseMillis, TimeUnit.MILLISECONDS);
-    } catch (InterruptedException interrupt) {
-      return false;
-    }
-  }
-
-  private void consume() {
-    ByteArrayDeserializer bytes = new ByteArrayDeserializer();
-    Map<String, Object> settings = ConsumerSettings.of(subscription, host.memoryBytes());
-    try (KafkaConsumer<byte[], byte[]> consumer = new KafkaConsumer<>(settings, bytes, bytes);
-        Session session = sessions.open(LOGIN, Map.of("timezone", subscription.zone()), _ -> {})) {
-      // Polling alone would stay silent about a wrong address or name.
-      if (consumer.partitionsFor(subscription.topic(), ASK).isEmpty()) {
-        throw new IllegalStateException("topic " + subscription.topic() + " does not exist");
-      }
-      consumer.subscribe(List.of(subscription.topic()));
-      while (stopped.getCount() > 0) {
-        ConsumerRecords<byte[], byte[]> records = poll(consumer, session);
-        if (!records.isEmpty()) {
-          store(session, records);
-          consumer.commitAsync(records.nextOffsets(), null);
-          pauseMillis = FIRST_PAUSE_MILLIS;
+        if (stopped.getCount() > 0) {
+          failures.increment();
+          LOG.warn("The consumer of {} is {}", subscription, status);
         }
-        status = "consuming " + consumer.assignment().size() + " partitions";
+        pauseMillis = Math.min(LONGEST_PAUSE_MILLIS, pauseMillis * 2);
+        pause(pauseMillis);
       }
     }
   }
 
-  private ConsumerRecords<byte[], byte[]> poll(
-      KafkaConsumer<byte[], byte[]> consumer, Session session) {
+  private void pause(long millis) {
     try {
-      return consumer.poll(POLL);
-    } catch (NoOffsetForPartitionException unread) {
-      consumer.seekToBeginning(unread.partitions());
-    } catch (OffsetOutOfRangeException gap) {
-      Map<TopicPartition, Long> firsts = consumer.beginningOffsets(gap.partitions(), ASK);
-      gap.offsetOutOfRangePartitions()
-          .forEach(
-              (partition, wanted) -> {
-                long first = Objects.requireNonNull(firsts.get(partition));
-                reportGap(session, partition, wanted, first);
-                consumer.seek(partition, first);
-                consumer.commitAsync(Map.of(partition, new OffsetAndMetadata(first)), null);
-              });
+      if (stopped.await(millis, TimeUnit.MILLISECONDS)) {
+        status = "stopped";
+      }
+    } catch (InterruptedException interrupt) {
+      stopped.countDown();
     }
-    return ConsumerRecords.empty();
   }
 
-  private void reportGap(Session session, TopicPartition partition, long wanted, long first) {
-    String problem =
-        wanted < first
-            ? "Kafka deleted the messages at offsets %d to %d before they were read"
-                .formatted(wanted, first - 1)
-            : "the partition now ends before offset " + wanted + ", so it is read again";
-    LOG.error("In {} of {}, {}", partition, subscription, problem);
-    Delivery delivery = new Delivery(subscription, session, sessions.memory());
-    session.run(() -> delivery.storeGap(partition, wanted, problem));
-    rejected.increment();
+  /** Returns when it is stopped, or the topic is no longer the same. */
+  private void consume(Subscription withPassword, Session session) throws IOException {
+    try (BrokerLink link = new BrokerLink(withPassword, budget)) {
+      KafkaTopic topic = KafkaTopic.describe(link, subscription, List.of());
+      TopicStart start = start(link, topic, session);
+      budget.close();
+      try (GroupOffsets group = new GroupOffsets(withPassword, topic, start)) {
+        TopicReader reader =
+            new TopicReader(
+                link, budget, group, start.generation(), some -> store(session, some), lag::set);
+        long lookedMillis = host.nowMillis();
+        long soundMillis = lookedMillis;
+        while (stopped.getCount() > 0 && topic.partitions() > 0 && !start.isReplacedBy(topic)) {
+          String trouble = reader.sweep(topic);
+          long now = host.nowMillis();
+          if (trouble.isEmpty()) {
+            soundMillis = now;
+            status = "consuming " + reader.partitions() + " partitions";
+          } else if (now - soundMillis > TROUBLE_PATIENCE_MILLIS) {
+            throw new IOException(trouble);
+          } else {
+            status = "retrying: " + trouble;
+            pause(TROUBLE_PAUSE_MILLIS);
+          }
+          if (!trouble.isEmpty() || now - lookedMillis > LOOK_MILLIS) {
+            topic = look(link, topic, trouble.isEmpty());
+            // Again, in case a commit was lost.
+            group.advance(Map.of());
+            lookedMillis = now;
+          }
+        }
+      }
+    }
   }
 
-  private void store(Session session, ConsumerRecords<byte[], byte[]> records) {
-    List<ConsumerRecord<byte[], byte[]>> all = new ArrayList<>(records.count());
-    records.forEach(all::add);
-    Delivery delivery = new Delivery(subscription, session, sessions.memory());
-    session.run(() -> delivery.store(all));
+  private KafkaTopic look(BrokerLink link, KafkaTopic before, boolean atSettings)
+      throws IOException {
+    try (budget) {
+      KafkaTopic topic = KafkaTopic.describe(link, subscription, before.brokers());
+      if (atSettings) {
+        topic.requireUncompacted(link);
+      }
+      return topic;
+    }
+  }
+
+  /** Brings what the ledger knows of the topic up to date, and refuses one that cannot be read. */
+  private TopicStart start(BrokerLink link, KafkaTopic topic, Session session) throws IOException {
+    TopicStart known =
+        TopicStart.of(WinnowException.await(sessions.ledger().read()).catalog(), subscription);
+    TopicStart start =
+        known == null
+            ? TopicStart.now(link, topic)
+            : topic.partitions() == 0 ? known : known.following(topic);
+    if (known != null && start.generation() > known.generation()) {
+      String problem =
+          "the topic was deleted and made again. Its unread messages are lost, and the new one is"
+              + " read from its start";
+      store(session, List.of(new KafkaMessage(-1, -1, start.generation(), null, problem)));
+    }
+    if (!start.equals(known)) {
+      WinnowException.await(sessions.ledger().propose(start.store(subscription)));
+    }
+    if (topic.partitions() == 0) {
+      throw new IOException("topic " + subscription.topic() + " does not exist");
+    }
+    topic.requireUncompacted(link);
+    return start;
+  }
+
+  private void store(Session session, List<KafkaMessage> messages) {
+    if (stopped.getCount() == 0) {
+      throw new IllegalStateException("the consumer has been stopped");
+    }
+    Delivery delivery =
+        new Delivery(subscription, session, sessions.memory(), budget.deliveryBytes());
+    session.run(() -> delivery.store(messages));
+    for (KafkaMessage message : messages) {
+      if (message.value() == null && !message.problem().isEmpty()) {
+        LOG.error(
+            "In partition {} of {}, {}", message.partition(), subscription, message.problem());
+      }
+    }
     stored.increment((double) delivery.rows());
     rejected.increment(delivery.rejections());
+    pauseMillis = FIRST_PAUSE_MILLIS;
   }
 }

@@ -7,8 +7,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
+import winnow.base.host.MemoryPool;
+import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
@@ -30,15 +35,28 @@ public final class Subscribers {
 
   private final Host host;
   private final Ledger ledger;
+  private final MemoryPool pool;
+  private final PasswordKeys keys;
   private final Map<Subscription, Subscriber> running = new ConcurrentHashMap<>();
   private @Nullable LedgerState seen;
 
   public Subscribers(Host host, Ledger ledger) {
     this.host = host;
     this.ledger = ledger;
+    pool = new MemoryPool(HeapShare.KAFKA.of(host));
+    keys = new PasswordKeys(host, ledger);
   }
 
   public void start(Sessions sessions) {
+    keys.start();
+    Executor ownThread = task -> Thread.ofPlatform().name("kafka-check").daemon().start(task);
+    host.network()
+        .serve(
+            Subscription.Admit.class,
+            Runnable::run,
+            (_, admit) ->
+                TopicCheck.of(admit.subscription(), pool, ownThread)
+                    .thenApplyAsync(keys::seal, ownThread));
     ledger.subscribe(host.loop("subscriptions"), state -> follow(state, sessions));
   }
 
@@ -64,6 +82,7 @@ public final class Subscribers {
     if (same) {
       return;
     }
+    keys.follow(state.catalog());
     List<Subscription> wanted =
         Subscription.all(state.catalog()).stream()
             .filter(subscription -> chosen(subscription, state).contains(ledger.self()))
@@ -76,8 +95,26 @@ public final class Subscribers {
           }
         });
     for (Subscription subscription : wanted) {
-      running.computeIfAbsent(subscription, _ -> Subscriber.start(host, sessions, subscription));
+      running.computeIfAbsent(
+          subscription,
+          _ -> new Subscriber(host, sessions, subscription, keys, new KafkaBudget(pool)).start());
     }
+    if (ledger.leads()) {
+      forgetStartsOfDropped(state.catalog());
+    }
+  }
+
+  private void forgetStartsOfDropped(Catalog catalog) {
+    List<String> living =
+        Subscription.all(catalog).stream().map(each -> TopicStart.PREFIX + each.group()).toList();
+    catalog
+        .properties()
+        .subMap(TopicStart.PREFIX, TopicStart.PREFIX + Character.MAX_VALUE)
+        .keySet()
+        .stream()
+        .filter(start -> !living.contains(start))
+        .findFirst()
+        .ifPresent(start -> ledger.propose(new CatalogCommand.SetProperty(start, null)));
   }
 
   /** By rendezvous hashing, so that a node's coming or going moves only its own place. */

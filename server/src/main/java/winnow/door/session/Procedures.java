@@ -101,7 +101,7 @@ final class Procedures {
     Map<String, String> properties = new TreeMap<>(state.catalog().properties());
     properties
         .keySet()
-        .removeIf(name -> name.startsWith("kafka/") || (!admin && name.startsWith("password/")));
+        .removeIf(name -> name.startsWith("kafka") || (!admin && name.startsWith("password/")));
     byte[] sealed =
         BackupCut.FORMAT.seal(
             new BackupCut(

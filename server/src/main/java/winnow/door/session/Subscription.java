@@ -1,11 +1,12 @@
 package winnow.door.session;
 
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import winnow.base.host.Request;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.value.Identifiers;
@@ -36,6 +37,7 @@ public record Subscription(
     String zone,
     Map<String, String> options) {
   private static final String PREFIX = "kafka/";
+  private static final long ADMIT_MILLIS = 30_000;
   private static final Envelope<Subscription> FORMAT =
       new Envelope<>("subscription", 1, Subscription.class);
   private static final Set<String> CSV_OPTIONS = Set.of("delimiter", "null", "quote");
@@ -50,6 +52,23 @@ public record Subscription(
           "sasl", "(?i)plain|scram-sha-256|scram-sha-512",
           "username", ".{1,1000}",
           "password", ".{1,1000}");
+
+  /**
+   * Asks a node's Kafka door to look at the topic, and answers with the subscription as it is to be
+   * stored: with where it starts, and with its password sealed.
+   */
+  public record Admit(Subscription subscription) implements Request<Subscription> {}
+
+  static Subscription admitted(
+      Sessions node,
+      Statement.CreateSubscription create,
+      String group,
+      Target target,
+      Variables variables) {
+    Admit request = new Admit(of(create, group, target, variables));
+    return WinnowException.await(
+        node.host().network().call(node.ledger().self(), request, ADMIT_MILLIS));
+  }
 
   static Subscription of(
       Statement.CreateSubscription create, String group, Target target, Variables variables) {
@@ -99,16 +118,9 @@ public record Subscription(
   }
 
   public static List<Subscription> all(Catalog catalog) {
-    List<Subscription> all = new ArrayList<>();
-    catalog
-        .properties()
-        .forEach(
-            (property, text) -> {
-              if (property.startsWith(PREFIX)) {
-                all.add(FORMAT.open(Base64.getDecoder().decode(text)));
-              }
-            });
-    return all;
+    return catalog.properties().subMap(PREFIX, PREFIX + Character.MAX_VALUE).values().stream()
+        .map(text -> FORMAT.open(Base64.getDecoder().decode(text)))
+        .toList();
   }
 
   SetProperty store() {
@@ -121,6 +133,13 @@ public record Subscription(
 
   public String option(String option, String fallback) {
     return options.getOrDefault(option, fallback);
+  }
+
+  /** With an option set, or removed if the value is null. */
+  public Subscription with(String option, @Nullable String value) {
+    Map<String, String> changed = new HashMap<>(options);
+    changed.compute(option, (_, _) -> value);
+    return new Subscription(name, group, brokers, topic, table, columns, zone, Map.copyOf(changed));
   }
 
   public boolean csv() {

@@ -1,0 +1,117 @@
+package winnow.door.kafka;
+
+import java.io.IOException;
+import java.util.Map;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.BootstrapConfiguration;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.ManualMetadataUpdater;
+import org.apache.kafka.clients.MetadataRecoveryStrategy;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.clients.NetworkClientUtils;
+import org.apache.kafka.clients.NodeApiVersions;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.network.NetworkReceive;
+import org.apache.kafka.common.network.Selectable;
+import org.apache.kafka.common.network.Selector;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+import winnow.door.session.Subscription;
+
+/**
+ * Asks brokers, one request at a time, through the network layer of Kafka's client. Its consumer
+ * and its admin client allocate whatever a broker or a packed message names, and this does not.
+ */
+final class BrokerLink implements AutoCloseable {
+  private static final int CONNECT_MILLIS = 5_000;
+  private static final int ANSWER_MILLIS = 40_000;
+  private static final int BACKOFF_MILLIS = 50;
+  private static final Time TIME = Time.SYSTEM;
+
+  private final KafkaBudget budget;
+  private final Metrics metrics = new Metrics();
+  private final ApiVersions versions = new ApiVersions();
+  private final NetworkClient client;
+
+  BrokerLink(Subscription subscription, KafkaBudget budget) {
+    this.budget = budget;
+    LogContext log = new LogContext("[" + subscription + "] ");
+    var config = new ConsumerConfig(ConsumerSettings.of(subscription, subscription.brokers()));
+    Selector selector =
+        new Selector(
+            NetworkReceive.UNLIMITED,
+            Selector.NO_IDLE_TIMEOUT_MS,
+            metrics,
+            TIME,
+            "winnow",
+            Map.of(),
+            false,
+            false,
+            ClientUtils.createChannelBuilder(config, TIME, log),
+            budget,
+            log);
+    client =
+        new NetworkClient(
+            selector,
+            new ManualMetadataUpdater(),
+            "winnow",
+            1,
+            BACKOFF_MILLIS,
+            BACKOFF_MILLIS,
+            Selectable.USE_DEFAULT_BUFFER_SIZE,
+            Selectable.USE_DEFAULT_BUFFER_SIZE,
+            ANSWER_MILLIS,
+            CONNECT_MILLIS,
+            CONNECT_MILLIS,
+            TIME,
+            true,
+            versions,
+            log,
+            MetadataRecoveryStrategy.NONE,
+            BootstrapConfiguration.DISABLED,
+            false);
+  }
+
+  <T extends AbstractResponse> T ask(Node broker, AbstractRequest.Builder<?> request, Class<T> type)
+      throws IOException {
+    connect(broker);
+    try {
+      var call = client.newClientRequest(broker.idString(), request, TIME.milliseconds(), true);
+      return type.cast(NetworkClientUtils.sendAndReceive(client, call, TIME).responseBody());
+    } catch (IOException broken) {
+      throw failed(broker, broken);
+    }
+  }
+
+  short newestVersion(Node broker, ApiKeys request) throws IOException {
+    connect(broker);
+    NodeApiVersions known = versions.get(broker.idString());
+    return known.latestUsableVersion(request);
+  }
+
+  private void connect(Node broker) throws IOException {
+    try {
+      if (!NetworkClientUtils.awaitReady(client, broker, TIME, CONNECT_MILLIS)) {
+        throw new IOException("it takes too long");
+      }
+    } catch (IOException broken) {
+      throw failed(broker, broken);
+    }
+  }
+
+  private IOException failed(Node broker, IOException cause) {
+    budget.explainFailure();
+    return new IOException("no answer from " + broker.host() + ":" + broker.port(), cause);
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    metrics.close();
+  }
+}

@@ -1,0 +1,159 @@
+package winnow.door.kafka;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.PriorityQueue;
+import java.util.Set;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.apache.kafka.common.utils.internals.ByteUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Unpacks the committed messages of one partition's answer, one at a time. Keys and headers are
+ * skipped, and so is most of a value that is too large, so no packing makes it allocate more.
+ */
+final class FetchedMessages {
+  private static final int BYTES_OF_TOO_LARGE = 1 << 16;
+
+  /** Hears of the messages in order. */
+  interface Sink {
+    void accept(KafkaMessage message);
+
+    /** Offsets {@code [from, to)} hold nothing, not even an aborted message or a marker. */
+    void hole(long from, long to);
+
+    /** Everything before this offset has been passed on, or was no message. */
+    void reached(long offset, int leaderEpoch);
+  }
+
+  private final int partition;
+  private final int maxValueBytes;
+  private final Sink sink;
+  private final PriorityQueue<AbortedTransaction> aborted =
+      new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));
+  private final Set<Long> abortingProducers = new HashSet<>();
+  private long next;
+
+  private FetchedMessages(int partition, long from, int maxValueBytes, Sink sink) {
+    this.partition = partition;
+    this.next = from;
+    this.maxValueBytes = maxValueBytes;
+    this.sink = sink;
+  }
+
+  static void read(
+      FetchResponseData.PartitionData answer, long from, int maxValueBytes, Sink sink) {
+    FetchedMessages messages =
+        new FetchedMessages(answer.partitionIndex(), from, maxValueBytes, sink);
+    if (answer.abortedTransactions() != null) {
+      messages.aborted.addAll(answer.abortedTransactions());
+    }
+    FetchResponse.recordsOrFail(answer).batches().forEach(messages::read);
+  }
+
+  private void read(RecordBatch batch) {
+    batch.ensureValid();
+    while (!aborted.isEmpty() && aborted.element().firstOffset() <= batch.lastOffset()) {
+      abortingProducers.add(aborted.remove().producerId());
+    }
+    if (!(batch instanceof DefaultRecordBatch current)) {
+      readOldFormat(batch);
+    } else if (batch.isControlBatch()) {
+      for (Record marker : batch) {
+        if (ControlRecordType.parse(marker.key()) == ControlRecordType.ABORT) {
+          abortingProducers.remove(batch.producerId());
+        }
+      }
+      skip(batch);
+    } else if (batch.isTransactional() && abortingProducers.contains(batch.producerId())) {
+      skip(batch);
+    } else {
+      try (InputStream records = current.recordInputStream(BufferSupplier.NO_CACHING)) {
+        for (int left = current.countOrNull(); left > 0; left--) {
+          readRecord(current, records);
+        }
+      } catch (IOException damaged) {
+        throw new UncheckedIOException(damaged);
+      }
+    }
+    moveTo(batch.nextOffset());
+    sink.reached(next, batch.partitionLeaderEpoch());
+  }
+
+  private void skip(RecordBatch batch) {
+    moveTo(batch.baseOffset());
+    next = Math.max(next, batch.nextOffset());
+  }
+
+  private void moveTo(long offset) {
+    if (offset > next) {
+      sink.hole(next, offset);
+      next = offset;
+    }
+  }
+
+  /** A record is its length, attributes, time, offset, key, value and headers. */
+  private void readRecord(DefaultRecordBatch batch, InputStream in) throws IOException {
+    long unread = ByteUtils.readVarint(in) - 1L;
+    in.skipNBytes(1);
+    long timeDelta = ByteUtils.readVarlong(in);
+    int offsetDelta = ByteUtils.readVarint(in);
+    int keyBytes = ByteUtils.readVarint(in);
+    in.skipNBytes(keyBytes);
+    int valueBytes = ByteUtils.readVarint(in);
+    long offset = batch.baseOffset() + offsetDelta;
+    byte[] value = null;
+    if (valueBytes >= 0 && offset >= next) {
+      value = new byte[valueBytes > maxValueBytes ? BYTES_OF_TOO_LARGE : valueBytes];
+      if (in.readNBytes(value, 0, value.length) < value.length) {
+        throw new IOException("the message at offset " + offset + " is cut short");
+      }
+      unread -= value.length;
+    }
+    unread -= ByteUtils.sizeOfVarlong(timeDelta) + ByteUtils.sizeOfVarint(offsetDelta);
+    unread -= ByteUtils.sizeOfVarint(keyBytes) + Math.max(0, keyBytes);
+    in.skipNBytes(unread - ByteUtils.sizeOfVarint(valueBytes));
+    boolean byBroker = batch.timestampType() == TimestampType.LOG_APPEND_TIME;
+    long time = byBroker ? batch.maxTimestamp() : batch.baseTimestamp() + timeDelta;
+    pass(batch, offset, time, value, valueBytes);
+  }
+
+  /** From before Kafka 0.11. A message that is too large fails it. */
+  private void readOldFormat(RecordBatch batch) {
+    try (var records = batch.streamingIterator(BufferSupplier.NO_CACHING, maxValueBytes)) {
+      records.forEachRemaining(
+          old ->
+              pass(
+                  batch,
+                  old.offset(),
+                  old.timestamp(),
+                  Utils.toNullableArray(old.value()),
+                  old.valueSize()));
+    }
+  }
+
+  private void pass(RecordBatch batch, long offset, long time, byte @Nullable [] value, int bytes) {
+    if (offset >= next) {
+      moveTo(offset);
+      String problem =
+          bytes > maxValueBytes
+              ? "the message has " + bytes + " bytes, and this node takes " + maxValueBytes
+              : "";
+      next = offset + 1;
+      sink.accept(new KafkaMessage(partition, offset, time, value, problem));
+      sink.reached(next, batch.partitionLeaderEpoch());
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package winnow.door.kafka;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A message, or the note of some that cannot be read.
+ *
+ * @param problem why it is not to be read for rows; empty if it is
+ */
+record KafkaMessage(
+    int partition, long offset, long timeMillis, byte @Nullable [] value, String problem) {
+  private static final long OVERHEAD_BYTES = 256;
+
+  long sizeBytes() {
+    return OVERHEAD_BYTES + (value == null ? 0 : value.length);
+  }
+
+  KafkaMessage rejected(String why) {
+    return new KafkaMessage(partition, offset, timeMillis, value, why);
+  }
+}

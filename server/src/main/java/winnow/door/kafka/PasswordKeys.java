@@ -1,0 +1,215 @@
+package winnow.door.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import javax.crypto.Cipher;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+import org.slf4j.LoggerFactory;
+import winnow.base.host.Callbacks;
+import winnow.base.host.Host;
+import winnow.base.host.Loop;
+import winnow.base.host.Request;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.base.wire.Envelope;
+import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.Member;
+import winnow.door.session.Subscription;
+
+/**
+ * Keeps Kafka's passwords out of the ledger, whose log and snapshots outlive a subscription. The
+ * ledger gets a password encrypted under a key of its own. The key is a file on every node, which
+ * each deletes when the subscription is dropped.
+ */
+final class PasswordKeys {
+  private static final String FOLDER = "kafka-keys";
+  private static final String PLAIN = "password";
+  private static final String KEY_NAME = "password_key";
+  private static final String SEALED = "password_sealed";
+  private static final Envelope<byte[]> FORMAT = new Envelope<>("password key", 1, byte[].class);
+  private static final int KEY_BYTES = 32;
+  private static final long CALL_MILLIS = 3_000;
+  private static final long TEND_MILLIS = 1_000;
+
+  record Keep(String name, byte[] key) implements Request<Boolean> {}
+
+  record Fetch(String name) implements Request<byte[]> {}
+
+  private final Host host;
+  private final Ledger ledger;
+  private final Loop loop;
+
+  /** Keys that are past their CREATE SUBSCRIPTION, so that absence from the catalog is a drop. */
+  private final Set<String> settled;
+
+  private boolean tending;
+
+  PasswordKeys(Host host, Ledger ledger) {
+    this.host = host;
+    this.ledger = ledger;
+    loop = host.loop("kafka-keys");
+    settled = new HashSet<>(host.disk().list(FOLDER));
+  }
+
+  void start() {
+    host.network().serve(Keep.class, loop, (_, keep) -> done(write(keep.name, keep.key)));
+    host.network().serve(Fetch.class, loop, (_, fetch) -> done(read(fetch.name)));
+    loop.every(TEND_MILLIS, this::tend);
+  }
+
+  /** Returns once the key is on F + 1 disks. */
+  Subscription seal(Subscription subscription) {
+    String password = subscription.option(PLAIN, "");
+    if (password.isEmpty()) {
+      return subscription;
+    }
+    byte[] key = new byte[KEY_BYTES];
+    new SecureRandom().nextBytes(key);
+    Keep keep = new Keep(UUID.randomUUID().toString(), key);
+    Cluster cluster = ledger.state().cluster();
+    List<CompletableFuture<Boolean>> kept =
+        sources(cluster).stream()
+            .limit(cluster.wantedVoters())
+            .map(node -> host.network().call(node, keep, CALL_MILLIS).exceptionally(_ -> false))
+            .toList();
+    if (kept.stream().filter(WinnowException::await).count() <= cluster.tolerance()) {
+      throw new WinnowException(
+          SqlState.UNAVAILABLE, "too few nodes can keep the password", "Try again.");
+    }
+    byte[] sealed = crypt(Cipher.ENCRYPT_MODE, key, password.getBytes(UTF_8));
+    return subscription
+        .with(PLAIN, null)
+        .with(KEY_NAME, keep.name)
+        .with(SEALED, Base64.getEncoder().encodeToString(sealed));
+  }
+
+  Subscription unseal(Subscription subscription) {
+    String name = subscription.option(KEY_NAME, "");
+    if (name.isEmpty()) {
+      return subscription;
+    }
+    byte[] key = WinnowException.await(find(name, sources(ledger.state().cluster()), 0));
+    byte[] sealed = Base64.getDecoder().decode(subscription.option(SEALED, ""));
+    return subscription.with(PLAIN, new String(crypt(Cipher.DECRYPT_MODE, key, sealed), UTF_8));
+  }
+
+  /** Hears of every change, since a subscription may come and go between two rounds of tending. */
+  void follow(Catalog catalog) {
+    loop.execute(() -> settled.addAll(wanted(catalog)));
+  }
+
+  /** Fetches the keys that this node lacks, and deletes those of dropped subscriptions. */
+  private void tend() {
+    Set<String> wanted = wanted(ledger.state().catalog());
+    if (tending) {
+      return;
+    }
+    List<CompletableFuture<?>> work = new ArrayList<>();
+    for (String name : wanted) {
+      if (!host.disk().exists(FOLDER + "/" + name)) {
+        work.add(
+            find(name, sources(ledger.state().cluster()), 0)
+                .thenApplyAsync(key -> write(name, key), loop));
+      }
+    }
+    if (!wanted.containsAll(settled)) {
+      // A node that has just started may not know of the newest subscriptions.
+      work.add(ledger.read().thenAcceptAsync(now -> forgetAllBut(wanted(now.catalog())), loop));
+    }
+    tending = true;
+    Callbacks.on(
+        loop,
+        CompletableFuture.allOf(work.toArray(CompletableFuture[]::new)).thenApply(_ -> true),
+        _ -> tending = false,
+        failure -> {
+          tending = false;
+          LoggerFactory.getLogger(PasswordKeys.class).debug("Keys: {}", failure.getMessage());
+        });
+  }
+
+  private void forgetAllBut(Set<String> wanted) {
+    for (String name : List.copyOf(settled)) {
+      if (!wanted.contains(name)) {
+        host.disk().delete(FOLDER + "/" + name);
+        settled.remove(name);
+      }
+    }
+  }
+
+  private static Set<String> wanted(Catalog catalog) {
+    return Subscription.all(catalog).stream()
+        .map(subscription -> subscription.option(KEY_NAME, ""))
+        .filter(name -> !name.isEmpty())
+        .collect(Collectors.toSet());
+  }
+
+  /** The nodes that are up: this one, the voters, and the rest. */
+  private List<Integer> sources(Cluster cluster) {
+    List<Member> members = new ArrayList<>(cluster.members().values());
+    Collections.shuffle(members);
+    members.sort(
+        Comparator.comparingInt(one -> one.id() == ledger.self() ? 0 : one.voter() ? 1 : 2));
+    return members.stream()
+        .map(Member::id)
+        .filter(id -> id == ledger.self() || cluster.isUp(id))
+        .toList();
+  }
+
+  private CompletableFuture<byte[]> find(String name, List<Integer> nodes, int next) {
+    return next == nodes.size()
+        ? CompletableFuture.failedFuture(
+            new WinnowException(SqlState.UNAVAILABLE, "no node that is up has the password's key"))
+        : host.network()
+            .call(nodes.get(next), new Fetch(name), CALL_MILLIS)
+            .exceptionallyCompose(_ -> find(name, nodes, next + 1));
+  }
+
+  private boolean write(String name, byte[] key) {
+    host.disk().replace(file(name), FORMAT.seal(key));
+    return true;
+  }
+
+  private byte[] read(String name) {
+    try {
+      return FORMAT.open(host.disk().readAll(file(name)));
+    } catch (WinnowException damaged) {
+      host.disk().delete(file(name));
+      throw damaged;
+    }
+  }
+
+  private static String file(String name) {
+    return FOLDER + "/" + UUID.fromString(name);
+  }
+
+  private static <T> CompletableFuture<T> done(T answer) {
+    return CompletableFuture.completedFuture(answer);
+  }
+
+  /** A key seals one text, so its nonce can be constant. */
+  private static byte[] crypt(int mode, byte[] key, byte[] text) {
+    try {
+      Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
+      cipher.init(mode, new SecretKeySpec(key, "AES"), new GCMParameterSpec(128, new byte[12]));
+      return cipher.doFinal(text);
+    } catch (GeneralSecurityException failure) {
+      throw new WinnowException(
+          SqlState.DATA_CORRUPTED, "the password is unreadable", null, failure);
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package winnow.door.kafka;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.KafkaException;
+import org.slf4j.LoggerFactory;
+import winnow.base.host.MemoryPool;
+import winnow.door.session.Subscription;
+
+/**
+ * The look at a topic that CREATE SUBSCRIPTION takes. If no broker answers in time, the consumers
+ * find out the same when one does.
+ */
+final class TopicCheck {
+  private static final long PATIENCE_MILLIS = 10_000;
+
+  private TopicCheck() {}
+
+  /** The subscription with where it starts. Fails for a topic that must not be read. */
+  static CompletableFuture<Subscription> of(
+      Subscription subscription, MemoryPool pool, Executor on) {
+    return CompletableFuture.supplyAsync(() -> withStart(subscription, pool), on)
+        .completeOnTimeout(subscription, PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private static Subscription withStart(Subscription subscription, MemoryPool pool) {
+    try (KafkaBudget budget = new KafkaBudget(pool);
+        BrokerLink link = new BrokerLink(subscription, budget)) {
+      KafkaTopic topic = KafkaTopic.describe(link, subscription, List.of());
+      if (topic.partitions() > 0) {
+        topic.requireUncompacted(link);
+      }
+      return TopicStart.now(link, topic).into(subscription);
+    } catch (IOException | KafkaException | IllegalStateException failure) {
+      LoggerFactory.getLogger(TopicCheck.class)
+          .warn("The topic of {} cannot be seen yet: {}", subscription, failure.getMessage());
+      return subscription;
+    }
+  }
+}

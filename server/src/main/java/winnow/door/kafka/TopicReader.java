@@ -1,0 +1,267 @@
+package winnow.door.kafka;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+import winnow.door.kafka.GroupOffsets.Position;
+
+/**
+ * Fetches this node's partitions and has their messages stored, a bounded amount at a time. Every
+ * offset is accounted for: as a message, an aborted one, a marker, or a note of what is missing.
+ */
+final class TopicReader {
+  private static final int IDLE_MILLIS = 400;
+  private static final short FIRST_WITH_EPOCHS = 12;
+
+  private final BrokerLink link;
+  private final KafkaBudget budget;
+  private final GroupOffsets group;
+  private final int generation;
+  private final Consumer<List<KafkaMessage>> store;
+  private final LongConsumer lag;
+  private final List<KafkaMessage> inHand = new ArrayList<>();
+  private final Map<Integer, Position> reached = new HashMap<>();
+  private final Map<Integer, Long> ends = new HashMap<>();
+  private Map<Integer, Position> positions = new HashMap<>();
+  private long bytesInHand;
+  private boolean flowing;
+  private boolean knownUncompacted;
+
+  /**
+   * Reads for one membership of the group.
+   *
+   * @param store returns once the messages are acknowledged
+   * @param lag hears how many offsets wait in this node's partitions
+   */
+  TopicReader(
+      BrokerLink link,
+      KafkaBudget budget,
+      GroupOffsets group,
+      int generation,
+      Consumer<List<KafkaMessage>> store,
+      LongConsumer lag) {
+    this.link = link;
+    this.budget = budget;
+    this.group = group;
+    this.generation = generation;
+    this.store = store;
+    this.lag = lag;
+  }
+
+  int partitions() {
+    return positions.size();
+  }
+
+  /**
+   * Asks each leader once.
+   *
+   * @return what kept some partitions from being read, which may pass; empty if nothing did
+   */
+  String sweep(KafkaTopic topic) {
+    positions = group.poll();
+    knownUncompacted = false;
+    String trouble = "";
+    Map<Node, List<Integer>> byLeader = new HashMap<>();
+    for (int partition : positions.keySet()) {
+      KafkaTopic.Leader leader = topic.leaders().get(partition);
+      if (leader == null) {
+        trouble = "partition " + partition + " has no leader";
+      } else {
+        byLeader.computeIfAbsent(leader.broker(), _ -> new ArrayList<>()).add(partition);
+      }
+    }
+    int waitMillis = flowing ? 0 : IDLE_MILLIS / Math.max(1, byLeader.size());
+    flowing = false;
+    for (Map.Entry<Node, List<Integer>> led : byLeader.entrySet()) {
+      try (budget) {
+        for (var answer : fetch(topic, led.getKey(), led.getValue(), waitMillis)) {
+          try {
+            take(topic, answer);
+          } catch (IOException | RetriableException passing) {
+            trouble = "partition " + answer.partitionIndex() + ": " + passing.getMessage();
+          }
+        }
+        flush();
+      } catch (IOException | RetriableException passing) {
+        trouble = String.valueOf(passing.getMessage());
+      }
+    }
+    noteLag();
+    return trouble;
+  }
+
+  private List<FetchResponseData.PartitionData> fetch(
+      KafkaTopic topic, Node broker, List<Integer> partitions, int waitMillis) throws IOException {
+    short version = link.newestVersion(broker, ApiKeys.FETCH);
+    // The first partitions fill the answer, so each must get its turn.
+    Collections.shuffle(partitions);
+    Map<TopicPartition, FetchRequest.PartitionData> wanted = new LinkedHashMap<>();
+    for (int partition : partitions) {
+      Position from = position(partition);
+      wanted.put(
+          new TopicPartition(topic.name(), partition),
+          new FetchRequest.PartitionData(
+              topic.id(),
+              from.offset(),
+              FetchRequest.INVALID_LOG_START_OFFSET,
+              budget.fetchBytes(),
+              Objects.requireNonNull(topic.leaders().get(partition)).epoch(),
+              version >= FIRST_WITH_EPOCHS ? from.epoch() : Optional.empty()));
+    }
+    // Later versions name the topic by its id, so that one which was made again does not answer.
+    short usable =
+        topic.id().equals(Uuid.ZERO_UUID) ? (short) Math.min(version, FIRST_WITH_EPOCHS) : version;
+    var request =
+        FetchRequest.Builder.forConsumer(usable, waitMillis, 1, wanted)
+            .isolationLevel(IsolationLevel.READ_COMMITTED)
+            .setMaxBytes(budget.fetchBytes());
+    FetchResponse response = link.ask(broker, request, FetchResponse.class);
+    response.error().maybeThrow();
+    List<FetchResponseData.PartitionData> answers =
+        response.data().responses().stream().flatMap(each -> each.partitions().stream()).toList();
+    for (var answer : answers) {
+      if (answer.lastStableOffset() >= 0) {
+        ends.put(answer.partitionIndex(), answer.lastStableOffset());
+      }
+    }
+    noteLag();
+    return answers;
+  }
+
+  private void take(KafkaTopic topic, FetchResponseData.PartitionData answer) throws IOException {
+    int partition = answer.partitionIndex();
+    Position from = position(partition);
+    Errors error = Errors.forCode(answer.errorCode());
+    if (error == Errors.OFFSET_OUT_OF_RANGE) {
+      skipTo(partition, from, topic.firstOffset(link, partition));
+      return;
+    }
+    error.maybeThrow();
+    if (FetchResponse.isDivergingEpoch(answer)) {
+      skipTo(partition, from, Math.min(from.offset(), answer.divergingEpoch().endOffset()));
+    } else if (FetchResponse.recordsSize(answer) > 0) {
+      budget.reserve(0);
+      flowing = true;
+      FetchedMessages.read(answer, from.offset(), budget.maxMessageBytes(), sink(topic, partition));
+    } else if (!from.known()) {
+      reached.put(partition, new Position(from.offset(), Optional.empty(), true));
+    }
+  }
+
+  private void skipTo(int partition, Position from, long offset) {
+    if (offset > from.offset()) {
+      note(
+          partition,
+          from.offset(),
+          deleted(from.offset(), offset)
+              + (from.known() ? "" : ", unless that was before Kafka forgot the group's offsets"));
+    } else if (offset < from.offset()) {
+      note(
+          partition,
+          from.offset(),
+          "the partition lost its messages from offset "
+              + offset
+              + " on, so it is read again from there");
+    }
+    reached.put(partition, new Position(offset, Optional.empty(), true));
+  }
+
+  private static String deleted(long from, long to) {
+    return "Kafka deleted the messages at offsets "
+        + from
+        + " to "
+        + (to - 1)
+        + " before they were read";
+  }
+
+  /** The time is part of a rejection's key, and the same for every node that meets this gap. */
+  private void note(int partition, long offset, String problem) {
+    hold(new KafkaMessage(partition, offset, generation, null, problem));
+  }
+
+  private void hold(KafkaMessage message) {
+    inHand.add(message);
+    bytesInHand += message.sizeBytes();
+  }
+
+  private FetchedMessages.Sink sink(KafkaTopic topic, int partition) {
+    return new FetchedMessages.Sink() {
+      @Override
+      public void accept(KafkaMessage message) {
+        hold(message);
+      }
+
+      @Override
+      public void hole(long from, long to) {
+        requireNoCompaction(topic);
+        note(partition, from, deleted(from, to));
+      }
+
+      @Override
+      public void reached(long offset, int leaderEpoch) {
+        Optional<Integer> epoch = leaderEpoch < 0 ? Optional.empty() : Optional.of(leaderEpoch);
+        reached.put(partition, new Position(offset, epoch, true));
+        if (bytesInHand >= budget.deliveryBytes()) {
+          flush();
+        }
+      }
+    };
+  }
+
+  /** A hole is compaction's work, unless the topic's settings show that this is over. */
+  private void requireNoCompaction(KafkaTopic topic) {
+    try {
+      knownUncompacted = knownUncompacted || topic.requireUncompacted(link);
+    } catch (IOException unknown) {
+      throw new UncheckedIOException(unknown);
+    }
+    if (!knownUncompacted) {
+      throw topic.compacted();
+    }
+  }
+
+  private void flush() {
+    if (!inHand.isEmpty()) {
+      store.accept(inHand);
+      inHand.clear();
+      bytesInHand = 0;
+    }
+    if (!reached.isEmpty()) {
+      group.advance(reached);
+      positions.putAll(reached);
+      reached.clear();
+      noteLag();
+    }
+  }
+
+  private Position position(int partition) {
+    return Objects.requireNonNull(positions.get(partition));
+  }
+
+  private void noteLag() {
+    lag.accept(
+        positions.entrySet().stream()
+            .mapToLong(
+                at -> Math.max(0, ends.getOrDefault(at.getKey(), 0L) - at.getValue().offset()))
+            .sum());
+  }
+}

@@ -1,0 +1,80 @@
+package winnow.door.kafka;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+import winnow.base.wire.Envelope;
+import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.CatalogCommand.SetProperty;
+import winnow.door.session.Subscription;
+
+/**
+ * Which topic a subscription reads, and where it was to begin. Kafka's committed offsets cannot say
+ * so: it has none before the first commit, and forgets them after a week or with their topic.
+ *
+ * @param topicId empty if the topic did not exist yet
+ * @param generation how often the topic has been made again
+ * @param offsets by partition; one that was added later begins at 0
+ */
+record TopicStart(String topicId, int generation, List<Long> offsets) {
+  /** Followed by a consumer group, it holds a start that was found after CREATE SUBSCRIPTION. */
+  static final String PREFIX = "kafka-start/";
+
+  private static final String OPTION = "start";
+  private static final Envelope<TopicStart> FORMAT =
+      new Envelope<>("topic start", 1, TopicStart.class);
+
+  static TopicStart now(BrokerLink link, KafkaTopic topic) throws IOException {
+    List<Long> offsets = new ArrayList<>();
+    for (int partition = 0; partition < topic.partitions(); partition++) {
+      offsets.add(topic.firstOffset(link, partition));
+    }
+    return new TopicStart(offsets.isEmpty() ? "" : topic.id().toString(), 0, offsets);
+  }
+
+  /** Null if no broker has answered for this subscription yet. */
+  static @Nullable TopicStart of(Catalog catalog, Subscription subscription) {
+    String text =
+        catalog
+            .properties()
+            .getOrDefault(PREFIX + subscription.group(), subscription.option(OPTION, ""));
+    return text.isEmpty() ? null : FORMAT.open(Base64.getDecoder().decode(text));
+  }
+
+  Subscription into(Subscription subscription) {
+    return subscription.with(OPTION, text());
+  }
+
+  SetProperty store(Subscription subscription) {
+    return new SetProperty(PREFIX + subscription.group(), text());
+  }
+
+  boolean isReplacedBy(KafkaTopic topic) {
+    return isOther(topicId, topic);
+  }
+
+  /** Whether an id is known to be that of another topic of this name. */
+  static boolean isOther(String id, KafkaTopic topic) {
+    return !id.isEmpty()
+        && !id.equals(Uuid.ZERO_UUID.toString())
+        && !id.equals(topic.id().toString());
+  }
+
+  /** This start once the topic is known to be this one. */
+  TopicStart following(KafkaTopic topic) {
+    return isReplacedBy(topic)
+        ? new TopicStart(topic.id().toString(), generation + 1, List.of())
+        : new TopicStart(topic.id().toString(), generation, offsets);
+  }
+
+  long offset(int partition) {
+    return partition < offsets.size() ? offsets.get(partition) : 0;
+  }
+
+  private String text() {
+    return Base64.getEncoder().encodeToString(FORMAT.seal(this));
+  }
+}
