@@ -30,6 +30,10 @@ final class Listing<T> implements SystemTable {
     return longs(column, Type.INT8, value);
   }
 
+  Listing<T> time(String column, ToLongFunction<T> micros) {
+    return longs(column, Type.TIMESTAMPTZ, micros);
+  }
+
   Listing<T> flag(String column, Predicate<T> value) {
     return longs(column, Type.BOOL, item -> value.test(item) ? 1 : 0);
   }

@@ -47,7 +47,7 @@ final class Definitions {
     String tag = apply(statement);
     if (changes.size() == changesBefore) {
       // It may have found its work done by another connection that is not acknowledged yet.
-      CatalogLease.outlastAll();
+      node.lease().enforce();
     }
     return tag;
   }

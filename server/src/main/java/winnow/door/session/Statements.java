@@ -39,6 +39,8 @@ final class Statements {
       case Statement.CopyOut copy -> plain(copy, () -> copyOut(copy));
       case Statement.Declare declare -> declare(declare, declared);
       case Statement.Fetch fetch -> plain(fetch, () -> fetch(fetch));
+      case Statement.Call call ->
+          new Procedures(node, session, call, call.arguments()).prepare(call.name());
       case Statement.Show show -> show(show);
       case Statement.Definition change ->
           done(change, () -> new Definitions(node, session).run(change));

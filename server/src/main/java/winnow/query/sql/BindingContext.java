@@ -1,6 +1,8 @@
 package winnow.query.sql;
 
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Type;
 import winnow.query.sql.rel.RelVariables;
@@ -10,6 +12,8 @@ final class BindingContext {
   private final Schemas schemas;
   private final RelVariables variables = new RelVariables();
   private final Parameters parameters;
+  private final Set<String> named = new TreeSet<>();
+  private final Set<String> reached = new TreeSet<>();
   private boolean readsCatalog;
 
   BindingContext(Schemas schemas, List<@Nullable Type> declared) {
@@ -36,5 +40,17 @@ final class BindingContext {
 
   void noteCatalogRead() {
     readsCatalog = true;
+  }
+
+  void noteRelation(String name, boolean insideView) {
+    reached.add(name);
+    if (!insideView) {
+      named.add(name);
+    }
+  }
+
+  /** The users' tables and views that the statement names, perhaps with all that its views read. */
+  Set<String> relations(boolean throughViews) {
+    return Set.copyOf(throughViews ? reached : named);
   }
 }

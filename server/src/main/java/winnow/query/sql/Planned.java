@@ -1,6 +1,7 @@
 package winnow.query.sql;
 
 import java.util.List;
+import java.util.Set;
 import winnow.base.row.Field;
 import winnow.base.row.Type;
 import winnow.query.plan.Plan;
@@ -10,5 +11,7 @@ import winnow.query.plan.Plan;
  *
  * @param fields the columns that the client gets: under EXPLAIN, one of text
  * @param parameters the types of $1, $2 and so on
+ * @param relations the tables and views that its user must have the right to read
  */
-public record Planned(Plan plan, List<Field> fields, List<Type> parameters, Explain explain) {}
+public record Planned(
+    Plan plan, List<Field> fields, List<Type> parameters, Explain explain, Set<String> relations) {}

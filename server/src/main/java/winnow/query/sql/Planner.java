@@ -61,7 +61,9 @@ public final class Planner {
         plan,
         explain == Explain.NONE ? List.copyOf(fields) : EXPLAIN_FIELDS,
         statement.parameters().types(),
-        explain);
+        explain,
+        // The counts and keys of a run tell of rows that a view leaves out.
+        statement.relations(explain == Explain.ANALYZE));
   }
 
   private static Explain explain(Tokens in) {

@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.View;
 import winnow.query.plan.Expr;
 import winnow.query.sql.syntax.Term;
 import winnow.query.sql.syntax.Tokens;
@@ -14,6 +15,7 @@ import winnow.query.sql.syntax.Tokens;
  * @param arguments what $1, $2 and so on stand for inside a built-in function's body
  * @param depth how many queries enclose it, counting those of the WITH entries that it is inside
  * @param enclosing where the innermost subquery stands in the query around it
+ * @param view the one whose text it is in
  */
 record Scope(
     @Nullable Scope outer,
@@ -21,29 +23,41 @@ record Scope(
     @Nullable WithEntry with,
     @Nullable List<Expr> arguments,
     int depth,
-    @Nullable TermBinder enclosing) {
-  static final Scope EMPTY = new Scope(null, Names.NONE, null, null, 0, null);
+    @Nullable TermBinder enclosing,
+    @Nullable View view) {
+  private static final int VIEW_DEPTH = 8;
+
+  static final Scope EMPTY = new Scope(null, Names.NONE, null, null, 0, null, null);
 
   /** The scope of a built-in view's or function's body, which sees nothing of the query. */
   static Scope builtIn(List<Expr> arguments) {
-    return new Scope(null, Names.NONE, null, arguments, 0, null);
+    return new Scope(null, Names.NONE, null, arguments, 0, null, null);
+  }
+
+  /** The scope of the text of a view that is named here. */
+  Scope inside(View named) {
+    if (depth + VIEW_DEPTH > Tokens.MAX_DEPTH) {
+      throw Tokens.tooDeep();
+    }
+    return new Scope(null, Names.NONE, null, null, depth + VIEW_DEPTH, null, named);
   }
 
   Scope inner(Names more) {
-    return new Scope(this, more, null, arguments, depth, enclosing);
+    return new Scope(this, more, null, arguments, depth, enclosing, view);
   }
 
   /** The scope of a subquery that stands where this binder works. */
   static Scope below(TermBinder terms) {
     Scope scope = terms.scope();
-    return new Scope(scope.outer, scope.names, scope.with, scope.arguments, scope.depth, terms);
+    return new Scope(
+        scope.outer, scope.names, scope.with, scope.arguments, scope.depth, terms, scope.view);
   }
 
   Scope inner(WithEntry entry) {
     if (depth >= Tokens.MAX_DEPTH) {
       throw Tokens.tooDeep();
     }
-    return new Scope(this, Names.NONE, entry, arguments, depth + 1, enclosing);
+    return new Scope(this, Names.NONE, entry, arguments, depth + 1, enclosing, view);
   }
 
   @Nullable WithEntry withEntry(String name) {

@@ -10,13 +10,18 @@ import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.Relations;
+import winnow.cluster.ledger.View;
 import winnow.query.plan.Expr.Ref;
 import winnow.query.plan.Plan;
 import winnow.query.plan.Plan.Mode;
 import winnow.query.plan.Plan.Scan;
 import winnow.query.sql.FromBinder.Rows;
 import winnow.query.sql.rel.Rel;
+import winnow.query.sql.syntax.QueryParser;
 import winnow.query.sql.syntax.QuerySyntax;
+import winnow.query.sql.syntax.Tokens;
 
 /** Finds what a table's name stands for. */
 final class Tables {
@@ -56,8 +61,7 @@ final class Tables {
   private @Nullable Rows find(String schema, String name) {
     Mode mode = MODES.get(schema);
     if (mode != null) {
-      Table table = statement.schemas().catalog().tables().get(name);
-      return table == null ? null : scan(table, mode);
+      return relation(name, mode);
     }
     QuerySyntax view = BuiltIns.view(schema, name);
     List<Field> empty = BuiltIns.emptyTable(schema, name);
@@ -80,6 +84,40 @@ final class Tables {
             : new Plan.SystemScan(schema, name, types);
     Rel rel = new Rel.Source(plan, columns);
     return Rows.of(new Bound(rel, List.copyOf(columns), fields.stream().map(Field::name).toList()));
+  }
+
+  /**
+   * A user's table or view. A view's text sees the names and columns that there were when it was
+   * made.
+   */
+  private @Nullable Rows relation(String written, Mode mode) {
+    View.Source source = scope.view() == null ? null : scope.view().reads().get(written);
+    String name = source == null ? written : source.name();
+    Catalog catalog = statement.schemas().catalog();
+    Table table = catalog.tables().get(name);
+    View view = table == null && mode == Mode.WINNERS ? View.find(catalog, name) : null;
+    Rows rows = table != null ? scan(table, mode) : view != null ? expand(view) : null;
+    if (rows == null) {
+      return null;
+    }
+    statement.noteRelation(name, scope.view() != null);
+    if (source == null) {
+      return rows;
+    }
+    List<Names.Column> columns = new ArrayList<>(rows.names().columns());
+    columns.subList(source.columns().size(), Relations.require(catalog, name).size()).clear();
+    return new Rows(rows.rel(), new Names(List.of(), columns)).as(written, source.columns());
+  }
+
+  private Rows expand(View view) {
+    QuerySyntax query = new QueryParser(new Tokens(view.sql())).statement();
+    Bound rows =
+        new QueryBinder(statement).bind(query, scope.inside(view)).computed(statement.variables());
+    return Rows.of(
+        new Bound(
+            new Rel.Fence(rows.rel()),
+            rows.outputs(),
+            view.fields().stream().map(Field::name).toList()));
   }
 
   private Rows scan(Table table, Mode mode) {

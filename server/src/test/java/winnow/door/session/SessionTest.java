@@ -207,7 +207,7 @@ class SessionTest {
     run(db, "BEGIN", "INSERT INTO t VALUES (1)", "DROP TABLE t", "SET TIME ZONE 'Asia/Tokyo'");
     run(db, "CREATE TABLE u (k int PRIMARY KEY)", "INSERT INTO u VALUES (1)", "ROLLBACK");
     assertThat(node.writes).isEmpty();
-    assertThat(node.state().catalog().tables()).containsOnlyKeys("t");
+    assertThat(node.state().catalog().published().tables()).containsOnlyKeys("t");
     assertThat(firstColumn(db, "SHOW timezone")).doesNotContain("Asia/Tokyo");
   }
 
@@ -234,7 +234,7 @@ class SessionTest {
     run(db, "INSERT INTO t VALUES (1)", "BEGIN", "CREATE TABLE u (k bigint PRIMARY KEY, s text)");
     run(db, "INSERT INTO u TABLE t", "DROP TABLE t");
     node.writesAllowed = 1;
-    refused("40003", db, "COMMIT");
+    refused("57P03", db, "COMMIT");
     assertThat(firstColumn(db, "TABLE t")).containsExactly("1");
   }
 

@@ -1,5 +1,7 @@
 package winnow.door.session.syntax;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
@@ -16,6 +18,8 @@ public final class Script {
 
   static final String CORRECTIONS =
       "Rows are never changed. A correction is a new row with its own key.";
+
+  private static final int MAX_ARGUMENTS = 100;
 
   private final ScriptTokens in;
 
@@ -100,7 +104,8 @@ public final class Script {
       case "prepare", "execute" -> throw refuse(verb, "Use your driver's prepared statements.");
       case "vacuum", "analyze", "analyse", "reindex", "cluster", "checkpoint" ->
           throw refuse(verb, "Tables need no upkeep.");
-      case "call", "comment", "do", "import", "listen", "load", "lock", "notify", "reassign" ->
+      case "call" -> call();
+      case "comment", "do", "import", "listen", "load", "lock", "notify", "reassign" ->
           throw refuse(verb, null);
       case "refresh", "security", "unlisten" -> throw refuse(verb, null);
       default -> {
@@ -108,6 +113,23 @@ public final class Script {
         throw in.lexer.syntaxError();
       }
     };
+  }
+
+  private Statement call() {
+    if (!in.take("sys")) {
+      throw refuse("call", null);
+    }
+    in.expect('.');
+    String name = in.name();
+    in.expect('(');
+    List<String> arguments = new ArrayList<>();
+    while (!in.take(')')) {
+      in.require(arguments.isEmpty() || in.take(','));
+      in.require(in.lexer.sort() == Sort.STRING || in.lexer.sort() == Sort.NUMBER);
+      in.require(arguments.size() < MAX_ARGUMENTS);
+      arguments.add(in.value());
+    }
+    return new Statement.Call(name, arguments);
   }
 
   private @Nullable String nameOrAll() {

@@ -104,5 +104,8 @@ public sealed interface Statement {
   /** Forgets a prepared statement, or all when the name is null. */
   record Deallocate(@Nullable String name) implements Statement {}
 
+  /** CALL of a procedure in the schema sys, with literal arguments. */
+  record Call(String name, List<String> arguments) implements Statement {}
+
   record DiscardAll() implements Statement {}
 }

@@ -64,7 +64,7 @@ public final class Facts {
       case Rel.Join join ->
           (join.kind() != JoinKind.FULL && isNeverNull(variable, join.left()))
               || (join.kind() == JoinKind.INNER && isNeverNull(variable, join.right()));
-      case Rel.Filter _, Rel.Sort _, Rel.Limit _, Rel.Window _ ->
+      case Rel.Filter _, Rel.Sort _, Rel.Limit _, Rel.Window _, Rel.Fence _ ->
           isNeverNull(variable, rel.inputs().getFirst());
       case Rel.Expand expand ->
           variable.equals(expand.value())
@@ -91,7 +91,7 @@ public final class Facts {
   public static List<SortKey> order(Rel rel) {
     return switch (rel) {
       case Rel.Sort sort -> sort.keys();
-      case Rel.Filter _, Rel.Extend _, Rel.Limit _ -> order(rel.inputs().getFirst());
+      case Rel.Filter _, Rel.Extend _, Rel.Limit _, Rel.Fence _ -> order(rel.inputs().getFirst());
       default -> List.of();
     };
   }

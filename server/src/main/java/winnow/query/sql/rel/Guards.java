@@ -76,6 +76,7 @@ public final class Guards {
   private static boolean canReadOuter(Rel rel) {
     return !(rel instanceof Rel.Shared
         || rel instanceof Rel.Recursion
+        || rel instanceof Rel.Fence
         || (rel instanceof Rel.Join join && join.kind() == JoinKind.FULL));
   }
 

@@ -84,6 +84,7 @@ public final class Lowering {
             new Plan.Sort(input.plan(), SortKey.map(sort.keys(), input::read)), input.values());
       }
       case Rel.Extend extend -> extend(extend, needed);
+      case Rel.Fence fence -> lower(fence.input(), needed);
       case Rel.Expand expand -> {
         BitSet below = within(with(needed, rel), expand.input());
         Lowered input = computedInput(expand.input(), below);

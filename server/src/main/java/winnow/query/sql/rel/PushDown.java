@@ -62,6 +62,7 @@ public final class PushDown {
             yield push(filter.input(), Rel.concat(steady, conditions));
           }
           case Rel.Sort sort -> into(sort, remove(rest, _ -> true));
+          case Rel.Fence fence -> into(fence, remove(rest, Exprs::revealsNothing));
           case Rel.Extend extend ->
               into(extend, inline(rest, Exprs.values(extend.defs()), _ -> true));
           case Rel.Aggregate aggregate when !aggregate.keys().isEmpty() -> {

@@ -94,6 +94,11 @@ public sealed interface Rel {
    */
   record Shared(int id, Branch content, List<Ref> variables) implements Rel {}
 
+  /**
+   * A view's rows. Nothing that could betray a value is computed of the rows that it leaves out.
+   */
+  record Fence(Rel input) implements Rel {}
+
   /** One row without columns. */
   static Rel unit() {
     return new Source(new Plan.Values(List.of(List.of()), List.of()), List.of());
@@ -114,6 +119,7 @@ public sealed interface Rel {
       case Expand r -> concat(r.input.outputs(), List.of(r.value, r.number));
       case Filter r -> r.input.outputs();
       case Sort r -> r.input.outputs();
+      case Fence r -> r.input.outputs();
       case Limit r -> r.input.outputs();
       case Extend r -> concat(r.input.outputs(), Def.variables(r.defs));
       case Window r -> concat(r.input.outputs(), Def.variables(r.calls));
@@ -176,6 +182,7 @@ public sealed interface Rel {
               SortKey.map(r.order, expr),
               mapDefs(r.calls, c -> c.mapExprs(expr)));
       case Sort r -> new Sort(rel.apply(r.input), SortKey.map(r.keys, expr));
+      case Fence r -> new Fence(rel.apply(r.input));
       case Limit r -> new Limit(rel.apply(r.input), r.count, r.offset);
       case Join r ->
           new Join(r.kind, rel.apply(r.left), rel.apply(r.right), expr.apply(r.condition));

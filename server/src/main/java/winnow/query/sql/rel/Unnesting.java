@@ -116,7 +116,8 @@ final class Unnesting {
       case Rel.Limit limit -> lift(numbered(limit));
       case Rel.Join join -> liftJoin(join);
       case Rel.Union union -> union(union);
-      case Rel.Scan _, Rel.Source _, Rel.Shared _, Rel.Recursion _ -> new Lifted(rel, List.of());
+      case Rel.Scan _, Rel.Source _, Rel.Shared _, Rel.Recursion _, Rel.Fence _ ->
+          new Lifted(rel, List.of());
     };
   }
 

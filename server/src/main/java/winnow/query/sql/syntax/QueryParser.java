@@ -16,6 +16,10 @@ import winnow.query.sql.syntax.Token.Sort;
 public final class QueryParser {
   private final Tokens in;
   private final TermParser terms;
+  private final List<Mention> mentions = new ArrayList<>();
+
+  /** Where a relation is named, and whether columns may be qualified by that name. */
+  public record Mention(@Nullable String schema, Token name, boolean needsAlias) {}
 
   public QueryParser(Tokens in) {
     this.in = in;
@@ -30,6 +34,11 @@ public final class QueryParser {
     }
     in.expect(Sort.END);
     return query;
+  }
+
+  /** The names of relations that were read so far, in their order. */
+  public List<Mention> mentions() {
+    return mentions;
   }
 
   boolean seesQuery() {
@@ -182,7 +191,7 @@ public final class QueryParser {
       return QuerySyntax.of(new QuerySyntax.Values(in.list(() -> in.inParentheses(terms::terms))));
     }
     if (in.accept("table")) {
-      return QuerySyntax.select(new Term.Star(List.of()), table());
+      return QuerySyntax.select(new Term.Star(List.of()), table(false));
     }
     for (String change : List.of("insert", "update", "delete")) {
       if (in.sees(change)) {
@@ -298,7 +307,7 @@ public final class QueryParser {
       }
       source = new QuerySyntax.Function(terms.calls().call(name), in.accept("with", "ordinality"));
     } else {
-      source = table();
+      source = table(true);
     }
     if (in.accept("as") || in.seesName()) {
       source = new QuerySyntax.Aliased(source, in.name(), columnNames());
@@ -324,15 +333,18 @@ public final class QueryParser {
   }
 
   /** There is one database, so its name before a schema says nothing. */
-  private From table() {
+  private From table(boolean inFrom) {
     in.accept("only");
     String schema = null;
+    Token token = in.peek();
     String name = in.name();
     for (int dots = 0; dots < 2 && in.accept("."); dots++) {
       schema = name;
+      token = in.peek();
       name = in.label();
     }
     in.accept("*");
+    mentions.add(new Mention(schema, token, inFrom && !in.sees("as") && !in.seesName()));
     return new QuerySyntax.Named(schema, name);
   }
 }

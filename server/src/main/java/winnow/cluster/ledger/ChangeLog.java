@@ -1,0 +1,61 @@
+package winnow.cluster.ledger;
+
+import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The latest statements that changed tables, views and roles. Each is the catalog property {@code
+ * log/NUMBER}, which the entry that makes the change writes too.
+ */
+public final class ChangeLog {
+  /** Every node holds them all in memory. */
+  static final int MAX_LINES = 10_000;
+
+  private static final String PREFIX = "log/";
+  private static final int DIGITS = 18;
+  private static final char SEPARATOR = 0;
+
+  /** Lines are numbered from 1. */
+  public record Line(long number, long millis, String role, String statement) {}
+
+  private ChangeLog() {}
+
+  public static List<Line> lines(Catalog catalog) {
+    List<Line> lines = new ArrayList<>();
+    Relations.properties(catalog, PREFIX)
+        .forEach(
+            (name, text) -> {
+              List<String> parts = Splitter.on(SEPARATOR).limit(3).splitToList(text);
+              lines.add(
+                  new Line(number(name), Long.parseLong(parts.get(0)), parts.get(1), parts.get(2)));
+            });
+    return lines;
+  }
+
+  public static Catalog without(Catalog catalog) {
+    return new Catalog(
+        catalog.version(),
+        catalog.tables(),
+        catalog.properties().minusAll(Relations.properties(catalog, PREFIX).keySet()),
+        catalog.byId());
+  }
+
+  static Catalog add(Catalog catalog, long millis, String role, String statement) {
+    String last = catalog.properties().floorKey(name(Long.MAX_VALUE));
+    long number = last != null && last.startsWith(PREFIX) ? number(last) + 1 : 1;
+    return catalog
+        .withProperty(name(number - MAX_LINES), null)
+        .withProperty(
+            name(number), Long.toString(millis) + SEPARATOR + role + SEPARATOR + statement);
+  }
+
+  private static String name(long number) {
+    return PREFIX + Strings.padStart(Long.toString(number), DIGITS, '0');
+  }
+
+  private static long number(String name) {
+    return Long.parseLong(name.substring(PREFIX.length()));
+  }
+}

@@ -1,0 +1,68 @@
+package winnow.cluster.ledger;
+
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Field;
+import winnow.base.wire.Envelope;
+
+/**
+ * A saved query. It is the catalog property {@code view/NAME}, holding this record's {@link
+ * Envelope} in base 64.
+ *
+ * @param sql as it was written
+ * @param reads the tables and views that it names, by the name that {@code sql} has for them
+ */
+public record View(String name, String sql, List<Field> fields, Map<String, Source> reads) {
+  private static final String PREFIX = "view/";
+  private static final Envelope<View> FORMAT = new Envelope<>("view", 1, View.class);
+
+  /**
+   * What a view reads, which it follows through renames.
+   *
+   * @param name the one that it has now
+   * @param columns as they were when the view was made, so that {@code *} shows no later one
+   */
+  public record Source(String name, List<String> columns) {}
+
+  public static @Nullable View find(Catalog catalog, String name) {
+    String text = catalog.properties().get(PREFIX + name);
+    return text == null ? null : decode(text);
+  }
+
+  public static List<View> all(Catalog catalog) {
+    return Relations.properties(catalog, PREFIX).values().stream().map(View::decode).toList();
+  }
+
+  /** The views that name this table or view themselves. */
+  public static List<View> reading(Catalog catalog, String relation) {
+    return all(catalog).stream().filter(view -> view.sources().contains(relation)).toList();
+  }
+
+  private static View decode(String text) {
+    return FORMAT.open(Base64.getDecoder().decode(text));
+  }
+
+  public List<String> sources() {
+    return reads.values().stream().map(Source::name).toList();
+  }
+
+  /** The view once this table or view, which may be itself, has another name. */
+  View renaming(String from, String to) {
+    Map<String, Source> renamed = new TreeMap<>(reads);
+    renamed.replaceAll(
+        (_, source) -> source.name.equals(from) ? new Source(to, source.columns) : source);
+    return new View(name.equals(from) ? to : name, sql, fields, renamed);
+  }
+
+  Catalog storeIn(Catalog catalog) {
+    return catalog.withProperty(
+        PREFIX + name, Base64.getEncoder().encodeToString(FORMAT.seal(this)));
+  }
+
+  Catalog removeFrom(Catalog catalog) {
+    return catalog.withProperty(PREFIX + name, null);
+  }
+}

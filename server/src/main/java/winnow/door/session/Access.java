@@ -1,0 +1,82 @@
+package winnow.door.session;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.ChangeLog;
+import winnow.cluster.ledger.Relations;
+import winnow.door.session.Roles.Right;
+import winnow.door.session.Roles.Role;
+
+/**
+ * What one connection may do with tables and views. Safe from any thread.
+ *
+ * @param known the role that it has now
+ */
+public record Access(Session.Login login, @Nullable Role known) {
+  /** A privilege that was granted on one relation. The role may be {@code public}. */
+  public record Granted(String relation, String role, String privilege) {}
+
+  boolean has(Catalog catalog, Privilege privilege, String relation) {
+    Role own = Roles.find(catalog, login.user());
+    if (login.proven() && (own == null || known == null || own.id() != known.id())) {
+      return false;
+    }
+    return own == null || privilege.isHeld(catalog, own, relation);
+  }
+
+  void require(Catalog catalog, Privilege privilege, String relation) {
+    if (!has(catalog, privilege, relation)) {
+      throw privilege.denied(login.user(), relation);
+    }
+  }
+
+  /**
+   * The catalog as listings show it. Only admins see the log. A role without a right on all tables
+   * sees only the relations that it may use, and no roles but its own and its groups.
+   */
+  Catalog shown(Catalog catalog) {
+    if (known == null ? !login.proven() : known.may(Right.ADMIN)) {
+      return catalog;
+    }
+    Catalog shown = ChangeLog.without(catalog);
+    if (known != null && (known.may(Right.READER) || known.may(Right.FEED))) {
+      return shown;
+    }
+    for (Role role : Roles.all(catalog)) {
+      shown =
+          known != null && known.isIn(role.name())
+              ? shown
+              : shown.withProperty(role.remove().name(), null);
+    }
+    return Relations.hiding(
+        shown,
+        relation ->
+            !has(catalog, Privilege.SELECT, relation) && !has(catalog, Privilege.INSERT, relation));
+  }
+
+  public static List<Granted> grants(Catalog catalog) {
+    Map<String, Function<String, Granted>> byText = new HashMap<>();
+    for (Privilege privilege : Privilege.values()) {
+      byText.put(
+          privilege.grantTo(null), relation -> new Granted(relation, "public", privilege.name()));
+      for (Role role : Roles.all(catalog)) {
+        byText.put(
+            privilege.grantTo(role),
+            relation -> new Granted(relation, role.name(), privilege.name()));
+      }
+    }
+    return Relations.names(catalog).stream()
+        .flatMap(
+            relation ->
+                Relations.grants(catalog, relation).stream()
+                    .map(byText::get)
+                    .filter(Objects::nonNull)
+                    .map(grant -> grant.apply(relation)))
+        .toList();
+  }
+}

@@ -1,0 +1,68 @@
+package winnow.node;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import winnow.base.row.Field;
+import winnow.base.value.Identifiers;
+import winnow.cluster.ledger.ChangeLog;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.View;
+import winnow.door.session.Access;
+import winnow.query.engine.QueryEngine.SystemTable;
+import winnow.query.sql.ViewText;
+
+/** The tables of the sys schema that list views, grants and the changes to definitions. */
+final class DefinitionTables {
+  private record ViewColumn(View view, int index) {
+    Field field() {
+      return view.fields().get(index);
+    }
+  }
+
+  private DefinitionTables() {}
+
+  static List<SystemTable> all() {
+    return List.of(
+        new Listing<>("views", state -> View.all(state.catalog()))
+            .number("id", DefinitionTables::id)
+            .text("name", View::name)
+            .text("definition", ViewText::current)
+            .text(
+                "reads",
+                view ->
+                    view.sources().stream()
+                        .map(Identifiers::quote)
+                        .collect(Collectors.joining(", "))),
+        new Listing<>("view_columns", DefinitionTables::columns)
+            .number("view_id", column -> id(column.view))
+            .text("view_name", column -> column.view.name())
+            .number("position", column -> column.index + 1)
+            .text("name", column -> column.field().name())
+            .number("type_oid", column -> column.field().type().oid())
+            .number("precision", column -> column.field().type().precision())
+            .number("scale", column -> column.field().type().scale()),
+        new Listing<>("grants", state -> Access.grants(state.catalog()))
+            .text("relation", Access.Granted::relation)
+            .text("role", Access.Granted::role)
+            .text("privilege", Access.Granted::privilege),
+        new Listing<>("changes", state -> ChangeLog.lines(state.catalog()))
+            .number("number", ChangeLog.Line::number)
+            .time("at", line -> line.millis() * 1000)
+            .text("role", ChangeLog.Line::role)
+            .text("statement", ChangeLog.Line::statement));
+  }
+
+  /** Only for pg_catalog, which needs a steady number. */
+  private static long id(View view) {
+    return Hashing.komihash5_0().hashCharsToLong(view.name()) >>> 1;
+  }
+
+  private static List<ViewColumn> columns(LedgerState state) {
+    return View.all(state.catalog()).stream()
+        .flatMap(
+            view -> IntStream.range(0, view.fields().size()).mapToObj(i -> new ViewColumn(view, i)))
+        .toList();
+  }
+}
