@@ -75,8 +75,9 @@ public final class Node {
   }
 
   private static void serve(
-      NodeConfig config, Host host, Ledger ledger, @Nullable Credentials credentials) {
-    DataPath data = DataPath.start(host, ledger);
+      NodeConfig config, Host machine, Ledger ledger, @Nullable Credentials credentials) {
+    DataPath data = DataPath.start(machine, ledger);
+    Host host = data.host();
     Lag lag = new Lag(host, ledger);
     Subscribers subscribers = new Subscribers(host, ledger);
     List<SystemTable> system =
@@ -90,8 +91,10 @@ public final class Node {
             .text("nodes", Subscribers.Status::nodes)
             .text("this_node", Subscribers.Status::here));
     system.add(Meters.table(host));
+    system.add(new StatActivity());
     QueryEngine engine = Queries.start(host, ledger, data.store(), data.lookup(), system);
     Sessions sessions = Sessions.start(host, ledger, lag, data.ingest(), engine);
+    sessions.backends().serve();
     subscribers.start(sessions);
     SslContext tls = credentials == null ? null : credentials.forAcceptingClients();
     HttpServer.start(

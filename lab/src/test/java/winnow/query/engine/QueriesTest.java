@@ -197,9 +197,12 @@ class QueriesTest {
   }
 
   @Test
-  void manyColumnsOfLongTextAreRefused() {
+  void manyColumnsOfLongTextAreComputedAFewRowsAtATime() throws SQLException {
     String columns = terms(400, ",", "repeat(id::text, 200 + %d)");
-    assertThatThrownBy(() -> Sql.rows(sql, "SELECT DISTINCT " + columns + " FROM trades"))
+    String query = "SELECT count(*) FROM (SELECT DISTINCT %s FROM trades WHERE id < 100) x";
+    assertThat(Sql.number(sql, query.formatted(columns))).isEqualTo(100);
+    String huge = terms(400, ",", "repeat(id::text, 2000000 + %d)");
+    assertThatThrownBy(() -> Sql.number(sql, query.formatted(huge)))
         .hasMessageContaining("MB of text for one batch");
   }
 

@@ -42,6 +42,7 @@ public record BytesColumn(byte[] data, int[] offsets, boolean @Nullable [] nulls
     for (int i = 0; i < count; i++) {
       starts[i + 1] = Math.addExact(starts[i], length(rows[i]));
     }
+    Effort.allocating(starts[count]);
     byte[] picked = new byte[starts[count]];
     for (int i = 0; i < count; i++) {
       System.arraycopy(data, offsets[rows[i]], picked, starts[i], starts[i + 1] - starts[i]);

@@ -40,6 +40,7 @@ public final class ColumnBuilder {
     int start = offsets[size];
     int end = Math.addExact(start, length);
     if (end > data.length) {
+      Effort.allocating(end);
       data = Arrays.copyOf(data, Math.max(end, data.length * 2));
     }
     System.arraycopy(source, from, data, start, length);

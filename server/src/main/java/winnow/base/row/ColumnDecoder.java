@@ -205,6 +205,7 @@ public final class ColumnDecoder {
     }
     addNulls(bytes, layout, from, to);
     if (end + slackBytes > data.length) {
+      Effort.allocating(end);
       data = Arrays.copyOf(data, Math.max(end + slackBytes, roomFor(end) + slackBytes));
     }
     return first;

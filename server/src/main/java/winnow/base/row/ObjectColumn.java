@@ -1,5 +1,6 @@
 package winnow.base.row;
 
+import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
 /** Computed values that fit no primitive form: BigDecimal or {@link Interval}; null is NULL. */
@@ -22,6 +23,10 @@ public record ObjectColumn(@Nullable Object[] values, int size) implements Colum
 
   @Override
   public long sizeBytes() {
-    return (long) BYTES_PER_VALUE * size;
+    long bytes = (long) BYTES_PER_VALUE * size;
+    for (int row = 0; row < size; row++) {
+      bytes += values[row] instanceof BigDecimal number ? number.precision() / 2 : 0;
+    }
+    return bytes;
   }
 }

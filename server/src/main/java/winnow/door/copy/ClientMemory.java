@@ -1,5 +1,10 @@
 package winnow.door.copy;
 
+import java.util.List;
+import winnow.base.host.MemoryPool;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+
 /**
  * The heap for clients' data, split so that a client who stops in the middle of a statement never
  * makes another wait.
@@ -8,24 +13,58 @@ package winnow.door.copy;
  *     no room goes to disk, or makes do with a small buffer.
  * @param statements long rows, and statements that had no room in the first pool
  * @param writing rows on their way from disk to the cluster, which always answers
+ * @param kept prepared statements, portals and the text of queries. Nobody waits for it.
  */
-public record ClientMemory(ClientPool waiting, ClientPool statements, ClientPool writing) {
+public record ClientMemory(
+    ClientPool waiting, ClientPool statements, ClientPool writing, MemoryPool kept) {
+  /** What an open query may hold without asking the memory of queries. */
+  public static final int CURSOR_BYTES = 8 << 10;
+
   public static ClientMemory of(long bytes) {
-    return new ClientMemory(
-        new ClientPool(bytes / 2), new ClientPool(bytes / 4), new ClientPool(bytes / 4));
+    return of(bytes, bytes / 3);
   }
 
-  /** Memory for something that a client leaves on the node, such as a prepared statement. */
-  public ClientPool.Claim keep(long bytes) {
-    ClientPool.Claim claim = waiting.claim(0);
-    if (!claim.tryResize(bytes)) {
-      claim = statements.claim(0);
-      claim.resize(bytes);
+  public static ClientMemory of(long bytes, long keptBytes) {
+    return new ClientMemory(
+        new ClientPool(bytes / 2),
+        new ClientPool(bytes / 4),
+        new ClientPool(bytes / 4),
+        new MemoryPool(keptBytes));
+  }
+
+  /** Memory for a cursor with so long a text. */
+  public MemoryPool.Claim keep(long bytes) {
+    return keepForQuery(CURSOR_BYTES + bytes);
+  }
+
+  /** Memory for something of a query's that a client leaves on the node. */
+  public MemoryPool.Claim keepForQuery(long bytes) {
+    MemoryPool.Claim claim = kept.claim(0);
+    if (!claim.tryResize(bytes, kept.capacityBytes() * 7 / 8)) {
+      throw full();
     }
     return claim;
   }
 
+  /** The same for an INSERT, for which queries leave room. */
+  public MemoryPool.Claim keepForFeed(long bytes) {
+    for (MemoryPool pool : List.of(kept, waiting)) {
+      MemoryPool.Claim claim = pool.claim(0);
+      if (claim.tryResize(bytes)) {
+        return claim;
+      }
+    }
+    throw full();
+  }
+
+  private static WinnowException full() {
+    return new WinnowException(
+        SqlState.OUT_OF_MEMORY,
+        "this node's memory for statements and cursors is in use",
+        "Close those that are no longer needed, or use another node.");
+  }
+
   public long usedBytes() {
-    return waiting.usedBytes() + statements.usedBytes() + writing.usedBytes();
+    return waiting.usedBytes() + statements.usedBytes() + writing.usedBytes() + kept.usedBytes();
   }
 }

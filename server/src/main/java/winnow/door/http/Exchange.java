@@ -155,8 +155,12 @@ final class Exchange implements AutoCloseable {
       send(describe(head, type));
       streaming = true;
     }
-    pipe.awaitSent();
-    pipe.send(new DefaultHttpContent(taken()));
+    for (int sent = 0; sent < out.size(); sent += Pipe.MAX_WRITE_BYTES) {
+      pipe.awaitSent();
+      int length = Math.min(Pipe.MAX_WRITE_BYTES, out.size() - sent);
+      pipe.send(new DefaultHttpContent(pipe.copy(out.array(), sent, length)));
+    }
+    out.truncate(0);
   }
 
   /** Sends the rest of the answer. */
@@ -201,7 +205,7 @@ final class Exchange implements AutoCloseable {
   }
 
   private ByteBuf taken() {
-    ByteBuf bytes = pipe.copy(out.array(), out.size());
+    ByteBuf bytes = pipe.copy(out.array(), 0, out.size());
     out.truncate(0);
     return bytes;
   }

@@ -1,8 +1,9 @@
 package winnow.door.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.door.session.Backend;
 import winnow.door.session.Notice;
 import winnow.door.session.Session;
 import winnow.door.session.Sessions;
@@ -121,12 +123,14 @@ public final class HttpServer implements Door.Protocol {
           inSession(
               pipe,
               login,
+              url.route(),
               url.settings(true),
               (session, notices) -> new Asking(session, exchange, node.memory(), notices).run());
       case String _ when rows.matches() ->
           inSession(
               pipe,
               login,
+              url.route(),
               url.settings(false),
               (session, notices) ->
                   new Upload(session, exchange, node.memory())
@@ -145,18 +149,14 @@ public final class HttpServer implements Door.Protocol {
   private void inSession(
       Pipe pipe,
       Session.Login login,
+      String route,
       Map<String, String> settings,
       BiConsumer<Session, List<Notice>> work) {
     List<Notice> notices = new ArrayList<>();
-    try (Session session = node.open(login, settings, notices::add)) {
-      pipe.weighBy(session::queryBytes);
-      ChannelFutureListener cancel = closed -> session.cancel();
-      pipe.channel().closeFuture().addListener(cancel);
-      try {
-        session.run(() -> work.accept(session, notices));
-      } finally {
-        pipe.channel().closeFuture().removeListener(cancel);
-      }
+    try (Session session = node.open(login, settings, notices::add);
+        Backend backend = node.backends().add(session, pipe)) {
+      backend.begin(route.getBytes(UTF_8));
+      backend.serve(() -> session.run(() -> work.accept(session, notices)));
     }
   }
 

@@ -6,16 +6,20 @@ import java.util.Map;
 import java.util.Objects;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.door.session.Backend;
 import winnow.door.session.Portal;
 import winnow.door.session.Session;
 import winnow.door.session.Variable;
 import winnow.door.session.door.Pipe;
 import winnow.door.session.syntax.Script;
 import winnow.door.session.syntax.Statement;
+import winnow.query.sql.syntax.Sql;
 
 /** Answers a logged-in client's messages, one after another. */
 final class Conversation {
   private final Session session;
+  private final Backend backend;
+  private final Pipe pipe;
   private final Inbox in;
   private final Outbox out;
   private final Answers answers;
@@ -27,12 +31,14 @@ final class Conversation {
 
   private boolean moreStatements;
 
-  Conversation(Session session, Pipe pipe, Inbox in, Outbox out) {
+  Conversation(Session session, Backend backend, Pipe pipe, Inbox in, Outbox out) {
+    this.backend = backend;
+    this.pipe = pipe;
     this.session = session;
     this.in = in;
     this.out = out;
     answers = new Answers(session, pipe, in, out);
-    extended = new ExtendedQuery(session, in, out, answers);
+    extended = new ExtendedQuery(session, backend, in, out, answers);
   }
 
   void run() {
@@ -79,7 +85,9 @@ final class Conversation {
       throw new WinnowException(SqlState.NOT_SUPPORTED, "fast-path calls are not supported");
     }
     Body body = in.body();
-    Script script = new Script(body.text());
+    Sql text = body.text();
+    backend.begin(Backend.shown(text));
+    Script script = new Script(text);
     body.finish();
     return script;
   }
@@ -87,6 +95,9 @@ final class Conversation {
   private void runNext(Script script) {
     Statement statement = script.next();
     moreStatements = script.hasNext();
+    if (statement instanceof Statement.Query) {
+      in.moveBodyToQueries();
+    }
     String tag;
     try (Portal portal = session.start(statement, List.of())) {
       if (portal.fields() != null) {
@@ -111,6 +122,7 @@ final class Conversation {
       if (error.state().equals(Pipe.CLOSED)) {
         throw error;
       }
+      pipe.requireNotExpelled();
       out.error("ERROR", error);
       out.flush();
       return false;
@@ -129,6 +141,8 @@ final class Conversation {
       }
       reported = settings;
     }
+    pipe.requireNotExpelled();
+    backend.idle();
     out.ready(session.status());
   }
 }

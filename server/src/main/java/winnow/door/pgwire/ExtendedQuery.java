@@ -4,11 +4,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import winnow.base.host.MemoryPool;
 import winnow.base.row.Field;
 import winnow.base.row.SqlState;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
+import winnow.door.copy.ClientMemory;
 import winnow.door.session.Argument;
+import winnow.door.session.Backend;
 import winnow.door.session.Portal;
 import winnow.door.session.Prepared;
 import winnow.door.session.PreparedStatements;
@@ -22,15 +25,24 @@ import winnow.query.sql.syntax.Sql;
 final class ExtendedQuery {
   private static final int MAX_NAME_BYTES = 256;
   private static final int BYTES_PER_PARAMETER = 64;
+  private static final int STATEMENT_BYTES = 512;
+
+  /** The text is kept as bytes, as a string and as what is shown. */
+  private static final int BYTES_PER_CHARACTER = 3;
+
+  private static final int FREE_STATEMENTS = 4;
+  private static final int FREE_STATEMENT_BYTES = 2 << 10;
   private static final boolean[] TEXT = {};
 
   private final Session session;
+  private final Backend backend;
   private final Inbox in;
   private final Outbox out;
   private final Answers answers;
   private boolean unnamedIsLargeInsert;
 
-  ExtendedQuery(Session session, Inbox in, Outbox out, Answers answers) {
+  ExtendedQuery(Session session, Backend backend, Inbox in, Outbox out, Answers answers) {
+    this.backend = backend;
     this.session = session;
     this.in = in;
     this.out = out;
@@ -60,7 +72,14 @@ final class ExtendedQuery {
     if (name.isEmpty()) {
       session.preparedStatements().remove(name);
     }
-    Prepared prepared = session.prepare(Script.single(sql), declared);
+    byte[] shown = Backend.shown(sql);
+    backend.begin(shown);
+    Statement statement = Script.single(sql);
+    boolean feeds = statement instanceof Statement.Insert;
+    if (!feeds) {
+      in.moveBodyToQueries();
+    }
+    Prepared prepared = session.prepare(statement, declared);
     List<Type> types = prepared.parameters();
     int[] oids = Arrays.copyOf(given, Math.max(given.length, types.size()));
     for (int i = 0; i < oids.length; i++) {
@@ -68,11 +87,16 @@ final class ExtendedQuery {
         oids[i] = (i < types.size() ? types.get(i) : Type.TEXT).kind().oid();
       }
     }
+    List<Field> fields = prepared.fields();
     long keptBytes =
-        name.isEmpty() ? 0 : sql.length() + 1 + (long) BYTES_PER_PARAMETER * oids.length;
+        STATEMENT_BYTES
+            + (long) BYTES_PER_CHARACTER * sql.length()
+            + (long) BYTES_PER_PARAMETER * (oids.length + (fields == null ? 0 : fields.size()));
     session
         .preparedStatements()
-        .add(name, new PreparedStatements.Entry(prepared, oids, in.keepBody(keptBytes)));
+        .add(
+            name,
+            new PreparedStatements.Entry(prepared, oids, shown, keep(name, keptBytes, feeds)));
     if (name.isEmpty()) {
       unnamedIsLargeInsert =
           sql.length() > Inbox.SMALL_BYTES
@@ -82,11 +106,23 @@ final class ExtendedQuery {
     out.signal('1');
   }
 
+  /** Memory for a statement. The first few of each connection are never refused. */
+  private MemoryPool.Claim keep(String name, long bytes, boolean feeds) {
+    int others = session.preparedStatements().size();
+    boolean free = name.isEmpty() || (others < FREE_STATEMENTS && bytes <= FREE_STATEMENT_BYTES);
+    return in.keepBody(free ? 0 : bytes, feeds);
+  }
+
   private void bind(Body body) {
     int bodyBytes = body.remaining();
     String name = name(body);
     String statementName = name(body);
     PreparedStatements.Entry statement = session.preparedStatements().get(statementName);
+    backend.begin(statement.shown());
+    boolean feeds = statement.prepared().statement() instanceof Statement.Insert;
+    if (!feeds) {
+      in.moveBodyToQueries();
+    }
     List<Argument> arguments = arguments(body, statement.oids());
     boolean[] formats = body.formats();
     body.finish();
@@ -102,7 +138,12 @@ final class ExtendedQuery {
       unnamedIsLargeInsert = false;
       session.portals().add(name, portal, session.preparedStatements().take("").memory());
     } else {
-      session.portals().add(name, portal, in.keepBody(name.isEmpty() ? 0 : bodyBytes));
+      session
+          .portals()
+          .add(
+              name,
+              portal,
+              in.keepBody(name.isEmpty() ? 0 : ClientMemory.CURSOR_BYTES + bodyBytes, feeds));
     }
     out.signal('2');
   }

@@ -4,11 +4,11 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import winnow.base.host.MemoryPool;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.value.Bytes;
 import winnow.door.copy.ClientMemory;
-import winnow.door.copy.ClientPool;
 import winnow.door.session.Sessions;
 import winnow.door.session.Spool;
 import winnow.door.session.door.Pipe;
@@ -28,7 +28,8 @@ final class Inbox implements AutoCloseable {
   private int headerBytes;
   private @Nullable ByteBuf buffer;
   private int unread;
-  private ClientPool.@Nullable Claim claim;
+  private boolean movedBody;
+  private MemoryPool.@Nullable Claim claim;
 
   Inbox(Pipe pipe, Sessions node, long maxMessageBytes) {
     this.pipe = pipe;
@@ -132,19 +133,32 @@ final class Inbox implements AutoCloseable {
     }
   }
 
+  /** For the body of a query, which may run for long, and must not hold what feeds wait for. */
+  void moveBodyToQueries() {
+    if (claim != null && !movedBody) {
+      MemoryPool.Claim moved = node.memory().keepForQuery(claim.heldBytes());
+      claim.close();
+      claim = moved;
+      movedBody = true;
+    }
+  }
+
   /**
    * Hands over the memory of a body that stays in use.
    *
    * @param smallBytes what to count if the body was too small to have a claim
    */
-  ClientPool.Claim keepBody(long smallBytes) {
-    ClientPool.Claim kept = claim;
+  MemoryPool.Claim keepBody(long smallBytes, boolean feeds) {
+    MemoryPool.Claim kept = claim;
     claim = null;
     ClientMemory memory = node.memory();
-    return kept != null ? kept : memory.keep(smallBytes);
+    return kept != null
+        ? kept
+        : feeds ? memory.keepForFeed(smallBytes) : memory.keepForQuery(smallBytes);
   }
 
   void releaseBody() {
+    movedBody = false;
     if (claim != null) {
       claim.close();
       claim = null;

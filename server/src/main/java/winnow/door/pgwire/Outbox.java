@@ -23,6 +23,9 @@ final class Outbox {
   /** Where the last whole message ends. A failure may have left part of another after it. */
   private int whole;
 
+  /** How much has left, of a flush that was canceled. */
+  private int sent;
+
   Outbox(Pipe pipe) {
     this.pipe = pipe;
   }
@@ -60,8 +63,14 @@ final class Outbox {
 
   void flush() {
     if (whole > 0) {
-      pipe.awaitSent();
-      pipe.send(pipe.copy(sink.array(), whole));
+      for (; sent < whole; sent += Pipe.MAX_WRITE_BYTES) {
+        pipe.awaitSent();
+        pipe.send(pipe.copy(sink.array(), sent, Math.min(Pipe.MAX_WRITE_BYTES, whole - sent)));
+      }
+      if (whole > Pipe.MAX_WRITE_BYTES) {
+        sink = new ByteSink(FIRST_BYTES);
+      }
+      sent = 0;
       whole = 0;
     }
   }

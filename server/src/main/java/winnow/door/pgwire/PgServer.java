@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
 import winnow.base.row.WinnowException;
 import winnow.base.value.ByteSink;
+import winnow.door.session.Backend;
 import winnow.door.session.Session;
 import winnow.door.session.Sessions;
 import winnow.door.session.door.Door;
@@ -18,7 +19,6 @@ public final class PgServer implements Door.Protocol {
   private final Sessions node;
   private final @Nullable SslContext tls;
   private final long maxStatementBytes;
-  private final CancelKeys keys = new CancelKeys();
 
   private PgServer(Host host, Sessions node, @Nullable SslContext tls) {
     this.node = node;
@@ -41,7 +41,7 @@ public final class PgServer implements Door.Protocol {
   public void converse(Pipe pipe) {
     Outbox out = new Outbox(pipe);
     try (Inbox in = new Inbox(pipe, node, maxStatementBytes);
-        Session session = new Startup(node, pipe, in, out, tls).open(keys)) {
+        Session session = new Startup(node, pipe, in, out, tls).open()) {
       if (session != null) {
         serve(session, pipe, in, out);
       }
@@ -54,17 +54,12 @@ public final class PgServer implements Door.Protocol {
   }
 
   private void serve(Session session, Pipe pipe, Inbox in, Outbox out) {
-    CancelKeys.Key key = keys.add(session);
-    try {
+    try (Backend backend = node.backends().add(session, pipe)) {
       ByteSink keyData = out.begin('K');
-      keyData.putInt(key.process());
-      keyData.putInt(key.secret());
+      keyData.putInt(backend.pid());
+      keyData.putInt(backend.secret());
       out.end();
-      pipe.channel().closeFuture().addListener(closed -> session.cancel());
-      pipe.weighBy(session::queryBytes);
-      new Conversation(session, pipe, in, out).run();
-    } finally {
-      keys.remove(key);
+      backend.serve(new Conversation(session, backend, pipe, in, out)::run);
     }
   }
 }

@@ -48,7 +48,7 @@ final class Startup {
   }
 
   /** The client's session, or null if it came only to cancel another's statement. */
-  @Nullable Session open(CancelKeys keys) {
+  @Nullable Session open() {
     Body packet = in.startup();
     int code = packet.int32();
     for (int asked = 0; asked < 2 && (code == TLS_REQUEST || code == GSS_REQUEST); asked++) {
@@ -57,7 +57,7 @@ final class Startup {
       code = packet.int32();
     }
     if (code == CANCEL_REQUEST) {
-      keys.cancel(packet.int32(), packet.int32());
+      node.backends().cancel(packet.int32(), packet.int32());
       return null;
     }
     if (code >>> Short.SIZE != PROTOCOL_3) {
@@ -86,7 +86,7 @@ final class Startup {
   private void negotiate(@Nullable SslContext granted) {
     Channel channel = pipe.channel();
     if (granted == null) {
-      pipe.send(pipe.copy(new byte[] {'N'}, 1));
+      pipe.send(pipe.copy(new byte[] {'N'}, 0, 1));
       return;
     }
     SslHandler handler = granted.newHandler(channel.alloc());
@@ -100,7 +100,7 @@ final class Startup {
                   if (in.hasInput()) {
                     return false;
                   }
-                  channel.writeAndFlush(pipe.copy(new byte[] {'S'}, 1));
+                  channel.writeAndFlush(pipe.copy(new byte[] {'S'}, 0, 1));
                   channel.pipeline().addFirst(handler);
                   return true;
                 })

@@ -33,7 +33,12 @@ final class Cancellation {
     Thread.yield();
   }
 
-  synchronized void begin(long timeoutMillis) {
+  synchronized void begin(long wantedMillis) {
+    long limitMillis = Backend.currentLimitMillis();
+    long timeoutMillis =
+        wantedMillis == 0 || limitMillis == 0
+            ? Math.max(wantedMillis, limitMillis)
+            : Math.min(wantedMillis, limitMillis);
     running = Thread.currentThread();
     reason = null;
     long begun = ++statement;

@@ -3,9 +3,9 @@ package winnow.door.session;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
+import winnow.base.host.MemoryPool;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.door.copy.ClientPool;
 
 /** A session's open portals and cursors, which share their names. The empty name is replaced. */
 public final class Portals {
@@ -22,16 +22,16 @@ public final class Portals {
     HELD
   }
 
-  private record Entry(Portal portal, Life life, ClientPool.Claim memory, long serial) {}
+  private record Entry(Portal portal, Life life, MemoryPool.Claim memory, long serial) {}
 
   Portals() {}
 
   /** Keeps a portal and takes over the claim for its arguments. */
-  public void add(String name, Portal portal, ClientPool.Claim memory) {
+  public void add(String name, Portal portal, MemoryPool.Claim memory) {
     add(name, portal, Life.TRANSACTION, memory);
   }
 
-  void add(String name, Portal portal, Life life, ClientPool.Claim memory) {
+  void add(String name, Portal portal, Life life, MemoryPool.Claim memory) {
     if (name.isEmpty()) {
       close(name);
     } else if (open.containsKey(name)) {

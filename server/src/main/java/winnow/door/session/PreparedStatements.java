@@ -2,9 +2,9 @@ package winnow.door.session;
 
 import java.util.HashMap;
 import java.util.Map;
+import winnow.base.host.MemoryPool;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.door.copy.ClientPool;
 
 /** A session's prepared statements by name. The empty name is replaced. */
 public final class PreparedStatements {
@@ -16,8 +16,9 @@ public final class PreparedStatements {
    * A statement as its client made it.
    *
    * @param oids PostgreSQL's numbers for the parameters' types
+   * @param shown as {@link Backend#shown}
    */
-  public record Entry(Prepared prepared, int[] oids, ClientPool.Claim memory) {}
+  public record Entry(Prepared prepared, int[] oids, byte[] shown, MemoryPool.Claim memory) {}
 
   PreparedStatements() {}
 
@@ -36,6 +37,10 @@ public final class PreparedStatements {
           "a connection may have at most " + MAX_COUNT + " prepared statements");
     }
     named.put(name, entry);
+  }
+
+  public int size() {
+    return named.size();
   }
 
   public Entry get(String name) {

@@ -33,6 +33,7 @@ public final class Sessions {
   private final StagedTables staged;
   private final Stamps stamps;
   private final ClientMemory memory;
+  private final Backends backends;
   private final ScheduledThreadPoolExecutor timers;
   private final Counter statements;
   private final AtomicLong ids = new AtomicLong();
@@ -47,7 +48,10 @@ public final class Sessions {
     staged = new StagedTables(host, ledger);
     stamps = new Stamps(host, ledger);
     memory =
-        ClientMemory.of(host.settings().getLong("client.memory", HeapShare.CLIENT_ROWS.of(host)));
+        ClientMemory.of(
+            host.settings().getLong("client.memory", HeapShare.CLIENT_ROWS.of(host)),
+            HeapShare.STATEMENTS.of(host));
+    backends = new Backends(host, ledger);
     timers =
         new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name("timeouts").daemon().factory());
     timers.setRemoveOnCancelPolicy(true);
@@ -93,6 +97,10 @@ public final class Sessions {
 
   public ClientMemory memory() {
     return memory;
+  }
+
+  public Backends backends() {
+    return backends;
   }
 
   public Spool newSpool() {

@@ -1,20 +1,27 @@
 package winnow.query.engine;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
+import winnow.query.exec.Streams;
+import winnow.query.exec.memory.Footprint;
+import winnow.query.exec.memory.QueryTask;
+import winnow.query.exec.memory.Reservation;
+import winnow.query.exec.vector.Vectors;
 
 /** A stream whose start has been pulled already, to learn whether it is small. */
 final class Pulled implements Batches {
   private final ArrayDeque<Batch> start = new ArrayDeque<>();
   private final Batches rest;
+  private final Reservation memory = QueryTask.scratch().reserve();
   private boolean whole;
   private long rows;
   private long bytes;
 
-  /** Pulls until the stream ends or either limit is passed. */
+  /** Pulls until the stream ends or either limit is passed, or memory is short. */
   Pulled(Batches stream, long maxRows, long maxBytes) {
     rest = stream;
     pull(maxRows, maxBytes);
@@ -22,21 +29,30 @@ final class Pulled implements Batches {
 
   /** Pulls on, up to higher limits. Nothing must have been read yet. */
   void pull(long maxRows, long maxBytes) {
-    while (!whole && rows <= maxRows && bytes <= maxBytes) {
+    while (!whole && rows <= maxRows && bytes <= maxBytes && memory.tryHold(bytes)) {
       Batch batch = rest.next();
       whole = batch == null;
       if (batch != null) {
         start.add(batch);
         rows += batch.rows();
-        bytes += batch.sizeBytes();
+        bytes += Vectors.heapBytes(batch);
       }
     }
   }
 
+  /** For rows that are used at once, and so count as the thread's values in hand. */
   static List<Batch> all(Batches stream) {
-    try (stream) {
-      return new Pulled(stream, Long.MAX_VALUE, Long.MAX_VALUE).batches();
-    }
+    List<Batch> all = new ArrayList<>();
+    Footprint footprint = QueryTask.footprint();
+    footprint.hold(
+        () ->
+            Streams.drain(
+                stream,
+                batch -> {
+                  footprint.add(Vectors.heapBytes(batch));
+                  all.add(batch);
+                }));
+    return all;
   }
 
   /** Whether the start is all there is. */
@@ -54,12 +70,19 @@ final class Pulled implements Batches {
 
   @Override
   public @Nullable Batch next() {
-    return start.isEmpty() && !whole ? rest.next() : start.poll();
+    if (!start.isEmpty()) {
+      bytes -= Vectors.heapBytes(start.getFirst());
+      memory.shrinkTo(bytes);
+      return start.poll();
+    }
+    memory.close();
+    return whole ? null : rest.next();
   }
 
   @Override
   public void close() {
     start.clear();
+    memory.close();
     rest.close();
   }
 }

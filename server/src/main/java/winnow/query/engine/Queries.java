@@ -2,6 +2,8 @@ package winnow.query.engine;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.primitives.Ints;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,13 +14,17 @@ import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
+import winnow.base.row.Effort;
 import winnow.base.row.Field;
 import winnow.base.row.Type;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.query.exchange.Exchanges;
+import winnow.query.exec.PlanWeight;
 import winnow.query.exec.Workspace;
+import winnow.query.exec.memory.QueryTask;
+import winnow.query.exec.memory.Scratch;
 import winnow.query.plan.Plan;
 import winnow.query.read.Reads;
 import winnow.query.sql.Planned;
@@ -30,7 +36,10 @@ import winnow.verdict.shard.KeyLookup;
 /** The query engine of one node. */
 public final class Queries implements QueryEngine {
   private static final int PLAN_BYTES = 2048;
-  private static final int PLAN_BYTES_PER_CHARACTER = 32;
+  private static final int PLANNING_BYTES_PER_CHARACTER = 32;
+
+  /** A plan is bound, split and compiled, and each of those makes a copy. */
+  private static final int RUNNING_PLAN_TIMES = 3;
 
   /** A plan outlives the sizes that it was made for, and a small table may soon be large. */
   private static final long LEAST_PLANNED_ROWS = 10_000;
@@ -47,23 +56,31 @@ public final class Queries implements QueryEngine {
 
   private record Text(long catalogVersion, String sql, List<@Nullable Type> parameters) {}
 
+  private record Weighed(Planned planned, long bytes) {}
+
+  /**
+   * What a client may keep for as long as it likes. Its plan lives only while it is in the cache or
+   * in use, and is made again from the text.
+   */
   private record Statement(
-      Planned planned, long catalogVersion, boolean needsWatermark, Set<Long> tables)
+      Text text,
+      List<Type> parameters,
+      List<Field> fields,
+      boolean needsWatermark,
+      Set<Long> tables,
+      WeakReference<Weighed> plan)
       implements Prepared {
     @Override
-    public List<Type> parameters() {
-      return planned.parameters();
-    }
-
-    @Override
-    public List<Field> fields() {
-      return planned.fields();
+    public long catalogVersion() {
+      return text.catalogVersion;
     }
   }
 
+  private record Entry(Statement statement, Weighed plan) {}
+
   private final Shared shared;
   private final Ledger ledger;
-  private final Cache<Text, Statement> plans;
+  private final Cache<Text, Entry> plans;
 
   private Queries(Shared shared, Ledger ledger, long planCacheBytes) {
     this.ledger = ledger;
@@ -72,9 +89,7 @@ public final class Queries implements QueryEngine {
         Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(planCacheBytes)
-            .<Text, Statement>weigher(
-                (text, _) ->
-                    PLAN_BYTES + PLAN_BYTES_PER_CHARACTER * Math.min(text.sql.length(), 1 << 24))
+            .<Text, Entry>weigher((_, entry) -> Ints.saturatedCast(entry.plan.bytes))
             .build();
   }
 
@@ -102,35 +117,59 @@ public final class Queries implements QueryEngine {
 
   @Override
   public Prepared prepare(Catalog catalog, String sql, List<@Nullable Type> parameters) {
-    Text text = new Text(catalog.version(), sql, new ArrayList<>(parameters));
-    Statement statement = plans.getIfPresent(text);
-    if (statement == null) {
-      LedgerState state = ledger.state();
-      Schemas schemas =
-          new Schemas(
-              catalog,
-              this::systemFields,
-              table -> Math.max(LEAST_PLANNED_ROWS, (long) Plans.tableRows(table.id(), state)));
-      Planned planned = Planner.plan(schemas, sql, parameters);
-      Plan plan = planned.plan();
-      boolean covered = Plans.has(plan, Queries::readsLedger) || Plans.calls(plan, "watermark");
-      statement = new Statement(planned, catalog.version(), covered, Plans.tables(plan));
-      plans.put(text, statement);
+    return entry(catalog, new Text(catalog.version(), sql, new ArrayList<>(parameters))).statement;
+  }
+
+  private Entry entry(Catalog catalog, Text text) {
+    Entry entry = plans.getIfPresent(text);
+    if (entry == null) {
+      try (Scratch scratch = shared.workspace().scratch();
+          QueryTask task = new QueryTask(scratch, null)) {
+        entry = task.get(() -> plan(catalog, text));
+      }
+      plans.put(text, entry);
     }
-    return statement;
+    return entry;
+  }
+
+  private Entry plan(Catalog catalog, Text text) {
+    Effort.allocating((long) PLANNING_BYTES_PER_CHARACTER * text.sql.length());
+    LedgerState state = ledger.state();
+    Schemas schemas =
+        new Schemas(
+            catalog,
+            this::systemFields,
+            table -> Math.max(LEAST_PLANNED_ROWS, (long) Plans.tableRows(table.id(), state)));
+    Planned planned = Planner.plan(schemas, text.sql, text.parameters);
+    Plan plan = planned.plan();
+    Weighed weighed = new Weighed(planned, PLAN_BYTES + text.sql.length() + PlanWeight.of(plan));
+    return new Entry(
+        new Statement(
+            text,
+            planned.parameters(),
+            planned.fields(),
+            Plans.has(plan, Queries::readsLedger) || Plans.calls(plan, "watermark"),
+            Plans.tables(plan),
+            new WeakReference<>(weighed)),
+        weighed);
   }
 
   @Override
   public Batches execute(Prepared query, Batch arguments, Context context) {
-    Planned planned = ((Statement) query).planned();
+    Statement statement = (Statement) query;
+    Weighed known = statement.plan.get();
+    Weighed weighed = known != null ? known : entry(context.state().catalog(), statement.text).plan;
+    Planned planned = weighed.planned;
     Query run = new Query(shared, context, arguments);
     return run.yielding(
-        () ->
-            switch (planned.explain()) {
-              case NONE -> run.rows(planned.plan());
-              case PLAN -> Explanation.ofPlan(run, planned.plan());
-              case ANALYZE -> Explanation.ofRun(run, planned.plan());
-            });
+        () -> {
+          QueryTask.footprint().keep(RUNNING_PLAN_TIMES * weighed.bytes + arguments.sizeBytes());
+          return switch (planned.explain()) {
+            case NONE -> run.rows(planned.plan());
+            case PLAN -> Explanation.ofPlan(run, planned.plan());
+            case ANALYZE -> Explanation.ofRun(run, planned.plan());
+          };
+        });
   }
 
   /** Definitions are read as of the statement's arrival. Status is shown also with no majority. */

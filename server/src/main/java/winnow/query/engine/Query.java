@@ -8,10 +8,14 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.BytesColumn;
+import winnow.base.row.SqlState;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
 import winnow.query.exec.Execution;
+import winnow.query.exec.PlanWeight;
+import winnow.query.exec.memory.QueryTask;
+import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Bindings;
 import winnow.query.plan.Plan;
 import winnow.query.read.Fragment;
@@ -20,10 +24,13 @@ import winnow.verdict.shard.KeyLookup;
 
 /** One execution of a statement on its coordinator, with all that it has open. For one thread. */
 final class Query {
+  private static final long SMALL_BATCH_BYTES = 1 << 20;
+
   private final Queries.Shared shared;
   private final QueryEngine.Context context;
   private final Bindings bindings;
   private final Execution execution;
+  private final QueryTask task;
 
   /** By the id of their {@link Plan.Input}. */
   private final List<Batches> inputs = new ArrayList<>();
@@ -39,6 +46,7 @@ final class Query {
             context.nowMicros(),
             context.settings());
     this.execution = shared.workspace().open(bindings);
+    this.task = new QueryTask(execution.scratch(), null);
   }
 
   Queries.Shared shared() {
@@ -107,6 +115,11 @@ final class Query {
 
   /** A bound plan needs no arguments. */
   Fragment fragment(Plan plan, List<List<Batch>> broadcast) {
+    if (PlanWeight.of(plan) > Vectors.MAX_COLUMN_BYTES) {
+      throw new WinnowException(
+          SqlState.LIMIT_EXCEEDED,
+          "the constants of a scan take more than %d MB".formatted(Vectors.MAX_COLUMN_BYTES >> 20));
+    }
     Batch none = Bindings.NONE.arguments();
     return new Fragment(
         plan,
@@ -125,8 +138,7 @@ final class Query {
         Batch batch = null;
         try {
           if (!closed) {
-            rows = rows == null ? start.get() : rows;
-            batch = rows.next();
+            batch = task.get(this::pull);
           }
           return batch;
         } finally {
@@ -136,17 +148,33 @@ final class Query {
         }
       }
 
+      private @Nullable Batch pull() {
+        rows = rows == null ? start.get() : rows;
+        Batch batch = rows.next();
+        task.rest(batch == null ? 0 : outputBytes(batch));
+        return batch;
+      }
+
       @Override
       public void close() {
         if (!closed) {
           closed = true;
           try (execution;
+              task;
               Batches _ = rows) {
             inputs.forEach(Batches::close);
           }
         }
       }
     };
+  }
+
+  /** A batch, and the room that its widest row needs while it is written for the client. */
+  private static long outputBytes(Batch batch) {
+    long bytes = Vectors.heapBytes(batch);
+    return bytes < SMALL_BATCH_BYTES
+        ? bytes
+        : bytes + Math.max(Vectors.widestRow(batch), Vectors.rowBytes(batch));
   }
 
   private Batches open(Plan.Leaf leaf) {

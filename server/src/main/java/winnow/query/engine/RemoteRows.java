@@ -1,13 +1,17 @@
 package winnow.query.engine;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.WinnowException;
+import winnow.query.exec.memory.QueryTask;
+import winnow.query.exec.memory.Reservation;
+import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Plan;
 import winnow.query.read.Fragment;
 import winnow.query.read.Read;
@@ -17,15 +21,24 @@ import winnow.verdict.shard.KeyLookup;
 
 /** What a fragment makes on the holders. The first pull decides how its rows are found. */
 final class RemoteRows implements Batches {
+  /** A read of more rows than this waits for a seat before it starts. */
+  private static final long FEW_ROWS = 1 << 17;
+
+  private static final long SMALL_PAGE_BYTES = 512 << 10;
+  private static final long UNCOUNTED_BYTES = 32 << 10;
+
   private final Query query;
+  private final Reservation memory;
   private final Fragment fragment;
   private final @Nullable BytesColumn keys;
   private @Nullable ReadPlan plan;
   private @Nullable Read read;
   private @Nullable Batches rows;
+  private int pages;
 
   RemoteRows(Query query, Fragment fragment) {
     this.query = query;
+    this.memory = query.execution().scratch().reserve();
     this.fragment = fragment;
     this.keys = KeySearch.keysOf(fragment.scan());
   }
@@ -73,6 +86,7 @@ final class RemoteRows implements Batches {
 
   @Override
   public void close() {
+    memory.close();
     if (read != null) {
       read.close();
     }
@@ -99,19 +113,37 @@ final class RemoteRows implements Batches {
   }
 
   private Batches read(ReadPlan planned) {
-    Read opened = query.shared().reads().open(planned, fragment);
     plan = planned;
-    read = opened;
+    if (planned.rows() > FEW_ROWS) {
+      QueryTask.noteLarge();
+    }
+    read = query.shared().reads().open(planned, fragment);
     ArrayDeque<Batch> page = new ArrayDeque<>();
     return () -> {
       while (page.isEmpty()) {
-        Optional<List<Batch>> more = WinnowException.await(opened.next());
-        if (more.isEmpty()) {
+        if (!fetch(planned, page)) {
           return null;
         }
-        page.addAll(more.get());
       }
       return page.poll();
     };
+  }
+
+  /** False at the end. */
+  private boolean fetch(ReadPlan planned, ArrayDeque<Batch> page) {
+    memory.shrinkTo(0);
+    boolean found =
+        WinnowException.await(requireNonNull(read).next()).map(page::addAll).isPresent();
+    long bytes = page.stream().mapToLong(Vectors::heapBytes).sum();
+    if (pages++ == 0 && bytes > SMALL_PAGE_BYTES && !QueryTask.tryNoteLarge()) {
+      // A few rows turned out large. It must not hold them while it waits, so it reads them again.
+      page.clear();
+      read.close();
+      QueryTask.noteLarge();
+      read = query.shared().reads().open(planned, fragment);
+    } else if (bytes > UNCOUNTED_BYTES) {
+      memory.require(bytes, "a page of rows");
+    }
+    return found;
   }
 }

@@ -36,6 +36,7 @@ final class TopGroups {
   private static final int LAST_SHARE = 4;
   private static final int SPARE_COUNTERS = 1024;
   private static final int MANY_NODES = 24;
+  private static final long FEW_GROUPS_BYTES = 48 << 20;
 
   /** Making and merging a partial group costs about as much as scanning this many rows again. */
   private static final int ROWS_WORTH_A_GROUP = 8;
@@ -139,7 +140,7 @@ final class TopGroups {
     if (hint == null || hint.bits > MAX_BITS) {
       long few = query.shared().hints().fewGroups;
       RemoteRows made = query.remote(whole);
-      try (Pulled states = new Pulled(made, few, Long.MAX_VALUE)) {
+      try (Pulled states = new Pulled(made, few, FEW_GROUPS_BYTES)) {
         ScanStats scanned = made.scanned();
         if (scanned.extentsTotaled() > 0) {
           // A sketch would have to read the rows.

@@ -60,6 +60,10 @@ final class Bucket implements Batches {
   }
 
   private void ask(int node, Step.Fetch fetch) {
-    asked.add(new Asked(node, fetch, network.call(node, fetch, FETCH_TIMEOUT_MILLIS)));
+    asked.add(
+        new Asked(
+            node,
+            fetch,
+            network.call(node, fetch, network.patience().millis(FETCH_TIMEOUT_MILLIS))));
   }
 }

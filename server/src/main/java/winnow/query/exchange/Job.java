@@ -113,7 +113,10 @@ final class Job implements AutoCloseable {
     involved.addAll(starts.keySet());
     Map<Integer, Step.Status> done = new TreeMap<>();
     Map<Integer, CompletableFuture<Step.Status>> asked = new TreeMap<>();
-    starts.forEach((node, start) -> asked.put(node, network.call(node, start, SILENCE_MILLIS)));
+    starts.forEach(
+        (node, start) ->
+            asked.put(
+                node, network.call(node, start, shared.host().patience().millis(SILENCE_MILLIS))));
     while (!asked.isEmpty()) {
       keep();
       for (int node : List.copyOf(asked.keySet())) {
@@ -121,7 +124,12 @@ final class Job implements AutoCloseable {
         if (status.done()) {
           done.put(node, status);
         } else {
-          asked.put(node, network.call(node, new Step.Poll(id, lastStage), SILENCE_MILLIS));
+          asked.put(
+              node,
+              network.call(
+                  node,
+                  new Step.Poll(id, lastStage),
+                  shared.host().patience().millis(SILENCE_MILLIS)));
         }
       }
     }

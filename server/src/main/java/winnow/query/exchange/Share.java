@@ -23,6 +23,7 @@ import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.query.exec.Execution;
 import winnow.query.exec.Streams;
+import winnow.query.exec.memory.QueryTask;
 import winnow.query.exec.memory.Reservation;
 import winnow.query.plan.Plan;
 import winnow.query.plan.Spread;
@@ -73,9 +74,10 @@ final class Share {
   }
 
   private void work() {
-    try (Reservation buffers = execution.scratch().reserve()) {
+    try (Reservation buffers = execution.scratch().reserve();
+        QueryTask task = new QueryTask(execution.scratch(), _ -> true)) {
       if (enter()) {
-        produce(buffers);
+        task.run(() -> produce(buffers));
         if (isLastToFinish()) {
           result.complete(
               new Step.Status(

@@ -82,7 +82,7 @@ final class Worker {
   /** With an older state, a node would take a new table for a dropped one. */
   private CompletableFuture<Boolean> caughtUp(long ledgerIndex) {
     return ledger
-        .await(state -> state.index() >= ledgerIndex, CATCH_UP_MILLIS)
+        .await(state -> state.index() >= ledgerIndex, host.patience().millis(CATCH_UP_MILLIS))
         .thenApply(_ -> true);
   }
 

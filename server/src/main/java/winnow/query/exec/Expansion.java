@@ -143,7 +143,7 @@ final class Expansion implements Batches {
   }
 
   private static Source pieces(String function) {
-    BiFunction<String, String, ? extends List<? extends @Nullable String>> split =
+    BiFunction<String, String, ? extends Iterable<? extends @Nullable String>> split =
         function.equals("unnest")
             ? (array, _) -> ArrayText.elements(array)
             : Splits.named(function);

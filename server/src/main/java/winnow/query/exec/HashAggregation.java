@@ -9,6 +9,7 @@ import winnow.base.row.Column;
 import winnow.query.exec.aggregate.Calculator;
 import winnow.query.exec.function.Compiler;
 import winnow.query.exec.function.Selective;
+import winnow.query.exec.memory.QueryTask;
 import winnow.query.exec.memory.Reservation;
 import winnow.query.exec.memory.Scratch;
 import winnow.query.exec.memory.SpilledParts;
@@ -28,6 +29,7 @@ final class HashAggregation implements Aggregation {
   private final int depth;
   private final Reservation memory;
   private final List<Selective> keys;
+  private final @Nullable Stride stride;
   private KeyTable table;
   private Calculator calculator;
   private int[] groups = {};
@@ -46,6 +48,8 @@ final class HashAggregation implements Aggregation {
     this.keys = sources.stream().map(compiler::selective).toList();
     this.table = new KeyTable(Expr.types(plan.keys()));
     this.calculator = new Calculator(plan.calls(), compiler);
+    this.stride =
+        !plan.phase().takesStates() && Stride.isNeededFor(plan.exprs()) ? new Stride() : null;
     calculator.ensure(1);
   }
 
@@ -54,6 +58,22 @@ final class HashAggregation implements Aggregation {
     if (count == 0) {
       return;
     }
+    if (stride == null) {
+      addAtOnce(batch, selected, count);
+    } else {
+      stride.feed(
+          selected == null ? batch.slice(0, count) : batch.gather(selected, count),
+          slice -> addAtOnce(slice, null, slice.rows()));
+    }
+  }
+
+  /** What the states grow by is the thread's to reserve until this has. */
+  private void addAtOnce(Batch batch, int @Nullable [] selected, int count) {
+    QueryTask.footprint().hold(() -> accumulate(batch, selected, count));
+    reserve();
+  }
+
+  private void accumulate(Batch batch, int @Nullable [] selected, int count) {
     int[] rows = selected == null ? Vectors.ascending(count) : selected;
     if (!keys.isEmpty()) {
       if (groups.length < count) {
@@ -77,7 +97,6 @@ final class HashAggregation implements Aggregation {
     } else {
       calculator.add(batch, rows, keys.isEmpty() ? null : groups, count);
     }
-    reserve();
   }
 
   private void reserve() {
@@ -117,8 +136,10 @@ final class HashAggregation implements Aggregation {
   }
 
   private Batches inMemory(boolean states) {
+    int count = keys.isEmpty() ? 1 : table.size();
     return Streams.ranges(
-        keys.isEmpty() ? 1 : table.size(),
+        count,
+        Vectors.rowsPerBatch((table.valueBytes() + calculator.sizeBytes()) / Math.max(1, count)),
         (from, to) ->
             Vectors.beside(
                 new Batch(to - from, table.keys(from, to)),

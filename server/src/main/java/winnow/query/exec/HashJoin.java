@@ -51,8 +51,8 @@ final class HashJoin {
 
   Batches run(Batches left, Batches right) {
     return join(
-        Streams.map(left, compiler.projection(leftColumns)),
-        Streams.map(right, compiler.projection(rightColumns)),
+        Stride.map(left, leftColumns, compiler.projection(leftColumns)),
+        Stride.map(right, rightColumns, compiler.projection(rightColumns)),
         0);
   }
 

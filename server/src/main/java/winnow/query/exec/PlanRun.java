@@ -1,6 +1,7 @@
 package winnow.query.exec;
 
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -12,7 +13,8 @@ import winnow.query.exec.function.Compiler;
 import winnow.query.exec.function.Conjunction;
 import winnow.query.exec.function.FunctionErrors;
 import winnow.query.exec.memory.Scratch;
-import winnow.query.exec.vector.VectorAppender;
+import winnow.query.exec.vector.HeldVectors;
+import winnow.query.exec.vector.Vectors;
 import winnow.query.exec.window.Ranks;
 import winnow.query.exec.window.Windows;
 import winnow.query.plan.Datum;
@@ -51,10 +53,15 @@ final class PlanRun {
               case Plan.Recursion _ ->
                   throw new IllegalArgumentException("a recursion's steps are run one by one");
               case Plan.Filter filter ->
-                  Streams.map(
-                      open(filter.input()), new Conjunction(filter.condition(), compiler)::filter);
+                  Stride.map(
+                      open(filter.input()),
+                      filter.exprs(),
+                      new Conjunction(filter.condition(), compiler)::filter);
               case Plan.Project project ->
-                  Streams.map(open(project.input()), compiler.projection(project.outputs()));
+                  Stride.map(
+                      open(project.input()),
+                      project.outputs(),
+                      compiler.projection(project.outputs()));
               case Plan.Aggregate aggregate ->
                   new HashAggregation(aggregate, compiler, scratch, 0)
                       .consume(open(aggregate.input()));
@@ -73,14 +80,16 @@ final class PlanRun {
 
   private Batches values(Plan.Values values) {
     Batch nothing = new Batch(1, List.of());
-    return Streams.ranges(
-        values.rows().size(),
-        (from, to) ->
-            VectorAppender.concat(
-                values.rows().subList(from, to).stream()
-                    .map(row -> compiler.projection(row).apply(nothing))
-                    .toList(),
-                values.types()));
+    Iterator<List<Expr>> rest = values.rows().iterator();
+    return () -> {
+      HeldVectors rows = new HeldVectors(values.types());
+      while (rest.hasNext()
+          && rows.rows() < Vectors.BATCH_ROWS
+          && rows.sizeBytes() < Vectors.BATCH_BYTES) {
+        rows.add(compiler.projection(rest.next()).apply(nothing));
+      }
+      return rows.rows() == 0 ? null : rows.take();
+    };
   }
 
   private Batches sort(Plan input, List<SortKey> keys, long wanted) {

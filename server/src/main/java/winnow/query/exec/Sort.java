@@ -30,6 +30,7 @@ import winnow.query.plan.SortKey;
 final class Sort {
   private static final int SORTING_BYTES_PER_ROW = 32;
   private static final int MERGE_WAYS = 64;
+  private static final int MERGE_BYTES = 16 << 20;
   private static final int RUN_BLOCK_BYTES = 64 << 10;
 
   private final List<SortKey> keys;
@@ -45,6 +46,7 @@ final class Sort {
   private final Deque<List<SpillFile.Block>> runs = new ArrayDeque<>();
   private @Nullable SpillFile file;
   private @Nullable Batch cutoff;
+  private long largestBlockBytes;
 
   /** It may yield more than the {@code wanted} first rows, but then not all. */
   Sort(List<SortKey> keys, List<Type> input, long wanted, Compiler compiler, Scratch scratch) {
@@ -66,7 +68,7 @@ final class Sort {
   }
 
   Batches consume(Batches input) {
-    Streams.drain(input, batch -> add(withKeys.apply(batch)));
+    Streams.drain(Stride.map(input, SortKey.values(keys), withKeys), this::add);
     Batches sorted = file == null ? sortHeld() : mergeRuns();
     return Streams.closing(
         Streams.map(sorted, batch -> Vectors.columns(batch, 0, width)),
@@ -84,7 +86,8 @@ final class Sort {
       return;
     }
     held.add(kept);
-    if (held.rows() / 2 > wanted && held.rows() > Vectors.BATCH_ROWS / 8) {
+    if (held.rows() / 2 > wanted
+        && (held.rows() > Vectors.BATCH_ROWS / 8 || held.sizeBytes() > Vectors.BATCH_BYTES)) {
       Batch all = held.take();
       int[] rows = Sorter.sort(keys, all.project(keyColumns));
       held.add(all.gather(rows, (int) wanted));
@@ -132,7 +135,9 @@ final class Sort {
               Math.clamp(
                   (long) batch.rows() * RUN_BLOCK_BYTES / (1 + batch.sizeBytes()), 1, batch.rows());
           for (int from = 0; from < batch.rows(); from += step) {
-            run.add(file().write(batch.slice(from, Math.min(batch.rows(), from + step))));
+            Batch block = batch.slice(from, Math.min(batch.rows(), from + step));
+            largestBlockBytes = Math.max(largestBlockBytes, Vectors.heapBytes(block));
+            run.add(file().write(block));
           }
         });
     return run;
@@ -140,9 +145,13 @@ final class Sort {
 
   private Batches mergeRuns() {
     runs.add(write(sortHeld()));
-    memory.tryResize(0);
-    while (runs.size() > MERGE_WAYS) {
-      runs.add(write(merge(MERGE_WAYS)));
+    int ways = Math.clamp(MERGE_BYTES / (1 + largestBlockBytes), 2, MERGE_WAYS);
+    while (ways > 2 && !memory.tryHold(Math.min(ways, runs.size()) * largestBlockBytes)) {
+      ways = Math.max(2, ways / 2);
+    }
+    memory.require(Math.min(ways, runs.size()) * largestBlockBytes, "merging sorted rows");
+    while (runs.size() > ways) {
+      runs.add(write(merge(ways)));
     }
     return merge(runs.size());
   }

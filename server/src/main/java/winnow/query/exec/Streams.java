@@ -129,12 +129,8 @@ public final class Streams {
     };
   }
 
-  /** Rows {@code [0, rows)}, in batches of the usual size. */
-  public static Batches ranges(int rows, Range range) {
-    return ranges(rows, Vectors.BATCH_ROWS, range);
-  }
-
-  private static Batches ranges(int rows, int step, Range range) {
+  /** Rows {@code [0, rows)}, a step at a time. */
+  static Batches ranges(int rows, int step, Range range) {
     Iterator<Integer> starts =
         IntStream.iterate(0, from -> from < rows, from -> from + step).iterator();
     return () -> {

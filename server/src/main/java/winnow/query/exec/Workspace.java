@@ -1,11 +1,13 @@
 package winnow.query.exec;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.function.LongSupplier;
 import winnow.base.host.Disk;
 import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
 import winnow.base.host.MemoryPool;
 import winnow.base.host.Settings;
+import winnow.query.exec.memory.Commons;
 import winnow.query.exec.memory.Scratch;
 import winnow.query.exec.memory.SpillFolder;
 import winnow.query.plan.Bindings;
@@ -13,18 +15,32 @@ import winnow.query.plan.Bindings;
 /** A node's memory and scratch disk for queries. */
 public final class Workspace {
   private final MemoryPool pool;
-  private final SpillFolder folder;
-  private final long spillBytes;
+  private final Commons commons;
 
   public Workspace(Host host) {
-    this(host.disk(), host.settings(), host.meters(), host.memoryBytes());
+    this(
+        host.disk(),
+        host.settings(),
+        host.meters(),
+        host.memoryBytes(),
+        host.cores(),
+        host::nowMillis);
   }
 
-  Workspace(Disk disk, Settings settings, MeterRegistry meters, long heapBytes) {
+  Workspace(
+      Disk disk,
+      Settings settings,
+      MeterRegistry meters,
+      long heapBytes,
+      int cores,
+      LongSupplier clock) {
     this.pool =
         new MemoryPool(settings.getLong("exec.memoryBytes", HeapShare.QUERIES.of(heapBytes)));
-    this.folder = new SpillFolder(disk, settings.getLong("exec.keepFreeDiskBytes", 2L << 30));
-    this.spillBytes = settings.getLong("exec.spillBytes", pool.capacityBytes() * 3 / 4);
+    SpillFolder folder =
+        new SpillFolder(disk, settings.getLong("exec.keepFreeDiskBytes", 2L << 30));
+    long spillBytes = settings.getLong("exec.spillBytes", pool.capacityBytes() * 3 / 4);
+    this.commons = new Commons(pool, folder, spillBytes, cores, clock);
+    meters.gauge("winnow.exec.waiting", commons, Commons::waitingQueries);
     meters.gauge("winnow.exec.memory.bytes", pool, MemoryPool::usedBytes);
     meters.gauge("winnow.exec.spilled.bytes", folder, SpillFolder::writtenBytes);
   }
@@ -35,6 +51,11 @@ public final class Workspace {
 
   /** Starts one query's work on this node. It never blocks. */
   public Execution open(Bindings bindings) {
-    return new Execution(bindings, new Scratch(pool, folder, spillBytes));
+    return new Execution(bindings, scratch());
+  }
+
+  /** For work that computes no expression, such as planning. */
+  public Scratch scratch() {
+    return new Scratch(commons);
   }
 }

@@ -1,8 +1,12 @@
 package winnow.query.read;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
@@ -27,9 +31,18 @@ final class Holder {
   private final Scheduler lookups;
   private final Set<Turn> turns = ConcurrentHashMap.newKeySet();
 
+  /** A cancel may overtake its request, which travels in another lane. */
+  private final Cache<Long, Boolean> cancelled;
+
   private Holder(Host host, Ledger ledger, Store store, Workspace workspace) {
     this.shared = new Shared(host, store, workspace, new Tails(HeapShare.LOG_SUMMARIES.of(host)));
     this.ledger = ledger;
+    cancelled =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .ticker(() -> TimeUnit.MILLISECONDS.toNanos(host.nowMillis()))
+            .expireAfterWrite(Duration.ofSeconds(1))
+            .build();
     int threads =
         host.settings()
             .getInt("read.threads", Math.clamp(host.cores() / 2, 1, MAX_DEFAULT_THREADS));
@@ -48,14 +61,9 @@ final class Holder {
             (_, ask) -> new Relay(holder.shared, holder.scans, routes, ask).start(loop));
     host.network()
         .serve(Probes.Ask.class, Runnable::run, (_, _) -> CompletableFuture.completedFuture(true));
-    host.network()
-        .listen(
-            Cancel.class,
-            Runnable::run,
-            (_, cancel) -> holder.turns.forEach(turn -> turn.cancelIfOf(cancel.read())));
+    host.network().listen(Cancel.class, Runnable::run, (_, cancel) -> holder.cancel(cancel.read()));
     host.meters().gauge("winnow.read.turns", holder.turns, Set::size);
     RowFetch rows = new RowFetch(host, loop, ledger, store);
-    host.network().serve(RowFetch.Onward.class, Runnable::run, (_, onward) -> rows.passOn(onward));
     host.network()
         .serve(
             RowFetch.Ask.class,
@@ -68,12 +76,22 @@ final class Holder {
   private CompletableFuture<Page> answer(ScanRequest request) {
     Scheduler scheduler = request.isLookup() ? lookups : scans;
     return ledger
-        .await(state -> state.index() >= request.ledgerIndex(), CATCH_UP_MILLIS)
+        .await(
+            state -> state.index() >= request.ledgerIndex(),
+            shared.host.patience().millis(CATCH_UP_MILLIS))
         .thenCompose(state -> run(new Turn(shared, scheduler, state, request)));
+  }
+
+  private void cancel(long read) {
+    cancelled.put(read, true);
+    turns.forEach(turn -> turn.cancelIfOf(read));
   }
 
   private CompletableFuture<Page> run(Turn turn) {
     turns.add(turn);
+    if (cancelled.getIfPresent(turn.read()) != null) {
+      turn.cancelIfOf(turn.read());
+    }
     return turn.start().whenComplete((_, _) -> turns.remove(turn));
   }
 }

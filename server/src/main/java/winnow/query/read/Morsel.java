@@ -9,9 +9,11 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.Column;
+import winnow.base.row.Effort;
 import winnow.base.row.LongColumn;
 import winnow.base.row.Type;
 import winnow.query.exec.RowFilter;
+import winnow.query.exec.Stride;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
@@ -31,6 +33,7 @@ final class Morsel implements Batches {
   private static final int BATCH_BYTES = 1 << 20;
   private static final int WIDE_ROW_BYTES = BATCH_BYTES / Segment.WINDOW_ROWS;
   private static final int FIRST_WIDE_ROWS = 16;
+  private static final int MANY_COLUMNS = WIDE_ROW_BYTES / Long.BYTES;
 
   private final ExtentScan extent;
   private final ExtentScan.Source source;
@@ -52,6 +55,8 @@ final class Morsel implements Batches {
   private Selection held = Selection.NONE;
   private int position;
   private int batchRows = Segment.WINDOW_ROWS;
+  private final Stride stride = new Stride();
+  private @Nullable BatchPace pace;
   private boolean begun;
   private boolean cutShort;
   private long examined;
@@ -80,13 +85,14 @@ final class Morsel implements Batches {
         pipeline.aggregates() && (source.copy().rows() instanceof Segment || yieldsOnlyLongs());
     this.losers = new Losers(source.copy().losers());
     this.tested = pipeline.pushdown().residual().columns().stream().toArray();
-    if (mayBeWide()) {
+    if (mayBeWide() || pipeline.yielded().length > MANY_COLUMNS) {
       batchRows = FIRST_WIDE_ROWS;
     }
   }
 
   /** Its rows, for a worker. They end early when the page is full. */
-  Batches until(BooleanSupplier full, @Nullable Cutoff best, Supply arrays) {
+  Batches until(BooleanSupplier full, @Nullable Cutoff best, Supply arrays, BatchPace ifCostly) {
+    pace = pipeline.isCostly() ? ifCostly : null;
     supply = arrays;
     pageIsFull = full;
     cutoff = best;
@@ -120,17 +126,21 @@ final class Morsel implements Batches {
   @Override
   public @Nullable Batch next() {
     while (!cutShort) {
+      if (pace != null) {
+        pace.end();
+      }
       if (begun && pageIsFull.getAsBoolean()) {
         cutShort = true;
         break;
       }
       begun = true;
+      Effort.check();
       supply.takeBack();
       pending = pending.count() > 0 ? pending : extent.guarded(this::selectMore);
       if (pending.count() == 0) {
         break;
       }
-      Selection rows = pending.slice(0, Math.min(batchRows, pending.count()));
+      Selection rows = pending.slice(0, nextRows());
       pending = pending.slice(rows.count(), pending.count());
 
       Batch batch = readWanted(rows);
@@ -140,6 +150,13 @@ final class Morsel implements Batches {
       }
     }
     return null;
+  }
+
+  private int nextRows() {
+    int rows = Math.min(batchRows, pending.count());
+    return pace == null
+        ? rows
+        : pace.begin(residual == null ? rows : Math.min(rows, stride.rows()));
   }
 
   private boolean yieldsOnlyLongs() {
@@ -230,7 +247,12 @@ final class Morsel implements Batches {
       all.set(tested[i], values.column(i));
     }
     int[] places = new int[rows.count()];
-    int count = residual.select(new Batch(rows.count(), all), null, rows.count(), places);
+    RowFilter filter = residual;
+    int[] passing = {0};
+    stride.take(
+        rows.count(),
+        () -> passing[0] = filter.select(new Batch(rows.count(), all), null, rows.count(), places));
+    int count = passing[0];
     if (count == 0) {
       return null;
     }

@@ -8,6 +8,7 @@ import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.query.exec.Execution;
 import winnow.query.exec.Streams;
+import winnow.query.exec.Stride;
 import winnow.query.plan.Datum;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
@@ -24,6 +25,7 @@ final class Pipeline {
   private final Pushdown pushdown;
   private final Plan plan;
   private final @Nullable Totaling totaling;
+  private final boolean costly;
   private int[] yielded = {};
 
   Pipeline(Fragment fragment, Execution execution) {
@@ -33,6 +35,17 @@ final class Pipeline {
     pushdown = Pushdown.of(scan);
     plan = narrow(fragment.plan());
     totaling = Totaling.of(fragment, pushdown, execution);
+    costly = Stride.isNeededFor(List.of(pushdown.residual())) || isCostly(plan);
+  }
+
+  private static boolean isCostly(Plan node) {
+    return Stride.isNeededFor(node.exprs())
+        || node.children().stream().anyMatch(Pipeline::isCostly);
+  }
+
+  /** Whether a few rows may take much memory or time. */
+  boolean isCostly() {
+    return costly;
   }
 
   @Nullable Totaling totaling() {
@@ -69,14 +82,15 @@ final class Pipeline {
     return !fragment.inputs().isEmpty();
   }
 
-  Sink sink() {
+  Sink sink(int pageBytes) {
     Sketch sketch = fragment.sketch();
     if (plan instanceof Plan.Aggregate aggregate) {
-      return new Sinks.Groups(execution, aggregate, sketch);
+      return new Sinks.Groups(execution, aggregate, sketch, pageBytes);
     } else if (sketch != null) {
-      return new Sinks.Counters(sketch, plan.types().size() - 1);
+      return new Sinks.Counters(execution, sketch, plan.types().size() - 1);
     }
     return new Sinks.Collected(
+        execution,
         plan instanceof Plan.Limit(Plan rows, Expr.Literal(Datum.Word(long wanted), _), _)
                 && !(rows instanceof Plan.Sort)
             ? wanted

@@ -10,8 +10,12 @@ import winnow.base.host.Loop;
  * Runs short steps on a fixed number of loops, the earliest due first. Work that has had more time
  * names a later moment, so new work goes ahead of it and it still gets its turn. Safe from any
  * thread.
+ *
+ * <p>A step that cannot be short stands aside: it keeps its loop, and another takes its place.
  */
 final class Scheduler {
+  private static final long HEAP_PER_STEP_ASIDE = 8 << 20;
+
   private record Step(long dueMillis, long arrival, Runnable work) {}
 
   private final Host host;
@@ -22,6 +26,8 @@ final class Scheduler {
           Comparator.comparingLong(Step::dueMillis).thenComparingLong(Step::arrival));
   private final ArrayDeque<Loop> idle = new ArrayDeque<>();
   private int started;
+  private int running;
+  private int aside;
   private long arrivals;
 
   Scheduler(Host host, String name, int threads) {
@@ -36,18 +42,40 @@ final class Scheduler {
 
   /** Whether a step would start at once. */
   synchronized boolean hasIdleThread() {
-    return !idle.isEmpty() || started < threads;
+    return running < threads + aside;
   }
 
   void submit(long penaltyMillis, Runnable work) {
+    add(penaltyMillis, work);
+    wake();
+  }
+
+  private void wake() {
     Loop loop;
     synchronized (this) {
-      add(penaltyMillis, work);
-      loop = idle.isEmpty() && started < threads ? host.loop(name + "-" + started++) : idle.poll();
+      if (steps.isEmpty() || !hasIdleThread()) {
+        return;
+      }
+      running++;
+      loop = idle.isEmpty() ? host.loop(name + "-" + started++) : idle.pop();
     }
-    if (loop != null) {
-      loop.execute(() -> runNext(loop));
+    loop.execute(() -> runNext(loop));
+  }
+
+  /** For a running step, which calls {@link #rejoin} at its end. False if too many have. */
+  boolean standAside() {
+    synchronized (this) {
+      if (aside >= host.memoryBytes() / HEAP_PER_STEP_ASIDE) {
+        return false;
+      }
+      aside++;
     }
+    wake();
+    return true;
+  }
+
+  synchronized void rejoin() {
+    aside--;
   }
 
   /** As {@link #submit}, for a running step's successor, which needs no other thread woken. */
@@ -58,8 +86,9 @@ final class Scheduler {
   private void runNext(Loop loop) {
     Step step;
     synchronized (this) {
-      step = steps.poll();
+      step = running > threads + aside ? null : steps.poll();
       if (step == null) {
+        running--;
         idle.push(loop);
         return;
       }

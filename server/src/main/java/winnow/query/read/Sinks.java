@@ -9,6 +9,7 @@ import winnow.base.row.LongColumn;
 import winnow.query.exec.Aggregation;
 import winnow.query.exec.Execution;
 import winnow.query.exec.Streams;
+import winnow.query.exec.memory.Reservation;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Plan;
 
@@ -16,22 +17,28 @@ import winnow.query.plan.Plan;
 final class Sinks {
   private Sinks() {}
 
-  /** Keeps rows. */
+  /** A page up to this size is not counted, so that a look-up never waits. */
+  private static final long SMALL_PAGE_BYTES = 32 << 10;
+
+  /** Keeps rows. Their memory stays reserved until the turn ends. */
   static final class Collected implements Sink {
     private final List<Batch> batches = new ArrayList<>();
+    private final Reservation memory;
     private final long wantedRows;
     private long sizeBytes;
     private long rows;
 
-    Collected(long wantedRows) {
+    Collected(Execution execution, long wantedRows) {
+      this.memory = execution.scratch().reserve();
       this.wantedRows = wantedRows;
     }
 
     @Override
     public void add(Batch batch) {
       batches.add(batch);
-      sizeBytes += Math.max(batch.sizeBytes(), batch.rows());
+      sizeBytes += Math.max(Vectors.heapBytes(batch), batch.rows());
       rows += batch.rows();
+      memory.require(Math.max(0, sizeBytes - SMALL_PAGE_BYTES), "a page of rows");
     }
 
     @Override
@@ -55,6 +62,7 @@ final class Sinks {
     /** This much is not counted toward the page, as the other workers have those groups too. */
     private static final long COMMON_BYTES = 4 << 20;
 
+    private final long commonBytes;
     private final Execution execution;
     private final Plan.Aggregate aggregate;
     private final @Nullable Sketch sketch;
@@ -64,7 +72,8 @@ final class Sinks {
     private @Nullable Aggregation merged;
     private int[] selected = {};
 
-    Groups(Execution execution, Plan.Aggregate aggregate, @Nullable Sketch sketch) {
+    Groups(Execution execution, Plan.Aggregate aggregate, @Nullable Sketch sketch, int pageBytes) {
+      this.commonBytes = Math.min(COMMON_BYTES, pageBytes);
       this.execution = execution;
       this.aggregate = aggregate;
       this.sketch = sketch;
@@ -102,12 +111,12 @@ final class Sinks {
     public long sizeBytes() {
       long bytes =
           (groups == null ? 0 : groups.sizeBytes()) + (merged == null ? 0 : merged.sizeBytes());
-      return Math.max(0, bytes - COMMON_BYTES);
+      return Math.max(0, bytes - commonBytes);
     }
 
     @Override
     public List<Batch> finish() {
-      List<Batch> states = new ArrayList<>();
+      Collected states = new Collected(execution, Long.MAX_VALUE);
       Aggregation ofRows = groups;
       groups = null;
       if (ofRows != null) {
@@ -118,7 +127,7 @@ final class Sinks {
       if (ofStates != null) {
         Streams.drain(ofStates.finish(), states::add);
       }
-      return states;
+      return states.finish();
     }
 
     @Override
@@ -136,17 +145,22 @@ final class Sinks {
   static final class Counters implements Sink {
     private final Sketch sketch;
     private final KeyHashes hashes;
+    private final Reservation memory;
     private float[] counters = {};
     private int[] picked = {};
 
-    Counters(Sketch sketch, int keys) {
+    Counters(Execution execution, Sketch sketch, int keys) {
+      this.memory = execution.scratch().reserve();
       this.sketch = sketch;
       this.hashes = new KeyHashes(keys);
     }
 
     @Override
     public void add(Batch batch) {
-      counters = counters.length == 0 ? new float[sketch.size()] : counters;
+      if (counters.length == 0) {
+        memory.require(2L * Float.BYTES * sketch.size(), "finding the top groups");
+        counters = new float[sketch.size()];
+      }
       int rows = batch.rows();
       picked = picked.length <= rows ? new int[rows + 1] : picked;
       if (!(batch.columns().getLast() instanceof LongColumn(long[] values, boolean[] nulls, _))) {

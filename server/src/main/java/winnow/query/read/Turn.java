@@ -14,6 +14,9 @@ import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
 import winnow.query.exec.Execution;
+import winnow.query.exec.PlanWeight;
+import winnow.query.exec.memory.QueryTask;
+import winnow.query.exec.vector.Vectors;
 import winnow.rows.segment.Segment;
 import winnow.rows.segment.Supply;
 
@@ -29,7 +32,7 @@ final class Turn {
   private static final long MAX_AGE_MILLIS = 1500;
 
   /** A morsel is cut short after this, so that costly expressions hold no thread for long. */
-  private static final long STEP_MILLIS = 200;
+  private static final long STEP_MILLIS = 100;
 
   private static final long MAX_PENALTY_MILLIS = 200;
 
@@ -38,9 +41,15 @@ final class Turn {
 
   private static final long MILLIS_PER_WORKER = 4;
 
+  /** A request up to this size is not counted, so that it is never refused. */
+  private static final long SMALL_REQUEST_BYTES = 64 << 10;
+
   /** One thread's share. What it made counts only together with the rows it covered. */
   private final class Worker {
-    final Sink sink = pipeline.sink();
+    final StepWatch watch = new StepWatch(scheduler, arrivalMillis + Read.CALL_TIMEOUT_MILLIS);
+    final QueryTask task = new QueryTask(execution.scratch(), watch);
+    final Sink sink = pipeline.sink(request.pageBytes());
+    final BatchPace pace = new BatchPace(shared.host()::nowMillis, sink);
     final Supply supply = pipeline.supply();
     final @Nullable Cutoff cutoff = Cutoff.of(request.fragment().plan());
     final List<ReadPiece> covered = new ArrayList<>();
@@ -68,7 +77,9 @@ final class Turn {
     }
 
     boolean mustStop() {
-      return cancelled || fillsPage() || shared.host().nowMillis() - stepMillis >= STEP_MILLIS;
+      long now = shared.host().nowMillis();
+      watch.noteProgress(now);
+      return cancelled || fillsPage() || watch.isAside() || now - stepMillis >= STEP_MILLIS;
     }
   }
 
@@ -105,7 +116,19 @@ final class Turn {
     ReadPlan.requireReadable(state, request.watermark(), request.fragment().scan().table().id());
     execution = shared.workspace().open(request.fragment().bindings());
     pipeline = new Pipeline(request.fragment(), execution);
+    long requestBytes = PlanWeight.of(request.fragment().plan());
+    for (List<Batch> input : request.fragment().inputs()) {
+      requestBytes += input.stream().mapToLong(Vectors::heapBytes).sum();
+    }
+    if (requestBytes > SMALL_REQUEST_BYTES
+        && !execution.scratch().reserve().tryRequire(requestBytes)) {
+      throw new WinnowException(SqlState.UNAVAILABLE, "its queries have no memory left");
+    }
     arrivalMillis = shared.host().nowMillis();
+  }
+
+  long read() {
+    return request.read();
   }
 
   CompletableFuture<Page> start() {
@@ -118,19 +141,20 @@ final class Turn {
     if (read == request.read()) {
       cancelled = true;
       stop(null, new WinnowException(SqlState.UNAVAILABLE, "the read was cancelled"));
+      execution.scratch().stop();
     }
   }
 
   private void step(Worker worker) {
     try {
-      if (scanOne(worker)) {
+      if (workOn(worker)) {
         scheduler.add(penaltyMillis(), () -> step(worker));
         return;
       }
-      contribute(worker, worker.sink.finish());
     } catch (ExtentScan.Unreadable unreadable) {
       // Its sink may hold part of a morsel, so all that it covered is asked for again.
-      stop(unreadable.lack(), null);
+      WinnowException refusal = worker.task.refusal();
+      stop(refusal == null ? unreadable.lack() : null, refusal);
     } catch (RuntimeException | StackOverflowError error) {
       stop(null, WinnowException.of(error));
     } catch (OutOfMemoryError error) {
@@ -139,8 +163,29 @@ final class Turn {
           new WinnowException(SqlState.OUT_OF_MEMORY, "out of memory in a scan", null, error));
     }
     worker.sink.close();
+    worker.task.close();
     if (leave()) {
       finish();
+    }
+  }
+
+  /** False when the worker is done, and has handed in what it made. */
+  private boolean workOn(Worker worker) {
+    worker.watch.noteProgress(shared.host().nowMillis());
+    try {
+      return worker.task.get(
+          () -> {
+            boolean more = scanOne(worker);
+            if (more) {
+              worker.task.rest(0);
+            } else if (!cancelled) {
+              contribute(worker, worker.sink.finish());
+            }
+            return more;
+          });
+    } finally {
+      worker.task.leaveCore();
+      worker.watch.endStep();
     }
   }
 
@@ -148,7 +193,6 @@ final class Turn {
   private boolean scanOne(Worker worker) {
     worker.stepMillis = shared.host().nowMillis();
     for (ExtentScan extent = choose(worker); extent != null; extent = choose(worker)) {
-      worker.current = extent;
       boolean scanned = take(worker, extent);
       if (scanned || shared.host().nowMillis() - worker.stepMillis >= SLICE_MILLIS) {
         boolean more = proceed(worker.fillsPage(), worker.stepMillis);
@@ -183,7 +227,8 @@ final class Turn {
     boolean real = morsel.mayYield();
     if (real) {
       enlist();
-      pipeline.feed(morsel.until(worker::mustStop, worker.cutoff, worker.supply), worker.sink);
+      pipeline.feed(
+          morsel.until(worker::mustStop, worker.cutoff, worker.supply, worker.pace), worker.sink);
     }
     worker.account(morsel.covered(), morsel.stats());
     return real;
@@ -200,6 +245,17 @@ final class Turn {
     if (worker.current != null && worker.current.rowsLeft() > 0) {
       return worker.current;
     }
+    if (worker.current != null) {
+      worker.current.leave();
+    }
+    worker.current = nextExtent();
+    if (worker.current != null) {
+      worker.current.enter();
+    }
+    return worker.current;
+  }
+
+  private @Nullable ExtentScan nextExtent() {
     if (started.size() < request.pieces().size()) {
       ReadPiece piece = request.pieces().get(started.size());
       started.add(new ExtentScan(shared, state, request, pipeline, piece));

@@ -60,6 +60,8 @@ public final class NodeJvm {
     words.add("-Xmx" + (long) (shared * HEAP_SHARE) + "m");
     words.add("-XX:MaxDirectMemorySize=" + (long) (shared * DIRECT_SHARE) + "m");
     words.add("-XX:ActiveProcessorCount=" + cores);
+    // Long queries take turns on fewer carriers than these, so logins and inserts always find one.
+    words.add("-Djdk.virtualThreadScheduler.parallelism=" + Math.max(cores, cores - cores / 4 + 2));
     if (megabytes(memory) < SMALL_MEGABYTES) {
       words.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms16m"));
     } else {
@@ -68,6 +70,8 @@ public final class NodeJvm {
               "-XX:+UseG1GC",
               "-XX:G1HeapRegionSize=8m",
               "-XX:MaxGCPauseMillis=50",
+              // Queries ask for a collection when the heap is crowded. It must not pause the feeds.
+              "-XX:+ExplicitGCInvokesConcurrent",
               // Memory that is given back has to be zeroed again in the next burst's pauses.
               "-XX:MaxHeapFreeRatio=100",
               // Left alone, garbage would fill the heap, which the page cache has better uses for.

@@ -30,7 +30,14 @@ final class Sandbox {
   private final Workspace workspace;
 
   Sandbox(Path folder, Map<String, String> settings) {
-    workspace = new Workspace(new LocalDisk(folder), new Settings(settings), meters, 1 << 30);
+    workspace =
+        new Workspace(
+            new LocalDisk(folder),
+            new Settings(settings),
+            meters,
+            1 << 30,
+            2,
+            System::currentTimeMillis);
   }
 
   /** The answer in a {@link Transcript}'s form. The query must leave no memory reserved. */

@@ -32,7 +32,11 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
   /** As a time limit. */
   public static final long FOREVER = 0;
 
+  /** A huge row leaves in pieces of this size, since the links share the network's buffers. */
+  public static final int MAX_WRITE_BYTES = 256 << 10;
+
   private static final Logger LOG = LoggerFactory.getLogger(Pipe.class);
+  private static final long FAREWELL_MILLIS = 500;
   private static final int READ_AHEAD_BYTES = 512 << 10;
   private static final int WAKING_BYTES = 128 << 10;
   private static final int UNWEIGHED_BYTES = 16 << 10;
@@ -49,6 +53,8 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
   private final AtomicInteger queuedBytes = new AtomicInteger();
   private volatile boolean ended;
   private volatile boolean abandoned;
+  private volatile Runnable onHangUp = () -> {};
+  private volatile @Nullable WinnowException expulsion;
   private LongSupplier queryBytes = () -> 0;
   private int takenBytes;
   private int lastCopyBytes;
@@ -87,6 +93,28 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
     queryBytes = heldBytes;
   }
 
+  /** Replaces what runs, on another thread, when the client is gone. */
+  public void onHangUp(Runnable action) {
+    onHangUp = action;
+    if (ended) {
+      action.run();
+    }
+  }
+
+  /** Ends the connection, after a moment in which its thread may say why. Safe from any thread. */
+  public void expel(WinnowException reason) {
+    expulsion = reason;
+    LockSupport.unpark(thread);
+    channel.eventLoop().schedule(() -> channel.close(), FAREWELL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  public void requireNotExpelled() {
+    WinnowException reason = expulsion;
+    if (reason != null) {
+      throw reason;
+    }
+  }
+
   /** The next thing that arrived, which the caller releases. An interrupt cancels the wait. */
   public Object take(long limitMillis) {
     count(-takenBytes);
@@ -94,6 +122,7 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
     if (arrived.isEmpty()) {
       await(this::hasNews, limitMillis, queryBytes.getAsLong());
     }
+    requireNotExpelled();
     Object message = arrived.poll();
     if (message == null) {
       throw closed();
@@ -107,7 +136,7 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
 
   /** If there is none, it also sees to it that more is read. */
   private boolean hasNews() {
-    if (ended || !arrived.isEmpty()) {
+    if (ended || expulsion != null || !arrived.isEmpty()) {
       return true;
     }
     resumeReading();
@@ -140,9 +169,9 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
     lastWrite = channel.writeAndFlush(message);
   }
 
-  public ByteBuf copy(byte[] bytes, int length) {
+  public ByteBuf copy(byte[] bytes, int from, int length) {
     lastCopyBytes = length;
-    return channel.alloc().ioBuffer(length).writeBytes(bytes, 0, length);
+    return channel.alloc().ioBuffer(length).writeBytes(bytes, from, length);
   }
 
   private void await(BooleanSupplier done, long limitMillis, long heldBytes) {
@@ -218,6 +247,7 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     ended = true;
+    onHangUp.run();
     LockSupport.unpark(thread);
   }
 

@@ -5,6 +5,7 @@ import winnow.base.row.BytesColumn;
 import winnow.base.row.Column;
 import winnow.base.row.ColumnBuilder;
 import winnow.base.row.Type;
+import winnow.query.exec.memory.QueryTask;
 import winnow.query.exec.vector.Vectors;
 
 /**
@@ -90,6 +91,7 @@ final class BytesFold implements Accumulator {
   /** Drops the replaced values, and leaves room enough to repay the visit to every group. */
   private void compact() {
     byte[] old = data;
+    QueryTask.footprint().add(Math.max(0, liveBytes - old.length) * 3 / 2);
     data = new byte[Math.toIntExact(liveBytes + liveBytes / 2 + 2L * spans.length)];
     end = 0;
     for (int group = 0; group < spans.length; group++) {

@@ -10,6 +10,7 @@ import winnow.base.row.Column;
 import winnow.base.row.ColumnBuilder;
 import winnow.base.row.LittleEndian;
 import winnow.base.row.Type;
+import winnow.query.exec.memory.QueryTask;
 import winnow.query.exec.vector.Vectors;
 
 /**
@@ -60,11 +61,13 @@ final class Concatenation implements Accumulator {
   private void makeRoom(int group, int lead, int more) {
     byte[] state = states[group];
     if (state == null) {
+      QueryTask.footprint().add(more);
       state = new byte[Integer.BYTES + more];
       LittleEndian.putInt(state, 0, lead);
       sizes[group] = Integer.BYTES;
       bytes += BYTES_PER_ARRAY + state.length;
     } else if (more > state.length - sizes[group]) {
+      QueryTask.footprint().add(Math.max(more, sizes[group] / 2));
       bytes -= state.length;
       state = Arrays.copyOf(state, Math.addExact(sizes[group], Math.max(more, sizes[group] / 2)));
       bytes += state.length;

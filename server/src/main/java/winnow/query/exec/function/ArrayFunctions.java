@@ -6,12 +6,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import winnow.base.row.Effort;
 import winnow.base.row.Kind;
 import winnow.base.row.Type;
 import winnow.base.value.ArrayText;
+import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.AggregateCall;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
@@ -76,15 +78,34 @@ public final class ArrayFunctions {
         row ->
             row.isNull(0) || row.isNull(1)
                 ? null
-                : ArrayText.elements(row.text(0)).stream()
-                    .map(element -> element != null || row.isNull(2) ? element : row.text(2))
-                    .filter(Objects::nonNull)
-                    .collect(Collectors.joining(row.text(1))));
+                : join(
+                    ArrayText.elements(row.text(0)),
+                    element -> element != null || row.isNull(2) ? element : row.text(2),
+                    row.text(1)));
   }
 
   /** The text of an array of these elements. */
-  static String textOf(List<? extends @Nullable String> elements) {
-    return elements.stream().map(ArrayText::quote).collect(Collectors.joining(",", "{", "}"));
+  static String textOf(Iterable<? extends @Nullable String> elements) {
+    return "{" + join(elements, ArrayText::quote, ",") + "}";
+  }
+
+  /** Leaves out the elements that are written as null. */
+  private static String join(
+      Iterable<? extends @Nullable String> elements,
+      UnaryOperator<@Nullable String> write,
+      String separator) {
+    StringBuilder out = new StringBuilder();
+    String lead = "";
+    for (String element : elements) {
+      Effort.tick();
+      String text = write.apply(element);
+      if (text != null) {
+        Vectors.checkColumnBytes((long) out.length() + lead.length() + text.length());
+        out.append(lead).append(text);
+        lead = separator;
+      }
+    }
+    return out.toString();
   }
 
   /** A call that makes or takes an array; null for any other. */

@@ -10,6 +10,7 @@ import winnow.base.row.DictColumn;
 import winnow.base.row.Kind;
 import winnow.base.row.LongColumn;
 import winnow.base.row.WinnowException;
+import winnow.query.exec.memory.QueryTask;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Expr;
 
@@ -18,6 +19,8 @@ import winnow.query.plan.Expr;
  * have come for that to pay.
  */
 final class ByDictionary implements Evaluator {
+  private static final int MAX_BYTES = 4 << 20;
+
   private final int position;
   private final boolean fixedWidth;
   private final Evaluator direct;
@@ -65,7 +68,8 @@ final class ByDictionary implements Evaluator {
     Column[] columns = new Column[position + 1];
     Arrays.fill(columns, new BytesColumn(entries.data(), offsets, nulls, size));
     try {
-      Column values = direct.evaluate(new Batch(size, Arrays.asList(columns)));
+      Batch all = new Batch(size, Arrays.asList(columns));
+      Column values = QueryTask.footprint().attempt(MAX_BYTES, () -> direct.evaluate(all));
       someEntryIsNull = IntStream.range(0, entries.size()).anyMatch(values::isNull);
       return values instanceof DictColumn ? DictColumn.plain(Vectors.bounded(values)) : values;
     } catch (WinnowException perhapsOfAnUnusedEntry) {

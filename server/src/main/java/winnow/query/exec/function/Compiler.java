@@ -11,10 +11,13 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Column;
+import winnow.base.row.Effort;
 import winnow.base.row.Kind;
 import winnow.base.row.SqlState;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
+import winnow.query.exec.memory.Footprint;
+import winnow.query.exec.memory.QueryTask;
 import winnow.query.exec.vector.Decimals;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Expr;
@@ -23,6 +26,8 @@ import winnow.query.plan.Expr;
 public final class Compiler {
   /** A call holds a batch of each at once, as a select list does. */
   private static final int MAX_ARGUMENTS = 1664;
+
+  private static final int UNCOUNTED_CONSTANT_BYTES = 256;
 
   private final CallContext context;
   private final Repeats repeats = new Repeats();
@@ -38,6 +43,9 @@ public final class Compiler {
   /** The value of an expression that reads no column. */
   public Expr.Literal constant(Expr expr) {
     Column value = plain(expr).evaluate(new Batch(1, List.of()));
+    if (value.sizeBytes() > UNCOUNTED_CONSTANT_BYTES) {
+      QueryTask.footprint().keep(value.sizeBytes());
+    }
     return Expr.Literal.of(
         expr.type().kind() == Kind.NUMERIC ? Decimals.narrow(value, expr.type().scale()) : value,
         0,
@@ -47,7 +55,9 @@ public final class Compiler {
   /** Computes several expressions of one input. */
   public UnaryOperator<Batch> projection(List<Expr> exprs) {
     List<Evaluator> evaluators = exprs.stream().map(this::bounded).toList();
-    return batch -> new Batch(batch.rows(), Arrays.asList(evaluateAll(evaluators, batch)));
+    return batch ->
+        QueryTask.footprint()
+            .holding(() -> new Batch(batch.rows(), Arrays.asList(evaluateAll(evaluators, batch))));
   }
 
   private Evaluator bounded(Expr expr) {
@@ -98,7 +108,23 @@ public final class Compiler {
     return compile(expr, this::plain);
   }
 
+  /** Each result is counted for as long as the expression that it is an operand of is computed. */
   private Evaluator compile(Expr expr, Function<Expr, Evaluator> inner) {
+    Evaluator evaluator = uncounted(expr, inner);
+    return expr instanceof Expr.Ref || expr instanceof Expr.Literal
+        ? evaluator
+        : batch -> {
+          Effort.check();
+          Footprint footprint = QueryTask.footprint();
+          Column result = footprint.holding(() -> evaluator.evaluate(batch));
+          // Conditions are used up one by one.
+          footprint.add(expr.type().kind() == Kind.BOOL ? 0 : result.sizeBytes());
+          return result;
+        };
+  }
+
+  private Evaluator uncounted(Expr expr, Function<Expr, Evaluator> inner) {
+    Effort.tick();
     return switch (expr) {
       case Expr.Ref ref -> batch -> batch.column(ref.index());
       case Expr.Literal literal -> repeats.of(literal);

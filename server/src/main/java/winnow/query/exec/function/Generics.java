@@ -8,6 +8,7 @@ import winnow.base.row.LongColumn;
 import winnow.base.row.Type;
 import winnow.base.value.ByteSink;
 import winnow.base.value.ValueWriter;
+import winnow.query.exec.memory.QueryTask;
 import winnow.query.exec.vector.RowOrder;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Expr;
@@ -93,9 +94,10 @@ final class Generics {
             }
             writers.get(i).write(arguments[i], row, text);
             first = false;
+            Vectors.checkColumnBytes(text.size());
           }
         }
-        offsets[row + 1] = Vectors.checkColumnBytes(text.size());
+        offsets[row + 1] = text.size();
       }
       return new BytesColumn(text.array(), offsets, nulls, rows);
     };
@@ -110,12 +112,11 @@ final class Generics {
             .toList();
     return (arguments, rows) -> {
       Column[] texts = new Column[arguments.length];
-      Arrays.setAll(
-          texts,
-          i ->
-              Vectors.withNulls(
-                  writers.get(i).apply(new Column[] {arguments[i]}, rows),
-                  Vectors.nulls(arguments[i])));
+      for (int i = 0; i < texts.length; i++) {
+        Column text = writers.get(i).apply(new Column[] {arguments[i]}, rows);
+        QueryTask.footprint().add(text.sizeBytes());
+        texts[i] = Vectors.withNulls(text, Vectors.nulls(arguments[i]));
+      }
       return Row.map(
           texts,
           List.of(),

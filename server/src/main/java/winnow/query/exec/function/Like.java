@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.Column;
+import winnow.base.row.Effort;
 import winnow.base.row.LongColumn;
 import winnow.query.exec.vector.ByteRanges;
 import winnow.query.exec.vector.Vectors;
@@ -17,6 +18,11 @@ import winnow.query.plan.Expr;
 /** A LIKE pattern, matched against UTF-8 bytes. */
 final class Like {
   private static final int ONE = -1;
+  private static final int LONG_TEXT_BYTES = 4 << 10;
+  private static final int LONG_PIECE_UNITS = 32;
+
+  /** A pattern of only percent signs has a piece for each. */
+  private static final int BYTES_PER_CHARACTER = 32;
 
   private final List<Piece> pieces = new ArrayList<>();
 
@@ -57,6 +63,7 @@ final class Like {
     if (TextFunctions.length(escape) > 1) {
       throw FunctionErrors.coded("22025", "invalid escape string");
     }
+    Effort.allocating((long) BYTES_PER_CHARACTER * pattern.length());
     IntStream.Builder piece = IntStream.builder();
     boolean escaped = false;
     for (int character : pattern.codePoints().toArray()) {
@@ -110,6 +117,9 @@ final class Like {
         if ((found == null || found[row] >= 0) && (nulls == null || !nulls[row])) {
           Like like = fixed != null ? fixed : compile(arguments, row, anyCase);
           int entry = entries[row];
+          if (fixed == null || text.length(entry) > LONG_TEXT_BYTES) {
+            Effort.check();
+          }
           out[row] =
               (found != null && like.isOnePart())
                       || like.matches(text.data(), text.offsets()[entry], text.offsets()[entry + 1])
@@ -164,6 +174,9 @@ final class Like {
     int first = piece.units[0];
     for (int start = from; start + length <= to; start++) {
       if (first == ONE ? (text[start] & 0xc0) != 0x80 : first == (text[start] & 0xff)) {
+        if (length > LONG_PIECE_UNITS) {
+          Effort.check();
+        }
         int end = match(piece, text, start, to);
         if (atEnd ? end == to : end >= 0) {
           return end;

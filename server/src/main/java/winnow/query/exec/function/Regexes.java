@@ -1,6 +1,9 @@
 package winnow.query.exec.function;
 
-import java.util.ArrayList;
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Iterables;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
@@ -8,10 +11,9 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import winnow.base.row.Effort;
 import winnow.base.row.WinnowException;
-import winnow.query.exec.vector.Vectors;
 
 /**
  * PostgreSQL's regular expressions, translated to Java's. Among alternatives PostgreSQL takes the
@@ -23,6 +25,10 @@ final class Regexes {
           "Alnum", "Alpha", "Blank", "Cntrl", "Digit", "Graph", "Lower", "Print", "Punct", "Space",
           "Upper", "XDigit");
 
+  /** Compiling cannot be stopped, and may take the square of the length. */
+  private static final int MAX_LENGTH = 32 << 10;
+
+  private static final int READS_PER_CHECK = 4096;
   private static final Pattern HEX_CODE = Pattern.compile("\\\\x(\\p{XDigit}+)");
 
   private String source = "";
@@ -65,7 +71,7 @@ final class Regexes {
     define(
         library,
         "regexp_count(text,text) int4",
-        (cache, row) -> cache.matches(row.text(0), row.text(1), "g").size());
+        (cache, row) -> Iterables.size(cache.matches(row.text(0), row.text(1), "g")));
     define(
         library,
         "regexp_instr(text,text) int4",
@@ -109,6 +115,9 @@ final class Regexes {
       if (!options.matches("[gic]*")) {
         throw FunctionErrors.unsupported("the regular expression option \"" + options + "\"");
       }
+      if (regex.length() > MAX_LENGTH) {
+        throw invalid("regular expression is too complex");
+      }
       try {
         pattern =
             Pattern.compile(
@@ -151,6 +160,7 @@ final class Regexes {
 
   /** Finds the next match, with the preferred length among those that start first. */
   private boolean findBest(Matcher matcher, int from, int length) {
+    Effort.tick();
     if (!matcher.find(from)) {
       return false;
     }
@@ -160,6 +170,7 @@ final class Regexes {
     int start = matcher.start();
     int end = preference > 0 ? length : start;
     while (!matcher.region(start, end).matches()) {
+      Effort.tick();
       end -= preference;
     }
     return true;
@@ -172,21 +183,34 @@ final class Regexes {
         : null;
   }
 
-  /** The matches that do not overlap: only the first, without the option g. */
-  private List<MatchResult> matches(String text, String regex, String options) {
+  /**
+   * The matches that do not overlap: only the first, without the option g. Each is valid until the
+   * next is sought.
+   */
+  private Iterable<MatchResult> matches(String text, String regex, String options) {
     Matcher matcher = matcher(text, regex, options);
-    List<MatchResult> found = new ArrayList<>();
-    for (int from = 0; from <= text.length() && findBest(matcher, from, text.length()); ) {
-      found.add(matcher.toMatchResult());
-      int end = matcher.end();
-      from =
-          !options.contains("g")
-              ? Integer.MAX_VALUE
-              : end > matcher.start()
-                  ? end
-                  : end + (end < text.length() ? Character.charCount(text.codePointAt(end)) : 1);
-    }
-    return found;
+    return () ->
+        new AbstractIterator<>() {
+          private int from;
+
+          @Override
+          protected @Nullable MatchResult computeNext() {
+            if (from > text.length() || !findBest(matcher, from, text.length())) {
+              return endOfData();
+            }
+            int end = matcher.end();
+            from =
+                !options.contains("g")
+                    ? Integer.MAX_VALUE
+                    : end > matcher.start()
+                        ? end
+                        : end
+                            + (end < text.length()
+                                ? Character.charCount(text.codePointAt(end))
+                                : 1);
+            return matcher;
+          }
+        };
   }
 
   /** The array of the first match's groups, or of the whole match if it has none. */
@@ -194,13 +218,13 @@ final class Regexes {
     if (options.contains("g")) {
       throw FunctionErrors.invalid("regexp_match() does not support the \"global\" option");
     }
-    List<MatchResult> found = matches(text, regex, options);
-    if (!found.isEmpty()) {
-      MatchResult match = found.getFirst();
+    Iterator<MatchResult> found = matches(text, regex, options).iterator();
+    if (found.hasNext()) {
+      MatchResult match = found.next();
       return ArrayFunctions.textOf(
-          IntStream.rangeClosed(Math.min(1, match.groupCount()), match.groupCount())
-              .mapToObj(match::group)
-              .toList());
+          Iterables.transform(
+              ContiguousSet.closed(Math.min(1, match.groupCount()), match.groupCount()),
+              match::group));
     }
     return null;
   }
@@ -217,17 +241,19 @@ final class Regexes {
   }
 
   /** An empty match at either end, or right after another, cuts nothing. */
-  List<String> split(String text, String regex) {
-    List<String> pieces = new ArrayList<>();
-    int done = 0;
-    for (MatchResult match : matches(text, regex, "g")) {
-      if (match.start() < text.length() && match.end() > done) {
-        pieces.add(text.substring(done, match.start()));
-        done = match.end();
-      }
-    }
-    pieces.add(text.substring(done));
-    return pieces;
+  Iterable<String> split(String text, String regex) {
+    Iterator<MatchResult> matches = matches(text, regex, "g").iterator();
+    return Splits.pieces(
+        text,
+        done -> {
+          while (matches.hasNext()) {
+            MatchResult match = matches.next();
+            if (match.start() < text.length() && match.end() > done) {
+              return new Splits.Gap(match.start(), match.end());
+            }
+          }
+          return null;
+        });
   }
 
   private static void expand(String with, MatchResult matcher, StringBuilder out) {
@@ -236,6 +262,7 @@ final class Regexes {
       if (next == '&' || (next >= '1' && next <= '9')) {
         int group = next == '&' ? 0 : next - '0';
         out.append(group <= matcher.groupCount() ? Objects.toString(matcher.group(group), "") : "");
+        Row.checkTextLength(out.length());
         at++;
       } else {
         out.append(with.charAt(at));
@@ -342,11 +369,20 @@ final class Regexes {
     return FunctionErrors.coded("2201B", "invalid regular expression: " + reason);
   }
 
-  /** Lets an interrupt end a match that backtracks without end. */
-  private record Cancelable(String text) implements CharSequence {
+  /** Lets a match that backtracks without end be stopped. */
+  private static final class Cancelable implements CharSequence {
+    private final String text;
+    private int reads;
+
+    Cancelable(String text) {
+      this.text = text;
+    }
+
     @Override
     public char charAt(int index) {
-      Vectors.checkCanceled();
+      if (++reads % READS_PER_CHECK == 0) {
+        Effort.check();
+      }
       return text.charAt(index);
     }
 

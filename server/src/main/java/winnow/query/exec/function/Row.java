@@ -6,9 +6,11 @@ import static java.util.Objects.requireNonNull;
 import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import winnow.base.row.BytesColumn;
 import winnow.base.row.Column;
 import winnow.base.row.ColumnBuilder;
 import winnow.base.row.DictColumn;
+import winnow.base.row.Effort;
 import winnow.base.row.Interval;
 import winnow.base.row.Kind;
 import winnow.base.row.ObjectColumn;
@@ -24,6 +26,9 @@ import winnow.query.plan.Expr;
 public final class Row {
   /** The longest text that a function may make. */
   private static final int MAX_TEXT_LENGTH = 16 << 20;
+
+  private static final int LONG_VALUE_BYTES = 4 << 10;
+  private static final int ROWS_PER_CHECK = 16;
 
   private final List<Type> types;
   private final CallContext context;
@@ -58,6 +63,9 @@ public final class Row {
     for (; cursor.row < rows; cursor.row++) {
       bytes += put(nulls != null && nulls[cursor.row] ? null : function.apply(cursor), out);
       Vectors.checkColumnBytes(bytes);
+      if (cursor.row % ROWS_PER_CHECK == ROWS_PER_CHECK - 1) {
+        Effort.check();
+      }
     }
     return numeric ? Decimals.narrow(out.build(), result.scale()) : out.build();
   }
@@ -81,6 +89,10 @@ public final class Row {
         out.addBytes(bytes, 0, bytes.length);
         return bytes.length;
       }
+      case BigDecimal number -> {
+        out.addObject(number);
+        return number.precision() / 2;
+      }
       default -> out.addObject(value);
     }
     return 0;
@@ -90,6 +102,7 @@ public final class Row {
     if (length > MAX_TEXT_LENGTH) {
       throw new WinnowException(SqlState.LIMIT_EXCEEDED, "requested length too large");
     }
+    Effort.allocating(length);
   }
 
   CallContext context() {
@@ -125,11 +138,21 @@ public final class Row {
   }
 
   public byte[] bytes(int position) {
-    return Vectors.bytes(columns[position]).copy(entry(position));
+    return aboutToCopy(position).copy(entry(position));
   }
 
   String text(int position) {
-    return Vectors.bytes(columns[position]).string(entry(position));
+    return aboutToCopy(position).string(entry(position));
+  }
+
+  private BytesColumn aboutToCopy(int position) {
+    BytesColumn values = Vectors.bytes(columns[position]);
+    int length = values.length(entry(position));
+    if (length > LONG_VALUE_BYTES) {
+      Effort.check();
+      Effort.allocating(length);
+    }
+    return values;
   }
 
   /** An optional last argument. */

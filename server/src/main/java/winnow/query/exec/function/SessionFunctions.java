@@ -3,22 +3,30 @@ package winnow.query.exec.function;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Column;
+import winnow.base.row.Effort;
 import winnow.base.row.LongColumn;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.value.Times;
-import winnow.query.exec.vector.Vectors;
+import winnow.query.plan.Caller;
 import winnow.query.plan.Expr;
 
 /** Functions whose values come from the statement or the session, or from chance. */
 public final class SessionFunctions {
   private static final Set<String> VOLATILE =
-      Set.of("clock_timestamp", "random", "gen_random_uuid", "pg_sleep");
+      Set.of(
+          "clock_timestamp",
+          "random",
+          "gen_random_uuid",
+          "pg_sleep",
+          "pg_cancel_backend",
+          "pg_terminate_backend");
 
   private SessionFunctions() {}
 
@@ -48,6 +56,14 @@ public final class SessionFunctions {
     library.strict(
         "gen_random_uuid() uuid",
         row -> HexFormat.of().parseHex(java.util.UUID.randomUUID().toString().replace("-", "")));
+    library.strict("pg_backend_pid() int4", _ -> Caller.get().pid());
+    library.strict(
+        "pg_cancel_backend(int4) bool", row -> Caller.get().signal(row.integer(0), false));
+    for (String timeout : List.of("", ",int8")) {
+      library.strict(
+          "pg_terminate_backend(int4" + timeout + ") bool",
+          row -> Caller.get().signal(row.integer(0), true));
+    }
     library.strict("pg_sleep(float8) text", row -> sleep(row.real(0)));
   }
 
@@ -74,7 +90,7 @@ public final class SessionFunctions {
       return "";
     } catch (InterruptedException interrupt) {
       Thread.currentThread().interrupt();
-      throw Vectors.canceled();
+      throw Effort.canceled();
     }
   }
 

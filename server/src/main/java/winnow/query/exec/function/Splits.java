@@ -1,8 +1,11 @@
 package winnow.query.exec.function;
 
-import java.util.ArrayList;
+import com.google.common.collect.AbstractIterator;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Effort;
 
 /** Cuts text into pieces, for the functions that return them as rows or as an array. */
 public final class Splits {
@@ -13,7 +16,7 @@ public final class Splits {
       library.factory(
           function + "array(text,text) text",
           (call, context) -> {
-            BiFunction<String, String, List<String>> split = named(function + "table");
+            BiFunction<String, String, Iterable<String>> split = named(function + "table");
             return Row.kernel(
                 call,
                 context,
@@ -24,29 +27,52 @@ public final class Splits {
                         : !row.isNull(1)
                             ? ArrayFunctions.textOf(split.apply(row.text(0), row.text(1)))
                             : function.equals("string_to_")
-                                ? ArrayFunctions.textOf(
-                                    row.text(0).codePoints().mapToObj(Character::toString).toList())
+                                ? ArrayFunctions.textOf(characters(row.text(0)))
                                 : null);
           });
     }
   }
 
   /** string_to_table or regexp_split_to_table, for one thread. */
-  public static BiFunction<String, String, List<String>> named(String function) {
+  public static BiFunction<String, String, Iterable<String>> named(String function) {
     return function.equals("string_to_table")
         ? (text, separator) -> text.isEmpty() ? List.of() : at(text, separator)
         : new Regexes()::split;
   }
 
-  private static List<String> at(String text, String separator) {
-    List<String> parts = new ArrayList<>();
-    int done = 0;
-    for (int at;
-        !separator.isEmpty() && (at = text.indexOf(separator, done)) >= 0;
-        done = at + separator.length()) {
-      parts.add(text.substring(done, at));
-    }
-    parts.add(text.substring(done));
-    return parts;
+  private static Iterable<String> at(String text, String separator) {
+    return pieces(
+        text,
+        done -> {
+          int at = separator.isEmpty() ? -1 : ByteSearch.indexOf(text, separator, done);
+          return at < 0 ? null : new Gap(at, at + separator.length());
+        });
+  }
+
+  private static Iterable<String> characters(String text) {
+    return () -> text.codePoints().mapToObj(Character::toString).iterator();
+  }
+
+  /** What lies between two pieces. */
+  record Gap(int start, int end) {}
+
+  /** The pieces, cut as they are asked for, given the next gap from a position on. For one pass. */
+  static Iterable<String> pieces(String text, IntFunction<@Nullable Gap> gaps) {
+    return () ->
+        new AbstractIterator<>() {
+          private int done;
+
+          @Override
+          protected @Nullable String computeNext() {
+            if (done < 0) {
+              return endOfData();
+            }
+            Effort.tick();
+            Gap gap = gaps.apply(done);
+            String piece = text.substring(done, gap == null ? text.length() : gap.start);
+            done = gap == null ? -1 : gap.end;
+            return piece;
+          }
+        };
   }
 }

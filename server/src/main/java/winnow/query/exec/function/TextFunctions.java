@@ -9,6 +9,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import winnow.base.row.Effort;
 import winnow.base.row.Kind;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -74,6 +75,7 @@ final class TextFunctions {
     Matcher place = PLACEHOLDER.matcher(row.text(0));
     StringBuilder out = new StringBuilder();
     for (int argument = 0; place.find(); Row.checkTextLength(out.length())) {
+      Effort.tick();
       String text = "%";
       if (!place.group().equals("%%")) {
         argument = place.group(1) == null ? argument + 1 : Integer.parseInt(place.group(1));
@@ -120,9 +122,11 @@ final class TextFunctions {
     int from = 0;
     int to = text.length();
     while (left && from < to && characters.indexOf(text.codePointAt(from)) >= 0) {
+      Effort.tick();
       from = text.offsetByCodePoints(from, 1);
     }
     while (right && from < to && characters.indexOf(text.codePointBefore(to)) >= 0) {
+      Effort.tick();
       to = text.offsetByCodePoints(to, -1);
     }
     return text.substring(from, to);
@@ -154,7 +158,7 @@ final class TextFunctions {
     StringBuilder out = new StringBuilder();
     int done = 0;
     for (int at;
-        !part.isEmpty() && (at = text.indexOf(part, done)) >= 0;
+        !part.isEmpty() && (at = ByteSearch.indexOf(text, part, done)) >= 0;
         done = at + part.length()) {
       Row.checkTextLength(out.append(text, done, at).append(with).length());
     }
@@ -166,6 +170,7 @@ final class TextFunctions {
     text.codePoints()
         .forEach(
             character -> {
+              Effort.tick();
               int place = position(from, Character.toString(character));
               if (place == 0) {
                 out.appendCodePoint(character);

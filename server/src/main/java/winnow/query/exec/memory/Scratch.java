@@ -2,43 +2,47 @@ package winnow.query.exec.memory;
 
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import winnow.base.host.MemoryPool;
-import winnow.query.exec.vector.Vectors;
+import java.util.concurrent.atomic.AtomicLong;
+import winnow.base.row.Effort;
 
 /** The memory and spill files of one query on one node. Closing it frees whatever is left. */
 public final class Scratch implements AutoCloseable {
-  private final MemoryPool pool;
-  private final SpillFolder folder;
-  private final long spillBytes;
+  final Commons commons;
+
+  /** The sum of its reservations. */
+  final AtomicLong heldBytes = new AtomicLong();
+
   private final Set<Reservation> reservations = ConcurrentHashMap.newKeySet();
   private final Set<SpillFile> files = ConcurrentHashMap.newKeySet();
-  private volatile boolean closed;
+  private volatile boolean stopped;
 
-  /** An operator spills when it outgrows {@code spillBytes}, if the pool has not run out before. */
-  public Scratch(MemoryPool pool, SpillFolder folder, long spillBytes) {
-    this.pool = pool;
-    this.folder = folder;
-    this.spillBytes = spillBytes;
+  public Scratch(Commons commons) {
+    this.commons = commons;
   }
 
   public Reservation reserve() {
-    Reservation reservation = new Reservation(this, pool, spillBytes);
+    Reservation reservation = new Reservation(this);
     reservations.add(reservation);
     return reservation;
   }
 
   public SpillFile spillFile() {
-    SpillFile file = new SpillFile(this, folder);
+    SpillFile file = new SpillFile(this, commons.folder);
     files.add(file);
-    if (closed) {
+    if (stopped) {
       file.close();
-      throw Vectors.canceled();
+      throw Effort.canceled();
     }
     return file;
   }
 
-  boolean isClosed() {
-    return closed;
+  /** Ends all its tasks at their next checkpoint. */
+  public void stop() {
+    stopped = true;
+  }
+
+  boolean isStopped() {
+    return stopped;
   }
 
   void forget(Reservation reservation) {
@@ -51,7 +55,7 @@ public final class Scratch implements AutoCloseable {
 
   @Override
   public void close() {
-    closed = true;
+    stop();
     reservations.forEach(Reservation::close);
     files.forEach(SpillFile::close);
   }

@@ -9,9 +9,9 @@ import winnow.base.row.Batch;
 import winnow.base.row.BatchCodec;
 import winnow.base.row.Batches;
 import winnow.base.row.Checksum;
+import winnow.base.row.Effort;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.query.exec.vector.Vectors;
 
 /**
  * Runs of batches on disk. The file is just the batches in {@link BatchCodec}'s layout, end to end.
@@ -45,7 +45,7 @@ public final class SpillFile implements AutoCloseable {
   }
 
   public byte[] read(Block block) {
-    Vectors.checkCanceled();
+    Effort.check();
     byte[] bytes = new byte[block.length];
     file.read(block.position, bytes, 0, bytes.length);
     if (Checksum.of(bytes, 0, bytes.length) != block.checksum) {

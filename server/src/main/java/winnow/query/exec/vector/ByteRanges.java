@@ -1,9 +1,11 @@
 package winnow.query.exec.vector;
 
+import winnow.base.row.Effort;
 import winnow.base.row.LittleEndian;
 
 /** Comparing and searching short ranges of bytes, a word at a time. */
 public final class ByteRanges {
+  private static final int LONG_PART_BYTES = 256;
   private static final long ONES = 0x0101010101010101L;
   private static final long HIGH_BITS = 0x8080808080808080L;
 
@@ -71,6 +73,9 @@ public final class ByteRanges {
         int start = at + Long.numberOfTrailingZeros(hits) / Byte.SIZE;
         if (start + length <= to && equal(part, 0, text, start, length)) {
           return start;
+        }
+        if (length > LONG_PART_BYTES) {
+          Effort.check();
         }
       }
     }

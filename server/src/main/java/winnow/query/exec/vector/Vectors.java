@@ -10,6 +10,7 @@ import winnow.base.row.Batch;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.Column;
 import winnow.base.row.DictColumn;
+import winnow.base.row.Effort;
 import winnow.base.row.LongColumn;
 import winnow.base.row.ObjectColumn;
 import winnow.base.row.SqlState;
@@ -25,10 +26,10 @@ public final class Vectors {
   /** Stands in a batch for a column that nobody will read. */
   public static final Column UNREAD = LongColumn.of();
 
-  private static final int BATCH_BYTES = 2 << 20;
+  public static final int BATCH_BYTES = 2 << 20;
 
   /** A small heap allows less, since an expression may hold several such columns. */
-  private static final long MAX_COLUMN_BYTES =
+  public static final long MAX_COLUMN_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 24, 8 << 20, 64 << 20);
 
   private static final int SHARED_ROWS = 1 << 16;
@@ -258,6 +259,22 @@ public final class Vectors {
     return bytes;
   }
 
+  /** About how much heap a batch takes, with the part of its dictionaries that it may use. */
+  public static long heapBytes(Batch batch) {
+    long bytes = 0;
+    for (Column column : batch.columns()) {
+      bytes += heapBytes(column);
+    }
+    return bytes;
+  }
+
+  public static long heapBytes(Column column) {
+    return column instanceof DictColumn(_, BytesColumn entries, _, int rows)
+        ? column.sizeBytes()
+            + entries.sizeBytes() * rows / Math.max(1, Math.max(rows, entries.size()))
+        : column.sizeBytes();
+  }
+
   /** The most bytes that gathering one row can copy. */
   public static long widestRow(Batch batch) {
     long bytes = 0;
@@ -287,6 +304,7 @@ public final class Vectors {
     return column;
   }
 
+  /** Comes before a computed column grows to this size. */
   public static int checkColumnBytes(long bytes) {
     if (bytes > MAX_COLUMN_BYTES) {
       throw new WinnowException(
@@ -294,6 +312,7 @@ public final class Vectors {
           "expressions make more than %d MB of text for one batch of rows"
               .formatted(MAX_COLUMN_BYTES >> 20));
     }
+    Effort.allocating(bytes);
     return (int) bytes;
   }
 
@@ -320,14 +339,12 @@ public final class Vectors {
         : column.gather(IntStream.range(from, to).toArray(), to - from);
   }
 
-  /** Ends the query if its thread was interrupted. */
+  /** See {@link Effort#check}. */
   public static void checkCanceled() {
-    if (Thread.currentThread().isInterrupted()) {
-      throw canceled();
-    }
+    Effort.check();
   }
 
   public static WinnowException canceled() {
-    return new WinnowException(SqlState.CANCELED, "canceling statement");
+    return Effort.canceled();
   }
 }

@@ -1,0 +1,88 @@
+package winnow.query.exec;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Batch;
+import winnow.base.row.Batches;
+import winnow.base.row.Type;
+import winnow.query.exec.memory.QueryTask;
+import winnow.query.exec.vector.Vectors;
+import winnow.query.plan.Expr;
+
+/**
+ * How many rows to take at once through expressions whose cost for a row is unknown. It starts with
+ * few, and follows the memory that the last ones took. For one thread at a time.
+ */
+public final class Stride {
+  private static final int FIRST_ROWS = 8;
+  private static final int MAX_GROWTH = 32;
+  private static final long TARGET_BYTES = 2 << 20;
+  private static final int MANY_EXPRESSIONS = 64;
+
+  private int rows = FIRST_ROWS;
+
+  /** Whether a few rows may take much memory or time. */
+  public static boolean isNeededFor(List<Expr> exprs) {
+    return exprs.size() > MANY_EXPRESSIONS || exprs.stream().anyMatch(Stride::handlesText);
+  }
+
+  private static boolean handlesText(Expr expr) {
+    return switch (expr) {
+      case Expr.Ref _, Expr.Literal _, Expr.In _ -> false;
+      case Expr.Call call when call.function().equals("=") ->
+          call.arguments().stream().anyMatch(Stride::handlesText);
+      default ->
+          expr.type().form() == Type.Form.BYTES
+              || expr.operands().stream()
+                  .anyMatch(each -> each.type().form() == Type.Form.BYTES || handlesText(each));
+    };
+  }
+
+  /** How many rows to take next. */
+  public int rows() {
+    return rows;
+  }
+
+  /** Works on some rows, and learns from it. */
+  public void take(int count, Runnable work) {
+    long fitting = TARGET_BYTES * count / Math.max(1, QueryTask.footprint().measure(work));
+    long most = Math.max(rows, (long) count * MAX_GROWTH);
+    rows = Math.clamp(Math.min(fitting, most), 1, 4 * Vectors.BATCH_ROWS);
+  }
+
+  /** Hands on a whole batch, a stride at a time. */
+  void feed(Batch batch, Consumer<Batch> sink) {
+    for (int from = 0; from < batch.rows(); ) {
+      from += feed(batch, from, sink);
+    }
+  }
+
+  private int feed(Batch batch, int from, Consumer<Batch> sink) {
+    Batch slice = batch.slice(from, Math.min(batch.rows(), from + rows));
+    take(slice.rows(), () -> sink.accept(slice));
+    return slice.rows();
+  }
+
+  /** As {@link Streams#map}, for a change that computes these expressions. */
+  static Batches map(Batches input, List<Expr> exprs, UnaryOperator<Batch> change) {
+    if (!isNeededFor(exprs)) {
+      return Streams.map(input, change);
+    }
+    Stride stride = new Stride();
+    return Streams.map(
+        Streams.flatMap(input, batch -> stride.changing(batch, change)), UnaryOperator.identity());
+  }
+
+  private Batches changing(Batch batch, UnaryOperator<Batch> change) {
+    int[] from = {0};
+    return () -> {
+      @Nullable Batch[] changed = {null};
+      if (from[0] < batch.rows()) {
+        from[0] += feed(batch, from[0], slice -> changed[0] = change.apply(slice));
+      }
+      return changed[0];
+    };
+  }
+}

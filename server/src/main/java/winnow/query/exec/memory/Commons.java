@@ -1,0 +1,82 @@
+package winnow.query.exec.memory;
+
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import winnow.base.host.MemoryPool;
+import winnow.base.row.Effort;
+
+/** What all queries on a node compete for: memory, seats for the large ones, and cores. */
+public final class Commons {
+  static final String ADVICE =
+      "Narrow the query, run it when fewer others do, or give the nodes more memory.";
+
+  /** What a query that may yet grow weighs, against 1 for one that has proved to need little. */
+  static final int FULL_SEAT = 4;
+
+  private static final long BYTES_PER_SEAT = 12 << 20;
+  private static final int LEAST_SEATS = 4;
+  private static final int MOST_SEATS = 64;
+  private static final long LEAST_WAITING_BYTES = 8 << 20;
+  private static final long WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long MILLI_NANOS = 1_000_000;
+  private static final long LONGEST_REST_NANOS = 16 * MILLI_NANOS;
+
+  final MemoryPool pool;
+  final SpillFolder folder;
+  final long spillBytes;
+  final LongSupplier clock;
+  final Turnstile seats;
+  final Turnstile cores;
+
+  /** What the queries that wait for a seat hold meanwhile. */
+  final MemoryPool waitingRoom;
+
+  private final AtomicInteger starved = new AtomicInteger();
+
+  /** An operator spills when it outgrows {@code spillBytes}, if the pool has not run out before. */
+  public Commons(
+      MemoryPool pool, SpillFolder folder, long spillBytes, int coreCount, LongSupplier clock) {
+    this.pool = pool;
+    this.folder = folder;
+    this.spillBytes = spillBytes;
+    this.clock = clock;
+    waitingRoom = new MemoryPool(Math.max(LEAST_WAITING_BYTES, part(1, 3)));
+    int seatCount = Math.clamp(pool.capacityBytes() / BYTES_PER_SEAT, LEAST_SEATS, MOST_SEATS);
+    // While some wait for memory, newcomers would take what the others free.
+    seats =
+        new Turnstile(
+            () -> FULL_SEAT * (starved.get() > 0 ? LEAST_SEATS : seatCount), 10 * MILLI_NANOS);
+    cores = new Turnstile(() -> coreCount - coreCount / 4, MILLI_NANOS);
+  }
+
+  public int waitingQueries() {
+    return seats.waiting();
+  }
+
+  long part(int numerator, int denominator) {
+    return pool.capacityBytes() * numerator / denominator;
+  }
+
+  /** Tries again and again to take memory, for a while. A cancel ends the wait. */
+  boolean await(BooleanSupplier take) {
+    starved.incrementAndGet();
+    try {
+      long start = System.nanoTime();
+      for (long rest = MILLI_NANOS;
+          System.nanoTime() - start < WAIT_NANOS;
+          rest = Math.min(2 * rest, LONGEST_REST_NANOS)) {
+        LockSupport.parkNanos(rest);
+        Effort.check();
+        if (take.getAsBoolean()) {
+          return true;
+        }
+      }
+      return false;
+    } finally {
+      starved.decrementAndGet();
+    }
+  }
+}
