@@ -12,6 +12,8 @@ import sqlalchemy as sa
 def main(url: str, watermark: int | None) -> None:
     with sa.create_engine(url, isolation_level="AUTOCOMMIT").connect() as connection:
         if watermark is None:
+            # So that the watermark covers every row that any feed has had acknowledged.
+            connection.execute(sa.text("SET winnow.fresh = on"))
             watermark = connection.execute(sa.text("SELECT watermark()")).scalar_one()
         connection.execute(sa.text(f"SET winnow.as_of = {watermark:d}"))
         print("watermark", watermark)

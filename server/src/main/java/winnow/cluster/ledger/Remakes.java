@@ -6,7 +6,8 @@ import winnow.base.row.Table;
  * Which names have stood for another table. The property {@code remade/NAME} exists once a table
  * has lost that name, and holds the first watermark at which it means the table that has it now.
  *
- * <p>A name is given again only along with rows, so no watermark belongs to both tables.
+ * <p>A table that is made along with rows has the property too, so that it is never seen without
+ * them. A name is given again only along with rows, so no watermark belongs to both tables.
  */
 public final class Remakes {
   private static final String PREFIX = "remade/";
@@ -35,7 +36,10 @@ public final class Remakes {
       }
     }
     for (Table table : after.tables().values()) {
-      if (isRemade(before, table)) {
+      Table was = before.table(table.id());
+      boolean published =
+          was != null && StagingCommand.isStaged(was) && !StagingCommand.isStaged(table);
+      if (isRemade(before, table) || (published && endSeq > 0)) {
         noted = noted.withProperty(PREFIX + table.name(), Long.toString(endSeq));
       }
     }

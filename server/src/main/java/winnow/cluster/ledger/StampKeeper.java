@@ -85,6 +85,12 @@ public final class StampKeeper {
   private void shelve() {
     LedgerState state = ledger.state();
     Timeline timeline = state.timeline();
+    if (ledger.leads() && lacksFirstStamp(state)) {
+      Runnable later = () -> loop.after(PAUSE_MILLIS, this::shelve);
+      TimelineCommand tick = new TimelineCommand.Tick(host.wallMillis());
+      Callbacks.on(loop, ledger.propose(tick), _ -> later.run(), _ -> later.run());
+      return;
+    }
     if (!ledger.leads() || timeline.recent().size() <= StampPage.MOST_STAMPS) {
       loop.after(PAUSE_MILLIS, this::shelve);
       return;
@@ -96,6 +102,15 @@ public final class StampKeeper {
         spread(page, state.cluster()).thenCompose(_ -> ledger.propose(shelve)),
         _ -> shelve(),
         _ -> loop.after(PAUSE_MILLIS, this::shelve));
+  }
+
+  /** Times count from the first table, an upgrade or a restore, even if no row follows. */
+  private static boolean lacksFirstStamp(LedgerState state) {
+    List<Stamp> recent = state.timeline().recent();
+    return Restoration.running(state.catalog()) == null
+        && (recent.isEmpty()
+            ? !state.catalog().tables().isEmpty()
+            : recent.getLast().endSeq() != state.order().numbered());
   }
 
   private CompletableFuture<Boolean> spread(StampPage page, Cluster cluster) {

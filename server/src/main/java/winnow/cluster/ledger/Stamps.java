@@ -4,6 +4,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -16,16 +17,24 @@ public final class Stamps {
   /** Enough for two searches of ten million pages, in under 3 MB. */
   private static final int CACHED_PAGES = 48;
 
+  private static final long LAG_MILLIS = 2_000;
+
   /** Where a test turns true. Null stands for the timeline's start or its end. */
   private record Turn(@Nullable Stamp before, @Nullable Stamp after) {}
 
-  private final Host host;
   private final Ledger ledger;
+  private final LongFunction<StampPage> fetch;
   private final Cache<Long, List<Stamp>> cache =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(CACHED_PAGES).build();
 
   public Stamps(Host host, Ledger ledger) {
-    this.host = host;
+    this(
+        ledger,
+        page -> WinnowException.await(StampKeeper.fetch(host, ledger.state().cluster(), page)));
+  }
+
+  Stamps(Ledger ledger, LongFunction<StampPage> fetch) {
+    this.fetch = fetch;
     this.ledger = ledger;
   }
 
@@ -36,15 +45,20 @@ public final class Stamps {
     }
     List<Stamp> stamps = cache.getIfPresent(number);
     if (stamps == null) {
-      stamps =
-          WinnowException.await(StampKeeper.fetch(host, ledger.state().cluster(), number)).stamps();
+      stamps = fetch.apply(number).stamps();
       cache.put(number, stamps);
     }
     return stamps;
   }
 
   /** The stamp of the entry that numbered a row, or null if it is older than all stamps. */
-  public @Nullable Stamp ofRow(Timeline timeline, long seq) {
+  public @Nullable Stamp ofRow(long seq) {
+    LedgerState state =
+        WinnowException.await(ledger.await(later -> later.order().numbered() > seq, LAG_MILLIS));
+    return ofRow(state.timeline(), seq);
+  }
+
+  private @Nullable Stamp ofRow(Timeline timeline, long seq) {
     Stamp stamp = find(timeline, one -> one.endSeq() > seq).after;
     return stamp != null && stamp.firstSeq() <= seq ? stamp : null;
   }

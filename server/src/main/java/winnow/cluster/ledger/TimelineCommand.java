@@ -12,6 +12,7 @@ public sealed interface TimelineCommand extends Command {
   record Tick(long wallMillis) implements TimelineCommand {
     @Override
     public LedgerState apply(LedgerState state) {
+      Restoration.requireNone(state.catalog());
       long seq = state.order().numbered();
       Stamp still = new Stamp(wallMillis, wallMillis, seq, seq, state.watermark(), false);
       return wallMillis > state.timeline().clockMillis()

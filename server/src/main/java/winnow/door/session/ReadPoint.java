@@ -33,18 +33,18 @@ record ReadPoint(LedgerState state, long watermark, boolean chosen) {
     };
   }
 
-  /** Refuses tables whose names meant others at this watermark. */
+  /** Refuses tables whose names meant others, or none, at this watermark. */
   void requireSameTables(Set<Long> ids) {
     for (long id : ids) {
       Table table = state.catalog().table(id);
       long first = table == null ? 0 : Remakes.firstWatermark(state.catalog(), table.name());
       if (table != null && watermark < first) {
-        String what = "\"" + table.name() + "\" was made again after watermark " + watermark;
+        String what = "\"" + table.name() + "\" was made after watermark " + watermark;
         throw chosen
             ? new WinnowException(
                 SqlState.INVALID_PARAMETER,
                 "table " + what,
-                "Its earlier rows are gone. It can be read from watermark " + first + " on.")
+                "It can be read from watermark " + first + " on. A dropped table has no past.")
             : CatalogCommit.conflict(what);
       }
     }

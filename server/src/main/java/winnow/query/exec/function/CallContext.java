@@ -1,15 +1,30 @@
 package winnow.query.exec.function;
 
 import java.time.ZoneId;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 import winnow.base.value.Times;
+import winnow.cluster.ledger.Stamp;
 import winnow.query.plan.Bindings;
 
-/** What functions know of the statement that calls them. */
-public record CallContext(Bindings bindings, ZoneId zone) {
+/**
+ * What functions know of the statement that calls them.
+ *
+ * @param stamps finds the stamp of a covered row, if it has one
+ */
+public record CallContext(Bindings bindings, ZoneId zone, LongFunction<@Nullable Stamp> stamps) {
   public static final CallContext NONE = new CallContext(Bindings.NONE);
 
   public CallContext(Bindings bindings) {
-    this(bindings, ZoneId.of(bindings.zone()).normalized());
+    this(bindings, _ -> null);
+  }
+
+  public CallContext(Bindings bindings, ZoneId zone) {
+    this(bindings, zone, _ -> null);
+  }
+
+  public CallContext(Bindings bindings, LongFunction<@Nullable Stamp> stamps) {
+    this(bindings, ZoneId.of(bindings.zone()).normalized(), stamps);
   }
 
   long toLocal(long utcMicros) {

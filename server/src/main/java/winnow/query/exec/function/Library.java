@@ -39,6 +39,7 @@ public final class Library {
     TimePictures.define(this);
     NumberPictures.define(this);
     SessionFunctions.define(this);
+    ArrivalTimes.define(this);
   }
 
   static boolean isOperator(String name) {

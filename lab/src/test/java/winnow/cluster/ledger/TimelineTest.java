@@ -1,0 +1,96 @@
+package winnow.cluster.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import winnow.base.host.Settings;
+import winnow.base.wire.Codec;
+import winnow.sim.SimNode;
+import winnow.sim.World;
+
+class TimelineTest {
+  private static final int STAMPS = 5_000;
+
+  private final World world = new World(1, new Settings(Map.of()), StampKeeper::start);
+
+  @Test
+  void oldStampsLeaveTheStateAndOutliveEveryDiskThatFirstHadThem() {
+    List<Stamp> stamps = imported();
+    assertThat(timeline().recent()).hasSizeLessThanOrEqualTo(StampPage.MOST_STAMPS);
+
+    world.nodes().forEach(SimNode::crash);
+    world.nodes().forEach(SimNode::start);
+    for (SimNode node : world.nodes()) {
+      node.host().disk().delete("timeline/stamps");
+      node.kill();
+      node.start();
+      world.runFor(5_000);
+    }
+
+    List<Stamp> found = new ArrayList<>();
+    for (long page = 0; page <= timeline().pages(); page++) {
+      found.addAll(reader().page(timeline(), page));
+    }
+    assertThat(found).startsWith(stamps.toArray(Stamp[]::new));
+  }
+
+  @Test
+  void everyRowAndTimeIsFoundOnItsPage() {
+    List<Stamp> stamps = imported();
+    Stamps reader = reader();
+    for (Stamp stamp : stamps.subList(0, STAMPS - 1)) {
+      long inside = stamp.firstSeq() + 1;
+      assertThat(reader.watermarkAt(timeline(), stamp.lastMillis())).isEqualTo(stamp.watermark());
+      assertThat(reader.outsideTransactions(timeline(), inside))
+          .isEqualTo(stamp.joint() ? stamp.firstSeq() : inside);
+    }
+    assertThatThrownBy(() -> reader.watermarkAt(timeline(), -1))
+        .hasMessageContaining("no watermark");
+  }
+
+  @Test
+  void aClockThatJumpsBackChangesNoAnswerAndASnapshotKeepsThem() {
+    Timeline timeline = Timeline.EMPTY;
+    long[] wallMillis = {1_000, 2_000, 500, 3_000};
+    for (int i = 0; i < wallMillis.length; i++) {
+      Order order = new Order(i + 1, i + 1, 0, 0, List.of(), Order.EMPTY.doubted());
+      timeline = timeline.afterCut(wallMillis[i], i, order, false);
+    }
+    byte[] snapshot = Codec.encode(LedgerState.class, LedgerState.EMPTY.with(timeline));
+    LedgerState state = Codec.decode(LedgerState.class, snapshot);
+
+    assertThat(state.catalog().properties()).isEmpty();
+    assertThat(state.timeline().recent())
+        .extracting(Stamp::lastMillis)
+        .containsExactly(1_000L, 2_000L, 3_000L);
+  }
+
+  private List<Stamp> imported() {
+    List<Integer> voters = world.addNodes(3).stream().map(SimNode::id).toList();
+    world.consensus().commit(new MemberCommand.SetVoters(voters));
+    List<Stamp> stamps = new ArrayList<>();
+    for (long i = 0; i < STAMPS; i++) {
+      stamps.add(new Stamp(i * 300, i * 300 + 200, i * 1000, (i + 1) * 1000, i * 999, i % 3 == 0));
+    }
+    world.consensus().commit(new TimelineCommand.Import(stamps));
+    world.consensus().commit(new TimelineCommand.Import(stamps));
+    world.runFor(3_000);
+    assertThat(timeline().pages()).isGreaterThan(3);
+    return stamps;
+  }
+
+  private Timeline timeline() {
+    return world.consensus().state().timeline();
+  }
+
+  private Stamps reader() {
+    SimNode node = world.nodes().getFirst();
+    return new Stamps(
+        node.ledger(),
+        page -> world.await(StampKeeper.fetch(node.host(), node.ledger().state().cluster(), page)));
+  }
+}
