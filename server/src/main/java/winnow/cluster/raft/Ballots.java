@@ -1,5 +1,6 @@
 package winnow.cluster.raft;
 
+import java.util.function.BooleanSupplier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -29,14 +30,16 @@ final class Ballots {
   private final Network network;
   private final RaftFolder folder;
   private final Supplier<Floor> floor;
+  private final BooleanSupplier trustsLeader;
   private final long run;
   private final List<Vote> received = new ArrayList<>();
   private long durableTerm = -1;
 
-  Ballots(Host host, RaftFolder folder, Supplier<Floor> floor) {
+  Ballots(Host host, RaftFolder folder, Supplier<Floor> floor, BooleanSupplier trustsLeader) {
     this.network = host.network();
     this.folder = folder;
     this.floor = floor;
+    this.trustsLeader = trustsLeader;
     run = host.random().nextLong(1, Long.MAX_VALUE);
   }
 
@@ -63,6 +66,9 @@ final class Ballots {
   void screen(RequestVoteRequestProto request) throws IOException {
     if (!floor.get().permits(logEnd(request))) {
       throw new IOException("the candidate's log is below this voter's floor");
+    }
+    if (request.getPreVote() && trustsLeader.getAsBoolean()) {
+      throw new IOException("this voter has not given up on its leader");
     }
   }
 
@@ -105,7 +111,7 @@ final class Ballots {
   }
 
   private CompletableFuture<Boolean> confirm(Vote vote) {
-    return network.call(vote.voter(), new AskRun(), ASK_MILLIS).thenApply(now -> now == vote.run());
+    return network.call(vote.voter(), new AskRun(), network.patience().millis(ASK_MILLIS)).thenApply(now -> now == vote.run());
   }
 
   /** Returns the earlier votes of the same election. */

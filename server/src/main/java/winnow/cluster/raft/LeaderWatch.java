@@ -1,12 +1,16 @@
 package winnow.cluster.raft;
 
+import winnow.base.host.Patience;
 import java.util.function.Supplier;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Message;
 import winnow.base.host.Network;
 
-/** Notices that the leader has gone, and holds a {@link Succession}. Runs on the voter's loop. */
+/**
+ * Notices that the leader has gone, and holds a {@link Succession}. Time in which this node itself
+ * stood still is not the leader's silence. Runs on the voter's loop.
+ */
 final class LeaderWatch {
   /** A leader that has stepped down says so, to spare its last followers the wait. */
   record Resigned() implements Message {}
@@ -15,16 +19,22 @@ final class LeaderWatch {
   private static final long ANSWER_MILLIS = 40;
   private static final long ASK_MILLIS = 1000;
 
-  /** With the link broken too, one missed heartbeat is enough. */
+  private static final long REACH_MILLIS = 400;
+
+  /** If the leader has hung up too, one missed heartbeat is enough. */
   private static final long BROKEN_MILLIS = 150;
 
   private final Host host;
   private final Loop loop;
   private final RatisServer server;
   private final Supplier<LogClaim> own;
-  private final long silenceMillis;
-  private int leader = Network.NOBODY;
-  private long heardAtMillis;
+  private final Patience patience;
+  private final Reachability reachability;
+  private final long promptMillis;
+  private volatile int leader = Network.NOBODY;
+  private volatile long heardAtMillis;
+  private volatile boolean resigned;
+  private long reachCheckedAtMillis;
   private boolean hopeless;
 
   LeaderWatch(Host host, Loop loop, RatisServer server, Supplier<LogClaim> own) {
@@ -32,30 +42,40 @@ final class LeaderWatch {
     this.loop = loop;
     this.server = server;
     this.own = own;
-    silenceMillis = RatisOptions.silenceMillis(host.settings());
-    heardAtMillis = host.nowMillis();
+    patience = host.patience();
+    reachability = new Reachability(host, loop, server);
+    promptMillis = RatisOptions.silenceMillis(host.settings());
+    heardAtMillis = patience.awakeMillis();
     loop.after(CHECK_MILLIS, this::check);
   }
 
   void heard(int from) {
     leader = from;
     hopeless = false;
-    heardAtMillis = host.nowMillis();
+    resigned = false;
+    heardAtMillis = patience.awakeMillis();
   }
 
   void resigned(int from) {
-    if (from == leader) {
-      heardAtMillis = Math.min(heardAtMillis, host.nowMillis() - silenceMillis);
-    }
+    resigned = resigned || from == leader;
   }
 
   long silentMillis() {
-    return host.nowMillis() - heardAtMillis;
+    return patience.awakeMillis() - heardAtMillis;
+  }
+
+  private long limitMillis() {
+    return patience.millis(promptMillis);
   }
 
   boolean isLeaderless() {
-    long limit = host.network().suspects(leader) ? BROKEN_MILLIS : silenceMillis;
-    return silentMillis() > limit && !server.leads();
+    long limit = host.network().isBroken(leader) ? BROKEN_MILLIS : limitMillis();
+    return (resigned || silentMillis() > limit) && !server.leads();
+  }
+
+  /** Whether it leads, or still waits for a leader that it has heard. Safe from any thread. */
+  boolean trustsLeader() {
+    return server.leads() || (leader != Network.NOBODY && leader != server.self() && !isLeaderless());
   }
 
   boolean isHopeless() {
@@ -69,16 +89,20 @@ final class LeaderWatch {
     if (server.leads()) {
       heard(server.self());
     }
+    if (host.nowMillis() - reachCheckedAtMillis >= REACH_MILLIS) {
+      reachCheckedAtMillis = host.nowMillis();
+      reachability.check();
+    }
     if (!isLeaderless()) {
       loop.after(CHECK_MILLIS, this::check);
       return;
     }
     Succession succession =
-        new Succession(server.self(), silentMillis() > silenceMillis + BROKEN_MILLIS);
+        new Succession(server.self(), silentMillis() > limitMillis() + BROKEN_MILLIS);
     for (int voter : server.voters().all()) {
       if (voter != server.self()) {
         host.network()
-            .call(voter, new LogClaim.Ask(), ASK_MILLIS)
+            .call(voter, new LogClaim.Ask(), patience.millis(ASK_MILLIS))
             .thenAcceptAsync(answer -> succession.add(voter, answer), loop);
       }
     }
@@ -92,12 +116,12 @@ final class LeaderWatch {
       if (succession.falls(now)) {
         server.stand();
         heard(server.self());
-      } else if (now.leaderless() && succession.lacksAnswers(now) && waitedMillis < silenceMillis) {
+      } else if (now.leaderless() && succession.lacksAnswers(now) && waitedMillis < limitMillis()) {
         // Busy voters answer late, and asking afresh would throw their answers away.
         loop.after(ANSWER_MILLIS, () -> decide(succession, waitedMillis + ANSWER_MILLIS));
         return;
       }
     }
-    loop.after(silentMillis() < 4 * silenceMillis ? 0 : ASK_MILLIS, this::check);
+    loop.after(silentMillis() < 4 * limitMillis() ? 0 : ASK_MILLIS, this::check);
   }
 }

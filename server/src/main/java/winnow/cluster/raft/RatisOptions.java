@@ -19,7 +19,7 @@ final class RatisOptions {
 
   private RatisOptions() {}
 
-  /** How long a leader may be silent. Ratis's own timers are longer, as the fallback. */
+  /** How long a leader may be silent, before patience stretches it. Ratis's own timers are the fallback, and {@link Ballots} keeps them from deposing a leader that is still trusted. */
   static long silenceMillis(Settings settings) {
     return settings.getLong("ledger.election_ms", 500);
   }
@@ -43,10 +43,10 @@ final class RatisOptions {
     Rpc.setTimeoutMax(options, millis(timeoutMillis * 4 / 3));
     Rpc.setFirstElectionTimeoutMin(options, millis(alone ? 10 : timeoutMillis / 5));
     Rpc.setFirstElectionTimeoutMax(options, millis(alone ? 20 : timeoutMillis * 2 / 3));
-    // A leader that lost its majority may have the only log that can win the next election.
-    LeaderElection.setLeaderStepDownWaitTime(options, millis(2 * timeoutMillis));
-    // By default a server shuts itself down after a pause of a minute.
-    RaftServerConfigKeys.setCloseThreshold(options, TimeDuration.valueOf(3650, TimeUnit.DAYS));
+    // By default a leader steps down after a pause of 10 s, and a server shuts down after a minute.
+    TimeDuration never = TimeDuration.valueOf(3650, TimeUnit.DAYS);
+    LeaderElection.setLeaderStepDownWaitTime(options, never);
+    RaftServerConfigKeys.setCloseThreshold(options, never);
   }
 
   private static void log(RaftProperties options, long snapshotEntries) {

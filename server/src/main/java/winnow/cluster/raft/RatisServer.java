@@ -211,26 +211,10 @@ final class RatisServer {
   }
 
   /**
-   * Whether most followers have been out of reach for so long; waiting for a disk does not count.
-   * Ratis checks that only while idle.
+   * Whether most followers have been out of reach for so long. Waiting for a disk does not count.
    */
   boolean hasLostMajority(long millis) {
-    if (voters().hasMajority(id -> id == self || !rpc.isSilentFor(id, millis))) {
-      return false;
-    }
-    LeaderInfoProto leader;
-    try {
-      leader = division.getInfo().getRoleInfoProto().getLeaderInfo();
-    } catch (IllegalStateException _) {
-      // Ratis has learnt of a later term and is stepping down by itself.
-      return false;
-    }
-    List<Integer> reached =
-        leader.getFollowerInfoList().stream()
-            .filter(follower -> follower.getLastRpcElapsedTimeMs() < millis)
-            .map(follower -> Peers.member(RaftPeerId.valueOf(follower.getId().getId())))
-            .toList();
-    return !voters().hasMajority(id -> id == self || reached.contains(id));
+    return !voters().hasMajority(id -> id == self || !rpc.isOutOfReachFor(id, millis));
   }
 
   /** Puts an entry in the log if this server leads. Only its being applied tells that it worked. */

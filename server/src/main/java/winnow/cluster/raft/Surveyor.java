@@ -123,7 +123,7 @@ final class Surveyor {
   private void ask(Survey polled, int member) {
     if (asking.add(member)) {
       host.network()
-          .call(member, new LogClaim.Ask(), ASK_MILLIS)
+          .call(member, new LogClaim.Ask(), host.patience().millis(ASK_MILLIS))
           .whenComplete((claim, _) -> loop.execute(() -> answered(polled, member, claim)));
     }
   }
@@ -146,7 +146,7 @@ final class Surveyor {
   private void probe(String link) {
     if (probing.add(link)) {
       host.network()
-          .call(link, new Occupant.Ask(), ASK_MILLIS)
+          .call(link, new Occupant.Ask(), host.patience().millis(ASK_MILLIS))
           .whenComplete((occupant, _) -> loop.execute(() -> probed(link, occupant)));
     }
   }

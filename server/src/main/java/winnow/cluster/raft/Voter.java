@@ -57,7 +57,7 @@ final class Voter {
   private volatile @Nullable RatisServer server;
   private volatile Floor floor = new Floor(0, LogEnd.EMPTY);
   private volatile long run;
-  private @Nullable LeaderWatch watch;
+  private volatile @Nullable LeaderWatch watch;
   private @Nullable RatisServer stopped;
 
   /** The files as they were last read, while Ratis does not run. */
@@ -109,6 +109,7 @@ final class Voter {
                   Runnable::run,
                   (_, _) -> CompletableFuture.completedFuture(run));
           surveyor.serve();
+          Reachability.serve(host);
           calledAtMillis = host.nowMillis();
           if (founder) {
             run(Standing.EMPTY, true);
@@ -151,6 +152,12 @@ final class Voter {
     } catch (IOException | RuntimeException refused) {
       throw new WinnowException(SqlState.UNAVAILABLE, "Raft refused: " + refused, null, refused);
     }
+  }
+
+  /** Safe from any thread. */
+  private boolean trustsLeader() {
+    LeaderWatch watching = watch;
+    return watching != null && watching.trustsLeader();
   }
 
   private void resigned(int leader) {
@@ -250,7 +257,7 @@ final class Voter {
         files.mend();
       }
       files = null;
-      Ballots ballots = new Ballots(host, folder, () -> floor);
+      Ballots ballots = new Ballots(host, folder, () -> floor, this::trustsLeader);
       ballots.makeDurable(floor.term());
       folder.spendVote(floor.term(), self);
       folder.makeSnapshotFolder();
