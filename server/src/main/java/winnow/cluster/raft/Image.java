@@ -8,6 +8,7 @@ import winnow.base.row.WinnowException;
 import winnow.base.wire.Codec;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.Member;
 
 /**
@@ -69,7 +70,7 @@ record Image(
 
   private Image obey(Command command) {
     try {
-      return with(command.apply(state));
+      return with(Restoration.apply(command, state));
     } catch (WinnowException rejected) {
       return this;
     }
@@ -84,7 +85,7 @@ record Image(
     LedgerState after = state;
     Submissions.Rejection rejection = null;
     try {
-      after = command.apply(state);
+      after = Restoration.apply(command, state);
     } catch (WinnowException rejected) {
       rejection = Submissions.Rejection.of(rejected);
     }
