@@ -1,11 +1,11 @@
 package winnow.cluster.raft;
 
-import java.util.function.BooleanSupplier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -111,7 +111,9 @@ final class Ballots {
   }
 
   private CompletableFuture<Boolean> confirm(Vote vote) {
-    return network.call(vote.voter(), new AskRun(), network.patience().millis(ASK_MILLIS)).thenApply(now -> now == vote.run());
+    return network
+        .call(vote.voter(), new AskRun(), network.patience().millis(ASK_MILLIS))
+        .thenApply(now -> now == vote.run());
   }
 
   /** Returns the earlier votes of the same election. */

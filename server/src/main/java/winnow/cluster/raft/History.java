@@ -22,6 +22,7 @@ final class History {
   private long recentBytes;
   private volatile Image image = Image.EMPTY;
   private volatile boolean contradicted;
+  private volatile long term;
 
   History(long maxRecentBytes, Consumer<Image> onAdvance) {
     this.maxRecentBytes = maxRecentBytes;
@@ -34,6 +35,11 @@ final class History {
 
   long index() {
     return image.index();
+  }
+
+  /** Of the last entry that was applied singly. Safe from any thread. */
+  long term() {
+    return term;
   }
 
   boolean isContradicted() {
@@ -100,6 +106,7 @@ final class History {
   }
 
   private void advance(LedgerEntry entry, Image next) {
+    term = entry.term();
     recent.addLast(entry);
     recentBytes += entry.bytes().length;
     while (recent.size() > MAX_RECENT_ENTRIES

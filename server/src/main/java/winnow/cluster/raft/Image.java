@@ -8,8 +8,8 @@ import winnow.base.row.WinnowException;
 import winnow.base.wire.Codec;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.Restoration;
 
 /**
  * All that follows from the log up to one entry: the content of a snapshot. Immutable.

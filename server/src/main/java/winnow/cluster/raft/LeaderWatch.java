@@ -1,11 +1,11 @@
 package winnow.cluster.raft;
 
-import winnow.base.host.Patience;
 import java.util.function.Supplier;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Message;
 import winnow.base.host.Network;
+import winnow.base.host.Patience;
 
 /**
  * Notices that the leader has gone, and holds a {@link Succession}. Time in which this node itself
@@ -75,7 +75,8 @@ final class LeaderWatch {
 
   /** Whether it leads, or still waits for a leader that it has heard. Safe from any thread. */
   boolean trustsLeader() {
-    return server.leads() || (leader != Network.NOBODY && leader != server.self() && !isLeaderless());
+    return server.leads()
+        || (leader != Network.NOBODY && leader != server.self() && !isLeaderless());
   }
 
   boolean isHopeless() {

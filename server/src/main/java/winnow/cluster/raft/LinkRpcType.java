@@ -52,7 +52,11 @@ public final class LinkRpcType implements RpcType {
    */
   private static LogAppender neverSilent(LogAppender appender, LeaderState leader) {
     InvocationHandler handler =
-        (_, method, arguments) -> {
+        (proxy, method, arguments) -> {
+          // Ratis removes an appender by either of its two faces.
+          if (method.getName().equals("equals") && arguments[0] == proxy) {
+            return true;
+          }
           if (method.getName().equals("getFollower")
               && !leader.isFollowerBootstrapping(appender.getFollower())) {
             appender.getFollower().updateLastRpcResponseTime();

@@ -1,7 +1,10 @@
 package winnow.cluster.raft;
 
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -49,7 +52,11 @@ public final class RaftLedger implements Ledger, AutoCloseable {
   private final Loop loop;
   private final Loop chores;
   private final Core core;
+  private final Counter markedDown;
   private final CompletableFuture<String> stopped = new CompletableFuture<>();
+
+  /** Used by the ledger's loop. */
+  private Cluster counted = LedgerState.EMPTY.cluster();
 
   /** Once the node has started, only the loop for chores uses it. */
   private NodeIdentity papers;
@@ -68,6 +75,9 @@ public final class RaftLedger implements Ledger, AutoCloseable {
         WinnowException.await(
             loop.submit(() -> new Core(host, loop, chores, roster, folder, place.link())));
     core.replica().subscribe(loop, this::watchForRetirement);
+    Gauge.builder("winnow.ledger.term", core.history()::term).register(host.meters());
+    markedDown = host.meters().counter("winnow.nodes.marked.down");
+    core.replica().subscribe(loop, state -> countMarkedDown(state.cluster()));
   }
 
   /**
@@ -219,6 +229,15 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     }
   }
 
+  private void countMarkedDown(Cluster cluster) {
+    if (cluster != counted) {
+      Collection<Member> members = cluster.members().values();
+      markedDown.increment(
+          (double) members.stream().filter(m -> !m.up() && counted.isUp(m.id())).count());
+      counted = cluster;
+    }
+  }
+
   private void watchForRetirement(LedgerState state) {
     if (!stopped.isDone() && isRetired(state)) {
       stopped.complete(retirement());
@@ -311,6 +330,11 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     return witnesses.isEmpty()
         ? call.get()
         : CompletableFuture.failedFuture(Refusals.lostEntries(witnesses));
+  }
+
+  /** Null unless this node votes. */
+  @Nullable RatisServer server() {
+    return core.voter().server();
   }
 
   /** Stops Ratis. Call it before closing the host. */

@@ -19,7 +19,10 @@ final class RatisOptions {
 
   private RatisOptions() {}
 
-  /** How long a leader may be silent, before patience stretches it. Ratis's own timers are the fallback, and {@link Ballots} keeps them from deposing a leader that is still trusted. */
+  /**
+   * How long a leader may be silent, before patience stretches it. Ratis's own timers are the
+   * fallback, and {@link Ballots} keeps them from deposing a leader that is still trusted.
+   */
   static long silenceMillis(Settings settings) {
     return settings.getLong("ledger.election_ms", 500);
   }

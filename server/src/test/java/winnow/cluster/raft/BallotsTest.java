@@ -36,7 +36,8 @@ class BallotsTest {
           Runnable::run,
           (_, _) -> CompletableFuture.completedFuture(runOfTwo.get()));
       Ballots ballots =
-          new Ballots(host, new RaftFolder(disk, root), () -> new Floor(0, LogEnd.EMPTY), () -> false);
+          new Ballots(
+              host, new RaftFolder(disk, root), () -> new Floor(0, LogEnd.EMPTY), () -> false);
 
       assertThat(counts(ballots, 5, 2, 20)).isTrue();
       assertThat(counts(ballots, 5, 3, 30)).isTrue();

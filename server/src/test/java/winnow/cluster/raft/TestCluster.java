@@ -106,6 +106,10 @@ final class TestCluster implements AutoCloseable {
     muted = (from, message) -> from == member && kind.isInstance(message);
   }
 
+  void muteAll(Class<? extends Message> kind) {
+    muted = (_, message) -> kind.isInstance(message);
+  }
+
   boolean isMuted(int from, Message message) {
     return muted.test(from, message);
   }

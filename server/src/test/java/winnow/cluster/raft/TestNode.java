@@ -2,6 +2,7 @@ package winnow.cluster.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,6 +12,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -23,12 +25,16 @@ import java.util.stream.Stream;
 import winnow.base.host.Disk;
 import winnow.base.host.LocalDisk;
 import winnow.base.host.Machine;
+import winnow.base.host.Patience;
+import winnow.base.host.Request;
 import winnow.base.net.NettyNetwork;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Member;
 
 /** One node of a {@link TestCluster}: a real ledger, disk and socket, in the test's process. */
 final class TestNode {
+  record Stall() implements Request<Boolean> {}
+
   /** Below the ephemeral range, so that no connection takes a stopped node's port. */
   private static final AtomicInteger PORTS =
       new AtomicInteger(ThreadLocalRandom.current().nextInt(20_000, 31_000));
@@ -142,6 +148,22 @@ final class TestNode {
 
   int knownMembers() {
     return NodeIdentity.load(new LocalDisk(folder)).cluster().members().size();
+  }
+
+  /** Keeps the thread that carries this node's consensus busy, and returns once it is free. */
+  void stallLinks(TestNode caller, long millis) {
+    network.serve(
+        Stall.class,
+        Runnable::run,
+        (_, _) -> {
+          Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(millis));
+          return CompletableFuture.completedFuture(true);
+        });
+    caller.network.call(id(), new Stall(), 4 * millis).join();
+  }
+
+  Patience patience() {
+    return machine.patience();
   }
 
   int id() {

@@ -1,0 +1,82 @@
+package winnow.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static winnow.cluster.raft.TestCluster.await;
+import static winnow.cluster.raft.TestCluster.write;
+
+import java.lang.reflect.Field;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.server.RaftServer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** When a leader keeps its office and when it loses it, on real Ratis servers. */
+class LeadershipTest {
+  @TempDir Path folder;
+
+  /** Ratis's own timers all end within 1 s, and a node that has lately been 1 s late waits 4.5. */
+  @Test
+  void aSilenceThatPatienceAllowsChangesNoTerm() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      TestNode leader = cluster.leader();
+      write(leader, 1);
+      long term = leader.ledger().server().term();
+      for (TestNode node : cluster.nodes) {
+        Arrays.fill((long[]) field(node.patience(), "worstBySecond"), 1000);
+        await("patience", () -> node.patience().latenessMillis() > 0);
+      }
+
+      leader.stallLinks(cluster.others(leader).getFirst(), 2500);
+      write(leader, 1);
+
+      assertThat(cluster.nodes).allMatch(node -> node.ledger().server().term() == term);
+    }
+  }
+
+  @Test
+  void aLeaderThatIsHeardButCannotBeCalledHandsOver() {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      TestNode deaf = cluster.leader();
+      cluster.muteAll(Reachability.CallBack.class);
+      await("an heir", () -> cluster.others(deaf).stream().anyMatch(n -> n.ledger().leads()));
+      cluster.heal();
+
+      assertThat(write(deaf, 1)).isPositive();
+    }
+  }
+
+  /**
+   * A leader that wakes from a pause takes the later term a moment before it drops its leader's
+   * state. The test holds Ratis in that moment, with the followers as silent as after a pause.
+   */
+  @Test
+  void aLeaderThatHasJustLearntOfALaterTermKeepsRunning() throws ReflectiveOperationException {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      TestNode woken = cluster.leader();
+      long before = write(woken, 1);
+      RatisServer server = woken.ledger().server();
+      RaftServer.Division division = (RaftServer.Division) field(server, "division");
+      synchronized (division) {
+        ((AtomicLong) field(field(division, "state"), "currentTerm")).incrementAndGet();
+        assertThatThrownBy(() -> division.getInfo().getRoleInfoProto())
+            .hasMessageContaining("currentTerm");
+
+        assertThat(server.hasLostMajority(0)).isTrue();
+        assertThat(server.silentFor(0)).hasSize(2);
+        assertThat(server.trouble()).isNull();
+      }
+      cluster.isolate(woken);
+
+      assertThat(write(cluster.others(woken).getFirst(), 1)).isGreaterThan(before);
+    }
+  }
+
+  private static Object field(Object owner, String name) throws ReflectiveOperationException {
+    Field field = owner.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field.get(owner);
+  }
+}
