@@ -91,6 +91,7 @@ public final class Node {
             .text("nodes", Subscribers.Status::nodes)
             .text("this_node", Subscribers.Status::here));
     system.add(Meters.table(host));
+    system.addAll(DefinitionTables.all());
     system.add(new StatActivity());
     QueryEngine engine = Queries.start(host, ledger, data.store(), data.lookup(), system);
     Sessions sessions = Sessions.start(host, ledger, lag, data.ingest(), engine);

@@ -91,7 +91,8 @@ final class ExtendedQuery {
     long keptBytes =
         STATEMENT_BYTES
             + (long) BYTES_PER_CHARACTER * sql.length()
-            + (long) BYTES_PER_PARAMETER * (oids.length + (fields == null ? 0 : fields.size()));
+            + (long) BYTES_PER_PARAMETER * oids.length
+            + (long) Long.BYTES * (fields == null ? 0 : fields.size());
     session
         .preparedStatements()
         .add(

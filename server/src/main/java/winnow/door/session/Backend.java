@@ -197,6 +197,9 @@ public final class Backend implements Caller, AutoCloseable {
         // A cursor that waits for its client would otherwise keep its memory, and go on.
         stop(isIdle() && session.queryBytes() > 0);
       }
+    } else if (!orphaned) {
+      String timeout = Roles.settings(catalog, user()).getOrDefault("statement_timeout", "0");
+      limitMillis = role == null || role.may(Roles.Right.ADMIN) ? 0 : Variable.millis(timeout);
     }
   }
 

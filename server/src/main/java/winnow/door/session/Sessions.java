@@ -2,6 +2,8 @@ package winnow.door.session;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
+import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -68,11 +70,14 @@ public final class Sessions {
   /**
    * Opens a session.
    *
-   * @param settings initial values, as for SET
+   * @param settings initial values, as for SET, which go before those of the role
    * @param notices is called on the session's thread
    */
   public Session open(Session.Login login, Map<String, String> settings, Consumer<Notice> notices) {
-    return new Session(this, ids.incrementAndGet(), login, settings, notices);
+    Map<String, String> initial =
+        new HashMap<>(Roles.settings(ledger.state().catalog(), login.user()));
+    settings.forEach((name, value) -> initial.put(name.toLowerCase(Locale.ROOT), value));
+    return new Session(this, ids.incrementAndGet(), login, initial, notices);
   }
 
   /**

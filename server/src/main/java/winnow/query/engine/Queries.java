@@ -2,6 +2,8 @@ package winnow.query.engine;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.google.common.primitives.Ints;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
@@ -35,6 +37,8 @@ import winnow.verdict.shard.KeyLookup;
 
 /** The query engine of one node. */
 public final class Queries implements QueryEngine {
+  private static final Set<String> DEFINITIONS =
+      Set.of("columns", "roles", "views", "view_columns", "grants", "changes");
   private static final int PLAN_BYTES = 2048;
   private static final int PLANNING_BYTES_PER_CHARACTER = 32;
 
@@ -68,6 +72,7 @@ public final class Queries implements QueryEngine {
       List<Field> fields,
       boolean needsWatermark,
       Set<Long> tables,
+      Set<String> relations,
       WeakReference<Weighed> plan)
       implements Prepared {
     @Override
@@ -77,6 +82,9 @@ public final class Queries implements QueryEngine {
   }
 
   private record Entry(Statement statement, Weighed plan) {}
+
+  /** Many statements over one wide table then take a reference for each column, and no more. */
+  private final Interner<Field> fields = Interners.newWeakInterner();
 
   private final Shared shared;
   private final Ledger ledger;
@@ -147,9 +155,12 @@ public final class Queries implements QueryEngine {
         new Statement(
             text,
             planned.parameters(),
-            planned.fields(),
-            Plans.has(plan, Queries::readsLedger) || Plans.calls(plan, "watermark"),
+            planned.fields().stream().map(fields::intern).toList(),
+            !planned.relations().isEmpty()
+                || Plans.has(plan, Queries::readsLedger)
+                || Plans.calls(plan, "watermark"),
             Plans.tables(plan),
+            planned.relations(),
             new WeakReference<>(weighed)),
         weighed);
   }
@@ -177,7 +188,7 @@ public final class Queries implements QueryEngine {
     return operator instanceof Plan.Scan
         || (operator instanceof Plan.SystemScan(String schema, String name, _)
             && schema.equals("sys")
-            && (name.equals("columns") || name.equals("roles")));
+            && DEFINITIONS.contains(name));
   }
 
   private @Nullable List<Field> systemFields(String schema, String name) {

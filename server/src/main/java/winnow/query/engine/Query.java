@@ -180,11 +180,15 @@ final class Query {
   private Batches open(Plan.Leaf leaf) {
     return switch (leaf) {
       case Plan.Input input -> inputs.get(input.id());
-      case Plan.SystemScan(String schema, String name, _) ->
-          Batches.of(
-              List.of(
-                  Objects.requireNonNull(shared.systemTables().get(schema + "." + name))
-                      .rows(state())));
+      case Plan.SystemScan(String schema, String name, _) -> {
+        QueryEngine.SystemTable table =
+            Objects.requireNonNull(shared.systemTables().get(schema + "." + name));
+        LedgerState shown =
+            table.listsDefinitions()
+                ? state().with(context.shown().apply(state().catalog()))
+                : state();
+        yield Batches.of(List.of(table.rows(shown)));
+      }
       case Plan.Scan _ -> throw new IllegalStateException("a scan was left on the coordinator");
     };
   }

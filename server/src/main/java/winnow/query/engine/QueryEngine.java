@@ -4,6 +4,7 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
@@ -32,6 +33,11 @@ public interface QueryEngine {
 
     /** The ids of the tables that it scans. */
     Set<Long> tables();
+
+    /** The tables and views that its user must have the right to read. */
+    default Set<String> relations() {
+      return Set.of();
+    }
   }
 
   /**
@@ -40,13 +46,24 @@ public interface QueryEngine {
    * @param watermark the state's, or a lower one for {@code as_of} and transactions
    * @param nowMicros the value of {@code now()}
    * @param settings the session's, by lower-case name, with {@code current_user}
+   * @param shown gives the part of the catalog that listings may show to this user
    */
   record Context(
       LedgerState state,
       long watermark,
       ZoneId zone,
       long nowMicros,
-      Map<String, String> settings) {}
+      Map<String, String> settings,
+      UnaryOperator<Catalog> shown) {
+    public Context(
+        LedgerState state,
+        long watermark,
+        ZoneId zone,
+        long nowMicros,
+        Map<String, String> settings) {
+      this(state, watermark, zone, nowMicros, settings, UnaryOperator.identity());
+    }
+  }
 
   /** A small table computed on the coordinator, such as sys.nodes or pg_catalog.pg_type. */
   interface SystemTable {
@@ -57,6 +74,13 @@ public interface QueryEngine {
     List<Field> fields();
 
     Batch rows(LedgerState state);
+
+    /**
+     * Whether it lists tables, views or roles, and so is given only those that its user may see.
+     */
+    default boolean listsDefinitions() {
+      return false;
+    }
   }
 
   /**
