@@ -16,6 +16,7 @@ public sealed interface CatalogCommand extends Command
         CatalogCommand.DropTable,
         CatalogCommand.AddColumn,
         CatalogCommand.SetProperty,
+        RelationCommand,
         StagingCommand {
   /** The table's id is this entry's index. */
   record CreateTable(String name, List<Field> fields, List<Integer> key) implements CatalogCommand {
@@ -28,8 +29,9 @@ public sealed interface CatalogCommand extends Command
   record DropTable(long table) implements CatalogCommand {
     @Override
     public LedgerState apply(LedgerState state) {
+      Table dropped = find(state, table);
       return state
-          .with(state.catalog().without(find(state, table), state.index()))
+          .with(Relations.release(state.catalog(), dropped.name()).without(dropped, state.index()))
           .with(state.extents().drop(table, state.watermark()));
     }
   }
@@ -68,10 +70,7 @@ public sealed interface CatalogCommand extends Command
 
   /** Gives a table its name, which must be free. */
   static LedgerState add(LedgerState state, Table table) {
-    if (state.catalog().tables().containsKey(table.name())) {
-      throw new WinnowException(
-          SqlState.DUPLICATE_TABLE, "relation \"" + table.name() + "\" already exists");
-    }
+    Relations.requireFree(state.catalog(), table.name());
     return state.with(state.catalog().with(table, state.index()));
   }
 }

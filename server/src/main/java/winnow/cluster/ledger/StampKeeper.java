@@ -86,10 +86,8 @@ public final class StampKeeper {
     LedgerState state = ledger.state();
     Timeline timeline = state.timeline();
     if (ledger.leads() && lacksFirstStamp(state)) {
-      Runnable later = () -> loop.after(PAUSE_MILLIS, this::shelve);
-      TimelineCommand tick = new TimelineCommand.Tick(host.wallMillis());
-      Callbacks.on(loop, ledger.propose(tick), _ -> later.run(), _ -> later.run());
-      return;
+      // If it fails, the stamp is still lacking at the next look.
+      var _ = ledger.propose(new TimelineCommand.Tick(host.wallMillis()));
     }
     if (!ledger.leads() || timeline.recent().size() <= StampPage.MOST_STAMPS) {
       loop.after(PAUSE_MILLIS, this::shelve);
@@ -110,7 +108,7 @@ public final class StampKeeper {
     return Restoration.running(state.catalog()) == null
         && (recent.isEmpty()
             ? !state.catalog().tables().isEmpty()
-            : recent.getLast().endSeq() != state.order().numbered());
+            : recent.getLast().endSeq() < state.order().numbered());
   }
 
   private CompletableFuture<Boolean> spread(StampPage page, Cluster cluster) {

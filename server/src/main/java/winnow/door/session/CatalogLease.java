@@ -49,12 +49,7 @@ final class CatalogLease {
   /** Returns once every later write, through any node, obeys the catalog that this node has now. */
   void enforce() {
     long index = ledger.state().index();
-    outlastAll();
-    WinnowException.await(ledger.propose(new OrderCommand.Fence(index)));
-  }
-
-  /** Waits until no node holds a lease from before this call. */
-  static void outlastAll() {
     Uninterruptibles.sleepUninterruptibly(OUTLASTING);
+    WinnowException.await(ledger.propose(new OrderCommand.Fence(index)));
   }
 }

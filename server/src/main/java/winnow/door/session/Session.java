@@ -2,6 +2,7 @@ package winnow.door.session;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -15,6 +16,7 @@ import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.Relations;
 import winnow.door.copy.Target;
 import winnow.door.session.Roles.Right;
 import winnow.door.session.syntax.Statement;
@@ -152,7 +154,7 @@ public final class Session implements AutoCloseable {
   /** Adds rows that a door has read itself, as one statement, and returns how many there are. */
   public long load(
       String verb, String table, List<String> columns, Function<Target, Batches> checkedRows) {
-    requireFeed();
+    requireFeed(table);
     Target target = target(verb, table, columns);
     return new Writes(node, this).load(target.table(), checkedRows.apply(target));
   }
@@ -280,14 +282,17 @@ public final class Session implements AutoCloseable {
 
   /** A check, for any thread, that a later catalog still lets this session write to the tables. */
   Consumer<Catalog> writeCheck(List<Table> tables) {
-    Roles.Role known = role();
+    Access access = access();
     return catalog -> {
-      Roles.Role own = Roles.find(catalog, login.user());
-      boolean same = !login.proven() || (own != null && known != null && own.id() == known.id());
-      if (!same || (own != null && !own.may(Right.FEED))) {
-        throw denied(Right.FEED, "write rows");
+      for (Table written : tables) {
+        Table table = Objects.requireNonNullElse(catalog.table(written.id()), written);
+        access.require(catalog, Privilege.INSERT, table.name());
       }
     };
+  }
+
+  Access access() {
+    return new Access(login, role());
   }
 
   private WinnowException denied(Right right, String action) {
@@ -299,15 +304,23 @@ public final class Session implements AutoCloseable {
 
   void requireWriter(Right right, String action) {
     require(right, action);
+    refuseReadOnly(action);
+  }
+
+  private void refuseReadOnly(String action) {
     if (variables.readOnly()) {
       throw new WinnowException(
           new SqlState("25006"), "cannot " + action + " in a read-only transaction");
     }
   }
 
-  void requireFeed() {
+  void requireFeed(String table) {
     transaction.catchUpOnce();
-    requireWriter(Right.FEED, "write rows");
+    if (!may(Right.FEED) && !access().has(catalog(), Privilege.INSERT, table)) {
+      transaction.catchUp();
+      access().require(catalog(), Privilege.INSERT, table);
+    }
+    refuseReadOnly("write rows");
   }
 
   /**
@@ -340,8 +353,9 @@ public final class Session implements AutoCloseable {
   private static Table find(Catalog catalog, String name) {
     Table table = catalog.tables().get(name);
     if (table == null) {
+      Relations.require(catalog, name);
       throw new WinnowException(
-          SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
+          new SqlState("42809"), "cannot write rows to view \"" + name + "\"");
     }
     return table;
   }

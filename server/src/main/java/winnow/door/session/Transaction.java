@@ -274,7 +274,7 @@ final class Transaction {
       return RowWrite.Permit.ALWAYS;
     }
     List<Table> tables = changes.size() > 0 ? List.of() : rows.writtenTables();
-    Consumer<Catalog> rights = session.writeCheck(tables);
+    Consumer<Catalog> rights = session.writeCheck(rows.writtenTables());
     return new RowWrite.Permit(
         basis,
         catalog -> {

@@ -60,7 +60,7 @@ final class Writes {
           values.parameters(),
           null,
           arguments -> {
-            session.requireFeed();
+            session.requireFeed(insert.table());
             return inserted(values.run(arguments));
           });
     }
@@ -70,7 +70,7 @@ final class Writes {
         query.parameters(),
         null,
         arguments -> {
-          session.requireFeed();
+          session.requireFeed(insert.table());
           return inserted(insertSelected(insert, query, arguments));
         });
   }
@@ -80,7 +80,7 @@ final class Writes {
   }
 
   Result copy(Statement.CopyIn copy) {
-    session.requireFeed();
+    session.requireFeed(copy.table());
     Target target = session.target("COPY", copy.table(), copy.columns());
     return new Result.CopyIn(
         copy.options().format() == CopyOptions.Format.BINARY,

@@ -40,6 +40,7 @@ public final class Library {
     NumberPictures.define(this);
     SessionFunctions.define(this);
     ArrivalTimes.define(this);
+    KeyShares.define(this);
   }
 
   static boolean isOperator(String name) {
