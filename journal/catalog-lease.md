@@ -27,23 +27,17 @@ through one node, after 20 s of warming up. The two builds ran alternately, the 
 It saves 6 to 10% of the CPU at a paced rate. Unpaced it was slower in all three pairs, by less than the runs differ among
 themselves, and the cause was not found. A node that takes fewer than 50 statements a second gains nothing.
 
-## What rests on the clock
+## What rested on the clock, and no longer does
 
-The design allows safety no clock, so each use of an old catalog was followed through.
+At first a machine that woke from a suspend could take a revoked role's write for the rest of its 20 ms. Now a write carries a check,
+which its writer repeats whenever the catalog changes, and each report says how far the writer has followed the ledger. After
+its 30 ms a change commits a fence, and an entry numbers no rows that were checked before the fence. A wrong clock can then
+make a write fail that would have succeeded, and no more.
 
-| The node has missed | What happens |
+| Option | Why not |
 |---|---|
-| DROP, or DROP and CREATE of one name | Rows carry the old table's id. The drop closed its extents, so the ledger numbers none of them, and the write fails. No clock is involved. |
-| ADD COLUMN | A named column is looked for again after a read. A surplus value or an unknown JSON field is an error. |
-| GRANT | A refusal is checked again after a read. |
-| REVOKE or DROP ROLE | The write is stored. |
+| Drop the lease, and check only in the numbering entry | A statement is parsed against the table that its node knows. Sent just after a DROP and CREATE through another node, it would fail, and a COPY cannot be read twice. |
+| Void a report at any change to the catalog, without a second entry | Each change would void all reports in flight, so a script of GRANTs would starve every feed. The fence comes 30 ms late, when writers have long reported again. |
+| Have the change wait for every writer's confirmation | One call to each of 600 nodes for each change, and a paused node holds it up. |
 
-The lease runs on the monotonic clock from the read's start, so a paused process or a jump of the wall clock cannot stretch it.
-`JdbcTest` pauses a node through a replacement and through a revocation. Two gaps remain:
-
-- A suspended machine's monotonic clock stops. It wakes with the rest of its 20 ms, in which a revoked role can write. That role
-  could as well have kept a COPY open, since rights are checked when a statement begins.
-- A change can be seen before it is acknowledged, by a query. A write through a lagging node within those 20 ms can
-  then fail, as in the first two rows above. A statement that `IF [NOT] EXISTS` skips waits as a change does.
-
-Neither loses an acknowledged row or changes an answer, so the lease stays.
+These three were weighed on paper. The fence costs one small entry for each change, and one number in each report.

@@ -45,9 +45,12 @@ public final class SessionQuery {
     return plan.fields();
   }
 
-  /** Runs a whole statement's query, which sees what an implicit transaction wrote before it. */
+  /**
+   * Runs a whole statement's query, which sees what an implicit transaction wrote before it. That
+   * divides the transaction, so a query of other tables leaves it as it is.
+   */
   Batches start(List<Argument> arguments) {
-    if (plan.needsWatermark()) {
+    if (plan.needsWatermark() && (plan.tables().isEmpty() || readsOwnRows())) {
       session.transaction().storeIfImplicit();
     }
     return run(arguments);
@@ -98,10 +101,13 @@ public final class SessionQuery {
                 state, watermark, variables.zone(), transaction.nowMicros(), variables.all()));
   }
 
+  private boolean readsOwnRows() {
+    return !Collections.disjoint(plan.tables(), session.transaction().written());
+  }
+
   /** Rows have no verdict before they are committed, so such a read would silently lack them. */
   private void refuseOwnRows() {
-    if (session.variables().asOf() == null
-        && !Collections.disjoint(plan.tables(), session.transaction().written())) {
+    if (session.variables().asOf() == null && readsOwnRows()) {
       throw new WinnowException(
           SqlState.NOT_SUPPORTED,
           "a transaction cannot read a table that holds its own rows before they are committed",

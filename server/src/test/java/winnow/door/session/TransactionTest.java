@@ -129,6 +129,15 @@ class TransactionTest {
   }
 
   @Test
+  void aReadOfOtherTablesDoesNotDivideAQueryString() {
+    refused(
+        "22P02",
+        db,
+        "INSERT INTO t VALUES (1); INSERT INTO t TABLE stage; INSERT INTO t VALUES ('x')");
+    assertThat(node.rows()).isEmpty();
+  }
+
+  @Test
   void rowsThatAReadCommittedAreReportedWhenTheRestFails() throws SQLException {
     try (Statement statement = db.createStatement()) {
       assertThatThrownBy(
