@@ -28,7 +28,7 @@ public final class CopyReader implements Batches {
   private static final int LEAST_CELLS = 8 << 10;
 
   /** A bytea's hex digits double it. */
-  private static final int MAX_LINE_BYTES = 2 * Target.MAX_ROW_BYTES;
+  public static final int MAX_LINE_BYTES = 2 * Target.MAX_ROW_BYTES;
 
   private final ByteSource source;
   private final CopyOptions options;
@@ -147,7 +147,8 @@ public final class CopyReader implements Batches {
     if (!mayBeText && end >= mark && Arrays.equals(buffer, 0, mark, BYTE_ORDER_MARK, 0, mark)) {
       start = mark;
     }
-    LineSplitter lines = new LineSplitter(options, target.names(), 1);
+    RowScanner scanner = new RowScanner(options);
+LineSplitter lines = new LineSplitter(options, scanner, target.names(), 1);
     if (options.header() == CopyOptions.Header.NONE || start == end) {
       return lines;
     }
@@ -160,7 +161,7 @@ public final class CopyReader implements Batches {
     if (options.header() == CopyOptions.Header.NAMES) {
       Table table = target.table();
       target = target.withColumns(names.stream().map(n -> columnFor(table, n)).toList());
-      return new LineSplitter(options, target.names(), lines.line());
+      return new LineSplitter(options, scanner, target.names(), lines.line());
     }
     if (options.header() == CopyOptions.Header.MATCH && !names.equals(target.names())) {
       String message = "the header line names " + names + ", expected " + target.names();
@@ -181,7 +182,7 @@ public final class CopyReader implements Batches {
   private void fill(long line) {
     if (end - start == capacity()) {
       if (capacity() >= MAX_LINE_BYTES) {
-        throw target.locate(Target.tooLarge("row", Target.MAX_ROW_BYTES), line, null);
+        throw target.locate(lineTooLong(), line, null);
       }
       longRow.resize(capacity() * 2L);
       moveInto(new byte[capacity() * 2 + RowSplitter.SLACK_BYTES]);
@@ -195,7 +196,12 @@ public final class CopyReader implements Batches {
     }
   }
 
-  private boolean grow() {
+  public static WinnowException lineTooLong() {
+   WinnowException large = Target.tooLarge("row", Target.MAX_ROW_BYTES);
+   return new WinnowException(large.state(), large.getMessage(), "A quote that is never closed takes in the lines after it.");
+ }
+
+ private boolean grow() {
     int wanted = (int) Math.min(USUAL_BUFFER_BYTES, capacity() * 4L);
     // As much again is for its cells.
     boolean grows = wanted > capacity() && usualBuffer.tryResize(wanted * 2L);

@@ -31,12 +31,7 @@ final class LoadCommand implements Callable<Integer> {
   @Mixin Endpoint endpoint = new Endpoint();
   @Mixin Reading reading = new Reading();
 
-  @Option(
-      names = "--key",
-      split = ",",
-      paramLabel = "COLUMN",
-      description = "Makes the table if it is missing, with this key.")
-  List<String> key = List.of();
+  
 
   @Parameters(index = "0", paramLabel = "TABLE")
   String table = "";
@@ -48,7 +43,7 @@ final class LoadCommand implements Callable<Integer> {
   public Integer call() throws SQLException, IOException {
     try (Client client = new Client(endpoint::connect, reading.zoneName())) {
       Progress progress = new Progress(spec.commandLine().getErr());
-      new Loader(client, reading, progress, spec.commandLine().getOut()).load(table, files, key);
+      new Loader(client, reading, progress, spec.commandLine().getOut()).load(table, files);
     }
     return 0;
   }

@@ -1,281 +1,177 @@
 package winnow.tools.files;
 
-import de.siegmar.fastcsv.reader.CloseableIterator;
-import de.siegmar.fastcsv.reader.CsvCallbackHandler;
-import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
-import de.siegmar.fastcsv.reader.RecordType;
-import java.io.IOException;
-import java.io.Reader;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.Deque;
-import java.util.List;
-import java.util.Objects;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 import winnow.base.row.Table;
+import org.jspecify.annotations.Nullable;
+import java.util.Deque;
+import java.util.ArrayDeque;
+import java.util.stream.Stream;
+import winnow.door.copy.Doubts;
+import java.util.Objects;
 import winnow.base.row.WinnowException;
+import java.io.IOException;
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
 import winnow.base.value.ByteSink;
-
-/** Delimited text, as programs write it and as spreadsheets save it. */
+import java.util.Arrays;
+import java.util.List;
+import winnow.base.row.Field;
+import static java.nio.charset.StandardCharsets.UTF_8;
+/** Delimited text, as programs write it and as spreadsheets save it. Finds the header, and passes over the lines that cannot be rows. */
 final class CsvRecords implements Records {
   private static final int FIRST_LINES = 30;
-  private static final int MAX_CELLS = 4096;
-  private static final int PAUSE_LINES = 256;
-  private static final Pattern TOTAL =
-      Pattern.compile("(?i)\\s*(?:(?:grand |sub-?)?totals?|sum):?\\s*");
+  private static final int PLAIN_BYTES_AT_ONCE = 1 << 17;
 
   private final TextFile file;
+  private final @Nullable Table table;
   private final char delimiter;
-  private final CloseableIterator<Line> lines;
+  private final ScannedRows rows;
   private final Deque<Line> ahead = new ArrayDeque<>();
   private final @Nullable Line header;
+  private final List<String> names;
   private final int width;
   private final boolean spaced;
-  private final @Nullable String nullText;
-  private final LineFeed feed;
+
+  /** Whether every value has quotes, which then say nothing about it. */
+  private final boolean allQuoted;
+
   private final ByteSink scratch = new ByteSink(0);
   private @Nullable PlainLines plain;
 
-  /** How many lines in a row have not been plain. */
-  private long declined;
-
   CsvRecords(TextFile file, Reading reading, @Nullable Table table) throws IOException {
     this.file = file;
-    String beginning = file.beginning();
-    boolean declared = beginning.matches("(?is)sep=.\\R.*");
-    this.delimiter =
-        reading.delimiter != null
-            ? reading.delimiter
-            : declared ? beginning.charAt(4) : delimiter(beginning);
-    this.nullText = reading.nullText;
-    this.feed = new LineFeed(file.reader());
-    this.lines = parse(feed, delimiter, nullText);
-    for (Line line = read(); line != null; line = ahead.size() < FIRST_LINES ? read() : null) {
-      if (!declared || line.line() > 1) {
-        ahead.add(line);
+    this.table = table;
+    String firstLine = new String(file.beginning(), UTF_8).lines().findFirst().orElse("");
+    boolean declared = firstLine.matches("(?i)sep=.");
+    this.delimiter = reading.delimiter != null ? reading.delimiter : declared ? firstLine.charAt(4)
+        : namesTheKey(firstLine, reading) ? (file.isNamedTsv() ? '\t' : ',') : Delimiters.likeliest(file.beginning());
+    this.rows = new ScannedRows(file.text(), delimiter, reading);
+    List<Line> first = new ArrayList<>();
+    while (first.size() < FIRST_LINES && rows.advance()) {
+      Line line = rows.toLine();
+      if (Arrays.stream(line.cells()).anyMatch(Objects::nonNull) && !(declared && line.line() == 1)) {
+        first.add(line);
       }
     }
-    this.header =
-        reading.noHeader || ahead.isEmpty() ? null : Headers.find(List.copyOf(ahead), table);
-    while (header != null && !ahead.isEmpty() && ahead.getFirst().line() <= header.line()) {
-      ahead.removeFirst();
+    List<Line> filled = first.stream().filter(line -> !isBlank(line)).toList();
+    this.header = reading.noHeader || filled.isEmpty() ? null : Headers.find(filled, table);
+    long headerLine = header == null ? 0 : header.line();
+    first.stream().filter(line -> line.line() > headerLine).forEach(ahead::add);
+    Line model = header != null ? header : filled.isEmpty() ? ahead.peekFirst() : filled.getFirst();
+    this.allQuoted = header != null && !Arrays.asList(header.given()).contains(null);
+    List<String> named = header == null ? List.of() : Headers.names(header);
+    this.spaced = named.size() > 1 && named.stream().skip(1).allMatch(name -> name.startsWith(" "));
+    this.names = header == null ? named : fitToRows(named, filled.stream().filter(line -> line.line() > headerLine).toList());
+    this.width = header != null ? names.size() : model == null ? 0 : model.cells().length;
+  }
+
+  /** A file of one column has no delimiter, whatever its values hold. */
+  private boolean namesTheKey(String line, Reading reading) {
+    List<String> key = table == null ? reading.key : table.key().stream().map(table.fields()::get).map(Field::name).toList();
+    return key.size() == 1 && line.matches("[^,;|\t]*") && Headers.plain(line).equals(Headers.plain(key.getFirst()));
+  }
+
+  /** Some programs end each row with the delimiter, and not the header, or the other way round. */
+  private static List<String> fitToRows(List<String> names, List<Line> rows) {
+    int width = names.size();
+    if (!rows.isEmpty() && rows.stream().allMatch(row -> row.cells().length == width + 1 && row.cells()[width] == null)) {
+      return Stream.concat(names.stream(), Stream.of("")).toList();
     }
-    this.width =
-        header != null
-            ? header.cells().length
-            : ahead.isEmpty() ? 0 : ahead.getFirst().cells().length;
-    this.spaced =
-        width > 1
-            && header != null
-            && names().stream().skip(1).allMatch(name -> name.startsWith(" "));
+    boolean spare = names.getLast().isEmpty() && rows.stream().allMatch(row -> row.cells().length == width - 1);
+    return spare ? names.subList(0, width - 1) : names;
   }
 
-  /** The one that splits the most of the first lines alike, into the most cells. */
-  private static char delimiter(String beginning) {
-    return Collections.max(
-        List.of(',', '\t', ';', '|'), Comparator.comparingLong(each -> evenness(beginning, each)));
-  }
-
-  private static long evenness(String beginning, char delimiter) {
-    List<Integer> widths =
-        beginning
-            .replaceAll("\"[^\"]*+\"", "x")
-            .lines()
-            .filter(line -> !line.isBlank())
-            .limit(FIRST_LINES)
-            .map(line -> (int) line.chars().filter(c -> c == delimiter).count())
-            .toList();
-    return widths.stream()
-        .filter(width -> width > 0)
-        .mapToLong(width -> (long) Collections.frequency(widths, width) * MAX_CELLS + width)
-        .max()
-        .orElse(0);
-  }
-
-  private static CloseableIterator<Line> parse(
-      Reader text, char delimiter, @Nullable String nullText) {
-    return CsvReader.builder()
-        .fieldSeparator(delimiter)
-        .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
-        .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-        .allowUnclosedQuote(false)
-        .build(new Cells(nullText), text)
-        .iterator();
-  }
-
-  /** The next line that is not blank. */
-  private @Nullable Line read() throws IOException {
-    try {
-      while (lines.hasNext()) {
-        Line line = lines.next();
-        if (!isBlank(line.cells(), 0)) {
-          return line;
-        }
-      }
-      return null;
-    } catch (CsvParseException malformed) {
-      Throwable cause = Objects.requireNonNullElse(malformed.getCause(), malformed);
-      if (cause instanceof WinnowException named) {
-        throw named;
-      }
-      throw Problems.of(
-          malformed.getMessage() + (cause == malformed ? "" : ": " + cause.getMessage()),
-          "A quote inside a quoted value is written twice, and every opening quote needs a closing one.");
-    }
-  }
-
-  private static boolean isBlank(@Nullable String[] cells, int from) {
-    for (int i = from; i < cells.length; i++) {
-      String cell = cells[i];
-      if (cell != null && !cell.isBlank() && !cell.equals("\u001a")) {
-        return false;
-      }
-    }
-    return true;
+  private static boolean isBlank(Line line) {
+    return Arrays.stream(line.cells()).allMatch(cell -> cell == null || Doubts.isBlank(cell));
   }
 
   @Override
-  public List<String> names() {
-    return header == null ? List.of() : Headers.names(header);
-  }
+  public List<String> names() { return names; }
 
   @Override
-  public char decimalMark() {
-    return delimiter == ';' ? ',' : 0;
-  }
+  public boolean hintsAtDecimalComma() { return delimiter == ';'; }
 
-  /** Files that were joined end to end repeat their header. */
   @Override
   public @Nullable Line next() throws IOException {
-    Line line;
-    do {
-      line = ahead.isEmpty() ? read() : ahead.removeFirst();
-    } while (line != null && header != null && Arrays.equals(line.cells(), header.cells()));
-    return line == null ? null : checked(line);
+    while (!ahead.isEmpty() || rows.advance()) {
+      Line line = ahead.isEmpty() ? rows.toLine() : ahead.removeFirst();
+      if (allQuoted && width > 1) { Arrays.fill(line.given(), null); }
+      if (isRow(line)) { return checked(line); }
+    }
+    return null;
   }
 
-  /** In a file whose lines all need restating, few are tried as plain ones. */
   @Override
   public @Nullable Rows next(RowEncoder encoder) throws IOException {
-    if (!spaced && ahead.isEmpty() && (declined < FIRST_LINES || declined % PAUSE_LINES == 0)) {
-      if (plain == null) {
-        String firstName = header == null ? null : names().getFirst();
-        plain = new PlainLines(encoder, width, delimiter, nullText, firstName);
+    if (spaced || !ahead.isEmpty()) { return next(); }
+    if (plain == null) { plain = new PlainLines(rows, encoder, width, header == null ? null : names.getFirst()); }
+    scratch.truncate(0);
+    long firstLine = 0;
+    int count = 0;
+    try {
+      while (scratch.size() < PLAIN_BYTES_AT_ONCE && rows.advance()) {
+        if (!plain.write(scratch)) {
+          ahead.add(rows.toLine());
+          break;
+        }
+        firstLine = count++ == 0 ? rows.line() : firstLine;
       }
-      Encoded rows = feed.takePlain(plain, scratch);
-      if (rows != null) {
-        declined = 0;
-        return rows;
-      }
+    } catch (WinnowException malformed) {
+      // After the rows before it, the next call meets it again.
+      if (count == 0 || rows.line() >= firstLine + count) { throw malformed; }
     }
-    declined++;
-    return next();
+    return count == 0 ? next() : new Encoded(firstLine, count, scratch.toBytes());
   }
 
-  static boolean mayNameTotals(CharSequence first) {
-    return first.length() < 16 && !first.isEmpty() && "tTgGsS".indexOf(first.charAt(0)) >= 0;
+  /** Spreadsheets add blank rows, and files that were joined end to end repeat their header. */
+  private boolean isRow(Line line) {
+    boolean quoted = Arrays.stream(line.given()).anyMatch(Objects::nonNull);
+    if (isBlank(line)) {
+      return line.cells().length == width && !(allQuoted && width > 1) && hasTextKey(line, quoted || width == 1);
+    }
+    if (header == null || !Arrays.equals(line.cells(), header.cells())) { return true; }
+    boolean allText = table == null || names.stream().allMatch(name -> isText(Headers.column(table, name)));
+    if (!allText || width == 1 || (quoted && !Arrays.equals(line.given(), header.given()))) { return allText; }
+    if (table == null) { return false; }
+    throw Problems.of("line " + line.line() + " could be the header again, or a row", "Remove it, or put its values in quotes if it is a row.");
+  }
+
+  /** Whether a blank line still has all of a key. Without a table, only the line's form can tell. */
+  private boolean hasTextKey(Line line, boolean likely) {
+    if (table == null) { return likely && Arrays.stream(line.cells()).anyMatch(Objects::nonNull); }
+    for (int column : table.key()) {
+      int cell = header == null ? column : Iterables.indexOf(names, name -> Headers.column(table, name) == column);
+      if (!isText(column) || cell < 0 || cell >= width || line.cells()[cell] == null) { return false; }
+    }
+    return !spaced;
+  }
+
+  private boolean isText(int column) {
+    return table == null || column < 0 || table.fields().get(column).type().kind().isText();
   }
 
   private Line checked(Line line) {
     @Nullable String[] cells = line.cells();
     String first = cells[0];
-    if (first != null
-        && mayNameTotals(first)
-        && TOTAL.matcher(first).matches()
-        && Arrays.stream(cells).anyMatch(cell -> cell == null || cell.isEmpty())) {
-      throw Problems.of(
-          "line " + line.line() + " looks like a row of totals",
-          "Remove it, or its amounts would count twice. A real row with this key can go in by COPY.");
+    if (first != null && line.given()[0] == null && Doubts.namesTotals(first) && Arrays.stream(cells).anyMatch(cell -> cell == null || cell.isEmpty())) {
+      throw Problems.of("line " + line.line() + " looks like a row of totals", "Remove it, or its amounts would count twice. If it is a real row, put only its first value in quotes.");
     }
     if (cells.length != width) {
-      throw Problems.of(
-          "line %d has %d values, but the first has %d".formatted(line.line(), cells.length, width),
-          "A value that holds the delimiter ("
-              + delimiter
-              + ") needs quotes. --delimiter sets another.");
+      throw Problems.of("line " + line.line() + " has " + cells.length + " values, but the first has " + width,
+          "A value that holds the delimiter (" + delimiter + ") needs quotes. --delimiter sets another.");
     }
     for (int i = 1; spaced && i < width; i++) {
       String cell = cells[i];
       if (cell != null && cell.startsWith(" \"")) {
-        throw Problems.of(
-            "line " + line.line() + " has a space before a quoted value",
-            "Remove the spaces after the delimiters.");
+        throw Problems.of("line " + line.line() + " has a space before a quoted value", "Remove the spaces after the delimiters.");
       }
-      cells[i] =
-          cell == null || cell.isBlank() ? null : cell.startsWith(" ") ? cell.substring(1) : cell;
+      cells[i] = cell == null || cell.isBlank() ? null : cell.startsWith(" ") ? cell.substring(1) : cell;
     }
     return line;
   }
 
   @Override
-  public double progress() {
-    return file.progress();
-  }
+  public double progress() { return file.progress(); }
 
   @Override
-  public void close() throws IOException {
-    lines.close();
-  }
-
-  /** As in COPY, an empty value is NULL unless it is quoted. */
-  private static final class Cells extends CsvCallbackHandler<Line> {
-    private final @Nullable String nullText;
-    private final List<@Nullable String> cells = new ArrayList<>();
-    private long line;
-
-    Cells(@Nullable String nullText) {
-      this.nullText = nullText;
-    }
-
-    @Override
-    protected void beginRecord(long startingLine) {
-      line = startingLine;
-      cells.clear();
-    }
-
-    @Override
-    protected void addField(char[] buffer, int offset, int length, boolean quoted) {
-      if (cells.size() == MAX_CELLS) {
-        throw new CsvParseException("more than " + MAX_CELLS + " values");
-      }
-      String cell = new String(buffer, offset, length);
-      if (!quoted && nullText == null && cell.equals("\\N")) {
-        throw Problems.of(
-            "line " + line + " has \\N, which could be NULL or text",
-            "Say --null '\\N' or --null ''.");
-      }
-      cells.add(!quoted && (length == 0 || cell.equals(nullText)) ? null : cell);
-    }
-
-    @Override
-    protected void setComment(char[] buffer, int offset, int length) {
-      throw new IllegalStateException("comments are off");
-    }
-
-    @Override
-    protected void setEmpty() {
-      cells.clear();
-    }
-
-    @Override
-    protected RecordType getRecordType() {
-      return cells.isEmpty() ? RecordType.EMPTY : RecordType.DATA;
-    }
-
-    @Override
-    protected int getFieldCount() {
-      return cells.size();
-    }
-
-    @Override
-    protected Line buildRecord() {
-      return new Line(line, cells.toArray(new String[0]));
-    }
-  }
+  public void close() throws IOException { file.text().close(); }
 }

@@ -54,7 +54,7 @@ public final class Export {
                 BUFFER_BYTES)) {
       return Client.copies(open)
           .copyOut(
-              "COPY (" + query + ") TO STDOUT (FORMAT csv, HEADER, DELIMITER '" + delimiter + "')",
+              "COPY (" + query + ") TO STDOUT (FORMAT csv, HEADER, QUOTING auto, DELIMITER '" + delimiter + "')",
               out);
     }
   }

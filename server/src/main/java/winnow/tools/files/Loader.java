@@ -1,5 +1,7 @@
 package winnow.tools.files;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -38,6 +40,11 @@ public final class Loader {
   private @Nullable Counts before;
   private long sent;
 
+ /** Whether the table's types were guessed by this load. */
+ private boolean made;
+
+ private final Map<String, Spellings> spellings = new HashMap<>();
+
   public Loader(Client client, Reading reading, Progress progress, PrintWriter out) {
     this.client = client;
     this.reading = reading;
@@ -45,8 +52,8 @@ public final class Loader {
     this.out = out;
   }
 
-  /** Given {@code key}, a missing table is made to fit the first file. */
-  public void load(String name, List<Path> files, List<String> key)
+  /** Given a key, a missing table is made to fit the first file. */
+  public void load(String name, List<Path> files)
       throws SQLException, IOException {
     for (Path file : files) {
       if (!Files.isReadable(file) || Files.isDirectory(file)) {
@@ -57,7 +64,7 @@ public final class Loader {
     Table table = find(bare);
     for (Path file : files) {
       try {
-        table = load(file, bare, table, key);
+        table = load(file, bare, table);
       } catch (WinnowException | IOException | UncheckedIOException failure) {
         throw located(file, failure);
       } finally {
@@ -79,12 +86,13 @@ public final class Loader {
     return null;
   }
 
-  private Table load(Path file, String name, @Nullable Table known, List<String> key)
+  private Table load(Path file, String name, @Nullable Table known)
       throws SQLException, IOException {
     try (Records records = TextFile.records(file, reading, known)) {
       List<Line> first = take(records::next, FIRST_ROWS);
-      Table table = known != null ? known : create(TableProposal.of(name, records, first, key));
-      requireKey(table, key);
+      Table table = known != null ? known : create(TableProposal.of(name, records, first, reading.key));
+ made |= known == null && records.type(0) == null;
+      requireKey(table, reading.key);
       before = before == null ? counts(table) : before;
       if (!first.isEmpty()) {
         send(file, table, records, first);
@@ -143,7 +151,7 @@ public final class Loader {
 
   private void send(Path file, Table table, Records records, List<Line> first)
       throws IOException, SQLException {
-    RowEncoder encoder = new RowEncoder(table, records, first, reading);
+    RowEncoder encoder = new RowEncoder(table, records, first, reading, (name, key) -> spellings.computeIfAbsent(name, _ -> new Spellings(key, made)));
     Sender sender = new Sender(client, Schema.target(table, encoder.fields()), encoder);
     try (ReadAhead<List<Rows>> more =
         new ReadAhead<>(() -> take(() -> records.next(encoder), ROWS_AT_ONCE))) {
@@ -169,7 +177,7 @@ public final class Loader {
           case CharacterCodingException _ ->
               Problems.of(
                   "it is not " + reading.encoding + " text",
-                  "Say its encoding, such as --encoding windows-1252 or UTF-16LE.");
+                  TextFile.SAY_ENCODING);
           case null, default -> Problems.of("it is cut short or damaged: " + failure.getMessage());
         };
     String outcome =

@@ -1,5 +1,8 @@
 package winnow.tools.files;
 
+import org.jspecify.annotations.Nullable;
+import winnow.door.copy.Doubts;
+import winnow.base.row.WinnowException;
 import java.math.BigDecimal;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -14,8 +17,9 @@ import winnow.base.row.Type;
 final class Numbers {
   private static final Pattern WITH_POINT = written(",", "\\.");
   private static final Pattern WITH_COMMA = written(".", ",");
-  private static final Pattern SHORTENED =
-      Pattern.compile("-?\\d(?:[.,]\\d{1,6})?E\\+(?:1[1-9]|[2-9]\\d)");
+  private static final Pattern FROM_FLOAT = Pattern.compile("-?\\d{1,40}(?:\\.0|(?:\\.\\d{1,40})?[eE]\\+?\\d{1,3})");
+ private static final BigDecimal FIRST_INEXACT_DOUBLE = new BigDecimal(0x1p53);
+ private static final int DIGITS_SHOWN_WHOLE = 11;
   private static final String SAY_WHICH =
       "Say --decimal-mark . or --decimal-mark , for the whole file.";
 
@@ -25,10 +29,10 @@ final class Numbers {
   /** Never changes once it is known. */
   private volatile char mark;
 
-  Numbers(Reading reading, char formatsMark) {
+  Numbers(Reading reading, boolean commaLikely) {
     this.round = reading.round;
-    this.commaLikely = formatsMark == ',';
-    this.mark = formatsMark == '.' ? '.' : reading.decimalMark == null ? 0 : reading.decimalMark;
+    this.commaLikely = commaLikely;
+    this.mark =  reading.decimalMark == null ? 0 : reading.decimalMark;
   }
 
   private static Pattern written(String separator, String mark) {
@@ -58,18 +62,23 @@ final class Numbers {
     return type.kind().isInteger() ? 0 : type.kind() == Kind.NUMERIC ? type.scale() : Type.ANY;
   }
 
-  String clean(String value, Type type) {
+  static boolean isNumber(@Nullable Type given) { return given != null && given.kind().isNumber(); }
+
+ /** A value that the file gives as a number has a point, whatever its texts have. */
+ String clean(String value, @Nullable Type given, Type type, boolean key) {
     int decimals = plainDecimals(value);
+    int scale = scale(type);
+    if (!type.kind().isFloat() && (given == null || !given.kind().isFloat())) {
+      refuseIfShortened(value);
+      if (key && (decimals < 0 || (decimals == 1 && scale == 0))) { refuseIfFromFloat(value); }
+    }
     String plain = value;
-    if (decimals < 0 || (decimals > 0 && mark != '.')) {
-      plain = withoutSeparators(value, type);
+    if (!isNumber(given) && (decimals < 0 || (decimals > 0 && mark != '.'))) {
+      plain = withoutSeparators(value);
       decimals = plainDecimals(plain);
     }
-    int scale = scale(type);
-    return scale == Type.ANY || (decimals >= 0 && decimals <= scale)
-        ? plain
-        : fitted(plain, value, scale);
-  }
+    return scale == Type.ANY || (decimals >= 0 && decimals <= scale) ? plain : fitted(plain, value, scale, key);
+ }
 
   /** The digits after the point, if it has only a sign, digits and one point; else -1. */
   private static int plainDecimals(CharSequence value) {
@@ -85,11 +94,7 @@ final class Numbers {
     return point < 0 ? 0 : value.length() - point - 1;
   }
 
-  private String withoutSeparators(String value, Type type) {
-    if (!type.kind().isFloat()) {
-      refuseIfShortened(value);
-    }
-    learn(value);
+  private String withoutSeparators(String value) { learn(value);
     if (mark == 0
         && (value.contains(",") || (commaLikely && value.contains(".")))
         && WITH_COMMA.matcher(value).matches()) {
@@ -113,36 +118,45 @@ final class Numbers {
   }
 
   /** What is no number at all goes on, for the server to name. */
-  private String fitted(String plain, String value, int scale) {
+  private String fitted(String plain, String value, int scale, boolean key) {
     BigDecimal number;
     try {
       number = new BigDecimal(plain).stripTrailingZeros();
     } catch (NumberFormatException notANumber) {
       return plain;
     }
-    if (number.scale() > scale && !(round && scale > 0)) {
+    if (number.scale() > scale && !(round && scale > 0 && !key)) {
       throw Problems.of(
-          "\"" + value + "\" has more than the column's " + scale + " decimals",
-          scale > 0
-              ? "Say --round to round it, or use a column with more decimals."
-              : "Use a numeric column with decimals.");
+          "\"" + value + "\" has more than the column's " + scale + " decimals", scale > 0 && !key ? "Say --round to round it, or use a column with more decimals."
+              : "Use a numeric column with enough decimals.");
     }
     return scale == 0 && number.scale() > -Type.MAX_STORED_DIGITS ? number.toPlainString() : plain;
   }
 
-  /**
-   * A spreadsheet shows, and saves, numbers of 12 digits or more as 1.23457E+15. Keys that differed
-   * become one.
-   */
+  
   static void refuseIfShortened(String value) {
-    if (mayBeShortened(value) && SHORTENED.matcher(value).matches()) {
+    if (Doubts.isShortened(value)) {
       throw Problems.of(
           "\"" + value + "\" looks like a number that a spreadsheet has shortened",
           "Its digits are lost. Save the column as text.");
     }
   }
 
-  static boolean mayBeShortened(CharSequence value) {
-    return value.length() > 3 && value.charAt(value.length() - 3) == '+';
-  }
+  /** Programs print a double as 5.601260381e+18 or 9007199254740992.0, without its last digits. */
+ private static void refuseIfFromFloat(String value) {
+   if (FROM_FLOAT.matcher(value).matches()) {
+     BigDecimal number = new BigDecimal(value);
+     if (number.abs().compareTo(FIRST_INEXACT_DOUBLE) >= 0 || (number.scale() < 0 && number.precision() - number.scale() > DIGITS_SHOWN_WHOLE)) { throw inexact(value); }
+   }
+ }
+
+ /** Refuses a float whose neighbours lie further apart than those of the column's values. */
+ static void requireExact(String value, Type given, Type column) {
+   double gap = given.kind() == Kind.FLOAT4 ? Math.ulp(Float.parseFloat(value)) : Math.ulp(Double.parseDouble(value));
+   if (column.kind().isText() || gap > Math.pow(10, -Math.max(0, scale(column)))) { throw inexact(value); }
+ }
+
+ private static WinnowException inexact(String value) {
+   return Problems.of("\"" + value + "\" is a floating-point number, which may have lost digits", "Different keys could have become one. Write the column as whole numbers, decimals or text.");
+ }
 }

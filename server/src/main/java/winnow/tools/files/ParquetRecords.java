@@ -1,5 +1,11 @@
 package winnow.tools.files;
 
+import java.util.stream.IntStream;
+import winnow.base.row.Table;
+import winnow.base.value.Bytes;
+import winnow.base.row.Kind;
+import winnow.base.row.WinnowException;
+import java.util.ArrayList;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.LogicalType;
@@ -7,6 +13,7 @@ import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.ColumnSchema;
+import dev.hardwood.schema.SchemaNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -34,41 +41,70 @@ final class ParquetRecords implements Records {
     LIBRARY_LOG.setLevel(Level.WARNING);
   }
 
-  private final Path file;
+  private static final int UUID_BYTES = 16;
+
+private final Path file;
   private final boolean temporary;
   private final ParquetFileReader reader;
   private final List<ColumnSchema> columns;
   private final RowReader rows;
-  private long row;
+  private final Type[] types;
 
-  ParquetRecords(Path file, boolean temporary) throws IOException {
+ /** For each column, its place in a row, which has the nested ones too. */
+ private final int[] fields;
+
+ /** For each column, the kind that it goes into; null if it is left out. */
+ private final @Nullable Kind[] targets;
+
+ private long row;
+
+  ParquetRecords(Path file, boolean temporary, Reading reading, @Nullable Table table) throws IOException {
     this.file = file;
     this.temporary = temporary;
     this.reader = ParquetFileReader.open(InputFile.of(file));
-    boolean flat = reader.getFileSchema().isFlatSchema();
-    if (!flat
-        || reader.getFileMetaData().rowGroups().stream()
-            .flatMap(group -> group.columns().stream())
-            .anyMatch(chunk -> chunk.metaData().codec() == CompressionCodec.BROTLI)) {
-      reader.close();
-      throw flat
-          ? Problems.of(
-              "it is compressed with Brotli", "Write it with Snappy, gzip, LZ4 or Zstandard.")
-          : Problems.of("it has nested or repeated columns", "Write it with flat columns.");
-    }
-    this.columns = reader.getFileSchema().getColumns();
-    this.rows = reader.rowReader();
-  }
+    try {
+   this.columns = flatColumns(reading, table);
+   if (reader.getFileMetaData().rowGroups().stream().flatMap(group -> group.columns().stream()).anyMatch(chunk -> chunk.metaData().codec() == CompressionCodec.BROTLI)) {
+     throw Problems.of("it is compressed with Brotli", "Write it with Snappy, gzip, LZ4 or Zstandard.");
+   }
+ } catch (WinnowException unreadable) {
+   reader.close();
+   throw unreadable;
+ }
+ this.rows = reader.rowReader();
+ List<String> all = reader.getFileSchema().getRootNode().children().stream().map(SchemaNode::name).toList();
+ this.fields = all.size() == columns.size() ? IntStream.range(0, all.size()).toArray() : names().stream().mapToInt(all::indexOf).toArray();
+ this.types = new Type[columns.size()];
+ this.targets = new Kind[columns.size()];
+ for (int i = 0; i < types.length; i++) {
+   types[i] = type(i);
+   int column = table == null ? -1 : Headers.column(table, columns.get(i).name());
+   targets[i] = table == null ? types[i].kind() : column < 0 ? null : table.fields().get(column).type().kind();
+ } }
+
+ private List<ColumnSchema> flatColumns(Reading reading, @Nullable Table table) {
+   List<ColumnSchema> flat = new ArrayList<>();
+   for (ColumnSchema column : reader.getFileSchema().getColumns()) {
+     String name = column.fieldPath().elements().getFirst();
+     if (column.fieldPath().elements().size() == 1 && column.maxRepetitionLevel() == 0) {
+       flat.add(column);
+     } else if (!reading.skipUnknownColumns || (table != null && Headers.column(table, name) >= 0)) {
+       throw Problems.of("its column \"" + name + "\" is nested or repeated", "A column takes one plain value. --skip-unknown-columns leaves out those that the table lacks.");
+     }
+   }
+   if (flat.isEmpty()) { throw Problems.of("it has no flat column"); }
+   return flat;
+ }
 
   /** Parquet is read from its end, which a stream does not allow. */
-  static ParquetRecords copyOf(InputStream content) throws IOException {
+  static ParquetRecords copyOf(InputStream content, Reading reading, @Nullable Table table) throws IOException {
     Path copy = Files.createTempFile("winnow-load", ".parquet");
     copy.toFile().deleteOnExit();
     // Written in place, since only this file has a mode that keeps others out.
     try (OutputStream out = Files.newOutputStream(copy)) {
       content.transferTo(out);
     }
-    return new ParquetRecords(copy, true);
+    return new ParquetRecords(copy, true, reading, table);
   }
 
   @Override
@@ -104,10 +140,7 @@ final class ParquetRecords implements Records {
     };
   }
 
-  @Override
-  public char decimalMark() {
-    return '.';
-  }
+  
 
   @Override
   public @Nullable Line next() {
@@ -118,9 +151,9 @@ final class ParquetRecords implements Records {
       rows.next();
       @Nullable String[] cells = new String[columns.size()];
       for (int i = 0; i < cells.length; i++) {
-        cells[i] = rows.isNull(i) ? null : text(i);
+        cells[i] = rows.isNull(fields[i]) ? null : text(i);
       }
-      return new Line(++row, cells);
+      return new Line(++row, cells, types);
     } catch (RuntimeException unreadable) {
       throw Problems.of("cannot read row " + (row + 1) + ": " + unreadable.getMessage());
     }
@@ -130,19 +163,32 @@ final class ParquetRecords implements Records {
     ColumnSchema schema = columns.get(column);
     if (schema.logicalType() instanceof LogicalType.IntType whole && !whole.isSigned()) {
       return whole.bitWidth() == Long.SIZE
-          ? Long.toUnsignedString(rows.getLong(column))
-          : Integer.toUnsignedString(rows.getInt(column));
+          ? Long.toUnsignedString(rows.getLong(fields[column]))
+          : Integer.toUnsignedString(rows.getInt(fields[column]));
     }
-    boolean legacyTime = schema.type() == PhysicalType.INT96;
-    return switch (legacyTime ? rows.getTimestamp(column) : rows.getValue(column)) {
+    if (types[column].equals(Type.BYTEA) || schema.logicalType() instanceof LogicalType.StringType || schema.logicalType() instanceof LogicalType.EnumType || schema.logicalType() instanceof LogicalType.JsonType) {
+   return text(rows.getBinary(fields[column]), column);
+ }
+ boolean legacyTime = schema.type() == PhysicalType.INT96;
+    return switch (legacyTime ? rows.getTimestamp(fields[column]) : rows.getValue(fields[column])) {
       case BigDecimal decimal -> decimal.toPlainString();
       case byte[] bytes -> "\\x" + HexFormat.of().formatHex(bytes);
       case LocalDate day -> Dates.text(day.atTime(LocalTime.MIDNIGHT), false, "");
       case LocalDateTime time -> Dates.text(time, true, "");
       case Instant time -> Dates.text(LocalDateTime.ofInstant(time, ZoneOffset.UTC), true, "Z");
-      case Object plain -> plain.toString();
-    };
-  }
+      case Object plain -> plain.toString(); }; }
+
+ /** Many programs write text as bytes, without saying that it is text. */
+ private String text(byte[] bytes, int column) {
+   boolean untyped = types[column].equals(Type.BYTEA);
+   if (untyped && targets[column] == Kind.UUID && bytes.length == UUID_BYTES) { return HexFormat.of().formatHex(bytes); }
+   if (targets[column] == null || (untyped && targets[column] == Kind.BYTEA)) { return "\\x" + HexFormat.of().formatHex(bytes); }
+   try {
+     return TextFile.string(bytes, 0, bytes.length);
+   } catch (WinnowException notText) {
+     throw Problems.at("column " + columns.get(column).name() + ": " + Bytes.quoted(bytes, 0, bytes.length), notText);
+   }
+ }
 
   @Override
   public double progress() {

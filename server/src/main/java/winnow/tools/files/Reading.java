@@ -1,5 +1,6 @@
 package winnow.tools.files;
 
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.charset.Charset;
@@ -17,7 +18,10 @@ public final class Reading {
     PARQUET
   }
 
-  /** Which of day and month comes first in 01/02/2026. */
+  /** How a value that holds the delimiter or a line end is written. */
+ public enum Quotes { AUTO, CSV, NONE, BACKSLASH }
+
+ /** Which of day and month comes first in 01/02/2026. */
   public enum DateOrder {
     DMY,
     MDY
@@ -27,8 +31,7 @@ public final class Reading {
   public enum Epoch {
     SECONDS,
     MILLIS,
-    MICROS
-  }
+    MICROS, NANOS }
 
   @Option(
       names = "--format",
@@ -43,8 +46,13 @@ public final class Reading {
   @Option(names = "--delimiter", description = "Default: whichever of , ; | and tab the file uses.")
   @Nullable Character delimiter;
 
-  @Option(
-      names = "--no-header",
+  @Option(names = "--quoting", paramLabel = "csv|none|backslash", description = "Settles quotes and backslashes, mainly between tabs.")
+ Quotes quoting = Quotes.AUTO;
+
+ @Option(names = "--key", split = ",", paramLabel = "COLUMN", description = "Makes the table if it is missing, with this key.")
+ List<String> key = List.of();
+
+ @Option( names = "--no-header",
       description = "The first line is a row, in the table's column order.")
   boolean noHeader;
 
@@ -67,7 +75,7 @@ public final class Reading {
 
   @Option(
       names = "--round",
-      description = "Rounds numbers and times that have more decimals than their column.")
+      description = "Rounds numbers and times that have more decimals than their column. Never a key.")
   boolean round;
 
   @Option(
@@ -79,7 +87,7 @@ public final class Reading {
   @Option(
       names = "--epoch",
       paramLabel = "UNIT",
-      description = "Times are seconds, millis or micros since 1970.")
+      description = "Times are seconds, millis, micros or nanos since 1970.")
   @Nullable Epoch epoch;
 
   @Option(

@@ -1,5 +1,9 @@
 package winnow.tools.files;
 
+import winnow.base.value.Texts;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import winnow.base.row.Kind;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -14,23 +18,25 @@ import winnow.tools.files.Records.Line;
 
 /** Matches one file's columns with a table's, and writes its rows in COPY's text form. */
 final class RowEncoder {
-  private static final String ESCAPED = "\\\t\n\r";
+  static final byte[] NULL = {'\\', 'N'};
+private static final String ESCAPED = "\\\t\n\r";
   private static final String ESCAPES = "\\tnr";
 
-  record Source(int cell, Field field, boolean key) {}
+  record Source(int cell, Field field, boolean key, Spellings spellings) {}
 
   private final List<Source> sources = new ArrayList<>();
   private final List<Integer> nameless = new ArrayList<>();
   private final Reading reading;
   private final Numbers numbers;
 
-  RowEncoder(Table table, Records records, List<Line> first, Reading reading) {
+  /** {@code spellings} has the watcher of a column, given its name and whether it is in the key. */
+RowEncoder(Table table, Records records, List<Line> first, Reading reading, BiFunction<String, Boolean, Spellings> spellings) {
     this.reading = reading;
-    this.numbers = new Numbers(reading, records.decimalMark());
+    this.numbers = new Numbers(reading, records.hintsAtDecimalComma());
     List<String> names =
         records.names().isEmpty() ? byPosition(table, first.getFirst()) : records.names();
     for (int cell = 0; cell < names.size(); cell++) {
-      match(table, names.get(cell), cell);
+      match(table, names, cell, spellings);
     }
     for (Field field : table.fields()) {
       if (field.notNull() && !fields().contains(field)) {
@@ -42,7 +48,7 @@ final class RowEncoder {
     for (Line line : first) {
       for (Source source : sources) {
         String value = line.cells()[source.cell()];
-        if (value != null && source.field().type().kind().isNumber()) {
+        if (value != null && source.field().type().kind().isNumber() && !Numbers.isNumber(line.given()[source.cell()])) {
           numbers.learn(value.strip());
         }
       }
@@ -50,23 +56,30 @@ final class RowEncoder {
   }
 
   private static List<String> byPosition(Table table, Line first) {
-    if (first.cells().length != table.fields().size()) {
+    List<String> names = table.fields().stream().map(Field::name).toList();
+ if (first.cells().length == names.size() + 1 && first.cells()[names.size()] == null) {
+   // Each line ends with the delimiter.
+   return Stream.concat(names.stream(), Stream.of("")).toList();
+ }
+ if (first.cells().length != table.fields().size()) {
       throw Problems.of(
           "line %d has %d values and does not name the columns, and table %s has %d"
               .formatted(first.line(), first.cells().length, table.name(), table.fields().size()),
           "Start the file with a line of names from: " + Schema.names(table.fields()));
-    }
-    return table.fields().stream().map(Field::name).toList();
+    } return names;
   }
 
-  private void match(Table table, String name, int cell) {
+  private void match(Table table, List<String> names, int cell, BiFunction<String, Boolean, Spellings> spellings) { String name = names.get(cell);
     int column = Headers.column(table, name);
     if (column >= 0) {
       Field field = table.fields().get(column);
-      if (fields().contains(field)) {
-        throw Problems.of("two of its columns are named " + field.name());
-      }
-      sources.add(new Source(cell, field, table.key().contains(column)));
+      for (Source other : sources) {
+   if (other.field().equals(field)) {
+     throw Problems.of("two of its columns, \"%s\" and \"%s\", mean column %s".formatted(names.get(other.cell()), name, field.name()), "Rename one, or give the table a column for each spelling.");
+   }
+ }
+ boolean key = table.key().contains(column);
+ sources.add(new Source(cell, field, key, spellings.apply(field.name(), key)));
     } else if (!reading.skipUnknownColumns) {
       if (!name.isBlank()) {
         throw Problems.of(
@@ -93,15 +106,13 @@ final class RowEncoder {
   }
 
   /**
-   * Whether a value is sure to be written as it stands, escapes apart. Safe from any thread.
+   * Whether a value that is not text is sure to be written as it stands, escapes apart. Safe from any thread.
    *
    * @param value a character for each byte of its UTF-8
    */
   boolean isPlain(Source source, CharSequence value) {
     Type type = source.field().type();
-    if (type.kind().isText()) {
-      return !source.key() || !Numbers.mayBeShortened(value);
-    }
+    
     if (value.isEmpty()
         || !isVisible(value.charAt(0))
         || !isVisible(value.charAt(value.length() - 1))) {
@@ -109,7 +120,7 @@ final class RowEncoder {
     }
     return switch (type.kind()) {
       case DATE, TIMESTAMP, TIMESTAMPTZ -> Dates.isPlain(value, type.kind(), reading);
-      default -> !type.kind().isNumber() || numbers.isPlain(value, type);
+      default -> !type.kind().isNumber() || (numbers.isPlain(value, type) && source.spellings().accepts(value));
     };
   }
 
@@ -129,7 +140,7 @@ final class RowEncoder {
     for (int i = 0; i < sources.size(); i++) {
       Source source = sources.get(i);
       try {
-        write(source, line.cells()[source.cell()], out);
+        write(source, line.cells()[source.cell()], line.given()[source.cell()], out);
       } catch (WinnowException problem) {
         throw Problems.at("line " + line.line() + ", column " + source.field().name(), problem);
       }
@@ -137,32 +148,29 @@ final class RowEncoder {
     }
   }
 
-  private void write(Source source, @Nullable String cell, ByteSink out) {
+  private void write(Source source, @Nullable String cell, @Nullable Type given, ByteSink out) {
     Field field = source.field();
     boolean text = field.type().kind().isText();
     if (cell == null || (!text && cell.isBlank())) {
-      out.put('\\');
-      out.put('N');
+      out.put(NULL);
       return;
     }
-    if (text && source.key()) {
-      Numbers.refuseIfShortened(cell);
-    }
-    String value =
-        switch (field.type().kind()) {
-          case DATE, TIMESTAMP, TIMESTAMPTZ ->
-              Dates.clean(cell.strip(), field.type().kind(), reading);
-          default ->
-              field.type().kind().isNumber()
-                  ? numbers.clean(cell.strip(), field.type())
-                  : text ? cell : cell.strip();
-        };
-    escape(value.getBytes(UTF_8), out);
-  }
+    Kind kind = field.type().kind();
+ if (given != null && given.kind().isFloat() && (source.key() || kind.isInteger())) { Numbers.requireExact(cell, given, field.type()); }
+ if (text && source.key() && given == null) { Numbers.refuseIfShortened(cell); }
+ String value = text ? cell : cell.strip();
+ if (kind.isTime()) {
+   value = Dates.clean(value, kind, reading);
+ } else if (kind.isNumber()) {
+   source.spellings().require(cell);
+   value = numbers.clean(value, given, field.type(), source.key());
+ }
+ byte[] bytes = Texts.utf8(value);
+ escape(bytes, 0, bytes.length, out); }
 
-  private static void escape(byte[] value, ByteSink out) {
-    int from = 0;
-    for (int at = 0; at < value.length; at++) {
+ static void escape(byte[] value, int start, int end, ByteSink out) {
+    int from = start;
+    for (int at = start; at < end; at++) {
       int special = value[at] == '\\' || value[at] <= '\r' ? ESCAPED.indexOf(value[at]) : -1;
       if (special >= 0) {
         out.put(value, from, at - from);
@@ -171,6 +179,5 @@ final class RowEncoder {
         from = at + 1;
       }
     }
-    out.put(value, from, value.length - from);
-  }
+    out.put(value, from, end - from); }
 }

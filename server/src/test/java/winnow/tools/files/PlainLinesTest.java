@@ -54,7 +54,8 @@ class PlainLinesTest {
       Reading reading = new Reading();
       reading.delimiter = ",;\t".charAt(random.nextInt(3));
       reading.nullText = random.nextBoolean() ? null : random.nextBoolean() ? "NA" : "∅";
-      reading.round = random.nextBoolean();
+      reading.quoting = random.nextBoolean() ? Reading.Quotes.AUTO : Reading.Quotes.CSV;
+reading.round = random.nextBoolean();
       reading.skipUnknownColumns = random.nextBoolean();
       Path file = folder.resolve("rows.csv");
       Files.writeString(file, text(random, reading.delimiter, seed % 100 == 0 ? 20_000 : 60));
@@ -104,7 +105,7 @@ class PlainLinesTest {
   private List<String> read(Path file, Reading reading, boolean plain) throws IOException {
     List<String> seen = new ArrayList<>();
     try (Records records = TextFile.records(file, reading, TABLE)) {
-      RowEncoder encoder = new RowEncoder(TABLE, records, List.of(), reading);
+      RowEncoder encoder = new RowEncoder(TABLE, records, List.of(), reading, (_, key) -> new Spellings(key, false));
       while (true) {
         try {
           Rows rows = plain ? records.next(encoder) : records.next();
@@ -115,7 +116,7 @@ class PlainLinesTest {
         } catch (WinnowException refused) {
           refusals++;
           seen.add(refused.getMessage());
-          if (String.valueOf(refused.hint()).matches("A quote.*|Say --null.*")) {
+          if (String.valueOf(refused.hint()).matches("A quote.*|Every opening.*|Say (--null|how).*")) {
             return seen;
           }
         }
