@@ -222,8 +222,11 @@ final class TimeReader implements ValueReader {
         kind,
         bytes,
         from,
-        to, text.matches("(?s)\\d{4}.*") ? "Write it as 2026-01-31 or 2026-01-31 14:30:00.123+01, with a space or a T before the time." : "Write the year first, as in 2026-01-31 or 2026-01-31 14:30:00. The order of day and month"
- + " is never guessed.");
+        to,
+        text.matches("(?s)\\d{4}.*")
+            ? "Write it as 2026-01-31 or 2026-01-31 14:30:00.123+01, with a space or a T before the time."
+            : "Write the year first, as in 2026-01-31 or 2026-01-31 14:30:00. The order of day and month"
+                + " is never guessed.");
   }
 
   private long value(Matcher parts, ZoneId where) {

@@ -18,7 +18,9 @@ public record CopyOptions(
     String nullText,
     Header header,
     byte quote,
-    byte escape, Quoting quoting, List<String> forceQuote,
+    byte escape,
+    Quoting quoting,
+    List<String> forceQuote,
     List<String> forceNotNull,
     List<String> forceNull) {
   /** Stands for every column. No column has an empty name. */
@@ -37,17 +39,20 @@ public record CopyOptions(
   }
 
   /** Where the quotes of CSV count. */
- public enum Quoting {
-   /** Anywhere in a value, as in PostgreSQL. */
-   ANYWHERE,
-   /** Around a whole value, as in RFC 4180 and spreadsheets. Any other quote is text. */
-   AROUND,
-   NOWHERE,
-   /** Programs write tabs with quotes, with backslashes or with neither. A value that these would read differently is refused, unless only one reading makes sense. */
-   UNSTATED
- }
+  public enum Quoting {
+    /** Anywhere in a value, as in PostgreSQL. */
+    ANYWHERE,
+    /** Around a whole value, as in RFC 4180 and spreadsheets. Any other quote is text. */
+    AROUND,
+    NOWHERE,
+    /**
+     * Between tabs or bars, programs write values with quotes, with backslashes or with neither. A
+     * value that these would read differently is refused, unless only one reading makes sense.
+     */
+    UNSTATED
+  }
 
- /** What the first line is. */
+  /** What the first line is. */
   public enum Header {
     NONE,
     PRESENT,
@@ -60,7 +65,8 @@ public record CopyOptions(
   /** Checks options given by lower-case name, each with no value, one, or a list of columns. */
   public static CopyOptions of(Map<String, List<String>> given) {
     String quoting = word(given, "quoting", "postgres");
- Format format = quoting.equals("backslash") ? Format.TEXT : format(word(given, "format", "text"));
+    Format format =
+        quoting.equals("backslash") ? Format.TEXT : format(word(given, "format", "text"));
     boolean csv = format == Format.CSV;
     for (String name : given.keySet()) {
       if (CSV_ONLY.contains(name)) {
@@ -90,7 +96,8 @@ public record CopyOptions(
         nullText,
         header(given.containsKey("header") ? word(given, "header", "true") : "false"),
         quote,
-        character(given, "escape", (char) quote), quoting(quoting, csv, delimiter),
+        character(given, "escape", (char) quote),
+        quoting(quoting, csv, delimiter),
         given.getOrDefault("force_quote", List.of()),
         given.getOrDefault("force_not_null", List.of()),
         given.getOrDefault("force_null", List.of()));
@@ -127,17 +134,21 @@ public record CopyOptions(
   }
 
   private static Quoting quoting(String name, boolean csv, byte delimiter) {
-   require(csv || name.equals("postgres") || name.equals("backslash"), "COPY quoting " + name + " is available only in CSV mode");
-   return switch (name) {
-     case "postgres", "backslash" -> Quoting.ANYWHERE;
-     case "csv" -> Quoting.AROUND;
-     case "none" -> Quoting.NOWHERE;
-     case "auto" -> delimiter == '\t' ? Quoting.UNSTATED : Quoting.AROUND;
-     default -> throw new WinnowException(SqlState.INVALID_PARAMETER, "quoting is auto, csv, none, backslash or postgres");
-   };
- }
+    require(
+        csv || name.equals("postgres") || name.equals("backslash"),
+        "COPY quoting " + name + " is available only in CSV mode");
+    return switch (name) {
+      case "postgres", "backslash" -> Quoting.ANYWHERE;
+      case "csv" -> Quoting.AROUND;
+      case "none" -> Quoting.NOWHERE;
+      case "auto" -> delimiter == '\t' || delimiter == '|' ? Quoting.UNSTATED : Quoting.AROUND;
+      default ->
+          throw new WinnowException(
+              SqlState.INVALID_PARAMETER, "quoting is auto, csv, none, backslash or postgres");
+    };
+  }
 
- private static Header header(String choice) {
+  private static Header header(String choice) {
     return switch (choice) {
       case "true", "on", "1" -> Header.PRESENT;
       case "false", "off", "0" -> Header.NONE;

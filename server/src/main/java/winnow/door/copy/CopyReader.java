@@ -148,7 +148,7 @@ public final class CopyReader implements Batches {
       start = mark;
     }
     RowScanner scanner = new RowScanner(options);
-LineSplitter lines = new LineSplitter(options, scanner, target.names(), 1);
+    LineSplitter lines = new LineSplitter(options, scanner, target.names(), 1);
     if (options.header() == CopyOptions.Header.NONE || start == end) {
       return lines;
     }
@@ -160,6 +160,7 @@ LineSplitter lines = new LineSplitter(options, scanner, target.names(), 1);
     start = next;
     if (options.header() == CopyOptions.Header.NAMES) {
       Table table = target.table();
+      requirePlainNames(names, table);
       target = target.withColumns(names.stream().map(n -> columnFor(table, n)).toList());
       return new LineSplitter(options, scanner, target.names(), lines.line());
     }
@@ -168,6 +169,32 @@ LineSplitter lines = new LineSplitter(options, scanner, target.names(), 1);
       throw target.locate(new WinnowException(SqlState.BAD_FILE, message), 1, null);
     }
     return lines;
+  }
+
+  private void requirePlainNames(List<String> names, Table table) {
+    String first = names.getFirst();
+    if (names.size() == 1 && table.indexOf(first) < 0 && first.matches("(?s).*[,;|\t].*")) {
+      throw target.locate(
+          new WinnowException(
+              SqlState.BAD_FILE,
+              "the header \"" + first + "\" has another delimiter",
+              "Name the delimiter, as in ?delimiter=%3B for a semicolon over HTTP."),
+          1,
+          null);
+    }
+    if (options.quoting() != CopyOptions.Quoting.ANYWHERE
+        && names.size() > 1
+        && names.stream()
+            .skip(1)
+            .allMatch(name -> name.startsWith(" ") && table.indexOf(name) < 0)) {
+      throw target.locate(
+          new WinnowException(
+              SqlState.BAD_FILE,
+              "a space follows each delimiter, and would become part of each text",
+              "Remove those spaces, or use winnow load."),
+          1,
+          null);
+    }
   }
 
   /** The column that a name in a file means: itself, or as SQL would read it without quotes. */
@@ -197,11 +224,14 @@ LineSplitter lines = new LineSplitter(options, scanner, target.names(), 1);
   }
 
   public static WinnowException lineTooLong() {
-   WinnowException large = Target.tooLarge("row", Target.MAX_ROW_BYTES);
-   return new WinnowException(large.state(), large.getMessage(), "A quote that is never closed takes in the lines after it.");
- }
+    WinnowException large = Target.tooLarge("row", Target.MAX_ROW_BYTES);
+    return new WinnowException(
+        large.state(),
+        large.getMessage(),
+        "A quote that is never closed takes in the lines after it.");
+  }
 
- private boolean grow() {
+  private boolean grow() {
     int wanted = (int) Math.min(USUAL_BUFFER_BYTES, capacity() * 4L);
     // As much again is for its cells.
     boolean grows = wanted > capacity() && usualBuffer.tryResize(wanted * 2L);

@@ -1,7 +1,5 @@
 package winnow.door.copy;
 
-import winnow.base.row.SqlState;
-import winnow.base.row.WinnowException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.ZoneId;
@@ -11,6 +9,8 @@ import winnow.base.row.Batch;
 import winnow.base.row.Column;
 import winnow.base.row.Field;
 import winnow.base.row.Kind;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
 import winnow.base.value.ByteSink;
 import winnow.base.value.ValueWriter;
 
@@ -28,18 +28,20 @@ public final class CopyWriter {
   private final boolean[] special = new boolean[256];
   private final RowWriter values;
 
- /** Whether values that a loader would doubt are put in quotes too. */
- private final boolean forFile;
+  /** Whether values that a loader would doubt are put in quotes too. */
+  private final boolean forFile;
 
- private byte[] headerLine = new byte[0];
+  private byte[] headerLine = new byte[0];
 
   public CopyWriter(CopyOptions options, List<Field> fields, ZoneId zone) {
     this.options = options;
     names = fields.stream().map(Field::name).toList();
     csv = options.format() == CopyOptions.Format.CSV;
     nullText = options.nullText().getBytes(UTF_8);
- if (options.quoting() == CopyOptions.Quoting.NOWHERE) { throw new WinnowException(SqlState.NOT_SUPPORTED, "COPY TO cannot write with quoting none"); }
- forFile = options.quoting() != CopyOptions.Quoting.ANYWHERE;
+    if (options.quoting() == CopyOptions.Quoting.NOWHERE) {
+      throw new WinnowException(SqlState.NOT_SUPPORTED, "COPY TO cannot write with quoting none");
+    }
+    forFile = options.quoting() != CopyOptions.Quoting.ANYWHERE;
     forceQuote = CopyOptions.covered(options.forceQuote(), names);
     values =
         new RowWriter(
@@ -72,31 +74,43 @@ public final class CopyWriter {
     if (binary()) {
       out.put(BinarySplitter.SIGNATURE);
       out.putLong(0);
-    } else if (options.header() != CopyOptions.Header.NONE) { int lineStart = out.size(); for (int column = 0; column < names.size(); column++) {
- int start = out.size(); out.putText(names.get(column)); protect(start, false, out); endValue(column, out); }
- headerLine = Arrays.copyOfRange(out.array(), lineStart, out.size());
+    } else if (options.header() != CopyOptions.Header.NONE) {
+      int lineStart = out.size();
+      for (int column = 0; column < names.size(); column++) {
+        int start = out.size();
+        out.putText(names.get(column));
+        protect(start, false, out);
+        endValue(column, out);
+      }
+      headerLine = Arrays.copyOfRange(out.array(), lineStart, out.size());
     }
   }
 
   public void writeRow(Batch batch, int row, ByteSink out) {
     if (binary()) {
       values.write(batch, row, out);
-      return; }
- int start = out.size();
- writeLine(batch, row, false, out);
- if (forFile && names.size() > 1 && mayBeMistaken(out.array(), start, out.size())) {
-   out.truncate(start);
-   writeLine(batch, row, true, out);
- } }
+      return;
+    }
+    int start = out.size();
+    writeLine(batch, row, false, out);
+    if (forFile && names.size() > 1 && mayBeMistaken(out.array(), start, out.size())) {
+      out.truncate(start);
+      writeLine(batch, row, true, out);
+    }
+  }
 
- /** Whether a line could be taken for the header, or between tabs for several rows. */
- private boolean mayBeMistaken(byte[] bytes, int from, int to) {
-   if (Arrays.equals(bytes, from, to, headerLine, 0, headerLine.length)) { return true; }
-   return options.delimiter() == '\t' && RowScanner.count(bytes, from, to, '\t') >= 2 * (names.size() - 1) && RowScanner.count(bytes, from, to, '\n') + RowScanner.count(bytes, from, to, '\r') > 1;
- }
+  /** Whether a line could be taken for the header, or between tabs for several rows. */
+  private boolean mayBeMistaken(byte[] bytes, int from, int to) {
+    if (Arrays.equals(bytes, from, to, headerLine, 0, headerLine.length)) {
+      return true;
+    }
+    return options.quoting() == CopyOptions.Quoting.UNSTATED
+        && RowScanner.count(bytes, from, to, options.delimiter()) >= 2 * (names.size() - 1)
+        && RowScanner.count(bytes, from, to, '\n') + RowScanner.count(bytes, from, to, '\r') > 1;
+  }
 
- private void writeLine(Batch batch, int row, boolean quoted, ByteSink out) {
- for (int column = 0; column < forceQuote.length; column++) {
+  private void writeLine(Batch batch, int row, boolean quoted, ByteSink out) {
+    for (int column = 0; column < forceQuote.length; column++) {
       Column value = batch.column(column);
       if (value.isNull(row)) {
         out.put(nullText);
@@ -119,10 +133,12 @@ public final class CopyWriter {
   }
 
   private boolean isDoubtful(ByteSink out, int start) {
-   return Doubts.about(out.array(), start, out.size()) || (options.delimiter() == '\t' && Doubts.mayBeEscaped(out.array(), start, out.size()));
- }
+    return Doubts.about(out.array(), start, out.size())
+        || (options.quoting() == CopyOptions.Quoting.UNSTATED
+            && Doubts.mayBeEscaped(out.array(), start, out.size()));
+  }
 
- private void endValue(int column, ByteSink out) {
+  private void endValue(int column, ByteSink out) {
     out.put(column == forceQuote.length - 1 ? '\n' : options.delimiter());
   }
 

@@ -1,12 +1,19 @@
 package winnow.door.copy;
 
-import winnow.base.value.Bytes;
-import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
-/** Values that mean something else in some people's files. An export puts them in quotes, and a load asks about them if they have none. */
+
+import java.util.regex.Pattern;
+import winnow.base.value.Bytes;
+
+/**
+ * Values that mean something else in some people's files. An export puts them in quotes, and a load
+ * asks about them if they have none.
+ */
 public final class Doubts {
-  private static final Pattern TOTAL = Pattern.compile("(?i)\\s*(?:(?:grand |sub-?)?totals?|sum):?\\s*");
-  private static final Pattern SHORTENED = Pattern.compile("-?\\d(?:[.,]\\d{1,6})?E\\+(?:1[1-9]|[2-9]\\d)");
+  private static final Pattern TOTAL =
+      Pattern.compile("(?i)\\s*(?:(?:grand |sub-?)?totals?|sum):?\\s*");
+  private static final Pattern SHORTENED =
+      Pattern.compile("-?\\d(?:[.,]\\d{1,6})?E\\+(?:1[1-9]|[2-9]\\d)");
   private static final int MAX_WORD_BYTES = 16;
   private static final char END_OF_DOS_FILE = 0x1a;
 
@@ -14,12 +21,21 @@ public final class Doubts {
 
   /** Whether the value needs quotes in a line of any delimiter. */
   public static boolean about(byte[] bytes, int from, int to) {
-    if (from == to || isNullMark(bytes, from, to)) { return true; }
+    if (from == to || isNullMark(bytes, from, to)) {
+      return true;
+    }
     boolean brief = to - from < MAX_WORD_BYTES;
     int last = bytes[to - 1] | ' ';
-    boolean mayBeTotal = brief && ((bytes[from] | ' ') == 't' || (bytes[from] | ' ') == 's' || (bytes[from] | ' ') == 'g') && (last == 'l' || last == 's' || last == 'm' || last == ':' || last == ' ');
+    boolean mayBeTotal =
+        brief
+            && ((bytes[from] | ' ') == 't'
+                || (bytes[from] | ' ') == 's'
+                || (bytes[from] | ' ') == 'g')
+            && (last == 'l' || last == 's' || last == 'm' || last == ':' || last == ' ');
     boolean mayBeShortened = brief && to - from > 3 && bytes[to - 3] == '+';
-    if (!mayBeTotal && !mayBeShortened && (bytes[from] > ' ' || bytes[to - 1] > ' ')) { return false; }
+    if (!mayBeTotal && !mayBeShortened && (bytes[from] > ' ' || bytes[to - 1] > ' ')) {
+      return false;
+    }
     String text = new String(bytes, from, to - from, UTF_8);
     return isBlank(text) || namesTotals(text) || isShortened(text);
   }
@@ -29,12 +45,17 @@ public final class Doubts {
   }
 
   public static boolean namesTotals(String value) {
-    return value.length() < MAX_WORD_BYTES && !value.isEmpty() && value.charAt(0) > ' ' && TOTAL.matcher(value).matches();
+    return value.length() < MAX_WORD_BYTES
+        && !value.isEmpty()
+        && value.charAt(0) > ' '
+        && TOTAL.matcher(value).matches();
   }
 
   /** A spreadsheet shows, and saves, numbers of 12 digits or more as 1.23457E+15. */
   public static boolean isShortened(String value) {
-    return value.length() > 3 && value.charAt(value.length() - 3) == '+' && SHORTENED.matcher(value).matches();
+    return value.length() > 3
+        && value.charAt(value.length() - 3) == '+'
+        && SHORTENED.matcher(value).matches();
   }
 
   /** Whether it is {@code \N}, which databases write for NULL. */
@@ -45,8 +66,13 @@ public final class Doubts {
   /** Whether it has backslashes, and only such as a database writes between tabs. */
   static boolean mayBeEscaped(byte[] bytes, int from, int to) {
     boolean any = false;
-    for (int at = Bytes.indexOf(bytes, from, to, (byte) '\\'); at < to; at = Bytes.indexOf(bytes, at + 2, to, (byte) '\\')) {
-      if (at + 1 == to || (bytes[at + 1] != '\\' && CopyWriter.CONTROL_LETTERS.indexOf(bytes[at + 1]) < 0)) { return false; }
+    for (int at = Bytes.indexOf(bytes, from, to, (byte) '\\');
+        at < to;
+        at = Bytes.indexOf(bytes, at + 2, to, (byte) '\\')) {
+      if (at + 1 == to
+          || (bytes[at + 1] != '\\' && CopyWriter.CONTROL_LETTERS.indexOf(bytes[at + 1]) < 0)) {
+        return false;
+      }
       any = true;
     }
     return any;

@@ -1,21 +1,20 @@
 package winnow.door.copy;
 
-import winnow.base.value.Texts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
-import winnow.door.copy.CopyOptions.Quoting;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.value.Bytes;
+import winnow.base.value.Texts;
+import winnow.door.copy.CopyOptions.Quoting;
 
 /**
- * Splits CSV and PostgreSQL's text format into a table's rows. The delimiters of a usual row are found 64 bytes at a time; any other row is left to the {@link RowScanner}.
+ * Splits CSV and PostgreSQL's text format into a table's rows. The delimiters of a usual row are
+ * found 64 bytes at a time; any other row is left to the {@link RowScanner}.
  */
 final class LineSplitter implements RowSplitter {
   private static final VarHandle WORDS =
@@ -32,7 +31,7 @@ final class LineSplitter implements RowSplitter {
   private final byte quote;
   private final byte escape;
   private final RowScanner scanner;
-private final Quoting quoting;
+  private final Quoting quoting;
   private final boolean[] forceNull;
   private final boolean[] forceNotNull;
   private final boolean slow;
@@ -42,18 +41,22 @@ private final Quoting quoting;
   /** The bytes that {@link #marks} has looked at, or-ed together. */
   private long seen;
 
-  
-
-  LineSplitter(CopyOptions options, RowScanner scanner, List<String> columns, long firstLine) { this.scanner = scanner; quoting = options.quoting();
+  LineSplitter(CopyOptions options, RowScanner scanner, List<String> columns, long firstLine) {
+    this.scanner = scanner;
+    quoting = options.quoting();
     this.columns = columns;
     csv = options.format() == CopyOptions.Format.CSV;
     delimiter = options.delimiter();
     quote = options.quote();
     escape = csv ? options.escape() : (byte) '\\';
-    
+
     forceNull = CopyOptions.covered(options.forceNull(), columns);
     forceNotNull = CopyOptions.covered(options.forceNotNull(), columns);
-    slow = quoting == Quoting.UNSTATED || quoting == Quoting.NOWHERE || !options.forceNull().isEmpty() || !options.forceNotNull().isEmpty();
+    slow =
+        quoting == Quoting.UNSTATED
+            || quoting == Quoting.NOWHERE
+            || !options.forceNull().isEmpty()
+            || !options.forceNotNull().isEmpty();
     line = firstLine;
   }
 
@@ -86,14 +89,19 @@ private final Quoting quoting;
    * @return where the next line begins, or a negative number if this one is not whole yet
    */
   int header(byte[] bytes, int from, int to, boolean last, List<String> names) {
-    if (!scanner.scan(bytes, from, to, last)) { return INCOMPLETE; }
- Texts.countCharacters(bytes, from, scanner.end());
- for (int value = 0; value < Math.min(scanner.values(), RowScanner.MAX_VALUES); value++) {
-   scanner.decode(bytes, value);
-   names.add(new String(bytes, scanner.start(value), scanner.end(value) - scanner.start(value), UTF_8));
- }
- line += scanner.lines();
- return scanner.next(); }
+    if (!scanner.scan(bytes, from, to, last)) {
+      return INCOMPLETE;
+    }
+    Texts.countCharacters(bytes, from, scanner.end());
+    for (int value = 0; value < Math.min(scanner.values(), RowScanner.MAX_VALUES); value++) {
+      scanner.decode(bytes, value);
+      names.add(
+          new String(
+              bytes, scanner.start(value), scanner.end(value) - scanner.start(value), UTF_8));
+    }
+    line += scanner.lines();
+    return scanner.next();
+  }
 
   /** Takes a whole row of the right width that lies on one line. Otherwise it changes no byte. */
   private int plainRow(byte[] bytes, int from, int to, Cells cells) {
@@ -131,7 +139,9 @@ private final Quoting quoting;
           }
         } else if (c == '\r' && next < to && bytes[next] == '\n') {
           next++;
-        } else if (c != '\n') { return INCOMPLETE; }
+        } else if (c != '\n') {
+          return INCOMPLETE;
+        }
         starts[cell] = start;
         ends[cell] = stop;
         if (scanner.isNullText(bytes, start, stop)) {
@@ -142,7 +152,10 @@ private final Quoting quoting;
           }
           if (csv && marksInValue == 2 && bytes[start] == quote && bytes[stop - 1] == quote) {
             starts[cell]++;
-            ends[cell]--; } else if (quoting != Quoting.ANYWHERE) { return INCOMPLETE; } else {
+            ends[cell]--;
+          } else if (quoting != Quoting.ANYWHERE) {
+            return INCOMPLETE;
+          } else {
             ends[cell] = ~stop;
             encoded = true;
           }
@@ -166,7 +179,10 @@ private final Quoting quoting;
     for (int cell = cells.rows * cells.width, end = cell + cells.width; cell < end; cell++) {
       if (cells.ends[cell] < 0) {
         cells.ends[cell] = scanner.decode(bytes, cells.starts[cell], ~cells.ends[cell]);
- cells.ascii &= csv; } } }
+        cells.ascii &= csv;
+      }
+    }
+  }
 
   /** A bit for each of 64 bytes that is a delimiter, the special byte or a control character. */
   private long marks(byte[] bytes, int from, byte special) {
@@ -190,52 +206,77 @@ private final Quoting quoting;
   }
 
   private int anyRow(byte[] bytes, int from, int to, boolean last, Cells cells) {
-   try {
-     if (!scanner.scan(bytes, from, to, last)) { return INCOMPLETE; }
-     if (!isPassedOver(bytes, from)) { requireRow(bytes, from); add(bytes, cells); }
-   } catch (WinnowException malformed) {
-     if (cells.rows == 0) { throw malformed; }
-     // Left for the next call, after the rows before it.
-     return INCOMPLETE;
-   }
-   line += scanner.lines();
-   return scanner.next();
- }
+    try {
+      if (!scanner.scan(bytes, from, to, last)) {
+        return INCOMPLETE;
+      }
+      if (!isPassedOver(bytes, from)) {
+        requireRow(bytes, from);
+        add(bytes, cells);
+      }
+    } catch (WinnowException malformed) {
+      if (cells.rows == 0) {
+        throw malformed;
+      }
+      // Left for the next call, after the rows before it.
+      return INCOMPLETE;
+    }
+    line += scanner.lines();
+    return scanner.next();
+  }
 
- /** COPY's end marker, or an empty line after it or in a file with several columns. */
- private boolean isPassedOver(byte[] bytes, int from) {
-   int length = scanner.end() - from;
-   if (quoting != Quoting.ANYWHERE) { return length == 0 && columns.size() > 1; }
-   boolean passed = ended ? length == 0 : length == 2 && bytes[from] == '\\' && bytes[from + 1] == '.';
-   ended |= passed;
-   return passed;
- }
+  /** COPY's end marker, an empty line after it, or a blank one in a file with several columns. */
+  private boolean isPassedOver(byte[] bytes, int from) {
+    int length = scanner.end() - from;
+    if (quoting != Quoting.ANYWHERE) {
+      return columns.size() > 1
+          && scanner.values() == 1
+          && new String(bytes, from, length, UTF_8).isBlank();
+    }
+    boolean passed =
+        ended ? length == 0 : length == 2 && bytes[from] == '\\' && bytes[from + 1] == '.';
+    ended |= passed;
+    return passed;
+  }
 
- private void requireRow(byte[] bytes, int from) {
-   if (ended || scanner.values() != columns.size()) { throw malformed(bytes, from, scanner.end()); }
-   for (int value = 0; quoting == Quoting.UNSTATED && value < columns.size(); value++) {
-     if (Doubts.isNullMark(bytes, scanner.start(value), scanner.end(value)) && !scanner.isNull(bytes, value)) {
-       throw scanner.twoReadings(bytes, value, "could be NULL or text");
-     }
-   }
- }
+  private void requireRow(byte[] bytes, int from) {
+    if (ended || scanner.values() != columns.size()) {
+      throw malformed(bytes, from, scanner.end());
+    }
+    for (int value = 0; quoting == Quoting.UNSTATED && value < columns.size(); value++) {
+      if (Doubts.isNullMark(bytes, scanner.start(value), scanner.end(value))
+          && !scanner.isNull(bytes, value)) {
+        throw scanner.twoReadings(bytes, value, "could be NULL or text");
+      }
+    }
+  }
 
- private void add(byte[] bytes, Cells cells) {
-   for (int column = 0, cell = cells.rows * cells.width; column < cells.width; column++, cell++) {
-     boolean bareNull = scanner.isNull(bytes, column);
-     scanner.decode(bytes, column);
-     boolean isNull = bareNull ? !forceNotNull[column] : forceNull[column] && scanner.isNull(bytes, column);
-     cells.starts[cell] = isNull ? Cells.NULL : scanner.start(column);
-     cells.ends[cell] = scanner.end(column);
-   }
-   cells.ascii = false;
-   cells.lines[cells.rows++] = line;
- }
+  private void add(byte[] bytes, Cells cells) {
+    for (int column = 0, cell = cells.rows * cells.width; column < cells.width; column++, cell++) {
+      boolean bareNull = scanner.isNull(bytes, column);
+      scanner.decode(bytes, column);
+      boolean isNull =
+          bareNull ? !forceNotNull[column] : forceNull[column] && scanner.isNull(bytes, column);
+      cells.starts[cell] = isNull ? Cells.NULL : scanner.start(column);
+      cells.ends[cell] = scanner.end(column);
+    }
+    cells.ascii = false;
+    cells.lines[cells.rows++] = line;
+  }
 
- private WinnowException malformed(byte[] bytes, int from, int to) {
+  private WinnowException malformed(byte[] bytes, int from, int to) {
     int values = scanner.values();
-    String problem = ended ? "data after the end-of-data marker \\." : values > columns.size() ? "extra data after last expected column" : "missing data for column \"" + columns.get(values) + "\"";
-    String hint = from == to ? "The line is empty." : values == 1 && !ended ? "Check the FORMAT and the DELIMITER." : null;
-    return new WinnowException(SqlState.BAD_FILE, problem + ": " + Bytes.quoted(bytes, from, to), hint);
- }
+    String problem =
+        ended
+            ? "data after the end-of-data marker \\."
+            : values > columns.size()
+                ? "extra data after last expected column"
+                : "missing data for column \"" + columns.get(values) + "\"";
+    String hint =
+        from == to
+            ? "The line is empty."
+            : values == 1 && !ended ? "Check the FORMAT and the DELIMITER." : null;
+    return new WinnowException(
+        SqlState.BAD_FILE, problem + ": " + Bytes.quoted(bytes, from, to), hint);
+  }
 }

@@ -40,7 +40,7 @@ record Upload(Session session, Exchange exchange, ClientMemory memory) {
         Map<String, List<String>> options = new HashMap<>(given);
         options.put("format", List.of("csv"));
         options.putIfAbsent("quoting", List.of("auto"));
-options.putIfAbsent("header", List.of("names"));
+        options.putIfAbsent("header", List.of("names"));
         options.putIfAbsent("delimiter", List.of(type.equals("text/csv") ? "," : "\t"));
         CopyOptions checked = CopyOptions.of(options);
         yield new CopyReader(exchange.body(), target, checked, zone, memory);

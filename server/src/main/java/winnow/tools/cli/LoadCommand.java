@@ -8,7 +8,6 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import winnow.tools.files.Client;
@@ -30,8 +29,6 @@ final class LoadCommand implements Callable<Integer> {
   @Spec CommandSpec spec = CommandSpec.create();
   @Mixin Endpoint endpoint = new Endpoint();
   @Mixin Reading reading = new Reading();
-
-  
 
   @Parameters(index = "0", paramLabel = "TABLE")
   String table = "";

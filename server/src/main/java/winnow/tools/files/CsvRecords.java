@@ -1,22 +1,27 @@
 package winnow.tools.files;
 
-import winnow.base.row.Table;
-import org.jspecify.annotations.Nullable;
-import java.util.Deque;
-import java.util.ArrayDeque;
-import java.util.stream.Stream;
-import winnow.door.copy.Doubts;
-import java.util.Objects;
-import winnow.base.row.WinnowException;
-import java.io.IOException;
-import com.google.common.collect.Iterables;
-import java.util.ArrayList;
-import winnow.base.value.ByteSink;
-import java.util.Arrays;
-import java.util.List;
-import winnow.base.row.Field;
 import static java.nio.charset.StandardCharsets.UTF_8;
-/** Delimited text, as programs write it and as spreadsheets save it. Finds the header, and passes over the lines that cannot be rows. */
+
+import com.google.common.collect.Iterables;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Field;
+import winnow.base.row.Table;
+import winnow.base.row.WinnowException;
+import winnow.base.value.ByteSink;
+import winnow.door.copy.Doubts;
+
+/**
+ * Delimited text, as programs write it and as spreadsheets save it. Finds the header, and passes
+ * over the lines that cannot be rows.
+ */
 final class CsvRecords implements Records {
   private static final int FIRST_LINES = 30;
   private static final int PLAIN_BYTES_AT_ONCE = 1 << 17;
@@ -42,13 +47,20 @@ final class CsvRecords implements Records {
     this.table = table;
     String firstLine = new String(file.beginning(), UTF_8).lines().findFirst().orElse("");
     boolean declared = firstLine.matches("(?i)sep=.");
-    this.delimiter = reading.delimiter != null ? reading.delimiter : declared ? firstLine.charAt(4)
-        : namesTheKey(firstLine, reading) ? (file.isNamedTsv() ? '\t' : ',') : Delimiters.likeliest(file.beginning());
+    this.delimiter =
+        reading.delimiter != null
+            ? reading.delimiter
+            : declared
+                ? firstLine.charAt(4)
+                : namesTheKey(firstLine, reading)
+                    ? (file.isNamedTsv() ? '\t' : ',')
+                    : Delimiters.likeliest(file.beginning());
     this.rows = new ScannedRows(file.text(), delimiter, reading);
     List<Line> first = new ArrayList<>();
     while (first.size() < FIRST_LINES && rows.advance()) {
       Line line = rows.toLine();
-      if (Arrays.stream(line.cells()).anyMatch(Objects::nonNull) && !(declared && line.line() == 1)) {
+      if (Arrays.stream(line.cells()).anyMatch(Objects::nonNull)
+          && !(declared && line.line() == 1)) {
         first.add(line);
       }
     }
@@ -60,23 +72,34 @@ final class CsvRecords implements Records {
     this.allQuoted = header != null && !Arrays.asList(header.given()).contains(null);
     List<String> named = header == null ? List.of() : Headers.names(header);
     this.spaced = named.size() > 1 && named.stream().skip(1).allMatch(name -> name.startsWith(" "));
-    this.names = header == null ? named : fitToRows(named, filled.stream().filter(line -> line.line() > headerLine).toList());
+    this.names =
+        header == null
+            ? named
+            : fitToRows(named, filled.stream().filter(line -> line.line() > headerLine).toList());
     this.width = header != null ? names.size() : model == null ? 0 : model.cells().length;
   }
 
   /** A file of one column has no delimiter, whatever its values hold. */
   private boolean namesTheKey(String line, Reading reading) {
-    List<String> key = table == null ? reading.key : table.key().stream().map(table.fields()::get).map(Field::name).toList();
-    return key.size() == 1 && line.matches("[^,;|\t]*") && Headers.plain(line).equals(Headers.plain(key.getFirst()));
+    List<String> key =
+        table == null
+            ? reading.key
+            : table.key().stream().map(table.fields()::get).map(Field::name).toList();
+    return key.size() == 1
+        && line.matches("[^,;|\t]*")
+        && Headers.plain(line).equals(Headers.plain(key.getFirst()));
   }
 
   /** Some programs end each row with the delimiter, and not the header, or the other way round. */
   private static List<String> fitToRows(List<String> names, List<Line> rows) {
     int width = names.size();
-    if (!rows.isEmpty() && rows.stream().allMatch(row -> row.cells().length == width + 1 && row.cells()[width] == null)) {
+    if (!rows.isEmpty()
+        && rows.stream()
+            .allMatch(row -> row.cells().length == width + 1 && row.cells()[width] == null)) {
       return Stream.concat(names.stream(), Stream.of("")).toList();
     }
-    boolean spare = names.getLast().isEmpty() && rows.stream().allMatch(row -> row.cells().length == width - 1);
+    boolean spare =
+        names.getLast().isEmpty() && rows.stream().allMatch(row -> row.cells().length == width - 1);
     return spare ? names.subList(0, width - 1) : names;
   }
 
@@ -85,25 +108,37 @@ final class CsvRecords implements Records {
   }
 
   @Override
-  public List<String> names() { return names; }
+  public List<String> names() {
+    return names;
+  }
 
   @Override
-  public boolean hintsAtDecimalComma() { return delimiter == ';'; }
+  public boolean hintsAtDecimalComma() {
+    return delimiter == ';';
+  }
 
   @Override
   public @Nullable Line next() throws IOException {
     while (!ahead.isEmpty() || rows.advance()) {
       Line line = ahead.isEmpty() ? rows.toLine() : ahead.removeFirst();
-      if (allQuoted && width > 1) { Arrays.fill(line.given(), null); }
-      if (isRow(line)) { return checked(line); }
+      if (allQuoted && width > 1) {
+        Arrays.fill(line.given(), null);
+      }
+      if (isRow(line)) {
+        return checked(line);
+      }
     }
     return null;
   }
 
   @Override
   public @Nullable Rows next(RowEncoder encoder) throws IOException {
-    if (spaced || !ahead.isEmpty()) { return next(); }
-    if (plain == null) { plain = new PlainLines(rows, encoder, width, header == null ? null : names.getFirst()); }
+    if (spaced || !ahead.isEmpty()) {
+      return next();
+    }
+    if (plain == null) {
+      plain = new PlainLines(rows, encoder, width, header == null ? null : names.getFirst());
+    }
     scratch.truncate(0);
     long firstLine = 0;
     int count = 0;
@@ -117,7 +152,9 @@ final class CsvRecords implements Records {
       }
     } catch (WinnowException malformed) {
       // After the rows before it, the next call meets it again.
-      if (count == 0 || rows.line() >= firstLine + count) { throw malformed; }
+      if (count == 0 || rows.line() >= firstLine + count) {
+        throw malformed;
+      }
     }
     return count == 0 ? next() : new Encoded(firstLine, count, scratch.toBytes());
   }
@@ -126,21 +163,41 @@ final class CsvRecords implements Records {
   private boolean isRow(Line line) {
     boolean quoted = Arrays.stream(line.given()).anyMatch(Objects::nonNull);
     if (isBlank(line)) {
-      return line.cells().length == width && !(allQuoted && width > 1) && hasTextKey(line, quoted || width == 1);
+      return line.cells().length == width
+          && !(allQuoted && width > 1)
+          && hasTextKey(line, quoted || width == 1);
     }
-    if (header == null || !Arrays.equals(line.cells(), header.cells())) { return true; }
-    boolean allText = table == null || names.stream().allMatch(name -> isText(Headers.column(table, name)));
-    if (!allText || width == 1 || (quoted && !Arrays.equals(line.given(), header.given()))) { return allText; }
-    if (table == null) { return false; }
-    throw Problems.of("line " + line.line() + " could be the header again, or a row", "Remove it, or put its values in quotes if it is a row.");
+    if (header == null || !Arrays.equals(line.cells(), header.cells())) {
+      return true;
+    }
+    boolean allText =
+        table == null || names.stream().allMatch(name -> isText(Headers.column(table, name)));
+    if (!allText || width == 1 || (quoted && !Arrays.equals(line.given(), header.given()))) {
+      return allText;
+    }
+    if (table == null) {
+      return false;
+    }
+    throw Problems.of(
+        "line " + line.line() + " could be the header again, or a row",
+        "Remove it, or put its values in quotes if it is a row.");
   }
 
-  /** Whether a blank line still has all of a key. Without a table, only the line's form can tell. */
+  /**
+   * Whether a blank line still has all of a key. Without a table, only the line's form can tell.
+   */
   private boolean hasTextKey(Line line, boolean likely) {
-    if (table == null) { return likely && Arrays.stream(line.cells()).anyMatch(Objects::nonNull); }
+    if (table == null) {
+      return likely && Arrays.stream(line.cells()).anyMatch(Objects::nonNull);
+    }
     for (int column : table.key()) {
-      int cell = header == null ? column : Iterables.indexOf(names, name -> Headers.column(table, name) == column);
-      if (!isText(column) || cell < 0 || cell >= width || line.cells()[cell] == null) { return false; }
+      int cell =
+          header == null
+              ? column
+              : Iterables.indexOf(names, name -> Headers.column(table, name) == column);
+      if (!isText(column) || cell < 0 || cell >= width || line.cells()[cell] == null) {
+        return false;
+      }
     }
     return !spaced;
   }
@@ -152,26 +209,41 @@ final class CsvRecords implements Records {
   private Line checked(Line line) {
     @Nullable String[] cells = line.cells();
     String first = cells[0];
-    if (first != null && line.given()[0] == null && Doubts.namesTotals(first) && Arrays.stream(cells).anyMatch(cell -> cell == null || cell.isEmpty())) {
-      throw Problems.of("line " + line.line() + " looks like a row of totals", "Remove it, or its amounts would count twice. If it is a real row, put only its first value in quotes.");
+    if (first != null
+        && line.given()[0] == null
+        && Doubts.namesTotals(first)
+        && Arrays.stream(cells).anyMatch(cell -> cell == null || cell.isEmpty())) {
+      throw Problems.of(
+          "line " + line.line() + " looks like a row of totals",
+          "Remove it, or its amounts would count twice. If it is a real row, put only its first value in quotes.");
     }
     if (cells.length != width) {
-      throw Problems.of("line " + line.line() + " has " + cells.length + " values, but the first has " + width,
-          "A value that holds the delimiter (" + delimiter + ") needs quotes. --delimiter sets another.");
+      throw Problems.of(
+          "line " + line.line() + " has " + cells.length + " values, but the first has " + width,
+          "A value that holds the delimiter ("
+              + delimiter
+              + ") needs quotes. --delimiter sets another.");
     }
     for (int i = 1; spaced && i < width; i++) {
       String cell = cells[i];
       if (cell != null && cell.startsWith(" \"")) {
-        throw Problems.of("line " + line.line() + " has a space before a quoted value", "Remove the spaces after the delimiters.");
+        throw Problems.of(
+            "line " + line.line() + " has a space before a quoted value",
+            "Remove the spaces after the delimiters.");
       }
-      cells[i] = cell == null || cell.isBlank() ? null : cell.startsWith(" ") ? cell.substring(1) : cell;
+      cells[i] =
+          cell == null || cell.isBlank() ? null : cell.startsWith(" ") ? cell.substring(1) : cell;
     }
     return line;
   }
 
   @Override
-  public double progress() { return file.progress(); }
+  public double progress() {
+    return file.progress();
+  }
 
   @Override
-  public void close() throws IOException { file.text().close(); }
+  public void close() throws IOException {
+    file.text().close();
+  }
 }

@@ -54,7 +54,11 @@ public final class Export {
                 BUFFER_BYTES)) {
       return Client.copies(open)
           .copyOut(
-              "COPY (" + query + ") TO STDOUT (FORMAT csv, HEADER, QUOTING auto, DELIMITER '" + delimiter + "')",
+              "COPY ("
+                  + query
+                  + ") TO STDOUT (FORMAT csv, HEADER, QUOTING auto, DELIMITER '"
+                  + delimiter
+                  + "')",
               out);
     }
   }

@@ -1,28 +1,32 @@
 package winnow.tools.files;
 
-import winnow.base.row.Table;
-import org.jspecify.annotations.Nullable;
-import winnow.door.copy.Utf8Stream;
-import java.util.Deque;
-import java.util.ArrayDeque;
-import com.fasterxml.jackson.core.JsonToken;
-import winnow.base.row.WinnowException;
-import java.io.IOException;
-import winnow.base.value.ValueErrors;
-import winnow.door.copy.RowScanner;
-import com.google.common.collect.Iterables;
-import com.fasterxml.jackson.core.JsonParser;
-import java.util.function.Predicate;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import winnow.base.row.Type;
-import java.util.Map;
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.google.common.collect.Iterables;
+import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.BitSet;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import winnow.base.row.Field;
-/** Rows as JSON objects or arrays, one after another or in one array. A number keeps every digit as written. */
+import winnow.base.row.Table;
+import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
+import winnow.base.value.ValueErrors;
+import winnow.door.copy.RowScanner;
+import winnow.door.copy.Utf8Stream;
+
+/**
+ * Rows as JSON objects or arrays, one after another or in one array. A number keeps every digit as
+ * written.
+ */
 final class JsonRecords implements Records {
   private static final int LINES_THAT_NAME_COLUMNS = 1000;
   private static final int MAX_NAMES = RowScanner.MAX_VALUES;
@@ -43,9 +47,16 @@ final class JsonRecords implements Records {
 
   JsonRecords(TextFile file, Reading reading, @Nullable Table table) throws IOException {
     this.file = file;
-    this.isSkipped = name -> reading.skipUnknownColumns && (table == null || Headers.column(table, name) < 0);
-    this.json = JsonFactory.builder().disable(JsonFactory.Feature.CHARSET_DETECTION).build().createParser(new Utf8Stream(file.text()));
-    for (Line line = read(); line != null; line = ahead.size() < LINES_THAT_NAME_COLUMNS ? read() : null) {
+    this.isSkipped =
+        name -> reading.skipUnknownColumns && (table == null || Headers.column(table, name) < 0);
+    this.json =
+        JsonFactory.builder()
+            .disable(JsonFactory.Feature.CHARSET_DETECTION)
+            .build()
+            .createParser(new Utf8Stream(file.text()));
+    for (Line line = read();
+        line != null;
+        line = ahead.size() < LINES_THAT_NAME_COLUMNS ? read() : null) {
       ahead.add(line);
     }
     if (Boolean.TRUE.equals(arrays)) {
@@ -55,9 +66,12 @@ final class JsonRecords implements Records {
       return;
     }
     if (table != null) {
-      List<Integer> named = places.keySet().stream().map(name -> Headers.column(table, name)).toList();
+      List<Integer> named =
+          places.keySet().stream().map(name -> Headers.column(table, name)).toList();
       for (Field field : table.fields()) {
-        if (!named.contains(table.indexOf(field.name()))) { places.put(field.name(), places.size()); }
+        if (!named.contains(table.indexOf(field.name()))) {
+          places.put(field.name(), places.size());
+        }
       }
     }
     names = List.copyOf(places.keySet());
@@ -68,30 +82,52 @@ final class JsonRecords implements Records {
     try {
       boolean inArray = false;
       JsonToken token = json.nextToken();
-      for (; token == JsonToken.START_ARRAY || token == JsonToken.END_ARRAY; token = json.nextToken()) {
+      for (;
+          token == JsonToken.START_ARRAY || token == JsonToken.END_ARRAY;
+          token = json.nextToken()) {
         inArray = token == JsonToken.START_ARRAY;
       }
-      if (token == null) { return null; }
+      if (token == null) {
+        return null;
+      }
       long line = json.currentTokenLocation().getLineNr();
       boolean array = token != JsonToken.START_OBJECT;
       arrays = arrays == null ? array : arrays;
       if (array != arrays || (array && !inArray)) {
-        throw Problems.of("line " + line + " has a row that is not a JSON " + (arrays && !array ? "array" : "object"));
+        throw Problems.of(
+            "line "
+                + line
+                + " has a row that is not a JSON "
+                + (arrays && !array ? "array" : "object"));
       }
       cells = new String[places.size()];
       given = new Type[cells.length];
-      if (array) { readArray(line); } else { readObject(line); }
+      if (array) {
+        readArray(line);
+      } else {
+        readObject(line);
+      }
       return new Line(line, cells, given);
     } catch (JsonProcessingException malformed) {
-      throw Problems.of("line " + json.currentLocation().getLineNr() + " is not JSON: " + malformed.getOriginalMessage());
+      throw Problems.of(
+          "line "
+              + json.currentLocation().getLineNr()
+              + " is not JSON: "
+              + malformed.getOriginalMessage());
     } catch (WinnowException failure) {
-      if (!failure.state().equals(ValueErrors.BAD_ENCODING)) { throw failure; }
-      throw Problems.of("line " + json.currentLocation().getLineNr() + ": " + failure.getMessage(), TextFile.SAY_ENCODING);
+      if (!failure.state().equals(ValueErrors.BAD_ENCODING)) {
+        throw failure;
+      }
+      throw Problems.of(
+          "line " + json.currentLocation().getLineNr() + ": " + failure.getMessage(),
+          TextFile.SAY_ENCODING);
     }
   }
 
   private void readArray(long line) throws IOException {
-    for (JsonToken value = json.currentToken(); value != JsonToken.END_ARRAY; value = json.nextToken()) {
+    for (JsonToken value = json.currentToken();
+        value != JsonToken.END_ARRAY;
+        value = json.nextToken()) {
       if (value.isStructStart() || cells.length == MAX_NAMES) {
         throw Problems.of("line " + line + " has a JSON array that is no row of plain values");
       }
@@ -105,13 +141,23 @@ final class JsonRecords implements Records {
       JsonToken value = json.nextToken();
       if (value.isStructStart()) {
         if (!isSkipped.test(name)) {
-          throw Problems.of("line " + line + ": \"" + name + "\" holds an object or an array", "A column takes one plain value. --skip-unknown-columns leaves out those that the table lacks.");
+          throw Problems.of(
+              "line " + line + ": \"" + name + "\" holds an object or an array",
+              "A column takes one plain value. --skip-unknown-columns leaves out those that the table lacks.");
         }
         json.skipChildren();
         continue;
       }
       int cell = places.computeIfAbsent(name, _ -> places.size());
-      if (seen.get(cell) || cell == MAX_NAMES) { throw Problems.of("line " + line + ": \"" + name + "\" " + (seen.get(cell) ? "appears twice" : "is one name too many")); }
+      if (seen.get(cell) || cell == MAX_NAMES) {
+        throw Problems.of(
+            "line "
+                + line
+                + ": \""
+                + name
+                + "\" "
+                + (seen.get(cell) ? "appears twice" : "is one name too many"));
+      }
       seen.set(cell);
       put(cell, value);
     }
@@ -127,27 +173,47 @@ final class JsonRecords implements Records {
   }
 
   @Override
-  public List<String> names() { return names; }
+  public List<String> names() {
+    return names;
+  }
 
   @Override
   public @Nullable Line next() throws IOException {
     Line line = ahead.isEmpty() ? read() : ahead.removeFirst();
-    if (line == null || line.cells().length == width) { return line; }
+    if (line == null || line.cells().length == width) {
+      return line;
+    }
     if (Boolean.TRUE.equals(arrays)) {
-      throw Problems.of("line " + line.line() + " has a JSON array of " + line.cells().length + " values, but the first has " + width);
+      throw Problems.of(
+          "line "
+              + line.line()
+              + " has a JSON array of "
+              + line.cells().length
+              + " values, but the first has "
+              + width);
     }
     for (int cell = width; cell < line.cells().length; cell++) {
       String name = line.cells()[cell] == null ? null : Iterables.get(places.keySet(), cell);
       if (name != null && !isSkipped.test(name)) {
-        throw Problems.of("line " + line.line() + ": \"" + name + "\" is in neither the table nor the first lines");
+        throw Problems.of(
+            "line "
+                + line.line()
+                + ": \""
+                + name
+                + "\" is in neither the table nor the first lines");
       }
     }
-    return new Line(line.line(), Arrays.copyOf(line.cells(), width), Arrays.copyOf(line.given(), width));
+    return new Line(
+        line.line(), Arrays.copyOf(line.cells(), width), Arrays.copyOf(line.given(), width));
   }
 
   @Override
-  public double progress() { return file.progress(); }
+  public double progress() {
+    return file.progress();
+  }
 
   @Override
-  public void close() throws IOException { json.close(); }
+  public void close() throws IOException {
+    json.close();
+  }
 }

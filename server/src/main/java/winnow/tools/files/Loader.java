@@ -1,7 +1,5 @@
 package winnow.tools.files;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -10,8 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
@@ -40,10 +40,10 @@ public final class Loader {
   private @Nullable Counts before;
   private long sent;
 
- /** Whether the table's types were guessed by this load. */
- private boolean made;
+  /** Whether the table's types were guessed by this load. */
+  private boolean made;
 
- private final Map<String, Spellings> spellings = new HashMap<>();
+  private final Map<String, Spellings> spellings = new HashMap<>();
 
   public Loader(Client client, Reading reading, Progress progress, PrintWriter out) {
     this.client = client;
@@ -53,8 +53,7 @@ public final class Loader {
   }
 
   /** Given a key, a missing table is made to fit the first file. */
-  public void load(String name, List<Path> files)
-      throws SQLException, IOException {
+  public void load(String name, List<Path> files) throws SQLException, IOException {
     for (Path file : files) {
       if (!Files.isReadable(file) || Files.isDirectory(file)) {
         throw Problems.of(file + " is not a file that can be read");
@@ -90,8 +89,9 @@ public final class Loader {
       throws SQLException, IOException {
     try (Records records = TextFile.records(file, reading, known)) {
       List<Line> first = take(records::next, FIRST_ROWS);
-      Table table = known != null ? known : create(TableProposal.of(name, records, first, reading.key));
- made |= known == null && records.type(0) == null;
+      Table table =
+          known != null ? known : create(TableProposal.of(name, records, first, reading.key));
+      made |= known == null && records.type(0) == null;
       requireKey(table, reading.key);
       before = before == null ? counts(table) : before;
       if (!first.isEmpty()) {
@@ -151,7 +151,13 @@ public final class Loader {
 
   private void send(Path file, Table table, Records records, List<Line> first)
       throws IOException, SQLException {
-    RowEncoder encoder = new RowEncoder(table, records, first, reading, (name, key) -> spellings.computeIfAbsent(name, _ -> new Spellings(key, made)));
+    RowEncoder encoder =
+        new RowEncoder(
+            table,
+            records,
+            first,
+            reading,
+            (name, key) -> spellings.computeIfAbsent(name, _ -> new Spellings(key, made)));
     Sender sender = new Sender(client, Schema.target(table, encoder.fields()), encoder);
     try (ReadAhead<List<Rows>> more =
         new ReadAhead<>(() -> take(() -> records.next(encoder), ROWS_AT_ONCE))) {
@@ -175,9 +181,7 @@ public final class Loader {
         switch (cause) {
           case WinnowException coded -> coded;
           case CharacterCodingException _ ->
-              Problems.of(
-                  "it is not " + reading.encoding + " text",
-                  TextFile.SAY_ENCODING);
+              Problems.of("it is not " + reading.encoding + " text", TextFile.SAY_ENCODING);
           case null, default -> Problems.of("it is cut short or damaged: " + failure.getMessage());
         };
     String outcome =

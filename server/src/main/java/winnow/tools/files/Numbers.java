@@ -1,13 +1,13 @@
 package winnow.tools.files;
 
-import org.jspecify.annotations.Nullable;
-import winnow.door.copy.Doubts;
-import winnow.base.row.WinnowException;
 import java.math.BigDecimal;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import winnow.base.row.Kind;
 import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
+import winnow.door.copy.Doubts;
 
 /**
  * Restates one file's numbers without separators. A file has one decimal mark: the user's, or the
@@ -17,9 +17,10 @@ import winnow.base.row.Type;
 final class Numbers {
   private static final Pattern WITH_POINT = written(",", "\\.");
   private static final Pattern WITH_COMMA = written(".", ",");
-  private static final Pattern FROM_FLOAT = Pattern.compile("-?\\d{1,40}(?:\\.0|(?:\\.\\d{1,40})?[eE]\\+?\\d{1,3})");
- private static final BigDecimal FIRST_INEXACT_DOUBLE = new BigDecimal(0x1p53);
- private static final int DIGITS_SHOWN_WHOLE = 11;
+  private static final Pattern FROM_FLOAT =
+      Pattern.compile("-?\\d{1,40}(?:\\.0|(?:\\.\\d{1,40})?[eE]\\+?\\d{1,3})");
+  private static final BigDecimal FIRST_INEXACT_DOUBLE = new BigDecimal(0x1p53);
+  private static final int DIGITS_SHOWN_WHOLE = 11;
   private static final String SAY_WHICH =
       "Say --decimal-mark . or --decimal-mark , for the whole file.";
 
@@ -32,7 +33,7 @@ final class Numbers {
   Numbers(Reading reading, boolean commaLikely) {
     this.round = reading.round;
     this.commaLikely = commaLikely;
-    this.mark =  reading.decimalMark == null ? 0 : reading.decimalMark;
+    this.mark = reading.decimalMark == null ? 0 : reading.decimalMark;
   }
 
   private static Pattern written(String separator, String mark) {
@@ -62,23 +63,29 @@ final class Numbers {
     return type.kind().isInteger() ? 0 : type.kind() == Kind.NUMERIC ? type.scale() : Type.ANY;
   }
 
-  static boolean isNumber(@Nullable Type given) { return given != null && given.kind().isNumber(); }
+  static boolean isNumber(@Nullable Type given) {
+    return given != null && given.kind().isNumber();
+  }
 
- /** A value that the file gives as a number has a point, whatever its texts have. */
- String clean(String value, @Nullable Type given, Type type, boolean key) {
+  /** A value that the file gives as a number has a point, whatever its texts have. */
+  String clean(String value, @Nullable Type given, Type type, boolean key) {
     int decimals = plainDecimals(value);
     int scale = scale(type);
     if (!type.kind().isFloat() && (given == null || !given.kind().isFloat())) {
       refuseIfShortened(value);
-      if (key && (decimals < 0 || (decimals == 1 && scale == 0))) { refuseIfFromFloat(value); }
+      if (key && (decimals < 0 || (decimals == 1 && scale == 0))) {
+        refuseIfFromFloat(value);
+      }
     }
     String plain = value;
     if (!isNumber(given) && (decimals < 0 || (decimals > 0 && mark != '.'))) {
       plain = withoutSeparators(value);
       decimals = plainDecimals(plain);
     }
-    return scale == Type.ANY || (decimals >= 0 && decimals <= scale) ? plain : fitted(plain, value, scale, key);
- }
+    return scale == Type.ANY || (decimals >= 0 && decimals <= scale)
+        ? plain
+        : fitted(plain, value, scale, key);
+  }
 
   /** The digits after the point, if it has only a sign, digits and one point; else -1. */
   private static int plainDecimals(CharSequence value) {
@@ -94,7 +101,8 @@ final class Numbers {
     return point < 0 ? 0 : value.length() - point - 1;
   }
 
-  private String withoutSeparators(String value) { learn(value);
+  private String withoutSeparators(String value) {
+    learn(value);
     if (mark == 0
         && (value.contains(",") || (commaLikely && value.contains(".")))
         && WITH_COMMA.matcher(value).matches()) {
@@ -127,13 +135,14 @@ final class Numbers {
     }
     if (number.scale() > scale && !(round && scale > 0 && !key)) {
       throw Problems.of(
-          "\"" + value + "\" has more than the column's " + scale + " decimals", scale > 0 && !key ? "Say --round to round it, or use a column with more decimals."
+          "\"" + value + "\" has more than the column's " + scale + " decimals",
+          scale > 0 && !key
+              ? "Say --round to round it, or use a column with more decimals."
               : "Use a numeric column with enough decimals.");
     }
     return scale == 0 && number.scale() > -Type.MAX_STORED_DIGITS ? number.toPlainString() : plain;
   }
 
-  
   static void refuseIfShortened(String value) {
     if (Doubts.isShortened(value)) {
       throw Problems.of(
@@ -143,20 +152,30 @@ final class Numbers {
   }
 
   /** Programs print a double as 5.601260381e+18 or 9007199254740992.0, without its last digits. */
- private static void refuseIfFromFloat(String value) {
-   if (FROM_FLOAT.matcher(value).matches()) {
-     BigDecimal number = new BigDecimal(value);
-     if (number.abs().compareTo(FIRST_INEXACT_DOUBLE) >= 0 || (number.scale() < 0 && number.precision() - number.scale() > DIGITS_SHOWN_WHOLE)) { throw inexact(value); }
-   }
- }
+  private static void refuseIfFromFloat(String value) {
+    if (FROM_FLOAT.matcher(value).matches()) {
+      BigDecimal number = new BigDecimal(value);
+      if (number.abs().compareTo(FIRST_INEXACT_DOUBLE) >= 0
+          || (number.scale() < 0 && number.precision() - number.scale() > DIGITS_SHOWN_WHOLE)) {
+        throw inexact(value);
+      }
+    }
+  }
 
- /** Refuses a float whose neighbours lie further apart than those of the column's values. */
- static void requireExact(String value, Type given, Type column) {
-   double gap = given.kind() == Kind.FLOAT4 ? Math.ulp(Float.parseFloat(value)) : Math.ulp(Double.parseDouble(value));
-   if (column.kind().isText() || gap > Math.pow(10, -Math.max(0, scale(column)))) { throw inexact(value); }
- }
+  /** Refuses a float whose neighbours lie further apart than those of the column's values. */
+  static void requireExact(String value, Type given, Type column) {
+    double gap =
+        given.kind() == Kind.FLOAT4
+            ? Math.ulp(Float.parseFloat(value))
+            : Math.ulp(Double.parseDouble(value));
+    if (column.kind().isText() || gap > Math.pow(10, -Math.max(0, scale(column)))) {
+      throw inexact(value);
+    }
+  }
 
- private static WinnowException inexact(String value) {
-   return Problems.of("\"" + value + "\" is a floating-point number, which may have lost digits", "Different keys could have become one. Write the column as whole numbers, decimals or text.");
- }
+  private static WinnowException inexact(String value) {
+    return Problems.of(
+        "\"" + value + "\" is a floating-point number, which may have lost digits",
+        "Different keys could have become one. Write the column as whole numbers, decimals or text.");
+  }
 }

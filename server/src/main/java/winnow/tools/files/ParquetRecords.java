@@ -1,11 +1,5 @@
 package winnow.tools.files;
 
-import java.util.stream.IntStream;
-import winnow.base.row.Table;
-import winnow.base.value.Bytes;
-import winnow.base.row.Kind;
-import winnow.base.row.WinnowException;
-import java.util.ArrayList;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.LogicalType;
@@ -25,12 +19,18 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import winnow.base.row.Kind;
+import winnow.base.row.Table;
 import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
+import winnow.base.value.Bytes;
 
 /** The rows of a Parquet file with flat columns. */
 final class ParquetRecords implements Records {
@@ -43,61 +43,79 @@ final class ParquetRecords implements Records {
 
   private static final int UUID_BYTES = 16;
 
-private final Path file;
+  private final Path file;
   private final boolean temporary;
   private final ParquetFileReader reader;
   private final List<ColumnSchema> columns;
   private final RowReader rows;
   private final Type[] types;
 
- /** For each column, its place in a row, which has the nested ones too. */
- private final int[] fields;
+  /** For each column, its place in a row, which has the nested ones too. */
+  private final int[] fields;
 
- /** For each column, the kind that it goes into; null if it is left out. */
- private final @Nullable Kind[] targets;
+  /** For each column, the kind that it goes into; null if it is left out. */
+  private final @Nullable Kind[] targets;
 
- private long row;
+  private long row;
 
-  ParquetRecords(Path file, boolean temporary, Reading reading, @Nullable Table table) throws IOException {
+  ParquetRecords(Path file, boolean temporary, Reading reading, @Nullable Table table)
+      throws IOException {
     this.file = file;
     this.temporary = temporary;
     this.reader = ParquetFileReader.open(InputFile.of(file));
     try {
-   this.columns = flatColumns(reading, table);
-   if (reader.getFileMetaData().rowGroups().stream().flatMap(group -> group.columns().stream()).anyMatch(chunk -> chunk.metaData().codec() == CompressionCodec.BROTLI)) {
-     throw Problems.of("it is compressed with Brotli", "Write it with Snappy, gzip, LZ4 or Zstandard.");
-   }
- } catch (WinnowException unreadable) {
-   reader.close();
-   throw unreadable;
- }
- this.rows = reader.rowReader();
- List<String> all = reader.getFileSchema().getRootNode().children().stream().map(SchemaNode::name).toList();
- this.fields = all.size() == columns.size() ? IntStream.range(0, all.size()).toArray() : names().stream().mapToInt(all::indexOf).toArray();
- this.types = new Type[columns.size()];
- this.targets = new Kind[columns.size()];
- for (int i = 0; i < types.length; i++) {
-   types[i] = type(i);
-   int column = table == null ? -1 : Headers.column(table, columns.get(i).name());
-   targets[i] = table == null ? types[i].kind() : column < 0 ? null : table.fields().get(column).type().kind();
- } }
+      this.columns = flatColumns(reading, table);
+      if (reader.getFileMetaData().rowGroups().stream()
+          .flatMap(group -> group.columns().stream())
+          .anyMatch(chunk -> chunk.metaData().codec() == CompressionCodec.BROTLI)) {
+        throw Problems.of(
+            "it is compressed with Brotli", "Write it with Snappy, gzip, LZ4 or Zstandard.");
+      }
+    } catch (WinnowException unreadable) {
+      reader.close();
+      throw unreadable;
+    }
+    this.rows = reader.rowReader();
+    List<String> all =
+        reader.getFileSchema().getRootNode().children().stream().map(SchemaNode::name).toList();
+    this.fields =
+        all.size() == columns.size()
+            ? IntStream.range(0, all.size()).toArray()
+            : names().stream().mapToInt(all::indexOf).toArray();
+    this.types = new Type[columns.size()];
+    this.targets = new Kind[columns.size()];
+    for (int i = 0; i < types.length; i++) {
+      types[i] = type(i);
+      int column = table == null ? -1 : Headers.column(table, columns.get(i).name());
+      targets[i] =
+          table == null
+              ? types[i].kind()
+              : column < 0 ? null : table.fields().get(column).type().kind();
+    }
+  }
 
- private List<ColumnSchema> flatColumns(Reading reading, @Nullable Table table) {
-   List<ColumnSchema> flat = new ArrayList<>();
-   for (ColumnSchema column : reader.getFileSchema().getColumns()) {
-     String name = column.fieldPath().elements().getFirst();
-     if (column.fieldPath().elements().size() == 1 && column.maxRepetitionLevel() == 0) {
-       flat.add(column);
-     } else if (!reading.skipUnknownColumns || (table != null && Headers.column(table, name) >= 0)) {
-       throw Problems.of("its column \"" + name + "\" is nested or repeated", "A column takes one plain value. --skip-unknown-columns leaves out those that the table lacks.");
-     }
-   }
-   if (flat.isEmpty()) { throw Problems.of("it has no flat column"); }
-   return flat;
- }
+  private List<ColumnSchema> flatColumns(Reading reading, @Nullable Table table) {
+    List<ColumnSchema> flat = new ArrayList<>();
+    for (ColumnSchema column : reader.getFileSchema().getColumns()) {
+      String name = column.fieldPath().elements().getFirst();
+      if (column.fieldPath().elements().size() == 1 && column.maxRepetitionLevel() == 0) {
+        flat.add(column);
+      } else if (!reading.skipUnknownColumns
+          || (table != null && Headers.column(table, name) >= 0)) {
+        throw Problems.of(
+            "its column \"" + name + "\" is nested or repeated",
+            "A column takes one plain value. --skip-unknown-columns leaves out those that the table lacks.");
+      }
+    }
+    if (flat.isEmpty()) {
+      throw Problems.of("it has no flat column");
+    }
+    return flat;
+  }
 
   /** Parquet is read from its end, which a stream does not allow. */
-  static ParquetRecords copyOf(InputStream content, Reading reading, @Nullable Table table) throws IOException {
+  static ParquetRecords copyOf(InputStream content, Reading reading, @Nullable Table table)
+      throws IOException {
     Path copy = Files.createTempFile("winnow-load", ".parquet");
     copy.toFile().deleteOnExit();
     // Written in place, since only this file has a mode that keeps others out.
@@ -140,8 +158,6 @@ private final Path file;
     };
   }
 
-  
-
   @Override
   public @Nullable Line next() {
     try {
@@ -166,29 +182,40 @@ private final Path file;
           ? Long.toUnsignedString(rows.getLong(fields[column]))
           : Integer.toUnsignedString(rows.getInt(fields[column]));
     }
-    if (types[column].equals(Type.BYTEA) || schema.logicalType() instanceof LogicalType.StringType || schema.logicalType() instanceof LogicalType.EnumType || schema.logicalType() instanceof LogicalType.JsonType) {
-   return text(rows.getBinary(fields[column]), column);
- }
- boolean legacyTime = schema.type() == PhysicalType.INT96;
+    if (types[column].equals(Type.BYTEA)
+        || schema.logicalType() instanceof LogicalType.StringType
+        || schema.logicalType() instanceof LogicalType.EnumType
+        || schema.logicalType() instanceof LogicalType.JsonType) {
+      return text(rows.getBinary(fields[column]), column);
+    }
+    boolean legacyTime = schema.type() == PhysicalType.INT96;
     return switch (legacyTime ? rows.getTimestamp(fields[column]) : rows.getValue(fields[column])) {
       case BigDecimal decimal -> decimal.toPlainString();
       case byte[] bytes -> "\\x" + HexFormat.of().formatHex(bytes);
       case LocalDate day -> Dates.text(day.atTime(LocalTime.MIDNIGHT), false, "");
       case LocalDateTime time -> Dates.text(time, true, "");
       case Instant time -> Dates.text(LocalDateTime.ofInstant(time, ZoneOffset.UTC), true, "Z");
-      case Object plain -> plain.toString(); }; }
+      case Object plain -> plain.toString();
+    };
+  }
 
- /** Many programs write text as bytes, without saying that it is text. */
- private String text(byte[] bytes, int column) {
-   boolean untyped = types[column].equals(Type.BYTEA);
-   if (untyped && targets[column] == Kind.UUID && bytes.length == UUID_BYTES) { return HexFormat.of().formatHex(bytes); }
-   if (targets[column] == null || (untyped && targets[column] == Kind.BYTEA)) { return "\\x" + HexFormat.of().formatHex(bytes); }
-   try {
-     return TextFile.string(bytes, 0, bytes.length);
-   } catch (WinnowException notText) {
-     throw Problems.at("column " + columns.get(column).name() + ": " + Bytes.quoted(bytes, 0, bytes.length), notText);
-   }
- }
+  /** Many programs write text as bytes, without saying that it is text. */
+  private String text(byte[] bytes, int column) {
+    boolean untyped = types[column].equals(Type.BYTEA);
+    if (untyped && targets[column] == Kind.UUID && bytes.length == UUID_BYTES) {
+      return HexFormat.of().formatHex(bytes);
+    }
+    if (targets[column] == null || (untyped && targets[column] == Kind.BYTEA)) {
+      return "\\x" + HexFormat.of().formatHex(bytes);
+    }
+    try {
+      return TextFile.string(bytes, 0, bytes.length);
+    } catch (WinnowException notText) {
+      throw Problems.at(
+          "column " + columns.get(column).name() + ": " + Bytes.quoted(bytes, 0, bytes.length),
+          notText);
+    }
+  }
 
   @Override
   public double progress() {

@@ -1,11 +1,11 @@
 package winnow.tools.files;
 
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.charset.Charset;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -19,9 +19,14 @@ public final class Reading {
   }
 
   /** How a value that holds the delimiter or a line end is written. */
- public enum Quotes { AUTO, CSV, NONE, BACKSLASH }
+  public enum Quotes {
+    AUTO,
+    CSV,
+    NONE,
+    BACKSLASH
+  }
 
- /** Which of day and month comes first in 01/02/2026. */
+  /** Which of day and month comes first in 01/02/2026. */
   public enum DateOrder {
     DMY,
     MDY
@@ -31,7 +36,9 @@ public final class Reading {
   public enum Epoch {
     SECONDS,
     MILLIS,
-    MICROS, NANOS }
+    MICROS,
+    NANOS
+  }
 
   @Option(
       names = "--format",
@@ -46,13 +53,21 @@ public final class Reading {
   @Option(names = "--delimiter", description = "Default: whichever of , ; | and tab the file uses.")
   @Nullable Character delimiter;
 
-  @Option(names = "--quoting", paramLabel = "csv|none|backslash", description = "Settles quotes and backslashes, mainly between tabs.")
- Quotes quoting = Quotes.AUTO;
+  @Option(
+      names = "--quoting",
+      paramLabel = "csv|none|backslash",
+      description = "Settles quotes and backslashes, mainly between tabs.")
+  Quotes quoting = Quotes.AUTO;
 
- @Option(names = "--key", split = ",", paramLabel = "COLUMN", description = "Makes the table if it is missing, with this key.")
- List<String> key = List.of();
+  @Option(
+      names = "--key",
+      split = ",",
+      paramLabel = "COLUMN",
+      description = "Makes the table if it is missing, with this key.")
+  List<String> key = List.of();
 
- @Option( names = "--no-header",
+  @Option(
+      names = "--no-header",
       description = "The first line is a row, in the table's column order.")
   boolean noHeader;
 
@@ -75,7 +90,8 @@ public final class Reading {
 
   @Option(
       names = "--round",
-      description = "Rounds numbers and times that have more decimals than their column. Never a key.")
+      description =
+          "Rounds numbers and times that have more decimals than their column. Never a key.")
   boolean round;
 
   @Option(

@@ -19,8 +19,10 @@ interface Records extends Closeable {
    *
    * @param line where it starts, counted from 1; in a Parquet file, the row's number
    * @param cells one for each name; null is NULL
-   * @param given for each cell, the type that the file gives it, if any: a Parquet column's, numeric for a JSON number, or text for a value in quotes
- */ record Line(long line, @Nullable String[] cells, @Nullable Type[] given) implements Rows {}
+   * @param given for each cell, the type that the file gives it, if any: a Parquet column's,
+   *     numeric for a JSON number, or text for a value in quotes
+   */
+  record Line(long line, @Nullable String[] cells, @Nullable Type[] given) implements Rows {}
 
   /** The columns' names as the file spells them; none if the file goes by position. */
   List<String> names();
@@ -30,7 +32,9 @@ interface Records extends Closeable {
     return null;
   }
 
-  default boolean hintsAtDecimalComma() { return false; }
+  default boolean hintsAtDecimalComma() {
+    return false;
+  }
 
   @Nullable Line next() throws IOException;
 

@@ -1,25 +1,23 @@
 package winnow.tools.files;
 
-import winnow.base.value.Texts;
-import java.util.function.BiFunction;
-import java.util.stream.Stream;
-import winnow.base.row.Kind;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Field;
+import winnow.base.row.Kind;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.base.value.ByteSink;
+import winnow.base.value.Texts;
 import winnow.tools.files.Records.Line;
 
 /** Matches one file's columns with a table's, and writes its rows in COPY's text form. */
 final class RowEncoder {
   static final byte[] NULL = {'\\', 'N'};
-private static final String ESCAPED = "\\\t\n\r";
+  private static final String ESCAPED = "\\\t\n\r";
   private static final String ESCAPES = "\\tnr";
 
   record Source(int cell, Field field, boolean key, Spellings spellings) {}
@@ -30,7 +28,12 @@ private static final String ESCAPED = "\\\t\n\r";
   private final Numbers numbers;
 
   /** {@code spellings} has the watcher of a column, given its name and whether it is in the key. */
-RowEncoder(Table table, Records records, List<Line> first, Reading reading, BiFunction<String, Boolean, Spellings> spellings) {
+  RowEncoder(
+      Table table,
+      Records records,
+      List<Line> first,
+      Reading reading,
+      BiFunction<String, Boolean, Spellings> spellings) {
     this.reading = reading;
     this.numbers = new Numbers(reading, records.hintsAtDecimalComma());
     List<String> names =
@@ -48,7 +51,9 @@ RowEncoder(Table table, Records records, List<Line> first, Reading reading, BiFu
     for (Line line : first) {
       for (Source source : sources) {
         String value = line.cells()[source.cell()];
-        if (value != null && source.field().type().kind().isNumber() && !Numbers.isNumber(line.given()[source.cell()])) {
+        if (value != null
+            && source.field().type().kind().isNumber()
+            && !Numbers.isNumber(line.given()[source.cell()])) {
           numbers.learn(value.strip());
         }
       }
@@ -57,29 +62,35 @@ RowEncoder(Table table, Records records, List<Line> first, Reading reading, BiFu
 
   private static List<String> byPosition(Table table, Line first) {
     List<String> names = table.fields().stream().map(Field::name).toList();
- if (first.cells().length == names.size() + 1 && first.cells()[names.size()] == null) {
-   // Each line ends with the delimiter.
-   return Stream.concat(names.stream(), Stream.of("")).toList();
- }
- if (first.cells().length != table.fields().size()) {
+    if (first.cells().length == names.size() + 1 && first.cells()[names.size()] == null) {
+      // Each line ends with the delimiter.
+      return Stream.concat(names.stream(), Stream.of("")).toList();
+    }
+    if (first.cells().length != table.fields().size()) {
       throw Problems.of(
           "line %d has %d values and does not name the columns, and table %s has %d"
               .formatted(first.line(), first.cells().length, table.name(), table.fields().size()),
           "Start the file with a line of names from: " + Schema.names(table.fields()));
-    } return names;
+    }
+    return names;
   }
 
-  private void match(Table table, List<String> names, int cell, BiFunction<String, Boolean, Spellings> spellings) { String name = names.get(cell);
+  private void match(
+      Table table, List<String> names, int cell, BiFunction<String, Boolean, Spellings> spellings) {
+    String name = names.get(cell);
     int column = Headers.column(table, name);
     if (column >= 0) {
       Field field = table.fields().get(column);
       for (Source other : sources) {
-   if (other.field().equals(field)) {
-     throw Problems.of("two of its columns, \"%s\" and \"%s\", mean column %s".formatted(names.get(other.cell()), name, field.name()), "Rename one, or give the table a column for each spelling.");
-   }
- }
- boolean key = table.key().contains(column);
- sources.add(new Source(cell, field, key, spellings.apply(field.name(), key)));
+        if (other.field().equals(field)) {
+          throw Problems.of(
+              "two of its columns, \"%s\" and \"%s\", mean column %s"
+                  .formatted(names.get(other.cell()), name, field.name()),
+              "Rename one, or give the table a column for each spelling.");
+        }
+      }
+      boolean key = table.key().contains(column);
+      sources.add(new Source(cell, field, key, spellings.apply(field.name(), key)));
     } else if (!reading.skipUnknownColumns) {
       if (!name.isBlank()) {
         throw Problems.of(
@@ -106,13 +117,14 @@ RowEncoder(Table table, Records records, List<Line> first, Reading reading, BiFu
   }
 
   /**
-   * Whether a value that is not text is sure to be written as it stands, escapes apart. Safe from any thread.
+   * Whether a value that is not text is sure to be written as it stands, escapes apart. Safe from
+   * any thread.
    *
    * @param value a character for each byte of its UTF-8
    */
   boolean isPlain(Source source, CharSequence value) {
     Type type = source.field().type();
-    
+
     if (value.isEmpty()
         || !isVisible(value.charAt(0))
         || !isVisible(value.charAt(value.length() - 1))) {
@@ -120,7 +132,9 @@ RowEncoder(Table table, Records records, List<Line> first, Reading reading, BiFu
     }
     return switch (type.kind()) {
       case DATE, TIMESTAMP, TIMESTAMPTZ -> Dates.isPlain(value, type.kind(), reading);
-      default -> !type.kind().isNumber() || (numbers.isPlain(value, type) && source.spellings().accepts(value));
+      default ->
+          !type.kind().isNumber()
+              || (numbers.isPlain(value, type) && source.spellings().accepts(value));
     };
   }
 
@@ -156,19 +170,24 @@ RowEncoder(Table table, Records records, List<Line> first, Reading reading, BiFu
       return;
     }
     Kind kind = field.type().kind();
- if (given != null && given.kind().isFloat() && (source.key() || kind.isInteger())) { Numbers.requireExact(cell, given, field.type()); }
- if (text && source.key() && given == null) { Numbers.refuseIfShortened(cell); }
- String value = text ? cell : cell.strip();
- if (kind.isTime()) {
-   value = Dates.clean(value, kind, reading);
- } else if (kind.isNumber()) {
-   source.spellings().require(cell);
-   value = numbers.clean(value, given, field.type(), source.key());
- }
- byte[] bytes = Texts.utf8(value);
- escape(bytes, 0, bytes.length, out); }
+    if (given != null && given.kind().isFloat() && (source.key() || kind.isInteger())) {
+      Numbers.requireExact(cell, given, field.type());
+    }
+    if (text && source.key() && given == null) {
+      Numbers.refuseIfShortened(cell);
+    }
+    String value = text ? cell : cell.strip();
+    if (kind.isTime()) {
+      value = Dates.clean(value, kind, reading);
+    } else if (kind.isNumber()) {
+      source.spellings().require(cell);
+      value = numbers.clean(value, given, field.type(), source.key());
+    }
+    byte[] bytes = Texts.utf8(value);
+    escape(bytes, 0, bytes.length, out);
+  }
 
- static void escape(byte[] value, int start, int end, ByteSink out) {
+  static void escape(byte[] value, int start, int end, ByteSink out) {
     int from = start;
     for (int at = start; at < end; at++) {
       int special = value[at] == '\\' || value[at] <= '\r' ? ESCAPED.indexOf(value[at]) : -1;
@@ -179,5 +198,6 @@ RowEncoder(Table table, Records records, List<Line> first, Reading reading, BiFu
         from = at + 1;
       }
     }
-    out.put(value, from, end - from); }
+    out.put(value, from, end - from);
+  }
 }

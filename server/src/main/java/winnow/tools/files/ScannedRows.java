@@ -1,18 +1,20 @@
 package winnow.tools.files;
 
-import winnow.door.copy.CopyOptions;
-import org.jspecify.annotations.Nullable;
-import winnow.door.copy.CopyReader;
-import winnow.door.copy.Doubts;
-import winnow.base.row.WinnowException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.InputStream;
-import winnow.door.copy.RowScanner;
-import winnow.base.row.Type;
-import java.util.Map;
 import java.util.Arrays;
 import java.util.List;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
+import winnow.door.copy.CopyOptions;
+import winnow.door.copy.CopyReader;
+import winnow.door.copy.Doubts;
+import winnow.door.copy.RowScanner;
+
 /** The rows of delimited UTF-8, one at a time, with their values decoded where they lie. */
 final class ScannedRows {
   private static final int FIRST_BUFFER_BYTES = 1 << 17;
@@ -35,14 +37,23 @@ final class ScannedRows {
   }
 
   static CopyOptions options(char delimiter, Reading.Quotes quoting) {
-    return CopyOptions.of(Map.of("format", List.of("csv"), "delimiter", List.of(String.valueOf(delimiter)), "quoting", List.of(quoting.name())));
+    return CopyOptions.of(
+        Map.of(
+            "format",
+            List.of("csv"),
+            "delimiter",
+            List.of(String.valueOf(delimiter)),
+            "quoting",
+            List.of(quoting.name())));
   }
 
   /** Goes to the next row, if there is one. A failure leaves it where it was. */
   boolean advance() throws IOException {
     try {
       while (start == end || !scanner.scan(buffer, start, end, last)) {
-        if (last) { return false; }
+        if (last) {
+          return false;
+        }
         fill();
       }
       check();
@@ -61,16 +72,22 @@ final class ScannedRows {
 
   private void check() {
     TextFile.requireText(buffer, start, scanner.end());
-    if (width() > RowScanner.MAX_VALUES) { throw Problems.of("it has more than " + RowScanner.MAX_VALUES + " values"); }
+    if (width() > RowScanner.MAX_VALUES) {
+      throw Problems.of("it has more than " + RowScanner.MAX_VALUES + " values");
+    }
     for (int value = 0; nullText == null && value < width(); value++) {
       if (Doubts.isNullMark(buffer, start(value), end(value)) && !scanner.isNull(buffer, value)) {
-        throw Problems.of("\\N could be NULL or text", "Say --null '\\N' or --null ''. For a database's dump, say --quoting backslash.");
+        throw Problems.of(
+            "\\N could be NULL or text",
+            "Say --null '\\N' or --null ''. For a database's dump, say --quoting backslash.");
       }
     }
   }
 
   private void fill() throws IOException {
-    if (end - start >= CopyReader.MAX_LINE_BYTES) { throw CopyReader.lineTooLong(); }
+    if (end - start >= CopyReader.MAX_LINE_BYTES) {
+      throw CopyReader.lineTooLong();
+    }
     byte[] next = end - start == buffer.length ? new byte[2 * buffer.length] : buffer;
     System.arraycopy(buffer, start, next, 0, end - start);
     buffer = next;
@@ -81,22 +98,37 @@ final class ScannedRows {
   }
 
   /** The line on which the row begins. */
-  long line() { return line; }
+  long line() {
+    return line;
+  }
 
-  boolean isOneLine() { return scanner.lines() == 1; }
+  boolean isOneLine() {
+    return scanner.lines() == 1;
+  }
 
-  int width() { return scanner.values(); }
+  int width() {
+    return scanner.values();
+  }
 
-  byte[] bytes() { return buffer; }
+  byte[] bytes() {
+    return buffer;
+  }
 
-  int start(int value) { return scanner.start(value); }
+  int start(int value) {
+    return scanner.start(value);
+  }
 
-  int end(int value) { return scanner.end(value); }
+  int end(int value) {
+    return scanner.end(value);
+  }
 
-  boolean isNull(int value) { return nulls[value]; }
+  boolean isNull(int value) {
+    return nulls[value];
+  }
 
   boolean is(int value, byte[] other) {
-    return end(value) - start(value) == other.length && Arrays.equals(buffer, start(value), end(value), other, 0, other.length);
+    return end(value) - start(value) == other.length
+        && Arrays.equals(buffer, start(value), end(value), other, 0, other.length);
   }
 
   /** The row as strings. Those that had quotes are given as text. */

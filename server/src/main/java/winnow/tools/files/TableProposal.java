@@ -1,13 +1,13 @@
 package winnow.tools.files;
 
-import winnow.base.row.Kind;
-import java.util.Collections;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import winnow.base.row.Field;
+import winnow.base.row.Kind;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.tools.files.Records.Line;
@@ -19,7 +19,8 @@ final class TableProposal {
 
   /** An identifier with a leading zero is text. */
   static final String WHOLE = "(0|-?[1-9]\\d{0,17})";
- private static final String DECIMAL = "-?(0|[1-9]\\d{0,17})(\\.\\d{1,18})?";
+
+  private static final String DECIMAL = "-?(0|[1-9]\\d{0,17})(\\.\\d{1,18})?";
 
   private static final int SPARE_DIGITS = 3;
 
@@ -31,41 +32,62 @@ final class TableProposal {
     if (width == 0) {
       throw Problems.of("table " + name + " does not exist, and the file has no columns");
     }
-    List<String> labels = names.isEmpty() ? IntStream.rangeClosed(1, width).mapToObj(i -> "column" + i).toList() : labels(names);
- Table named = new Table(0, name, labels.stream().map(label -> new Field(label, Type.TEXT, false)).toList(), List.of());
- List<Integer> keyCells = keyNames.stream().map(each -> Headers.column(named, each)).toList();
- List<Field> fields = new ArrayList<>();
- for (int column : IntStream.range(0, width).filter(i -> !labels.get(i).isEmpty()).toArray()) {
-   List<String> values = rows.stream().map(row -> row.cells()[column]).filter(Objects::nonNull).toList();
-   Type declared = records.type(column);
-   Type type = declared != null ? declared : keyCells.contains(column) ? keyType(values) : type(values.stream().map(String::strip).filter(v -> !v.isEmpty()).toList());
-   fields.add(new Field(labels.get(column), type, false));
- }
- if (keyCells.contains(-1)) {
-   throw Problems.of("--key names a column that the file lacks", "Its columns are " + Schema.names(fields) + ".");
- }
- Table keyless = new Table(0, name, fields, List.of());
- return new Table(0, name, fields, keyCells.stream().map(labels::get).map(keyless::indexOf).toList());
- }
+    List<String> labels =
+        names.isEmpty()
+            ? IntStream.rangeClosed(1, width).mapToObj(i -> "column" + i).toList()
+            : labels(names);
+    Table named =
+        new Table(
+            0,
+            name,
+            labels.stream().map(label -> new Field(label, Type.TEXT, false)).toList(),
+            List.of());
+    List<Integer> keyCells = keyNames.stream().map(each -> Headers.column(named, each)).toList();
+    List<Field> fields = new ArrayList<>();
+    for (int column : IntStream.range(0, width).filter(i -> !labels.get(i).isEmpty()).toArray()) {
+      List<String> values =
+          rows.stream().map(row -> row.cells()[column]).filter(Objects::nonNull).toList();
+      Type declared = records.type(column);
+      Type type =
+          declared != null
+              ? declared
+              : keyCells.contains(column)
+                  ? keyType(values)
+                  : type(values.stream().map(String::strip).filter(v -> !v.isEmpty()).toList());
+      fields.add(new Field(labels.get(column), type, false));
+    }
+    if (keyCells.contains(-1)) {
+      throw Problems.of(
+          "--key names a column that the file lacks",
+          "Its columns are " + Schema.names(fields) + ".");
+    }
+    Table keyless = new Table(0, name, fields, List.of());
+    return new Table(
+        0, name, fields, keyCells.stream().map(labels::get).map(keyless::indexOf).toList());
+  }
 
- /** Plain names, except that those which would become the same keep their spellings. */
- private static List<String> labels(List<String> names) {
-   List<String> plain = names.stream().map(Headers::plain).toList();
-   List<String> labels = new ArrayList<>();
-   for (String name : names) {
-     String label = Headers.plain(name);
-     if (!label.isEmpty() && Collections.frequency(names, name) > 1) { throw Problems.of("two of its columns are named \"" + name + "\"", "Rename one."); }
-     labels.add(!label.isEmpty() && Collections.frequency(plain, label) > 1 ? name : label);
-   }
-   return labels;
- }
+  /** Plain names, except that those which would become the same keep their spellings. */
+  private static List<String> labels(List<String> names) {
+    List<String> plain = names.stream().map(Headers::plain).toList();
+    List<String> labels = new ArrayList<>();
+    for (String name : names) {
+      String label = Headers.plain(name);
+      if (!label.isEmpty() && Collections.frequency(names, name) > 1) {
+        throw Problems.of("two of its columns are named \"" + name + "\"", "Rename one.");
+      }
+      labels.add(!label.isEmpty() && Collections.frequency(plain, label) > 1 ? name : label);
+    }
+    return labels;
+  }
 
- /** Text, unless another type keeps all values apart: 7001.1 and 7001.10 may be two identifiers. */
- private static Type keyType(List<String> values) {
-   Type type = type(values);
-   boolean finer = type.kind().isTime() && values.stream().anyMatch(Dates::hasNanoseconds);
-   return finer || type.kind() == Kind.NUMERIC || type.kind() == Kind.BOOL ? Type.TEXT : type;
- }
+  /**
+   * Text, unless another type keeps all values apart: 7001.1 and 7001.10 may be two identifiers.
+   */
+  private static Type keyType(List<String> values) {
+    Type type = type(values);
+    boolean finer = type.kind().isTime() && values.stream().anyMatch(Dates::hasNanoseconds);
+    return finer || type.kind() == Kind.NUMERIC || type.kind() == Kind.BOOL ? Type.TEXT : type;
+  }
 
   /** A number with decimals may be money, so it is never floating point. */
   private static Type type(List<String> values) {

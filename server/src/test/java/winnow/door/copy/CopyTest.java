@@ -40,7 +40,7 @@ class CopyTest {
           CSV,
           options(),
           options("format", "binary"),
- options("format", "csv", "quoting", "csv"),
+          options("format", "csv", "quoting", "csv"),
           options("delimiter", "|", "null", "", "header", "match"),
           options("format", "csv", "delimiter", ";", "escape", "\\", "null", "NULL"),
           options("format", "csv", "delimiter", "\t", "quote", "'", "header", "names"),
@@ -84,16 +84,16 @@ class CopyTest {
   @Test
   void theFastScanAgreesWithTheSlowOneOnAnyMixOfQuotesAndEscapes() {
     Random random = new Random(3);
-    
+
     String[] parts = {
       "\"", "\"", "\"\"", "\\", "\\\\", ",", "\t", "\\N", "x41", "é", "y".repeat(29)
     };
     int accepted = 0;
     for (int round = 0; round < 20_000; round++) {
       boolean csv = round % 2 == 0;
- String quoting = round % 4 == 0 ? "csv" : "postgres";
- CopyOptions fastCsv = options("format", "csv", "quoting", quoting);
- CopyOptions slowCsv = options("format", "csv", "quoting", quoting, "force_not_null", "k");
+      String quoting = round % 4 == 0 ? "csv" : "postgres";
+      CopyOptions fastCsv = options("format", "csv", "quoting", quoting);
+      CopyOptions slowCsv = options("format", "csv", "quoting", quoting, "force_not_null", "k");
       StringBuilder line = new StringBuilder("k");
       for (String after : List.of(csv ? ",1," : "\t1\t", "\n")) {
         random.ints(random.nextInt(6), 0, parts.length).forEach(part -> line.append(parts[part]));
@@ -101,7 +101,9 @@ class CopyTest {
       }
       // A forced column, or a backslash at the start of a line, rules the fast scan out.
       Object slow = csv ? outcome(line.toString(), slowCsv) : outcome("\\" + line, options());
-      assertThat(outcome(line.toString(), csv ? fastCsv : options())).as("%s", line).isEqualTo(slow);
+      assertThat(outcome(line.toString(), csv ? fastCsv : options()))
+          .as("%s", line)
+          .isEqualTo(slow);
       accepted += slow instanceof List ? 1 : 0;
     }
     assertThat(accepted).isGreaterThan(5000);
@@ -123,26 +125,47 @@ class CopyTest {
   }
 
   @Test
- void inAFileOnlyQuotesAroundAValueCount() {
-   for (String delimiter : List.of(",", "\t")) {
-     CopyOptions file = options("format", "csv", "quoting", "auto", "delimiter", delimiter);
-     assertThat(read("a|1|3\" bolt\n\nb|2|4\" by 5\"\nc|3|\"x\"\"\ny\"\n".replace("|", delimiter), file))
-         .containsExactly(row("a", "1", "3\" bolt"), row("b", "2", "4\" by 5\""), row("c", "3", "x\"\ny"));
-   }
-   assertThatThrownBy(() -> read("a,1,x\nb,2,\"Red\" bond\n", options("format", "csv", "quoting", "auto"))).hasMessageContainingAll("closing quote", "line 2");
- }
+  void inAFileOnlyQuotesAroundAValueCount() {
+    for (String delimiter : List.of(",", "\t")) {
+      CopyOptions file = options("format", "csv", "quoting", "auto", "delimiter", delimiter);
+      assertThat(
+              read(
+                  "a|1|3\" bolt\n\nb|2|4\" by 5\"\nc|3|\"x\"\"\ny\"\n".replace("|", delimiter),
+                  file))
+          .containsExactly(
+              row("a", "1", "3\" bolt"), row("b", "2", "4\" by 5\""), row("c", "3", "x\"\ny"));
+    }
+    assertThatThrownBy(
+            () -> read("a,1,x\nb,2,\"Red\" bond\n", options("format", "csv", "quoting", "auto")))
+        .hasMessageContainingAll("closing quote", "line 2");
+  }
 
- @Test
- void tabsWithTwoReadingsAreRefusedUntilOneIsChosen() {
-   for (String rows : List.of("a\t1\t\"x\nb\t2\ty\"\n", "a\t1\tx\\ny\n", "a\t1\t\\N\n", "a\t1\t\"x\"\n")) {
-     assertThatThrownBy(() -> read("z\t0\tz\n" + rows, options("format", "csv", "quoting", "auto", "delimiter", "\t"))).hasMessageContainingAll("could", "line 2");
-     assertThat(read(rows, options("format", "csv", "quoting", "none", "delimiter", "\t")))
-         .isEqualTo(rows.lines().map(line -> row(line.split("\t"))).toList());
-   }
-   assertThat(read("a\t1\tx\\ny\n", options("format", "csv", "quoting", "backslash"))).containsExactly(row("a", "1", "x\ny"));
- }
+  @Test
+  void aHeaderThatShowsAnotherDialectIsRefused() {
+    CopyOptions file = options("format", "csv", "quoting", "auto", "header", "names");
+    assertThatThrownBy(() -> read("k, s\na, b\n", file)).hasMessageContaining("a space follows");
+    assertThatThrownBy(() -> read("k;s\na;b\n", file)).hasMessageContaining("another delimiter");
+  }
 
- @Test void undoesTextEscapes() {
+  @Test
+  void tabsWithTwoReadingsAreRefusedUntilOneIsChosen() {
+    for (String rows :
+        List.of("a\t1\t\"x\nb\t2\ty\"\n", "a\t1\tx\\ny\n", "a\t1\t\\N\n", "a\t1\t\"x\"\n")) {
+      assertThatThrownBy(
+              () ->
+                  read(
+                      "z\t0\tz\n" + rows,
+                      options("format", "csv", "quoting", "auto", "delimiter", "\t")))
+          .hasMessageContainingAll("could", "line 2");
+      assertThat(read(rows, options("format", "csv", "quoting", "none", "delimiter", "\t")))
+          .isEqualTo(rows.lines().map(line -> row(line.split("\t"))).toList());
+    }
+    assertThat(read("a\t1\tx\\ny\n", options("format", "csv", "quoting", "backslash")))
+        .containsExactly(row("a", "1", "x\ny"));
+  }
+
+  @Test
+  void undoesTextEscapes() {
     assertThat(read("a\\tb\\x41\\101\\q\t\\N\t\\\\N\n\\.\n", options()))
         .containsExactly(row("a\tbAAq", null, "\\N"));
   }

@@ -1,41 +1,42 @@
 package winnow.tools.files;
 
-import java.time.ZoneOffset;
-import org.apache.parquet.hadoop.ParquetWriter;
-import winnow.door.copy.CopyWriter;
-import org.apache.parquet.io.LocalOutputFile;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.nio.file.Path;
-import java.util.function.Consumer;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.provider.Arguments;
-import winnow.door.copy.OpenRows;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.SplittableRandom;
-import winnow.base.value.ByteSink;
-import java.nio.file.Files;
-import java.util.List;
-import org.apache.parquet.io.api.Binary;
-import winnow.base.row.Field;
-import java.util.ArrayList;
-import winnow.door.copy.CopyOptions;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
-import winnow.base.row.Table;
-import java.util.stream.IntStream;
-import org.apache.parquet.schema.MessageType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Splitter;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import picocli.CommandLine;
-import org.junit.jupiter.api.Test;
-import winnow.base.row.Type;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.hadoop.ParquetWriter;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.io.api.Binary;
+import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import picocli.CommandLine;
+import winnow.base.row.Field;
+import winnow.base.row.Table;
+import winnow.base.row.Type;
+import winnow.base.value.ByteSink;
+import winnow.door.copy.CopyOptions;
+import winnow.door.copy.CopyWriter;
+import winnow.door.copy.OpenRows;
 import winnow.tools.files.Records.Line;
-import com.google.common.base.Splitter;
 
 /** What a load would send for a file, as COPY's text with | for the tabs. */
 class FileReadingTest {
@@ -51,7 +52,11 @@ class FileReadingTest {
         form(NOTES, TABS + "1\t3\" bolt\t1\n2\t4\" bolt\t2", "", "1|3\" bolt|1\n2|4\" bolt|2"),
         form(NOTES, "k,v,n\n1,3\" bolt,1\n2,4\" bolt,2", "", "1|3\" bolt|1\n2|4\" bolt|2"),
         form(NOTES, TABS + "1\t\"Red\" bond\t1\n2\t\"open\t2", "", "1|\"Red\" bond|1\n2|\"open|2"),
-        form(NOTES, TABS + "1\t\"a\n\"\"b\"\"\"\t1\n2\tD:\\Users\t2", "", "1|a\\n\"b\"|1\n2|D:\\\\Users|2"),
+        form(
+            NOTES,
+            TABS + "1\t\"a\n\"\"b\"\"\"\t1\n2\tD:\\Users\t2",
+            "",
+            "1|a\\n\"b\"|1\n2|D:\\\\Users|2"),
         form(NOTES, "\"k\"\t\"v\"\t\"n\"\n1\t\"a\"\t1", "", "1|a|1"),
         form(NOTES, TABS + "1\t\"a\t1\n2\tb\"\t2", "--quoting=none", "1|\"a|1\n2|b\"|2"),
         form(NOTES, TABS + "1\ta\\nb\t\\N\n2\t\t2", "--quoting=backslash", "1|a\\nb|\\N\n2||2"),
@@ -60,8 +65,16 @@ class FileReadingTest {
         form(NOTES, "k,v,n\n009,a,1\n010,b,1\n1000,c,1", "", "009|a|1\n010|b|1\n1000|c|1"),
         form(NOTES, "[[1, \"a\", 1.5],\n[2, null, 2]]", "", "1|a|1.5\n2|\\N|2"),
         form(NOTES, "[\"n\", \"k\"]\n[1.5, 1]\n", "", "1.5|1"),
-        form(NOTES, "{\"k\": 1, \"x\": {\"k\": [2]}, \"v\": \"a\"}", "--skip-unknown-columns", "1|a|\\N"),
-        form(NOTES, "{\"k\": 1, \"n\": \"12,500\"} {\"k\": 2, \"n\": 1.250}", "--decimal-mark=,", "1|12.500|\\N\n2|1.250|\\N"),
+        form(
+            NOTES,
+            "{\"k\": 1, \"x\": {\"k\": [2]}, \"v\": \"a\"}",
+            "--skip-unknown-columns",
+            "1|a|\\N"),
+        form(
+            NOTES,
+            "{\"k\": 1, \"n\": \"12,500\"} {\"k\": 2, \"n\": 1.250}",
+            "--decimal-mark=,",
+            "1|12.500|\\N\n2|1.250|\\N"),
         form(table(Type.TEXT), "k\nk\n \n\"\"\na;b\nc;d\n\n", "", "k\n \n\na;b\nc;d"),
         form(TIMES, "k,v\n1,20270203-04:05:06.7", "", "1|20270203 04:05:06.7"),
         form(TIMES, "k,v\n1,20270203040506", "", "1|20270203 040506"),
@@ -69,12 +82,17 @@ class FileReadingTest {
         form(TIMES, "k,v\n1,2027-02-03-04.05.06.7", "", "1|2027-02-03 04:05:06.7"),
         form(TIMES, "k,v\n1,03/Feb/2027:04:05:06 +0100", "", "1|03 Feb 2027 04:05:06 +0100"),
         form(TIMES, "k,v\n1,Wed Feb 3 04:05:06 UTC 2027", "", "1|Wed Feb 3 2027 04:05:06 UTC"),
-        form(TIMES, "k,v\n1,1800000000000001000\n2,0", "--epoch=nanos", "1|2027-01-15 08:00:00.000001Z\n2|1970-01-01 00:00:00Z"));
+        form(
+            TIMES,
+            "k,v\n1,1800000000000001000\n2,0",
+            "--epoch=nanos",
+            "1|2027-01-15 08:00:00.000001Z\n2|1970-01-01 00:00:00Z"));
   }
 
   @ParameterizedTest
   @MethodSource("clear")
-  void aFileWithOneReadingGivesItsRows(Table table, String text, String options, String rows) throws IOException {
+  void aFileWithOneReadingGivesItsRows(Table table, String text, String options, String rows)
+      throws IOException {
     assertThat(read(table, write(text), options)).isEqualTo(rows + "\n");
   }
 
@@ -89,12 +107,17 @@ class FileReadingTest {
         form(NOTES, "k,v,n\n4.503599627370497e+18,a,1", "", ".*floating-point.*"),
         form(NOTES, "{\"k\": 9007199254740992.0}", "", ".*floating-point.*"),
         form(NOTES, "{\"k\": 1, \"n\": \"12,500\"}", "", ".*decimal mark or a thousands separator"),
-        form(NOTES, "{\"k\": 1, \"v\": [1]}", "--skip-unknown-columns", ".*holds an object or an array"),
+        form(
+            NOTES,
+            "{\"k\": 1, \"v\": [1]}",
+            "--skip-unknown-columns",
+            ".*holds an object or an array"),
         form(NOTES, "{\"k\": 1, \"K\": 2}", "", ".*\"k\" and \"K\".*"),
         form(NOTES, "[[1, \"a\", 1],\n[2]]", "", "line 2 has a JSON array of 1 values.*"),
         form(TEXTS, "{\"k\": \"\\udc00\"}", "", "line 1, column k: .*surrogate.*"),
         form(TEXTS, "k,v\na,b\nk,v", "", "line 3 could be the header again.*"),
-        form(table(Type.numeric(9, 1)), "k\n1.25", "--round", ".*more than the column's 1 decimals"),
+        form(
+            table(Type.numeric(9, 1)), "k\n1.25", "--round", ".*more than the column's 1 decimals"),
         form(table(Type.INT8, Type.DATE), "k,v\n1,20270203T0405", "", ".*time of day.*"),
         form(table(Type.INT8, Type.TIMESTAMP), "k,v\n1,20270203T0405+01", "", ".*time zone.*"),
         form(TIMES, "k,v\n1,1800000000000000", "--epoch=millis", ".*no likely time in millis.*"),
@@ -113,24 +136,44 @@ class FileReadingTest {
     assertThat(proposed("k\n2027-02-03 04:05:06.0000001")).contains("k text");
     assertThat(proposed("{\"k\": 1, \"K\": 2}")).contains("k bigint", "\"K\" bigint", "KEY (k)");
     assertThatThrownBy(() -> new Spellings(false, true).require("042")).hasMessageContaining("042");
-    assertThatThrownBy(() -> new Spellings(true, true).require("42.0")).hasMessageContaining("42.0");
+    assertThatThrownBy(() -> new Spellings(true, true).require("42.0"))
+        .hasMessageContaining("42.0");
   }
 
   @Test
   void anExportOfAnyTextsLoadsAsTheSameRows() throws IOException {
-    List<String> odd = Splitter.on('~').splitToList("~ ~\t~k~v~a~\\N~\\.~\\n~x\\\\y~\"~\"a\"~a\"b~a,b~a;b~a|b~a\nb~a\nb\tc~\r~Total~1.2E+15~\u001a~\u2003~\uFEFFa~sep=;");
+    List<String> odd =
+        Splitter.on('~')
+            .splitToList(
+                "~ ~\t~k~v~a~\\N~\\.~\\n~x\\\\y~\"~\"a\"~a\"b~a,b~a;b~a|b~a\nb~a\nb\tc~\r~Total~1.2E+15~\u001a~\u2003~\uFEFFa~sep=;");
     SplittableRandom random = new SplittableRandom(1);
     for (int round = 0; round < 400; round++) {
       Table table = round % 2 == 0 ? TEXTS : table(Type.TEXT);
       boolean tabs = round % 4 >= 2;
-      CopyWriter writer = new CopyWriter(CopyOptions.of(Map.of("format", List.of("csv"), "header", List.of(), "quoting", List.of("auto"), "delimiter", List.of(tabs ? "\t" : ","))), table.fields(), ZoneOffset.UTC);
-      CopyWriter expected = new CopyWriter(CopyOptions.of(Map.of()), table.fields(), ZoneOffset.UTC);
+      CopyWriter writer =
+          new CopyWriter(
+              CopyOptions.of(
+                  Map.of(
+                      "format",
+                      List.of("csv"),
+                      "header",
+                      List.of(),
+                      "quoting",
+                      List.of("auto"),
+                      "delimiter",
+                      List.of(tabs ? "\t" : ","))),
+              table.fields(),
+              ZoneOffset.UTC);
+      CopyWriter expected =
+          new CopyWriter(CopyOptions.of(Map.of()), table.fields(), ZoneOffset.UTC);
       ByteSink file = new ByteSink(0);
       ByteSink rows = new ByteSink(0);
       writer.writeStart(file);
       for (int count = 1 + random.nextInt(60); count > 0; count--) {
         OpenRows row = new OpenRows(table);
-        for (int column = 0; column < Math.min(row.columns.length, 1 + random.nextInt(3)); column++) {
+        for (int column = 0;
+            column < Math.min(row.columns.length, 1 + random.nextInt(3));
+            column++) {
           row.columns[column].addString(odd.get(random.nextInt(odd.size())));
         }
         row.endRow(0);
@@ -138,7 +181,9 @@ class FileReadingTest {
         expected.writeRow(row.batch(), 0, rows);
       }
       Path saved = Files.write(folder.resolve(tabs ? "out.tsv" : "out.csv"), file.toBytes());
-      assertThat(read(table, saved, "")).as("%s", file).isEqualTo(rows.toString().replace('\t', '|'));
+      assertThat(read(table, saved, ""))
+          .as("%s", file)
+          .isEqualTo(rows.toString().replace('\t', '|'));
     }
   }
 
@@ -147,38 +192,58 @@ class FileReadingTest {
     Path bytes = parquet("required binary k;", row -> row.add("k", "é"));
     assertThat(read(TEXTS, bytes, "")).isEqualTo("é\n");
     assertThat(read(table(Type.BYTEA), bytes, "")).isEqualTo("\\\\xc3a9\n");
-    Path bad = parquet("required binary k (STRING);", row -> row.add("k", Binary.fromConstantByteArray(new byte[] {-1})));
-    assertThatThrownBy(() -> read(TEXTS, bad, "")).hasMessageContainingAll("row 1", "column k", "0xff");
+    Path bad =
+        parquet(
+            "required binary k (STRING);",
+            row -> row.add("k", Binary.fromConstantByteArray(new byte[] {-1})));
+    assertThatThrownBy(() -> read(TEXTS, bad, ""))
+        .hasMessageContainingAll("row 1", "column k", "0xff");
   }
 
   @Test
   void aParquetFloatIsAKeyOnlyWhileItIsExact() throws IOException {
-    assertThat(read(NOTES, parquet("required double k;", row -> row.add("k", 0x1p53 - 1)), "")).isEqualTo("9007199254740991\n");
-    assertThatThrownBy(() -> read(NOTES, parquet("required double k;", row -> row.add("k", 0x1p53)), "")).hasMessageContaining("floating-point");
-    assertThatThrownBy(() -> read(NOTES, parquet("required float k;", row -> row.add("k", 0x1p24f)), "")).hasMessageContaining("floating-point");
+    assertThat(read(NOTES, parquet("required double k;", row -> row.add("k", 0x1p53 - 1)), ""))
+        .isEqualTo("9007199254740991\n");
+    assertThatThrownBy(
+            () -> read(NOTES, parquet("required double k;", row -> row.add("k", 0x1p53)), ""))
+        .hasMessageContaining("floating-point");
+    assertThatThrownBy(
+            () -> read(NOTES, parquet("required float k;", row -> row.add("k", 0x1p24f)), ""))
+        .hasMessageContaining("floating-point");
   }
 
   @Test
   void nestedParquetColumnsCanBeLeftOut() throws IOException {
-    Path file = parquet("required group x { required int32 k; } required int64 k; required binary v (STRING);", row -> row.append("k", 7L).append("v", "a").addGroup("x").add("k", 1));
+    Path file =
+        parquet(
+            "required group x { required int32 k; } required int64 k; required binary v (STRING);",
+            row -> row.append("k", 7L).append("v", "a").addGroup("x").add("k", 1));
     assertThat(read(NOTES, file, "--skip-unknown-columns")).isEqualTo("7|a\n");
     assertThatThrownBy(() -> read(NOTES, file, "")).hasMessageContaining("\"x\" is nested");
   }
 
   private static Table table(Type... types) {
-    List<Field> fields = IntStream.range(0, types.length).mapToObj(i -> new Field("kvn".substring(i, i + 1), types[i], i == 0)).toList();
+    List<Field> fields =
+        IntStream.range(0, types.length)
+            .mapToObj(i -> new Field("kvn".substring(i, i + 1), types[i], i == 0))
+            .toList();
     return new Table(1, "t", fields, List.of(0));
   }
 
-  private static Arguments form(Table table, String text, String options, String outcome) { return Arguments.of(table, text, options, outcome); }
+  private static Arguments form(Table table, String text, String options, String outcome) {
+    return Arguments.of(table, text, options, outcome);
+  }
 
-  private Path write(String text) throws IOException { return Files.writeString(folder.resolve("file"), text); }
+  private Path write(String text) throws IOException {
+    return Files.writeString(folder.resolve("file"), text);
+  }
 
   private Path parquet(String columns, Consumer<Group> values) throws IOException {
     MessageType schema = MessageTypeParser.parseMessageType("message m {" + columns + "}");
     Path file = folder.resolve("file.parquet");
     Files.deleteIfExists(file);
-    try (ParquetWriter<Group> writer = ExampleParquetWriter.builder(new LocalOutputFile(file)).withType(schema).build()) {
+    try (ParquetWriter<Group> writer =
+        ExampleParquetWriter.builder(new LocalOutputFile(file)).withType(schema).build()) {
       Group row = new SimpleGroup(schema);
       values.accept(row);
       writer.write(row);
@@ -194,16 +259,21 @@ class FileReadingTest {
 
   private static List<Line> lines(Records records) throws IOException {
     List<Line> lines = new ArrayList<>();
-    for (Line line = records.next(); line != null; line = records.next()) { lines.add(line); }
+    for (Line line = records.next(); line != null; line = records.next()) {
+      lines.add(line);
+    }
     return lines;
   }
 
   private static String read(Table table, Path file, String option) throws IOException {
     Reading reading = new Reading();
-    new CommandLine(reading).setCaseInsensitiveEnumValuesAllowed(true).parseArgs(option.isEmpty() ? new String[0] : new String[] {option});
+    new CommandLine(reading)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .parseArgs(option.isEmpty() ? new String[0] : new String[] {option});
     try (Records records = TextFile.records(file, reading, table)) {
       List<Line> lines = lines(records);
-      RowEncoder encoder = new RowEncoder(table, records, lines, reading, (_, key) -> new Spellings(key, false));
+      RowEncoder encoder =
+          new RowEncoder(table, records, lines, reading, (_, key) -> new Spellings(key, false));
       ByteSink out = new ByteSink(0);
       lines.forEach(line -> encoder.write(line, out));
       return out.toString().replace('\t', '|');

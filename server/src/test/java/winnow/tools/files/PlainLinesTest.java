@@ -55,7 +55,7 @@ class PlainLinesTest {
       reading.delimiter = ",;\t".charAt(random.nextInt(3));
       reading.nullText = random.nextBoolean() ? null : random.nextBoolean() ? "NA" : "∅";
       reading.quoting = random.nextBoolean() ? Reading.Quotes.AUTO : Reading.Quotes.CSV;
-reading.round = random.nextBoolean();
+      reading.round = random.nextBoolean();
       reading.skipUnknownColumns = random.nextBoolean();
       Path file = folder.resolve("rows.csv");
       Files.writeString(file, text(random, reading.delimiter, seed % 100 == 0 ? 20_000 : 60));
@@ -105,7 +105,8 @@ reading.round = random.nextBoolean();
   private List<String> read(Path file, Reading reading, boolean plain) throws IOException {
     List<String> seen = new ArrayList<>();
     try (Records records = TextFile.records(file, reading, TABLE)) {
-      RowEncoder encoder = new RowEncoder(TABLE, records, List.of(), reading, (_, key) -> new Spellings(key, false));
+      RowEncoder encoder =
+          new RowEncoder(TABLE, records, List.of(), reading, (_, key) -> new Spellings(key, false));
       while (true) {
         try {
           Rows rows = plain ? records.next(encoder) : records.next();
@@ -116,7 +117,8 @@ reading.round = random.nextBoolean();
         } catch (WinnowException refused) {
           refusals++;
           seen.add(refused.getMessage());
-          if (String.valueOf(refused.hint()).matches("A quote.*|Every opening.*|Say (--null|how).*")) {
+          if (String.valueOf(refused.hint())
+              .matches("A quote.*|Every opening.*|Say (--null|how).*")) {
             return seen;
           }
         }
