@@ -2,6 +2,7 @@ package winnow.base.value;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import winnow.base.row.Effort;
 import com.google.common.base.CharMatcher;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import winnow.base.row.WinnowException;
 
 /** PostgreSQL's text form of a one-dimensional array, such as <code>{1,"a b",NULL}</code>. */
 public final class ArrayText {
+  private static final int BYTES_PER_ELEMENT = 24;
   private static final CharMatcher SPACES = CharMatcher.inRange('\t', '\r').or(CharMatcher.is(' '));
   private static final CharMatcher NEED_QUOTES = SPACES.or(CharMatcher.anyOf("{},\"\\"));
 
@@ -41,6 +43,8 @@ public final class ArrayText {
       if (quoted || at > body.length() || SPACES.matchesAllOf(body.substring(start, at))) {
         throw malformed(array);
       }
+      Effort.tick();
+      Effort.allocating(at + (long) BYTES_PER_ELEMENT * elements.size());
       elements.add(element(body.substring(start, at)));
     }
     return elements;

@@ -2,6 +2,7 @@ package winnow.base.value;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import winnow.base.row.Effort;
 import java.util.Arrays;
 
 /** A growing array of output. Fixed-width numbers are written big-endian. */
@@ -103,6 +104,7 @@ public final class ByteSink {
   }
 
   private void grow(int length) {
+    Effort.allocating((long) size + length);
     bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, length), bytes.length * 2));
   }
 }

@@ -1,5 +1,7 @@
 package winnow.door.http;
 
+import winnow.door.session.Backend;
+import winnow.base.host.MemoryPool;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -18,7 +20,6 @@ import winnow.base.value.Texts;
 import winnow.base.value.ValueWriter;
 import winnow.door.copy.ByteSource;
 import winnow.door.copy.ClientMemory;
-import winnow.door.copy.ClientPool;
 import winnow.door.copy.CopyOptions;
 import winnow.door.copy.CopyWriter;
 import winnow.door.copy.Target;
@@ -48,7 +49,7 @@ record Asking(Session session, Exchange exchange, ClientMemory memory, List<Noti
   }
 
   void run() {
-    try (ClientPool.Claim claim = memory.statements().claim(UNCOUNTED_BYTES)) {
+    try (MemoryPool.Claim claim = memory.kept().claim(UNCOUNTED_BYTES)) {
       ByteSink body = readBody(claim);
       if (!exchange.mediaType().equals(Json.TYPE)) {
         answer(new Sql(body.array(), 0, body.size()), List.of());
@@ -69,7 +70,7 @@ record Asking(Session session, Exchange exchange, ClientMemory memory, List<Noti
     }
   }
 
-  private ByteSink readBody(ClientPool.Claim claim) {
+  private ByteSink readBody(MemoryPool.Claim claim) {
     ByteSource in = exchange.body();
     ByteSink body = new ByteSink(0);
     byte[] part = new byte[2 << 10];
@@ -86,6 +87,7 @@ record Asking(Session session, Exchange exchange, ClientMemory memory, List<Noti
   }
 
   private void answer(Sql sql, List<Argument> arguments) {
+    Backend.current().begin(Backend.shown(sql));
     Statement statement = Script.single(sql);
     if (!(statement instanceof Statement.Query
         || statement instanceof Statement.Insert
