@@ -2,12 +2,12 @@ package winnow.base.value;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import winnow.base.row.Effort;
 import com.google.common.base.CharMatcher;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import winnow.base.row.Effort;
 import winnow.base.row.SqlState;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;

@@ -2,8 +2,8 @@ package winnow.base.value;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import winnow.base.row.Effort;
 import java.util.Arrays;
+import winnow.base.row.Effort;
 
 /** A growing array of output. Fixed-width numbers are written big-endian. */
 public final class ByteSink {

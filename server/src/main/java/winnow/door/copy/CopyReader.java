@@ -178,7 +178,7 @@ public final class CopyReader implements Batches {
           new WinnowException(
               SqlState.BAD_FILE,
               "the header \"" + first + "\" has another delimiter",
-              "Name the delimiter, as in ?delimiter=%3B for a semicolon over HTTP."),
+              "Name it by the option delimiter, which over HTTP goes in the URL."),
           1,
           null);
     }

@@ -1,7 +1,5 @@
 package winnow.door.http;
 
-import winnow.door.session.Backend;
-import winnow.base.host.MemoryPool;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -11,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import winnow.base.host.MemoryPool;
 import winnow.base.row.Batch;
 import winnow.base.row.Field;
 import winnow.base.row.SqlState;
@@ -24,6 +23,7 @@ import winnow.door.copy.CopyOptions;
 import winnow.door.copy.CopyWriter;
 import winnow.door.copy.Target;
 import winnow.door.session.Argument;
+import winnow.door.session.Backend;
 import winnow.door.session.Notice;
 import winnow.door.session.Portal;
 import winnow.door.session.Result;
