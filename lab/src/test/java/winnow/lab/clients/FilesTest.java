@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -231,6 +233,31 @@ class FilesTest {
         .isEqualTo("5 rows at watermark " + watermark + "\n");
     assertThat(run("load --null= again " + dir.resolve(name))).startsWith("5 rows sent: 5 new");
     assertThat(Sql.rows(winnow, "SELECT * FROM every WHERE id < 6 EXCEPT TABLE again")).isEmpty();
+  }
+
+  @Test
+  void aWorkbookHasTextAsTextAndExactMoney() throws Exception {
+    Sql.execute(
+        winnow,
+        "INSERT INTO trades VALUES ('007', '2026-01-02', '=1+1', 9999999999999.99), ('1E5', '1899-01-01', E'a\\x01_x0041_', 9999999999999999.99)");
+    Path file = dir.resolve("trades.xlsx");
+    assertThat(run("export trades " + file)).startsWith("2 rows");
+    try (FileSystem zip = FileSystems.newFileSystem(file)) {
+      assertThat(Files.readString(zip.getPath("xl/worksheets/sheet1.xml")))
+          .contains(
+              "<t>007</t>",
+              "<t>1E5</t>",
+              "<t>=1+1</t>",
+              "<t>a_x0001__x005F_x0041_</t>",
+              "<v>46024.0</v>",
+              "<t>1899-01-01</t>",
+              "<v>9999999999999.99</v>",
+              "<t>9999999999999999.99</t>")
+          .doesNotContain("<f>");
+    }
+    Sql.execute(winnow, "INSERT INTO trades (trade_id, note) VALUES ('long', repeat('x', 32768))");
+    assertThat(run("export trades " + dir.resolve("long.xlsx"))).contains("column note", "32,767");
+    assertThat(dir.toFile().list()).containsExactly("trades.xlsx");
   }
 
   @Test

@@ -17,7 +17,8 @@ import winnow.tools.files.Export;
 /** {@code winnow export}. */
 @Command(
     name = "export",
-    description = "Writes a table or a query, at one watermark, as CSV, TSV or Parquet.",
+    description =
+        "Writes a table or a query, at one watermark, as CSV, TSV, Parquet or an Excel workbook.",
     footer = {
       "%nExamples:",
       "  winnow export trades trades.parquet",
@@ -42,7 +43,8 @@ final class ExportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws SQLException, IOException {
     try (Client client = new Client(endpoint::connect, zone)) {
-      Export.Done done = Export.run(client, source, file, asOf);
+      Export.Done done =
+          Export.run(client, source, file, asOf, spec.commandLine().getErr()::println);
       spec.commandLine()
           .getOut()
           .printf("%,d rows at watermark %d%n", done.rows(), done.watermark())

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Locale;
+import java.util.function.Consumer;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,11 +22,13 @@ public final class Export {
   private Export() {}
 
   /** The file's name chooses the format. A lone name stands for all rows of that table. */
-  public static Done run(Client client, String source, Path file, @Nullable Long asOf)
+  public static Done run(
+      Client client, String source, Path file, @Nullable Long asOf, Consumer<String> notes)
       throws SQLException, IOException {
     String name = file.toString().toLowerCase(Locale.ROOT);
-    if (!name.matches(".*\\.(parquet|[ct]sv(\\.gz)?)")) {
-      throw Problems.of("the file's name should end in .csv, .tsv, .csv.gz, .tsv.gz or .parquet");
+    if (!name.matches(".*\\.(xlsx|parquet|[ct]sv(\\.gz)?)")) {
+      throw Problems.of(
+          "the file's name should end in .csv, .tsv, .csv.gz, .tsv.gz, .parquet or .xlsx");
     }
     String bare = source.strip().replaceFirst(";\\s*$", "");
     String query = (bare.matches("([\\w.]|\"[^\"]*\")+") ? "SELECT * FROM " + bare : bare) + "\n";
@@ -35,6 +38,9 @@ public final class Export {
           client.retrying(
               open -> {
                 Client.execute(open, "SET winnow.as_of = " + watermark);
+                if (name.endsWith(".xlsx")) {
+                  return WorkbookExport.write(open, query, draft.path(), notes);
+                }
                 return name.endsWith(".parquet")
                     ? ParquetExport.write(open, query, draft.path())
                     : text(open, query, draft.path(), name);

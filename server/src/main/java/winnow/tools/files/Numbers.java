@@ -19,7 +19,7 @@ final class Numbers {
   private static final Pattern WITH_COMMA = written(".", ",");
   private static final Pattern FROM_FLOAT =
       Pattern.compile("-?\\d{1,40}(?:\\.0|(?:\\.\\d{1,40})?[eE]\\+?\\d{1,3})");
-  private static final BigDecimal FIRST_INEXACT_DOUBLE = new BigDecimal(0x1p53);
+  private static final BigDecimal FIRST_INEXACT_DOUBLE = BigDecimal.valueOf(1L << 53);
   private static final int DIGITS_SHOWN_WHOLE = 11;
   private static final String SAY_WHICH =
       "Say --decimal-mark . or --decimal-mark , for the whole file.";
