@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.roaringbitmap.RoaringBitmap;
 import winnow.base.host.Settings;
@@ -24,7 +25,9 @@ import winnow.cluster.ledger.Holding;
 import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.MemberCommand;
 import winnow.cluster.ledger.Round;
+import winnow.cluster.ledger.Seats;
 import winnow.rows.freeze.Freezer;
 import winnow.rows.ingest.Ingest;
 import winnow.rows.ingest.Writer;
@@ -33,6 +36,7 @@ import winnow.rows.repair.Repair;
 import winnow.rows.store.Copy;
 import winnow.rows.store.FileId;
 import winnow.rows.store.LocalStore;
+import winnow.rows.store.SeatPlan;
 import winnow.sim.SimHost;
 import winnow.sim.SimNode;
 import winnow.sim.World;
@@ -77,6 +81,14 @@ final class Rig {
     long id = world.await(ledger.propose(new CatalogCommand.CreateTable("t", fields, List.of(0))));
     table = ledger.state().catalog().table(id);
     world.runFor(100);
+  }
+
+  /** Forms the holder groups, which on a whole node the key shards' placer does. */
+  void reseat() {
+    LedgerState state = world.consensus().state();
+    Seats next = SeatPlan.next(state, Set.of());
+    world.consensus().commit(new MemberCommand.Reseat(state.cluster().seats(), next));
+    world.runFor(500);
   }
 
   SimNode node(int position) {

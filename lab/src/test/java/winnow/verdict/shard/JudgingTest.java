@@ -166,7 +166,7 @@ class JudgingTest {
     }
     court.stream(table, 15_000, 5);
     assertThat(RangePlacement.isSettled(court.state())).isTrue();
-    assertThat(court.state().keyMap().ranges()).hasSize(8);
+    assertThat(court.state().keyMap().ranges()).hasSize(7);
     assertThat(court.longestStallMillis()).isLessThan(500);
     court.verifyEveryCopyJudges(table);
     court.world.runFor(12_000);

@@ -2,12 +2,19 @@ package winnow.verdict.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.roaringbitmap.RoaringBitmap;
 import winnow.base.row.Field;
 import winnow.base.row.Type;
 import winnow.cluster.ledger.CatalogCommand;
@@ -19,10 +26,15 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.MemberCommand;
 import winnow.cluster.ledger.OrderCommand;
+import winnow.cluster.ledger.Seats;
 import winnow.cluster.ledger.ShardCommand;
+import winnow.rows.store.SeatPlan;
 
 class PlacementTest {
   private LedgerState state = LedgerState.EMPTY;
+
+  /** How much of the hash space has been learned, counting each copy. */
+  private long learned;
 
   @ParameterizedTest
   @CsvSource({"1,1", "2,1", "5,1", "6,3", "25,5", "600,1", "600,3"})
@@ -46,14 +58,114 @@ class PlacementTest {
     assertSpread(zones, 1.4);
   }
 
+  @ParameterizedTest
+  @CsvSource({"4,1,1", "20,3,1", "60,3,1", "60,3,10", "600,3,1", "600,3,5"})
+  void addedNodesMoveAboutTheirShareOfTheIndex(int nodes, int zones, int added) {
+    settled(nodes, zones);
+    for (int node = nodes; node < nodes + added; node++) {
+      apply(new MemberCommand.Join(node, place(node, zones)));
+    }
+    replan();
+    // A split counts as much as a move. One node may complete a group of five.
+    double share = (added + 4.0 * Math.min(1, state.cluster().seats().groups().size())) / nodes;
+    assertThat((double) learned / KeyMap.HASH_SPACE / state.cluster().copies()).isLessThan(2.5 * share);
+    assertSpread(zones, 1.4);
+  }
+
+  @Test
+  void replacingNodesLeavesTheGroupsAndMovesOnlyTheirRanges() {
+    settled(120, 3);
+    int groups = state.cluster().seats().groups().size();
+    SplittableRandom random = new SplittableRandom(1);
+    for (int week = 0; week < 100; week++) {
+      List<Member> active = state.cluster().active();
+      Seats before = state.cluster().seats();
+      Member old = active.get(random.nextInt(1, active.size()));
+      apply(new MemberCommand.Join(1000 + week, old.place()));
+      replan();
+      Seats after = state.cluster().seats();
+      assertThat(after.groups()).hasSize(groups).containsAll(copySets());
+      assertThat(active.stream().filter(m -> before.groupOf(m.id()) != after.groupOf(m.id())))
+          .hasSizeLessThanOrEqualTo(5);
+      assertSpread(3, 1.01);
+    }
+    assertThat(learned).isLessThan(100 * 2 * KeyMap.HASH_SPACE / groups);
+  }
+
+  @Test
+  void zonesThatJoinOneAfterAnotherEndUpInEveryGroup() {
+    found();
+    addRow();
+    for (int node = 1; node < 90; node++) {
+      Member.Place at = place(node, 1);
+      apply(new MemberCommand.Join(node, new Member.Place(at.sql(), at.link(), at.http(), "z" + node / 30)));
+      if (node % 10 == 9) {
+        replan();
+      }
+    }
+    assertThat(state.cluster().seats().groups()).hasSize(18).containsAll(copySets());
+    assertSpread(3, 1.4);
+  }
+
+  @Test
+  void aShrinkingClusterGivesUpWholeGroups() {
+    settled(60, 3);
+    for (int node = 60; node > 10; node--) {
+      apply(new MemberCommand.SetPhase(node, Member.Phase.DRAINING));
+      replan();
+      apply(new MemberCommand.SetPhase(node, Member.Phase.RETIRED));
+      assertThat(copySets()).allMatch(set -> set.size() == 5 && set.stream().allMatch(state.cluster()::isUp));
+    }
+    assertThat(state.cluster().seats()).isEqualTo(Seats.NONE);
+  }
+
+  @Test
+  void losingATenthOfSixHundredNodesAtRandomRarelyStopsTheService() {
+    found();
+    join(600, 3);
+    List<Integer> voters = IntStream.rangeClosed(1, 9).boxed().toList();
+    apply(new MemberCommand.SetVoters(voters));
+    replan();
+    Set<List<Integer>> sets = copySets();
+    assertThat(sets).containsExactlyInAnyOrderElementsOf(state.cluster().seats().groups());
+    assertThat(sets).allMatch(set -> Collections.disjoint(set, voters));
+
+    SplittableRandom random = new SplittableRandom(2);
+    int stops = 0;
+    for (int trial = 0; trial < 10_000; trial++) {
+      BitSet down = new BitSet();
+      random.ints(1, 601).distinct().limit(60).forEach(down::set);
+      boolean noMajority = voters.stream().filter(down::get).count() >= 5;
+      stops += noMajority || sets.stream().anyMatch(set -> set.stream().allMatch(down::get)) ? 1 : 0;
+    }
+    assertThat(stops).isBetween(5, 40);
+  }
+
+  private void settled(int nodes, int zones) {
+    found();
+    join(nodes, zones);
+    replan();
+    addRow();
+  }
+
+  private Set<List<Integer>> copySets() {
+    return state.keyMap().ranges().stream()
+        .map(range -> range.copies().stream().sorted().toList())
+        .collect(Collectors.toSet());
+  }
+
   /** Plans until nothing changes, with every learner ready at once. Returns the steps taken. */
   private int replan() {
+    apply(new MemberCommand.Reseat(state.cluster().seats(), SeatPlan.next(state, Set.of())));
     int steps = 0;
     for (ShardCommand.Remap remap;
         (remap =
                 RangePlacement.next(
                     state, Set.copyOf(state.keyMap().learners()), Set.of(), Set.of()))
             != null; ) {
+      for (KeyMap.Learner learner : remap.learners()) {
+        learned += learner.to() - learner.from();
+      }
       apply(remap);
       assertThat(++steps).isLessThan(200);
     }
@@ -71,8 +183,10 @@ class PlacementTest {
           .hasSize(Math.min(zones, cluster.copies()));
       range.copies().forEach(node -> loads.merge(node, range.to() - range.from(), Long::sum));
     }
-    double mean = (double) KeyMap.HASH_SPACE * cluster.copies() / cluster.members().size();
-    assertThat(loads).hasSameSizeAs(cluster.members());
+    int grouped = cluster.seats().groups().size() * cluster.copies();
+    int judges = grouped >= 30 ? grouped : cluster.active().size();
+    double mean = (double) KeyMap.HASH_SPACE * cluster.copies() / judges;
+    assertThat(loads).hasSize(judges);
     assertThat(loads.values()).allMatch(load -> load < mean * mostOverMean);
   }
 
@@ -91,6 +205,7 @@ class PlacementTest {
         new CatalogCommand.CreateTable("t", List.of(new Field("id", Type.TEXT, true)), List.of(0)));
     apply(new ExtentCommand.Open(state.index(), 1, state.keyMap().ranges().getFirst().copies()));
     apply(new OrderCommand.Advance(List.of(), List.of(new OrderCommand.Length(state.index(), 1))));
+    apply(new OrderCommand.Advance(List.of(new OrderCommand.Coverage(0, new RoaringBitmap())), List.of()));
   }
 
   private void apply(Command command) {

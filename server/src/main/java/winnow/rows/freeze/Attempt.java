@@ -3,7 +3,7 @@ package winnow.rows.freeze;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
-import winnow.base.host.Network;
+import winnow.base.host.Host;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Extent;
@@ -18,7 +18,7 @@ import winnow.rows.store.FileId;
  * @param onUnable hears, on any thread, of each holder that did not take it
  */
 record Attempt(
-    Network network,
+    Host host,
     Ledger ledger,
     long index,
     Extent extent,
@@ -46,8 +46,8 @@ record Attempt(
   }
 
   private CompletableFuture<Boolean> ask(int holder, boolean check) {
-    return network
-        .call(holder, new Adopt(segment, index, check), TIMEOUT_MILLIS)
+    return host.network()
+        .call(holder, new Adopt(segment, index, check), host.patience().millis(TIMEOUT_MILLIS))
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {

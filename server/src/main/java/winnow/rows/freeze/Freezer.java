@@ -2,6 +2,7 @@ package winnow.rows.freeze;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +45,7 @@ public final class Freezer {
   private static final class Job {
     final Map<Integer, Integer> failuresByHolder = new HashMap<>();
     long notBeforeMillis;
-    long askMillis;
+    long askedMillis;
     int failures;
     boolean mine;
     boolean busy;
@@ -52,7 +53,7 @@ public final class Freezer {
 
     Job(long nowMillis) {
       notBeforeMillis = nowMillis;
-      askMillis = nowMillis + ASK_MILLIS;
+      askedMillis = nowMillis;
     }
   }
 
@@ -164,14 +165,19 @@ public final class Freezer {
   private void claim(Extent extent, Job job) {
     List<Integer> line = new ArrayList<>(extent.holders());
     Collections.rotate(line, Long.hashCode(extent.id() * 0x9E3779B97F4A7C15L) >>> 1);
+    if (!ledger.state().cluster().seats().groups().isEmpty()) {
+      // One feed can fill its writer's cores, while the rest of its group have time.
+      line.sort(Comparator.comparing(holder -> holder == extent.writer()));
+    }
+    long askMillis = host.patience().millis(ASK_MILLIS);
     List<Integer> ahead =
         line.subList(0, line.indexOf(ledger.self())).stream().filter(this::isUsable).toList();
     if (ahead.isEmpty()) {
       job.mine = true;
-    } else if (host.nowMillis() >= job.askMillis + (ahead.size() - 1) * ASK_MILLIS) {
+    } else if (host.nowMillis() >= job.askedMillis + ahead.size() * askMillis) {
       CompletableFuture<Boolean> anyone = CompletableFuture.completedFuture(false);
       for (int holder : ahead) {
-        var answer = host.network().call(holder, new Intends(extent.id()), ASK_MILLIS);
+        var answer = host.network().call(holder, new Intends(extent.id()), askMillis);
         anyone = anyone.thenCombine(answer.exceptionally(_ -> false), Boolean::logicalOr);
       }
       job.busy = true;
@@ -179,7 +185,7 @@ public final class Freezer {
           taken -> {
             job.busy = false;
             job.mine = !taken;
-            job.askMillis = host.nowMillis() + ASK_MILLIS;
+            job.askedMillis = host.nowMillis();
           },
           loop);
     }
@@ -213,7 +219,7 @@ public final class Freezer {
     spreading++;
     Attempt attempt =
         new Attempt(
-            host.network(),
+            host,
             ledger,
             state.index(),
             extent,

@@ -1,16 +1,21 @@
 package winnow.rows.repair;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.HolderSet;
 import winnow.cluster.ledger.Holding;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.Seats;
 import winnow.rows.store.Loads;
 
 /**
@@ -18,7 +23,8 @@ import winnow.rows.store.Loads;
  * RepairPlanner} then finds one too many, and drops that of the fullest holder.
  *
  * <p>All segments of one holder set go to the same node, so that sets stay few and no two nodes
- * fetch the same segment.
+ * fetch the same segment. In a large cluster a group's first member takes them, and the rest of its
+ * group follow.
  */
 final class Balance {
   /** A node may fall short of the mean by one part in this many. */
@@ -30,6 +36,8 @@ final class Balance {
   private final LedgerState state;
   private final Loads loads;
   private final long meanRows;
+  private final long enoughRows;
+  private final Seats seats;
   private final List<Integer> light;
 
   /** A node that lacks fewer than {@code leastRows} of the mean is left alone. */
@@ -37,12 +45,47 @@ final class Balance {
     this.state = state;
     loads = Loads.ofSegments(state);
     meanRows = loads.meanRows();
-    long enough = meanRows - Math.max(leastRows, meanRows / SLACK);
+    enoughRows = meanRows - Math.max(leastRows, meanRows / SLACK);
+    Cluster cluster = state.cluster();
+    seats = cluster.seats();
+    int size = seats.groups().isEmpty() ? 1 : cluster.copies();
+    List<List<Integer>> takers =
+        seats.groups().isEmpty()
+            ? cluster.active().stream().map(member -> List.of(member.id())).toList()
+            : seats.groups();
     light =
-        state.cluster().active().stream()
-            .filter(member -> member.takesCopies() && rowsHeld(member.id()) < enough)
-            .map(Member::id)
+        takers.stream()
+            .filter(nodes -> nodes.size() == size && mostHeld(nodes) < enoughRows)
+            .filter(nodes -> nodes.stream().map(cluster::member).allMatch(Balance::takesCopies))
+            .map(List::getFirst)
             .toList();
+  }
+
+  long mostHeld(List<Integer> nodes) {
+    return loads.mostHeld(nodes);
+  }
+
+  /**
+   * The group that extents with these holders belong on: the one that has most of them, unless a
+   * group with too few rows has begun to take them over.
+   */
+  int homeOf(List<Integer> holders, int lane) {
+    SortedMap<Integer, Integer> counts = seats.countByGroup(holders);
+    if (counts.isEmpty()) {
+      return Math.floorMod(holders.hashCode() * RepairPlanner.LANES + lane, seats.groups().size());
+    }
+    Comparator<Integer> byRows = Comparator.comparingLong(this::leastInGroup);
+    int most =
+        Collections.min(
+            counts.keySet(),
+            Comparator.comparingInt((Integer group) -> -counts.getOrDefault(group, 0))
+                .thenComparing(byRows));
+    int lightest = Collections.min(counts.keySet(), byRows);
+    boolean takenOver =
+        counts.getOrDefault(most, 0) == state.cluster().copies()
+            && seats.groups().get(lightest).size() == state.cluster().copies()
+            && leastInGroup(lightest) < enoughRows + meanRows / STRIDE;
+    return takenOver ? lightest : most;
   }
 
   long rowsHeld(int node) {
@@ -55,19 +98,28 @@ final class Balance {
     if (!light.contains(self)) {
       return wanted;
     }
-    Map<List<Integer>, Optional<Integer>> giverBySet = new HashMap<>();
+    Map<List<Integer>, Integer> giverBySet = new HashMap<>();
+    for (HolderSet set : state.extents().holderSets()) {
+      if (set.holders().contains(self) && !seats.groups().isEmpty() && planner.next(set.holders()).isPresent()) {
+        return wanted;
+      }
+      giverTo(self, set.holders(), planner)
+          .ifPresent(giver -> giverBySet.put(set.holders(), giver));
+    }
+    if (giverBySet.isEmpty()) {
+      return wanted;
+    }
     long[] taken = {0};
     Holding.forEach(
         state,
         holding -> {
-          if (holding.isSegment() && taken[0] <= meanRows / STRIDE) {
-            Optional<Integer> giver =
-                giverBySet.computeIfAbsent(holding.holders(), set -> giverTo(self, set, planner));
-            long after = taken[0] + holding.rows();
-            if (giver.isPresent() && rowsHeld(giver.get()) - after >= rowsHeld(self) + after) {
-              wanted.add(holding);
-              taken[0] = after;
-            }
+          Integer giver = holding.isSegment() ? giverBySet.get(holding.holders()) : null;
+          long after = taken[0] + holding.rows();
+          if (giver != null
+              && taken[0] <= meanRows / STRIDE
+              && rowsHeld(giver) - after >= rowsHeld(self) + after) {
+            wanted.add(holding);
+            taken[0] = after;
           }
         });
     return wanted;
@@ -75,6 +127,14 @@ final class Balance {
 
   static List<Integer> with(List<Integer> holders, int newcomer) {
     return Stream.concat(holders.stream(), Stream.of(newcomer)).sorted().toList();
+  }
+
+  private long leastInGroup(int group) {
+    return loads.leastHeld(seats.groups().get(group));
+  }
+
+  private static boolean takesCopies(@Nullable Member member) {
+    return member != null && member.takesCopies();
   }
 
   /** None unless this node is the one that takes from this set. */
@@ -95,6 +155,10 @@ final class Balance {
 
   /** The holder that the newcomer would replace, if it has more than its share. */
   private Optional<Integer> displacedBy(int newcomer, List<Integer> set, RepairPlanner planner) {
+    if (!seats.groups().isEmpty()) {
+      return Optional.of(set.getFirst())
+          .filter(_ -> seats.countByGroup(set).size() == 1 && loads.leastHeld(set) > meanRows);
+    }
     return planner
         .next(with(set, newcomer))
         .flatMap(step -> set.stream().filter(id -> !step.holders().contains(id)).findFirst())

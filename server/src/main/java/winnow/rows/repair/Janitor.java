@@ -2,7 +2,10 @@ package winnow.rows.repair;
 
 import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
 import winnow.cluster.ledger.Holding;
 import winnow.cluster.ledger.LedgerState;
@@ -15,13 +18,20 @@ import winnow.rows.store.LocalStore;
  */
 final class Janitor {
   private static final long GRACE_MILLIS = 30_000;
-  private static final int SWEEPS_PER_LISTING = 5;
+  private static final int MIN_SWEEPS_PER_LISTING = 5;
+
+  /** Listings grow rarer as they grow longer, so that a sweep costs the same at any age. */
+  private static final int FILES_LISTED_PER_SWEEP = 200;
 
   private final Host host;
   private final int self;
   private final LocalStore store;
   private final Map<FileId, Long> sparedUntilMillis = new HashMap<>();
-  private long sweeps;
+
+  /** The files that are not known to be segments which the ledger lists here. */
+  private final Set<FileId> watched = new LinkedHashSet<>();
+
+  private long sweepsUntilListing;
 
   Janitor(Host host, int self, LocalStore store) {
     this.host = host;
@@ -39,6 +49,11 @@ final class Janitor {
     sparedUntilMillis.put(file, host.nowMillis() + (listed ? 0 : GRACE_MILLIS));
   }
 
+  /** Says that what the ledger expects of a file may have changed. */
+  void watch(FileId file) {
+    watched.add(file);
+  }
+
   /**
    * @param state the newest one, which must include every entry committed before this process
    *     started: an older one may not know that a copy was moved here
@@ -47,21 +62,32 @@ final class Janitor {
     sparedUntilMillis.values().removeIf(until -> until <= host.nowMillis());
     try {
       store.shelf().trimSpares();
-      for (FileId file : store.shelf().files()) {
-        if (!sparedUntilMillis.containsKey(file) && !isNeeded(state, file)) {
-          store.shelf().delete(file);
-        }
-      }
-      if (sweeps++ % SWEEPS_PER_LISTING == 0) {
+      store.shelf().takeArrivals(watched::add);
+      watched.removeIf(file -> settle(state, file));
+      if (sweepsUntilListing-- == 0) {
         store.shelf().findMissing();
+        sweepsUntilListing =
+            Math.max(MIN_SWEEPS_PER_LISTING - 1, store.shelf().count() / FILES_LISTED_PER_SWEEP);
       }
     } catch (UncheckedIOException failure) {
       store.health().failed(failure);
     }
   }
 
-  private boolean isNeeded(LedgerState state, FileId file) {
+  /** Deletes a file that is not needed, and says whether it needs no more watching. */
+  private boolean settle(LedgerState state, FileId file) {
+    if (sparedUntilMillis.containsKey(file)) {
+      return false;
+    }
     Holding holding = Holding.find(state, file.table(), file.extent());
+    if (!isNeeded(state, file, holding)) {
+      store.shelf().delete(file);
+      return true;
+    }
+    return holding != null && holding.isSegment() && file.segment();
+  }
+
+  private boolean isNeeded(LedgerState state, FileId file, @Nullable Holding holding) {
     if (holding == null) {
       return file.extent() > state.index();
     }

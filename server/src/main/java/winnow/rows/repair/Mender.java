@@ -73,11 +73,11 @@ final class Mender {
         .whenCompleteAsync((_, failure) -> janitor.release(file, failure == null), loop);
   }
 
-  /** Drops the other holders, once each of these has vouched for its copy. */
-  CompletableFuture<?> keepOnly(Holding holding, List<Integer> holders, long index) {
+  /** Drops the other holders, once each voucher has vouched for its copy. */
+  CompletableFuture<?> keepOnly(Holding holding, RepairPlanner.Step step, long index) {
     CompletableFuture<Boolean> all = CompletableFuture.completedFuture(true);
-    for (int holder : holders) {
-      var answer = host.network().call(holder, new Vouch(holding, index), TIMEOUT_MILLIS);
+    for (int holder : step.vouchers()) {
+      var answer = host.network().call(holder, new Vouch(holding, index), host.patience().millis(TIMEOUT_MILLIS));
       all = all.thenCombine(answer, Boolean::logicalAnd);
     }
     return all.thenCompose(
@@ -85,7 +85,7 @@ final class Mender {
           if (!sound) {
             throw new WinnowException(SqlState.WRONG_STATE, "a holder has to mend its copy first");
           }
-          return ledger.propose(holding.moveTo(holders));
+          return ledger.propose(holding.moveTo(step.holders()));
         });
   }
 

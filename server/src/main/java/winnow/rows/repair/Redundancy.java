@@ -8,6 +8,7 @@ import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
+import winnow.rows.store.HolderPlacement;
 
 /**
  * How well the raw rows are copied, counted in extents of either form, as far as the ledger knows.
@@ -40,7 +41,7 @@ public record Redundancy(
         extentsBySet.merge(log.holders(), 1, Integer::sum);
       }
     }
-    RepairPlanner planner = new RepairPlanner(cluster, _ -> false, _ -> 0);
+    RepairPlanner planner = new RepairPlanner(cluster, new HolderPlacement(cluster), RepairPlanner.Overdue.NOBODY, new Balance(state, Long.MAX_VALUE));
     int copies = cluster.copies();
     int extents = 0;
     int underReplicated = 0;

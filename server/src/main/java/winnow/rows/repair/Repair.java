@@ -1,15 +1,19 @@
 package winnow.rows.repair;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,10 +22,14 @@ import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.Extent;
+import winnow.cluster.ledger.HolderSet;
 import winnow.cluster.ledger.Holding;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
+import winnow.rows.store.Absences;
 import winnow.rows.store.FileId;
+import winnow.rows.store.HolderPlacement;
 import winnow.rows.store.LocalStore;
 import winnow.rows.store.Throttle;
 
@@ -55,7 +63,12 @@ public final class Repair {
   private final Throttle balanceRate;
   private final long balanceRows;
   private final long downMillis;
-  private final Map<Integer, Long> downSinceMillis = new HashMap<>();
+  private final Absences absences = new Absences();
+  private final SegmentWatch watch = new SegmentWatch();
+
+  /** Segments that this node should hold, and did not have sound when it last looked. */
+  private final Set<FileId> doubtful = new LinkedHashSet<>();
+
   private final Map<Long, Setback> setbacks = new HashMap<>();
   private final Deque<Holding> queue = new ArrayDeque<>();
   private final Set<Long> underWay = new HashSet<>();
@@ -64,6 +77,7 @@ public final class Repair {
   private int busySlots;
   private boolean surveyed;
   private Set<Holding> wanted = Set.of();
+  private HolderPlacement placement;
   private RepairPlanner planner;
 
   private Repair(Host host, Ledger ledger, LocalStore store) {
@@ -77,7 +91,8 @@ public final class Repair {
     this.balanceRate = new Throttle(host.settings().getLong("balance.bytesPerSecond", 32 << 20));
     this.balanceRows = host.settings().getLong("balance.leastRows", 8 << 20);
     this.downMillis = host.settings().getLong("repair.downMillis", 60_000);
-    this.planner = new RepairPlanner(ledger.state().cluster(), _ -> false, _ -> 0);
+    this.placement = new HolderPlacement(ledger.state().cluster());
+    this.planner = plannerFor(ledger.state().cluster(), new Balance(ledger.state(), balanceRows));
   }
 
   public static Repair start(Host host, Ledger ledger, LocalStore store) {
@@ -111,20 +126,20 @@ public final class Repair {
 
   private void survey() {
     LedgerState state = ledger.state();
+    watch.advanceTo(state, holding -> noteChange(state, holding));
     janitor.sweep(state);
     Balance balance = new Balance(state, balanceRows);
     planner = plannerFor(state.cluster(), balance);
-    List<Holding> lacked = new ArrayList<>();
-    List<Holding> moves = new ArrayList<>();
-    Holding.forEach(
-        state,
-        holding -> {
-          if (lacks(holding)) {
-            lacked.add(holding);
-          } else if (actsOn(holding)) {
-            moves.add(holding);
-          }
-        });
+    List<Holding> lacked = lackedSegments(state);
+    List<Holding> moves = segmentsToMove(state);
+    for (Extent extent : state.extents().unfrozen().values()) {
+      Holding log = Holding.of(extent);
+      if (lacks(log)) {
+        lacked.add(log);
+      } else if (actsOn(log)) {
+        moves.add(log);
+      }
+    }
     noteLacking(lacked);
     moves.sort(
         Comparator.comparingLong(h -> h.holders().stream().filter(state.cluster()::isUp).count()));
@@ -138,19 +153,56 @@ public final class Repair {
     dispatch();
   }
 
-  private RepairPlanner plannerFor(Cluster cluster, Balance balance) {
-    long now = host.nowMillis();
-    for (int id : cluster.members().keySet()) {
-      if (cluster.isUp(id)) {
-        downSinceMillis.remove(id);
-      } else {
-        downSinceMillis.putIfAbsent(id, now);
+  private void noteChange(LedgerState state, Holding segment) {
+    FileId file = FileId.of(segment);
+    if (!segment.holders().contains(ledger.self()) || !state.extents().frozen().containsKey(segment.table())) {
+      if (store.shelf().has(file)) {
+        janitor.watch(file);
       }
+    } else if (lacks(segment)) {
+      doubtful.add(file);
     }
-    return new RepairPlanner(
-        cluster,
-        id -> now - downSinceMillis.getOrDefault(id, now) >= downMillis,
-        balance::rowsHeld);
+  }
+
+  private List<Holding> lackedSegments(LedgerState state) {
+    List<Holding> lacked = new ArrayList<>();
+    doubtful.addAll(store.shelf().damagedFiles());
+    doubtful.removeIf(
+        file -> {
+          Holding holding = Holding.find(state, file.table(), file.extent());
+          boolean listed = holding != null && file.segment() && FileId.of(holding).equals(file);
+          return !(listed && lacks(requireNonNull(holding)) && lacked.add(holding));
+        });
+    return lacked;
+  }
+
+  /** The segments are walked only while this node has a part in mending some set of holders. */
+  private List<Holding> segmentsToMove(LedgerState state) {
+    List<Holding> moves = new ArrayList<>();
+    Set<List<Integer>> sets =
+        state.extents().holderSets().stream()
+            .map(HolderSet::holders)
+            .filter(holders -> planner.involves(holders, ledger.self()))
+            .collect(Collectors.toSet());
+    if (!sets.isEmpty()) {
+      Holding.forEach(
+          state,
+          holding -> {
+            if (holding.isSegment() && sets.contains(holding.holders()) && actsOn(holding)) {
+              moves.add(holding);
+            }
+          });
+    }
+    return moves;
+  }
+
+  private RepairPlanner plannerFor(Cluster cluster, Balance balance) {
+    absences.observe(cluster, host.nowMillis());
+    placement = placement.of(cluster);
+    var overdue =
+        new RepairPlanner.Overdue(
+            absences.longerThan(downMillis), absences.actuallyLongerThan(downMillis));
+    return new RepairPlanner(cluster, placement, overdue, balance);
   }
 
   /** A node that starts without its rows counts as faulty until it has tried for each of them. */
@@ -176,7 +228,7 @@ public final class Repair {
     if (holding.form() == Holding.Form.OPEN_LOG) {
       return holding.holders().contains(ledger.self()) && planner.isUnsafe(holding.holders());
     }
-    var step = planner.next(holding.holders());
+    var step = planner.next(holding);
     return step.isPresent() && step.get().actor() == ledger.self();
   }
 
@@ -214,10 +266,12 @@ public final class Repair {
     if (lacks(holding)) {
       return mender.fetch(holding, repairRate);
     }
-    RepairPlanner.Step step = planner.next(holding.holders()).orElseThrow();
-    return step.adds()
-        ? mender.join(holding, step.holders(), repairRate)
-        : mender.keepOnly(holding, step.holders(), state.index());
+    RepairPlanner.Step step = planner.next(holding).orElseThrow();
+    return switch (step.kind()) {
+      case RESTORE -> mender.join(holding, step.holders(), repairRate);
+      case SHIFT -> mender.join(holding, step.holders(), balanceRate);
+      case DROP -> mender.keepOnly(holding, step, state.index());
+    };
   }
 
   private static int slotsFor(Holding holding) {

@@ -6,9 +6,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntPredicate;
-import java.util.function.IntToLongFunction;
+import java.util.Set;
+import java.util.stream.IntStream;
 import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.Holding;
 import winnow.cluster.ledger.Member;
 import winnow.rows.store.HolderPlacement;
 
@@ -17,66 +18,153 @@ import winnow.rows.store.HolderPlacement;
  * is named. A copy is always added before another is dropped.
  */
 final class RepairPlanner {
+  /** A set's extents fall into this many lanes, which may be copied to different nodes. */
+  static final int LANES = 8;
+
+  /** A lost node's copies are made by one more node for each so many rows that it had. */
+  private static final long ROWS_PER_HELPER = 16 << 20;
+
+  enum Kind {
+    /** Adds a copy that is lacking. */
+    RESTORE,
+    /** Adds a copy in a better place, in no hurry. */
+    SHIFT,
+    DROP
+  }
+
   /**
    * @param actor the new holder, or if copies are only dropped, one that stays
    * @param holders after the change
+   * @param vouchers those that must vouch for their copies before others are dropped
    */
-  record Step(int actor, boolean adds, List<Integer> holders) {}
+  record Step(int actor, Kind kind, List<Integer> holders, List<Integer> vouchers) {}
+
+  /**
+   * The members that have been down for too long.
+   *
+   * @param counted as {@link Absences} counts time
+   * @param actually by the clock, which applies to rows that have few copies left
+   */
+  record Overdue(Set<Integer> counted, Set<Integer> actually) {
+    static final Overdue NOBODY = new Overdue(Set.of(), Set.of());
+  }
+
+  private record Case(List<Integer> holders, int lane) {}
 
   private final Cluster cluster;
   private final HolderPlacement placement;
-  private final IntPredicate longDown;
-  private final IntToLongFunction rowsHeld;
-  private final Map<List<Integer>, Optional<Step>> steps = new HashMap<>();
+  private final Overdue overdue;
+  private final Balance balance;
+  private final List<List<Integer>> groups;
+  private final Map<Case, Optional<Step>> steps = new HashMap<>();
 
-  RepairPlanner(Cluster cluster, IntPredicate longDown, IntToLongFunction rowsHeld) {
+  RepairPlanner(Cluster cluster, HolderPlacement placement, Overdue overdue, Balance balance) {
     this.cluster = cluster;
-    this.placement = new HolderPlacement(cluster);
-    this.longDown = longDown;
-    this.rowsHeld = rowsHeld;
+    this.placement = placement;
+    this.overdue = overdue;
+    this.balance = balance;
+    this.groups = cluster.seats().groups();
   }
 
+  Optional<Step> next(Holding holding) {
+    int lane = Math.floorMod(Long.hashCode(holding.extent() * 0x9E3779B97F4A7C15L), LANES);
+    // A log will soon be frozen, and that chooses holders anew.
+    return next(holding.holders(), lane)
+        .filter(step -> holding.isSegment() || step.kind != Kind.SHIFT);
+  }
+
+  /** The step of the first lane. If that has none, neither has any other. */
   Optional<Step> next(List<Integer> holders) {
-    return steps.computeIfAbsent(holders, this::plan);
+    return next(holders, 0);
+  }
+
+  /** Whether this node has to act on any lane of a set. */
+  boolean involves(List<Integer> holders, int node) {
+    return next(holders).isPresent()
+        && IntStream.range(0, LANES)
+            .anyMatch(lane -> next(holders, lane).filter(step -> step.actor == node).isPresent());
   }
 
   /** Whether an open extent has to be closed, so that it can be repaired. */
   boolean isUnsafe(List<Integer> holders) {
-    return holders.size() < placement.leastCopies() || !holders.stream().allMatch(this::stays);
+    return holders.size() < placement.leastCopies() || staying(holders).size() < holders.size();
   }
 
-  private Optional<Step> plan(List<Integer> holders) {
-    List<Integer> staying = holders.stream().filter(this::stays).toList();
+  private Optional<Step> next(List<Integer> holders, int lane) {
+    return steps.computeIfAbsent(
+        new Case(holders, groups.isEmpty() ? 0 : lane),
+        _ -> {
+          if (holders.stream().noneMatch(cluster::isUp)) {
+            return Optional.empty();
+          }
+          return groups.isEmpty() ? planOnRing(holders) : planInGroups(holders, lane);
+        });
+  }
+
+  private Optional<Step> planOnRing(List<Integer> holders) {
+    List<Integer> staying = staying(holders);
     if (staying.size() >= placement.copies() && holders.size() > placement.copies()) {
-      return drop(staying);
+      return drop(holders, staying, List.of());
     }
-    if (holders.stream().noneMatch(cluster::isUp)) {
-      return Optional.empty();
-    }
-    List<Integer> more =
-        new ArrayList<>(placement.fill(staying, holders.getFirst(), staying.size() + 1, _ -> true));
-    more.removeAll(staying);
-    if (more.isEmpty()
-        || holders.contains(more.getFirst())
-        || (staying.size() >= placement.copies() && !spreadsWider(more.getFirst(), staying))) {
-      return Optional.empty();
-    }
-    int newcomer = more.getFirst();
-    holders.stream().filter(holder -> !isIn(Member.Phase.RETIRED, holder)).forEach(more::add);
-    return Optional.of(new Step(newcomer, true, more.stream().sorted().toList()));
+    return near(holders.getFirst(), holders, staying)
+        .filter(node -> staying.size() < placement.copies() || spreadsWider(node, staying))
+        .map(node -> add(holders, node, Kind.RESTORE));
   }
 
-  private Optional<Step> drop(List<Integer> staying) {
+  /**
+   * Lacking copies are made up quickly, by many nodes. Then the extents gather slowly on one group
+   * again. A member that is down stays a holder while it has its seat, so that it has little to
+   * fetch when it returns.
+   */
+  private Optional<Step> planInGroups(List<Integer> holders, int lane) {
+    List<Integer> staying = staying(holders);
+    int home = balance.homeOf(holders, lane);
+    Optional<Integer> absent =
+        groups.get(home).stream()
+            .filter(node -> !holders.contains(node) && placement.takesCopies(node))
+            .findFirst();
+    if (staying.size() < placement.copies()) {
+      int helpers = Math.clamp(balance.mostHeld(holders) / ROWS_PER_HELPER, 1, LANES);
+      int turn = lane % helpers;
+      List<Integer> helping = groups.get((home + 1 + turn) % groups.size());
+      return absent
+          .filter(_ -> turn == 0)
+          .or(() -> near(helping.isEmpty() ? 0 : helping.getFirst(), holders, staying))
+          .map(node -> add(holders, node, Kind.RESTORE));
+    }
+    return absent
+        .map(node -> add(holders, node, Kind.SHIFT))
+        .or(() -> drop(holders, staying, groups.get(home)));
+  }
+
+  private Optional<Integer> near(int anchor, List<Integer> holders, List<Integer> staying) {
+    return placement.fill(staying, anchor, staying.size() + 1, id -> !holders.contains(id)).stream()
+        .filter(node -> !staying.contains(node))
+        .findFirst();
+  }
+
+  private Step add(List<Integer> holders, int newcomer, Kind kind) {
+    List<Integer> left = holders.stream().filter(id -> !isIn(Member.Phase.RETIRED, id)).toList();
+    return new Step(newcomer, kind, Balance.with(left, newcomer), List.of());
+  }
+
+  /** Keeps enough of the staying holders, and all that sit in the home group. */
+  private Optional<Step> drop(List<Integer> holders, List<Integer> staying, List<Integer> home) {
     List<Integer> kept = new ArrayList<>(staying);
     while (kept.size() > placement.copies()) {
       Comparator<Integer> usefulness =
-          Comparator.comparing((Integer holder) -> cluster.isUp(holder))
+          Comparator.comparing((Integer holder) -> home.contains(holder))
+              .thenComparing(cluster::isUp)
               .thenComparingInt(holder -> -placement.inZoneOf(holder, kept))
-              .thenComparingLong(holder -> -rowsHeld.applyAsLong(holder));
+              .thenComparingLong(holder -> -balance.rowsHeld(holder));
       kept.remove(/* element */ kept.stream().min(usefulness).orElseThrow());
     }
-    return !kept.isEmpty() && kept.stream().allMatch(cluster::isUp)
-        ? Optional.of(new Step(kept.getFirst(), false, List.copyOf(kept)))
+    List<Integer> after =
+        holders.stream()
+            .filter(id -> kept.contains(id) || (home.contains(id) && isIn(Member.Phase.ACTIVE, id)))
+            .toList();
+    return !kept.isEmpty() && after.size() < holders.size() && kept.stream().allMatch(cluster::isUp)
+        ? Optional.of(new Step(kept.getFirst(), Kind.DROP, after, List.copyOf(kept)))
         : Optional.empty();
   }
 
@@ -86,8 +174,13 @@ final class RepairPlanner {
         && holders.stream().anyMatch(holder -> placement.inZoneOf(holder, holders) > there + 1);
   }
 
-  private boolean stays(int holder) {
-    return isIn(Member.Phase.ACTIVE, holder) && (cluster.isUp(holder) || !longDown.test(holder));
+  /** An outage is waited out only while at least half of the copies are up. */
+  private List<Integer> staying(List<Integer> holders) {
+    boolean endangered = 2 * holders.stream().filter(cluster::isUp).count() < placement.copies();
+    Set<Integer> lost = endangered ? overdue.actually : overdue.counted;
+    return holders.stream()
+        .filter(id -> isIn(Member.Phase.ACTIVE, id) && (cluster.isUp(id) || !lost.contains(id)))
+        .toList();
   }
 
   private boolean isIn(Member.Phase phase, int id) {

@@ -13,6 +13,9 @@ import winnow.rows.store.Shelf;
 final class Scrubber {
   private static final int REST_PER_WORK = 10;
 
+  /** Opening a tiny file costs about what reading this much does. */
+  private static final long LEAST_BYTES = 128 << 10;
+
   private final Host host;
   private final Ledger ledger;
   private final Shelf shelf;
@@ -52,6 +55,6 @@ final class Scrubber {
     Holding holding = Holding.find(ledger.state(), file.table(), file.extent());
     long bytes =
         holding != null && FileId.of(holding).equals(file) ? shelf.scrub(file, holding.rows()) : 0;
-    loop.after(1000 * bytes / bytesPerSecond, this::next);
+    loop.after(1000 * Math.max(bytes, LEAST_BYTES) / bytesPerSecond, this::next);
   }
 }

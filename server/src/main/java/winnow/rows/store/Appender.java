@@ -42,6 +42,8 @@ final class Appender {
             (_, append) -> {
               Appender appender = appenders[Math.floorMod(append.extent(), appenders.length)];
               CompletableFuture<Append.Stored> answer = new CompletableFuture<>();
+              long arrivalMillis = host.nowMillis();
+              answer.thenRun(() -> health.appended(arrivalMillis));
               appender.loop.execute(() -> appender.write(append, answer));
               return answer;
             });

@@ -26,6 +26,8 @@ public final class DiskHealth {
   private static final long MOST_RESERVE = 1 << 30;
   private static final int SPARE_RESERVES = 4;
   private static final int PROBE_BYTES = 4096;
+  private static final long SLOW_APPEND_MILLIS = 100;
+  private static final int APPENDS_REMEMBERED = 8;
 
   private final Host host;
   private final Ledger ledger;
@@ -36,6 +38,8 @@ public final class DiskHealth {
   private volatile boolean failing;
   private volatile boolean restoring;
   private volatile long failedMillis;
+  private volatile long usualAppendMillis;
+  private volatile long lastAppendMillis;
   private boolean proposing;
 
   private DiskHealth(Host host, Ledger ledger) {
@@ -68,6 +72,20 @@ public final class DiskHealth {
   /** Whether there is space for copies that could as well stay where they are. */
   public boolean hasRoomToSpare() {
     return host.disk().freeBytes() > SPARE_RESERVES * reserveBytes;
+  }
+
+  /** Notes that an append which arrived then is now durable. A lost update does no harm. */
+  void appended(long arrivalMillis) {
+    long now = host.nowMillis();
+    long usual = usualAppendMillis;
+    usualAppendMillis = usual + (now - arrivalMillis - usual) / APPENDS_REMEMBERED;
+    lastAppendMillis = now;
+  }
+
+  /** Whether feeds are waiting for this node's disk or cores, so that copying should give way. */
+  boolean delaysFeeds() {
+    return usualAppendMillis >= SLOW_APPEND_MILLIS
+        && host.nowMillis() - lastAppendMillis < CHECK_MILLIS;
   }
 
   /** Says that a write or an fsync failed. A shortage is not the disk's fault. */

@@ -17,6 +17,9 @@ import winnow.base.row.WinnowException;
 final class Download {
   private static final long TIMEOUT_MILLIS = 5_000;
 
+  /** The rate falls to one part in this many while feeds wait at either end. */
+  private static final int YIELDING_FACTOR = 8;
+
   record Order(FileId file, int rows, List<Integer> sources, Throttle throttle) {}
 
   private final Host host;
@@ -50,7 +53,7 @@ final class Download {
     Transfers.Pull pull = new Transfers.Pull(order.file, position, order.rows);
     Callbacks.on(
         loop,
-        host.network().call(order.sources.get(source), pull, TIMEOUT_MILLIS),
+        host.network().call(order.sources.get(source), pull, host.patience().millis(TIMEOUT_MILLIS)),
         this::receive,
         this::tryNextSource);
   }
@@ -59,7 +62,8 @@ final class Download {
     try {
       long length = chunk.parts().stream().mapToLong(part -> part.length).sum();
       Draft target = store(chunk.parts(), length);
-      long pause = order.throttle.pauseAfter(length, askedAtMillis, host.nowMillis());
+      long charged = chunk.busy() || health.delaysFeeds() ? YIELDING_FACTOR * length : length;
+      long pause = order.throttle.pauseAfter(charged, askedAtMillis, host.nowMillis());
       if (position < chunk.end()) {
         loop.after(pause, this::pull);
         return;

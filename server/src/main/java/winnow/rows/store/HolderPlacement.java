@@ -1,6 +1,5 @@
 package winnow.rows.store;
 
-import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -12,20 +11,24 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.Seating;
+import winnow.cluster.ledger.Seats;
 
 /**
- * Chooses holders. The active members form a ring on which zones alternate, and a holder set is a
- * stretch of it. A large ring is cut into fixed groups, so that there are few distinct sets: fewer
- * ways to lose all copies of something, and fewer parts to a query.
+ * Chooses holders. The active members form a ring, and a holder set is a stretch of it. In a small
+ * cluster zones alternate on it. In a large one it is the {@link Seats}' groups in turn, so that
+ * there are few distinct sets: fewer ways to lose all copies of something, and fewer parts to a
+ * query.
  */
 public final class HolderPlacement {
-  private static final int MIN_GROUPS = 4;
-
   private final Cluster cluster;
   private final int copies;
   private final int tolerance;
+  private final int size;
   private final List<Member> ring;
   private final Map<Integer, Integer> positions = new HashMap<>();
+  private final Map<Integer, Integer> groupStarts = new HashMap<>();
+  private final Seats seats;
   private final Set<String> zones = new HashSet<>();
 
   public HolderPlacement(Cluster cluster) {
@@ -34,14 +37,20 @@ public final class HolderPlacement {
     this.tolerance = cluster.tolerance();
     Map<String, Integer> seen = new HashMap<>();
     Map<Integer, Integer> rankInZone = new HashMap<>();
+    this.seats = cluster.seats();
     ring = new ArrayList<>(cluster.active());
+    this.size = ring.size();
+    Seating seating = Seating.of(cluster);
+    ring.removeIf(member -> seating.isSpared(member.id()));
     for (Member member : ring) {
       rankInZone.put(member.id(), seen.merge(member.place().zone(), 1, Integer::sum));
     }
     ring.sort(
-        Comparator.comparing((Member member) -> rankInZone.getOrDefault(member.id(), 0))
+        Comparator.comparing((Member member) -> Integer.toUnsignedLong(seats.groupOf(member.id())))
+            .thenComparing(member -> rankInZone.getOrDefault(member.id(), 0))
             .thenComparing(member -> member.place().zone()));
     for (Member member : ring) {
+      groupStarts.putIfAbsent(seats.groupOf(member.id()), positions.size());
       positions.put(member.id(), positions.size());
       zones.add(member.place().zone());
     }
@@ -50,6 +59,7 @@ public final class HolderPlacement {
   /** This placement, or a new one if the members have changed. */
   public HolderPlacement of(Cluster current) {
     return current.members() == cluster.members()
+            && current.seats().equals(seats)
             && current.chosenTolerance() == cluster.chosenTolerance()
         ? this
         : new HolderPlacement(current);
@@ -61,13 +71,12 @@ public final class HolderPlacement {
 
   /** How many members are active. */
   public int size() {
-    return ring.size();
+    return size;
   }
 
-  /** The ring's whole groups, or none if it is too small to have them. */
+  /** The groups that have no vacant seat. A small cluster has none. */
   public List<List<Integer>> groups() {
-    int grouped = isGrouped() ? ring.size() - ring.size() % copies : 0;
-    return Lists.partition(ring.stream().limit(grouped).map(Member::id).toList(), copies);
+    return seats.groups().stream().filter(group -> group.size() == copies).toList();
   }
 
   /** F + 1. */
@@ -82,7 +91,8 @@ public final class HolderPlacement {
 
   /** Holders for a new extent: the writer if it can be one, and as many more as are usable. */
   public List<Integer> forWriter(int writer, IntPredicate usable) {
-    boolean holds = takesCopies(writer) && usable.test(writer);
+    boolean seated = seats.groups().isEmpty() || seats.groupOf(writer) != Seats.NO_GROUP;
+    boolean holds = seated && positions.containsKey(writer) && takesCopies(writer) && usable.test(writer);
     return fill(holds ? List.of(writer) : List.of(), writer, copies, usable);
   }
 
@@ -143,12 +153,12 @@ public final class HolderPlacement {
     return member == null ? "" : member.place().zone();
   }
 
+  /** A node without a seat belongs with some group all the same. */
   private int groupStart(int anchor) {
-    int position = positions.getOrDefault(anchor, anchor % Math.max(1, ring.size()));
-    return isGrouped() ? position - position % copies : position;
-  }
-
-  private boolean isGrouped() {
-    return ring.size() >= MIN_GROUPS * copies;
+    if (seats.groups().isEmpty()) {
+      return positions.getOrDefault(anchor, anchor % Math.max(1, ring.size()));
+    }
+    int own = seats.groupOf(anchor);
+    return groupStarts.getOrDefault(own == Seats.NO_GROUP ? anchor % seats.groups().size() : own, 0);
   }
 }

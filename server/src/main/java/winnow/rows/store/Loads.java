@@ -6,6 +6,7 @@ import java.util.Map;
 import winnow.cluster.ledger.HolderSet;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.Seats;
 
 /** How many rows the ledger has put on each node. */
 public final class Loads {
@@ -23,8 +24,13 @@ public final class Loads {
       }
     }
     rowsBySet.forEach((set, rows) -> set.forEach(id -> rowsByNode.merge(id, rows[0], Long::sum)));
-    List<Member> active = state.cluster().active();
-    meanRows = active.stream().mapToLong(m -> rowsHeld(m.id())).sum() / Math.max(1, active.size());
+    Seats seats = state.cluster().seats();
+    List<Integer> sharers =
+        state.cluster().active().stream()
+            .map(Member::id)
+            .filter(id -> seats.groups().isEmpty() || seats.groupOf(id) != Seats.NO_GROUP)
+            .toList();
+    meanRows = sharers.stream().mapToLong(this::rowsHeld).sum() / Math.max(1, sharers.size());
   }
 
   public static Loads ofSegments(LedgerState state) {
@@ -44,7 +50,12 @@ public final class Loads {
     return nodes.stream().mapToLong(this::rowsHeld).max().orElse(0);
   }
 
-  /** Over the active members. */
+  /** The rows of the emptiest of these nodes. */
+  public long leastHeld(List<Integer> nodes) {
+    return nodes.stream().mapToLong(this::rowsHeld).min().orElse(0);
+  }
+
+  /** Over the active members, or in a large cluster those of them that have a seat. */
   public long meanRows() {
     return meanRows;
   }

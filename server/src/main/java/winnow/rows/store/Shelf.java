@@ -1,13 +1,15 @@
 package winnow.rows.store;
 
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +31,7 @@ public final class Shelf {
   private final OpenSegments openSegments;
   private final Map<FileId, SharedFile> files = new ConcurrentHashMap<>();
   private final Set<FileId> damaged = ConcurrentHashMap.newKeySet();
+  private final Queue<FileId> arrivals = new ConcurrentLinkedQueue<>();
   private final AtomicLong drafts = new AtomicLong();
 
   Shelf(Disk disk, int maxOpenSegments) {
@@ -38,6 +41,7 @@ public final class Shelf {
     disk.list(Draft.FOLDER).forEach(name -> disk.delete(Draft.FOLDER + "/" + name));
     for (FileId id : onDisk()) {
       files.put(id, new SharedFile(disk, openSegments, id, null));
+      arrivals.add(id);
     }
     // The last process may have died between a rename and making it durable.
     if (files.keySet().stream().anyMatch(FileId::segment)) {
@@ -50,7 +54,27 @@ public final class Shelf {
 
   /** In order of extent. */
   public List<FileId> files() {
-    return new ArrayList<>(new TreeSet<>(files.keySet()));
+    return files.keySet().stream().sorted().toList();
+  }
+
+  public int count() {
+    return files.size();
+  }
+
+  public boolean has(FileId id) {
+    return files.containsKey(id);
+  }
+
+  /** Hands over the files that came since the last call, or at first all. It has one caller. */
+  public void takeArrivals(Consumer<FileId> action) {
+    for (FileId id = arrivals.poll(); id != null; id = arrivals.poll()) {
+      action.accept(id);
+    }
+  }
+
+  /** In order of extent. */
+  public List<FileId> damagedFiles() {
+    return damaged.stream().sorted().toList();
   }
 
   /** Whether the file is here, with at least this many rows, and not known to be damaged. */
@@ -105,6 +129,7 @@ public final class Shelf {
     SharedFile old;
     synchronized (this) {
       old = files.put(id, new SharedFile(disk, openSegments, id, null));
+      arrivals.add(id);
       damaged.remove(id);
       if (!disk.exists(id.path())) {
         markDamaged(id, "it was deleted while it was installed");
@@ -198,6 +223,7 @@ public final class Shelf {
           DiskFile file = spares.renameTo(id) ? disk.open(id.path()) : disk.create(id.path());
           ExtentLog log = ExtentLog.create(id.extent(), file);
           files.put(id, new SharedFile(disk, openSegments, id, log));
+          arrivals.add(id);
         }
       }
       try {
@@ -220,7 +246,7 @@ public final class Shelf {
   }
 
   private Set<FileId> onDisk() {
-    Set<FileId> found = new TreeSet<>();
+    Set<FileId> found = new LinkedHashSet<>();
     for (String folder : List.of(FileId.LOGS, FileId.SEGMENTS)) {
       for (String name : disk.list(folder)) {
         FileId id = FileId.parse(folder, name);

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import winnow.base.host.DiskFile;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
+import winnow.base.host.Message.Lane;
 import winnow.base.host.Request;
 
 /** Copies logs and segments between nodes. The node that needs one pulls it. */
@@ -23,10 +24,20 @@ public final class Transfers {
     public Lane lane() {
       return Lane.BULK;
     }
+
+    @Override
+    public boolean goesStraight() {
+      return true;
+    }
   }
 
-  /** Part of a file. Its end is the segment's size, or the row at which the pull was to end. */
-  public record Chunk(List<byte[]> parts, long end) {}
+  /**
+   * Part of a file.
+   *
+   * @param end the segment's size, or the row at which the pull was to end
+   * @param busy whether feeds are waiting for the sender
+   */
+  public record Chunk(List<byte[]> parts, long end, boolean busy) {}
 
   private final Host host;
   private final List<Loop> loops;
@@ -75,7 +86,7 @@ public final class Transfers {
     if (!pull.file().segment()) {
       try (SharedFile.Lease lease = shelf.lease(pull.file())) {
         return new Chunk(
-            lease.log().blocks((int) pull.from(), (int) pull.to(), CHUNK_BYTES), pull.to());
+            lease.log().blocks((int) pull.from(), (int) pull.to(), CHUNK_BYTES), pull.to(), health.delaysFeeds());
       }
     }
     try (DiskFile file = host.disk().open(pull.file().path())) {
@@ -88,7 +99,7 @@ public final class Transfers {
         file.read(at, part, 0, part.length);
         parts.add(part);
       }
-      return new Chunk(parts, size);
+      return new Chunk(parts, size, health.delaysFeeds());
     }
   }
 }

@@ -71,7 +71,7 @@ final class CatchUp {
     // This node must know of a drop before it lacks the table's keys, or it would call them absent.
     return context
         .network()
-        .call(donor, request, DONOR_TIMEOUT_MILLIS)
+        .call(donor, request, context.host().patience().millis(DONOR_TIMEOUT_MILLIS))
         .thenCompose(
             donation ->
                 context

@@ -8,15 +8,19 @@ import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Loop;
+import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.KeyMap.Learner;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.MemberCommand;
 import winnow.cluster.ledger.Round;
+import winnow.cluster.ledger.Seats;
 import winnow.cluster.ledger.ShardCommand.Remap;
+import winnow.rows.store.Absences;
+import winnow.rows.store.SeatPlan;
 import winnow.verdict.index.HashRange;
 import winnow.verdict.shard.Messages.Progress;
 
-/** On the leader, gathers what {@link RangePlacement} needs to know, and proposes its changes. */
+/** On the leader, gathers what {@link SeatPlan} and {@link RangePlacement} need to know, and proposes their changes. */
 final class Placer {
   private static final Logger LOG = LoggerFactory.getLogger(Placer.class);
   private static final long PERIOD_MILLIS = 250;
@@ -27,18 +31,30 @@ final class Placer {
    */
   private static final int MAX_SHUNNED_PERIODS = 20;
 
+  /** A member keeps its seat for this many replacement periods of being down. */
+  private static final int SEAT_PERIODS = 20;
+
+  /** While members keep joining, plans wait for a pause of this long for each that there is. */
+  private static final long JOIN_PAUSE_MILLIS = 10;
+
+  private static final long MAX_JOIN_PAUSE_MILLIS = 2_000;
+  private static final long MAX_JOIN_WAIT_MILLIS = 10_000;
+
   private final ShardContext context;
   private final Loop loop;
   private final Map<Learner, Long> readyUntilMillis = new HashMap<>();
   private final Map<HashRange, Long> largeUntilMillis = new HashMap<>();
   private final Map<Integer, Long> shunnedUntilMillis = new HashMap<>();
   private final Map<Integer, Integer> strikes = new HashMap<>();
-  private final Map<Integer, Long> downSinceMillis = new HashMap<>();
+  private final Absences absences = new Absences();
 
   /** What the last plan that changed nothing was made from, since planning a large map is slow. */
   private List<Object> settledInputs = List.of();
 
   private boolean proposing;
+  private int members;
+  private long joinedMillis;
+  private long plannedMillis;
 
   Placer(ShardContext context, Loop loop) {
     this.context = context;
@@ -69,11 +85,12 @@ final class Placer {
     Set<Integer> unfit = unfit(state);
     readyUntilMillis.values().removeIf(until -> until < context.now());
     largeUntilMillis.values().removeIf(until -> until < context.now());
-    if (proposing || !context.ledger().leads() || state.keyMap().ranges().isEmpty()) {
+    if (awaitsJoiners(state) || proposing || !context.ledger().leads() || state.keyMap().ranges().isEmpty()) {
       return;
     }
     Set<Learner> ready = new HashSet<>(readyUntilMillis.keySet());
     Set<HashRange> large = new HashSet<>(largeUntilMillis.keySet());
+    Set<Integer> gone = absences.longerThan(SEAT_PERIODS * context.tuning().replaceAfterMillis());
     List<Round> uncovered = state.order().uncovered();
     List<Object> inputs =
         List.of(
@@ -84,30 +101,58 @@ final class Placer {
             state.watermark() >> 26,
             ready,
             unfit,
+            gone,
             large);
-    Remap remap =
-        inputs.equals(settledInputs) ? null : RangePlacement.next(state, ready, unfit, large);
+    if (inputs.equals(settledInputs)) {
+      return;
+    }
+    Seats seats = SeatPlan.next(state, gone);
+    if (!seats.equals(state.cluster().seats())) {
+      LOG.info("holder groups: {}", seats.groups().size());
+      propose(new MemberCommand.Reseat(state.cluster().seats(), seats));
+      return;
+    }
+    Remap remap = RangePlacement.next(state, ready, unfit, large);
     if (remap == null) {
       settledInputs = inputs;
       return;
     }
     LOG.info("key map: {} ranges, {} learners", remap.ranges().size(), remap.learners().size());
+    propose(remap);
+  }
+
+  private void propose(Command change) {
     proposing = true;
-    context.ledger().propose(remap).whenCompleteAsync((_, _) -> proposing = false, loop);
+    context.ledger().propose(change).whenCompleteAsync((_, _) -> proposing = false, loop);
+  }
+
+  /** Each plan costs every node work, and the next joiner would undo much of it. */
+  private boolean awaitsJoiners(LedgerState state) {
+    long now = context.now();
+    if (members != state.cluster().members().size()) {
+      members = state.cluster().members().size();
+      joinedMillis = now;
+    }
+    if (now - joinedMillis >= Math.min(MAX_JOIN_PAUSE_MILLIS, JOIN_PAUSE_MILLIS * members - PERIOD_MILLIS)) {
+      plannedMillis = now;
+      return false;
+    }
+    // After a long wait, the seats and then the map get their turns.
+    if (now - plannedMillis >= MAX_JOIN_WAIT_MILLIS + 3 * PERIOD_MILLIS) {
+      plannedMillis = now;
+    }
+    return now - plannedMillis < MAX_JOIN_WAIT_MILLIS;
   }
 
   /** Every node keeps this up, so that a new leader does not start the clock again. */
   private Set<Integer> unfit(LedgerState state) {
     long now = context.now();
     shunnedUntilMillis.values().removeIf(until -> until < now);
-    Set<Integer> unfit = new HashSet<>(shunnedUntilMillis.keySet());
-    for (Member member : state.cluster().members().values()) {
-      if (member.up()) {
-        downSinceMillis.remove(member.id());
-      } else if (now - downSinceMillis.computeIfAbsent(member.id(), _ -> now)
-          >= context.tuning().replaceAfterMillis()) {
-        unfit.add(member.id());
-      }
+    absences.observe(state.cluster(), now);
+    Set<Integer> unfit = new HashSet<>(absences.longerThan(context.tuning().replaceAfterMillis()));
+    // When many fall behind the cluster is overloaded, and moving copies would add to that.
+    if (!shunnedUntilMillis.isEmpty() && !Absences.isWidespread(state.cluster(), shunnedUntilMillis.size())) {
+      unfit.addAll(shunnedUntilMillis.keySet());
     }
     return unfit;
   }

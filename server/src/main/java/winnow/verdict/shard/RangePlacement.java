@@ -1,6 +1,7 @@
 package winnow.verdict.shard;
 
 import static java.util.Objects.requireNonNull;
+import static winnow.verdict.shard.RangeHomes.width;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,13 +16,15 @@ import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import winnow.cluster.ledger.Cluster;
-import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.KeyMap.Learner;
 import winnow.cluster.ledger.KeyMap.Range;
+import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.Round;
+import winnow.cluster.ledger.Seating;
 import winnow.cluster.ledger.ShardCommand.Remap;
+import winnow.rows.store.SeatPlan;
 import winnow.verdict.index.HashRange;
 
 /**
@@ -29,7 +32,8 @@ import winnow.verdict.index.HashRange;
  *
  * <p>While no table has rows it goes straight to the best map. After that a node becomes a copy
  * only by first being a learner and catching up. Lost copies are made up first, then copies move to
- * even out zones and load, and then wide or large ranges are halved.
+ * even out zones and load, and then as few ranges are halved as the cluster's size asks for. In a
+ * large cluster {@link RangeHomes} decides where copies belong.
  */
 public final class RangePlacement {
   /** So that a cluster of one or two nodes still judges on several cores. */
@@ -45,6 +49,8 @@ public final class RangePlacement {
   private final int wantedCopies;
   private final Set<Learner> ready;
   private final Set<Integer> unfit;
+  private final Seating seating;
+  private final RangeHomes homes;
   private final Map<Integer, Member> members;
   private final Set<String> zones = new HashSet<>();
   private final List<Range> ranges = new ArrayList<>();
@@ -65,6 +71,8 @@ public final class RangePlacement {
     this.wantedCopies = cluster.copies();
     this.ready = ready;
     this.unfit = unfit;
+    this.seating = Seating.of(cluster);
+    this.homes = new RangeHomes(cluster.seats());
     this.members = new HashMap<>(cluster.members());
     cluster.members().keySet().stream().filter(this::isFit).forEach(byLoad::add);
     byLoad.forEach(node -> zones.add(member(node).place().zone()));
@@ -74,6 +82,7 @@ public final class RangePlacement {
   public static boolean isSettled(LedgerState state) {
     return !state.keyMap().ranges().isEmpty()
         && state.keyMap().learners().isEmpty()
+        && SeatPlan.next(state, Set.of()).equals(state.cluster().seats())
         && next(state, Set.of(), Set.of(), Set.of()) == null;
   }
 
@@ -108,13 +117,18 @@ public final class RangePlacement {
 
   private int wantedRanges() {
     long rows = state.extents().holderSets().stream().mapToLong(set -> set.sums().rows()).sum();
-    return (int) Math.max(Math.max(MIN_RANGES, byLoad.size()), rows / MAX_ROWS_PER_RANGE);
+    int nodes = homes.apply() ? homes.groups().size() * wantedCopies : byLoad.size();
+    return (int) Math.max(Math.max(MIN_RANGES, nodes), rows / MAX_ROWS_PER_RANGE);
   }
 
   private void layOutAfresh() {
     int count = wantedRanges();
+    homes.groups().forEach(group -> group.forEach(node -> addLoad(node, wantedCopies)));
     for (int i = 0; i < count; i++) {
       List<Integer> copies = new ArrayList<>();
+      if (homes.apply()) {
+        homes.groups().get(i / wantedCopies).stream().filter(this::isFit).limit(wantedCopies).forEach(copies::add);
+      }
       for (Integer node;
           copies.size() < wantedCopies && (node = best(_ -> true, copies)) != null; ) {
         copies.add(node);
@@ -137,22 +151,24 @@ public final class RangePlacement {
       }
     }
     for (int i = 0; i < map.ranges().size(); i++) {
-      promote(map.ranges().get(i), byRange.getOrDefault(i, List.of()));
+      Range range = map.ranges().get(i);
+      List<Learner> pupils = byRange.getOrDefault(i, List.of());
+      homes.settle(range, nodesOf(pupils, range.from(), range.to()));
+      promote(range, pupils);
     }
     ranges.forEach(this::makeUp);
     adoptOrphans(map);
-    if (learners.isEmpty()) {
+    if (learners.isEmpty() && homes.apply()) {
+      homes.level(
+          ranges,
+          group -> group.size() == wantedCopies && group.stream().allMatch(this::isAble),
+          this::gather);
+    } else if (learners.isEmpty()) {
       ranges.forEach(this::balance);
     }
     if (learners.isEmpty()) {
-      long widest = Math.ceilDiv(KeyMap.HASH_SPACE, wantedRanges());
-      ranges.stream()
-          .filter(
-              range ->
-                  width(range) > widest || large.contains(new HashRange(range.from(), range.to())))
-          .forEach(this::split);
+      splitSome(large);
     }
-
     learners.sort(
         Comparator.comparingLong(Learner::from)
             .thenComparingLong(Learner::to)
@@ -186,8 +202,9 @@ public final class RangePlacement {
         keep(learner);
       }
     }
-    while (copies.size() > wantedCopies || (copies.size() > 1 && isRetired(worst(copies)))) {
-      Integer leaving = worst(copies);
+    List<Integer> home = homes.of(range);
+    while (copies.size() > wantedCopies || (copies.size() > 1 && isRetired(worst(copies, home)))) {
+      Integer leaving = worst(copies, home);
       copies.remove(/* element */ leaving);
       addLoad(leaving, -width(range));
     }
@@ -198,11 +215,29 @@ public final class RangePlacement {
   private void makeUp(Range range) {
     List<Integer> kept = new ArrayList<>(range.copies());
     kept.removeIf(node -> !isFit(node));
+    gather(range, homes.of(range));
     kept.addAll(nodesOf(learners, range.from(), range.to()));
+    // A member of the home group that is busy learning is worth waiting for.
+    for (int node : homes.of(range)) {
+      if (!kept.contains(node) && isFit(node) && member(node).takesCopies()) {
+        kept.add(node);
+      }
+    }
     for (Integer node;
         kept.size() < wantedCopies && (node = best(this::canLearn, kept)) != null; ) {
       kept.add(node);
       enlist(node, range.from(), range.to());
+    }
+  }
+
+  /** Has the members of a group learn a range, as far as they are able. */
+  private void gather(Range range, List<Integer> group) {
+    for (int node : group) {
+      if (!range.copies().contains(node)
+          && isAble(node)
+          && !learners.contains(new Learner(node, range.from(), range.to()))) {
+        enlist(node, range.from(), range.to());
+      }
     }
   }
 
@@ -227,10 +262,26 @@ public final class RangePlacement {
     }
   }
 
+  /** Halves large ranges, and the widest until there are enough. So one more node splits one. */
+  private void splitSome(Set<HashRange> large) {
+    long even = Math.ceilDiv(KeyMap.HASH_SPACE, wantedRanges());
+    int lacking = wantedRanges() - ranges.size();
+    List<Range> widestFirst = new ArrayList<>(ranges);
+    widestFirst.sort(
+        Comparator.comparingLong((Range range) -> -(width(range) + 1) / 4)
+            .thenComparingLong(range -> -load(range.copies().getFirst())));
+    for (Range range : widestFirst) {
+      boolean wide = width(range) > (lacking > 0 ? even : 2 * even);
+      if (wide || large.contains(new HashRange(range.from(), range.to()))) {
+        split(range);
+        lacking--;
+      }
+    }
+  }
+
   /** Each copy learns both halves, from its own shard. */
   private void split(Range range) {
-    if (range.copies().size() >= wantedCopies
-        && range.copies().stream().allMatch(node -> canLearn(node) && isFit(node))) {
+    if (range.copies().size() >= wantedCopies && range.copies().stream().allMatch(this::isAble)) {
       for (int node : range.copies()) {
         enlist(node, range.from(), middle(range));
         enlist(node, middle(range), range.to());
@@ -239,7 +290,7 @@ public final class RangePlacement {
   }
 
   private void balance(Range range) {
-    if (!relieve(range, worst(range.copies()))) {
+    if (!relieve(range, worst(range.copies(), List.of()))) {
       relieve(range, Collections.max(range.copies(), Comparator.comparingLong(this::load)));
     }
   }
@@ -279,12 +330,13 @@ public final class RangePlacement {
     return best;
   }
 
-  private Integer worst(List<Integer> copies) {
+  private Integer worst(List<Integer> copies, List<Integer> home) {
     return copies.stream()
         .max(
             Comparator.comparing(this::isRetired)
                 .thenComparing(node -> !isFit(node))
                 .thenComparing(node -> !cluster.isUp(node))
+                .thenComparing(node -> !home.contains(node))
                 .thenComparingLong(node -> crowding(node, copies)))
         .orElseThrow();
   }
@@ -303,6 +355,10 @@ public final class RangePlacement {
       count += member(node).place().zone().equals(zone) ? 1 : 0;
     }
     return count;
+  }
+
+  private boolean isAble(int node) {
+    return isFit(node) && canLearn(node);
   }
 
   private boolean canLearn(int node) {
@@ -330,7 +386,7 @@ public final class RangePlacement {
   }
 
   private boolean isFit(int node) {
-    return member(node).phase() == Member.Phase.ACTIVE && !unfit.contains(node);
+    return member(node).phase() == Member.Phase.ACTIVE && !unfit.contains(node) && !seating.isSpared(node);
   }
 
   private boolean isRetired(int node) {
@@ -351,10 +407,6 @@ public final class RangePlacement {
     if (fit) {
       byLoad.add(node);
     }
-  }
-
-  private static long width(Range range) {
-    return range.to() - range.from();
   }
 
   private static long middle(Range range) {

@@ -1,0 +1,87 @@
+package winnow.rows.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.pcollections.TreePMap;
+import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.Command;
+import winnow.cluster.ledger.Extents;
+import winnow.cluster.ledger.Frozen;
+import winnow.cluster.ledger.Holding;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.MemberCommand;
+import winnow.rows.store.HolderPlacement;
+import winnow.rows.store.SeatPlan;
+
+class RepairPlannerTest {
+  private LedgerState state = LedgerState.EMPTY;
+
+  @Test
+  void aLostNodesCopiesAreMadeByManyNodesAndThenGatherOnItsSuccessor() {
+    apply(new MemberCommand.Found(1, 1, Cluster.AUTOMATIC, 0, place(0)));
+    IntStream.range(1, 60).forEach(node -> apply(new MemberCommand.Join(node, place(node))));
+    reseat();
+    TreeMap<Long, Frozen> segments = new TreeMap<>();
+    for (long id = 0; id < 12 * 300; id++) {
+      List<Integer> group = state.cluster().seats().groups().get((int) id % 12);
+      segments.put(id, new Frozen(id, group, 1 << 20, 0, id << 20, (id + 1) << 20, 0));
+    }
+    state = state.with(new Extents(TreePMap.empty(), Map.of(1L, segments)));
+    apply(new MemberCommand.Join(100, place(30)));
+    reseat();
+
+    Multiset<Integer> restorers = step(RepairPlanner.Kind.RESTORE);
+    assertThat(restorers).hasSize(300);
+    assertThat(restorers.entrySet()).hasSize(8).allMatch(share -> share.getCount() < 50);
+    assertThat(Redundancy.of(state).underReplicated()).isZero();
+
+    assertThat(step(RepairPlanner.Kind.SHIFT)).containsOnly(61);
+    step(RepairPlanner.Kind.DROP);
+    assertThat(Redundancy.of(state).repairing()).isZero();
+    assertThat(state.extents().holderSets()).hasSize(12);
+  }
+
+  /** Takes all steps that are due, which must be of one kind, and returns their actors. */
+  private Multiset<Integer> step(RepairPlanner.Kind kind) {
+    RepairPlanner planner =
+        new RepairPlanner(
+            state.cluster(),
+            new HolderPlacement(state.cluster()),
+            RepairPlanner.Overdue.NOBODY,
+            new Balance(state, 8 << 20));
+    Multiset<Integer> actors = HashMultiset.create();
+    Holding.forEach(
+        state,
+        holding ->
+            planner
+                .next(holding)
+                .ifPresent(
+                    step -> {
+                      assertThat(step.kind()).isEqualTo(kind);
+                      actors.add(step.actor());
+                      apply(holding.moveTo(step.holders()));
+                    }));
+    return actors;
+  }
+
+  private void reseat() {
+    apply(new MemberCommand.Reseat(state.cluster().seats(), SeatPlan.next(state, Set.of())));
+  }
+
+  private void apply(Command command) {
+    state = command.apply(state.at(state.index() + 1));
+  }
+
+  private static Member.Place place(int node) {
+    return new Member.Place("", "n" + node + ":2", "", "z" + node % 3);
+  }
+}
