@@ -17,6 +17,7 @@ import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.Restoration;
 import winnow.door.session.Roles;
 import winnow.query.engine.QueryEngine.SystemTable;
 
@@ -71,7 +72,7 @@ final class SysTables {
             .number("watermark", LedgerState::watermark)
             .number("numbered", s -> s.order().numbered())
             .number("age_ms", _ -> health.watermarkAgeMillis())
-            .number("winners", s -> s.watermark() - s.order().excluded())
+            .number("winners", s -> s.watermark() - s.order().excluded() - Restoration.unusedNumbers(s.catalog()))
             .number("excluded", s -> s.order().excluded())
             .number("ledger_index", LedgerState::index)
             .number("cluster_id", s -> s.cluster().id())
