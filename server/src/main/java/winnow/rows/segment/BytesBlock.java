@@ -1,5 +1,6 @@
 package winnow.rows.segment;
 
+import winnow.base.row.Effort;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.BytesColumn;
@@ -77,6 +78,7 @@ final class BytesBlock {
   private void reserve(int places) {
     int needed = starts[places] + BitPacking.SLACK_BYTES;
     if (needed > data.length) {
+      Effort.allocating(needed);
       long likely = (long) needed * rows.count() / places;
       data =
           Arrays.copyOf(
