@@ -50,7 +50,13 @@ class GroupRepairTest {
     Cluster cluster = rig.state().cluster();
     List<SimNode> zone =
         rig.world.nodes().stream()
-            .filter(node -> cluster.member(node.id()).place().zone().equals(cluster.member(3).place().zone()))
+            .filter(
+                node ->
+                    cluster
+                        .member(node.id())
+                        .place()
+                        .zone()
+                        .equals(cluster.member(3).place().zone()))
             .toList();
     zone.forEach(SimNode::kill);
     rig.stream(3_000);

@@ -72,7 +72,9 @@ final class SysTables {
             .number("watermark", LedgerState::watermark)
             .number("numbered", s -> s.order().numbered())
             .number("age_ms", _ -> health.watermarkAgeMillis())
-            .number("winners", s -> s.watermark() - s.order().excluded() - Restoration.unusedNumbers(s.catalog()))
+            .number(
+                "winners",
+                s -> s.watermark() - s.order().excluded() - Restoration.unusedNumbers(s.catalog()))
             .number("excluded", s -> s.order().excluded())
             .number("ledger_index", LedgerState::index)
             .number("cluster_id", s -> s.cluster().id())

@@ -68,7 +68,8 @@ class PlacementTest {
     replan();
     // A split counts as much as a move. One node may complete a group of five.
     double share = (added + 4.0 * Math.min(1, state.cluster().seats().groups().size())) / nodes;
-    assertThat((double) learned / KeyMap.HASH_SPACE / state.cluster().copies()).isLessThan(2.5 * share);
+    assertThat((double) learned / KeyMap.HASH_SPACE / state.cluster().copies())
+        .isLessThan(2.5 * share);
     assertSpread(zones, 1.4);
   }
 
@@ -98,7 +99,9 @@ class PlacementTest {
     addRow();
     for (int node = 1; node < 90; node++) {
       Member.Place at = place(node, 1);
-      apply(new MemberCommand.Join(node, new Member.Place(at.sql(), at.link(), at.http(), "z" + node / 30)));
+      apply(
+          new MemberCommand.Join(
+              node, new Member.Place(at.sql(), at.link(), at.http(), "z" + node / 30)));
       if (node % 10 == 9) {
         replan();
       }
@@ -114,7 +117,8 @@ class PlacementTest {
       apply(new MemberCommand.SetPhase(node, Member.Phase.DRAINING));
       replan();
       apply(new MemberCommand.SetPhase(node, Member.Phase.RETIRED));
-      assertThat(copySets()).allMatch(set -> set.size() == 5 && set.stream().allMatch(state.cluster()::isUp));
+      assertThat(copySets())
+          .allMatch(set -> set.size() == 5 && set.stream().allMatch(state.cluster()::isUp));
     }
     assertThat(state.cluster().seats()).isEqualTo(Seats.NONE);
   }
@@ -136,7 +140,8 @@ class PlacementTest {
       BitSet down = new BitSet();
       random.ints(1, 601).distinct().limit(60).forEach(down::set);
       boolean noMajority = voters.stream().filter(down::get).count() >= 5;
-      stops += noMajority || sets.stream().anyMatch(set -> set.stream().allMatch(down::get)) ? 1 : 0;
+      stops +=
+          noMajority || sets.stream().anyMatch(set -> set.stream().allMatch(down::get)) ? 1 : 0;
     }
     assertThat(stops).isBetween(5, 40);
   }
@@ -205,7 +210,9 @@ class PlacementTest {
         new CatalogCommand.CreateTable("t", List.of(new Field("id", Type.TEXT, true)), List.of(0)));
     apply(new ExtentCommand.Open(state.index(), 1, state.keyMap().ranges().getFirst().copies()));
     apply(new OrderCommand.Advance(List.of(), List.of(new OrderCommand.Length(state.index(), 1))));
-    apply(new OrderCommand.Advance(List.of(new OrderCommand.Coverage(0, new RoaringBitmap())), List.of()));
+    apply(
+        new OrderCommand.Advance(
+            List.of(new OrderCommand.Coverage(0, new RoaringBitmap())), List.of()));
   }
 
   private void apply(Command command) {

@@ -25,7 +25,9 @@ import winnow.base.row.WinnowException;
  * </pre>
  *
  * <p>So changing a stored record's components, or the name of a stored case or constant, changes
- * the format: raise the version of its {@link Envelope}.
+ * the format: raise the version of its {@link Envelope}. A type that is only ever stored behind a
+ * presence byte may instead add toWire2() and fromWire2(...). That byte is then 2, and
+ * fromWire(...) goes on reading what was stored behind a 1.
  */
 public final class Codec {
   private static final ClassValue<Integer> TAGS =

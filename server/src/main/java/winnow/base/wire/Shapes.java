@@ -65,10 +65,10 @@ final class Shapes {
     if (type.isEnum()) {
       return constants(type);
     }
-    for (Method method : type.getDeclaredMethods()) {
-      if (method.getName().equals("fromWire")) {
-        return converted(type, method);
-      }
+    Shape first = converted(type, "");
+    Shape second = converted(type, "2");
+    if (first != null) {
+      return second == null ? first : new Shape(second.writer(), second.reader(), first);
     }
     if (type.isRecord()) {
       return record(type);
@@ -89,14 +89,28 @@ final class Shapes {
         in -> Objects.requireNonNull(byName.get(Leaves.getString(in)), "unknown constant"));
   }
 
-  private static Shape converted(Class<?> type, Method fromWire) {
-    Method toWire = (Method) call(() -> type.getDeclaredMethod("toWire"));
-    toWire.setAccessible(true);
-    fromWire.setAccessible(true);
-    Type form = toWire.getGenericReturnType();
+  /** Null unless the type has that form. One that is only read needs no toWire. */
+  private static @Nullable Shape converted(Class<?> type, String suffix) {
+    Method fromWire = method(type, "fromWire" + suffix);
+    Method toWire = method(type, "toWire" + suffix);
+    if (fromWire == null) {
+      return null;
+    }
+    Type form = fromWire.getGenericParameterTypes()[0];
     return new Shape(
-        (out, value) -> of(form).write(out, call(() -> toWire.invoke(value))),
+        (out, value) ->
+            of(form).write(out, call(() -> Objects.requireNonNull(toWire).invoke(value))),
         in -> call(() -> fromWire.invoke(null, of(form).read(in))));
+  }
+
+  private static @Nullable Method method(Class<?> type, String name) {
+    for (Method method : type.getDeclaredMethods()) {
+      if (method.getName().equals(name)) {
+        method.setAccessible(true);
+        return method;
+      }
+    }
+    return null;
   }
 
   private static Shape record(Class<?> type) {

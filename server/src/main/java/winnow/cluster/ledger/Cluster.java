@@ -17,7 +17,7 @@ public record Cluster(
   private static final int MAX_AUTOMATIC_TOLERANCE = 4;
   private static final int USUAL_COPIES = 3;
 
-  /** Every release's snapshots have this form. {@link LedgerState} stores the seats beside it. */
+  /** The form in snapshots of 0.3.0 and before. */
   record Stored(long id, long hashSeed, int chosenTolerance, TreePMap<Integer, Member> members) {}
 
   static Cluster fromWire(Stored stored) {
@@ -25,8 +25,14 @@ public record Cluster(
         stored.id, stored.hashSeed, stored.chosenTolerance, stored.members, Seats.NONE);
   }
 
-  Stored toWire() {
-    return new Stored(id, hashSeed, chosenTolerance, members);
+  record Seated(Stored rest, Seats seats) {}
+
+  static Cluster fromWire2(Seated stored) {
+    return fromWire(stored.rest).with(stored.seats);
+  }
+
+  Seated toWire2() {
+    return new Seated(new Stored(id, hashSeed, chosenTolerance, members), seats);
   }
 
   public @Nullable Member member(int memberId) {

@@ -18,12 +18,7 @@ import winnow.rows.store.FileId;
  * @param onUnable hears, on any thread, of each holder that did not take it
  */
 record Attempt(
-    Host host,
-    Ledger ledger,
-    long index,
-    Extent extent,
-    FileId segment,
-    IntConsumer onUnable) {
+    Host host, Ledger ledger, long index, Extent extent, FileId segment, IntConsumer onUnable) {
   private static final long TIMEOUT_MILLIS = 15_000;
 
   CompletableFuture<Long> run(List<Integer> holders) {

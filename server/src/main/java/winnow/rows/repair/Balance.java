@@ -100,7 +100,9 @@ final class Balance {
     }
     Map<List<Integer>, Integer> giverBySet = new HashMap<>();
     for (HolderSet set : state.extents().holderSets()) {
-      if (set.holders().contains(self) && !seats.groups().isEmpty() && planner.next(set.holders()).isPresent()) {
+      if (set.holders().contains(self)
+          && !seats.groups().isEmpty()
+          && planner.next(set.holders()).isPresent()) {
         return wanted;
       }
       giverTo(self, set.holders(), planner)

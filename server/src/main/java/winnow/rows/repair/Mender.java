@@ -77,7 +77,9 @@ final class Mender {
   CompletableFuture<?> keepOnly(Holding holding, RepairPlanner.Step step, long index) {
     CompletableFuture<Boolean> all = CompletableFuture.completedFuture(true);
     for (int holder : step.vouchers()) {
-      var answer = host.network().call(holder, new Vouch(holding, index), host.patience().millis(TIMEOUT_MILLIS));
+      var answer =
+          host.network()
+              .call(holder, new Vouch(holding, index), host.patience().millis(TIMEOUT_MILLIS));
       all = all.thenCombine(answer, Boolean::logicalAnd);
     }
     return all.thenCompose(

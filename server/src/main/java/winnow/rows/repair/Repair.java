@@ -155,7 +155,8 @@ public final class Repair {
 
   private void noteChange(LedgerState state, Holding segment) {
     FileId file = FileId.of(segment);
-    if (!segment.holders().contains(ledger.self()) || !state.extents().frozen().containsKey(segment.table())) {
+    if (!segment.holders().contains(ledger.self())
+        || !state.extents().frozen().containsKey(segment.table())) {
       if (store.shelf().has(file)) {
         janitor.watch(file);
       }

@@ -20,7 +20,9 @@ final class SegmentWatch {
     }
     for (var table : now.frozen().entrySet()) {
       long id = table.getKey();
-      table.getValue().forEachChangedSince(before.frozenOf(id), one -> action.accept(Holding.of(id, one)));
+      table
+          .getValue()
+          .forEachChangedSince(before.frozenOf(id), one -> action.accept(Holding.of(id, one)));
     }
     for (var table : before.frozen().entrySet()) {
       if (!now.frozen().containsKey(table.getKey())) {

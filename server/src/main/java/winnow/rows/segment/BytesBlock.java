@@ -1,10 +1,10 @@
 package winnow.rows.segment;
 
-import winnow.base.row.Effort;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.ColumnDecoder;
+import winnow.base.row.Effort;
 
 /**
  * Reads blocks of byte strings into one column.

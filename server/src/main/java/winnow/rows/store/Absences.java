@@ -31,7 +31,8 @@ public final class Absences {
 
   /** Whether so many members share a trouble that it is the cluster's, and not theirs. */
   public static boolean isWidespread(Cluster cluster, int troubled) {
-    return troubled > Math.max(Math.max(1, cluster.tolerance()), cluster.active().size() / OUTAGE_SHARE);
+    return troubled
+        > Math.max(Math.max(1, cluster.tolerance()), cluster.active().size() / OUTAGE_SHARE);
   }
 
   @SuppressWarnings("ReferenceEquality") // The ledger never changes it in place.

@@ -53,7 +53,8 @@ final class Download {
     Transfers.Pull pull = new Transfers.Pull(order.file, position, order.rows);
     Callbacks.on(
         loop,
-        host.network().call(order.sources.get(source), pull, host.patience().millis(TIMEOUT_MILLIS)),
+        host.network()
+            .call(order.sources.get(source), pull, host.patience().millis(TIMEOUT_MILLIS)),
         this::receive,
         this::tryNextSource);
   }

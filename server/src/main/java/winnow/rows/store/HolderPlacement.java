@@ -46,7 +46,8 @@ public final class HolderPlacement {
       rankInZone.put(member.id(), seen.merge(member.place().zone(), 1, Integer::sum));
     }
     ring.sort(
-        Comparator.comparing((Member member) -> Integer.toUnsignedLong(seats.groupOf(member.id())))
+        Comparator.comparingLong(
+                (Member member) -> Integer.toUnsignedLong(seats.groupOf(member.id())))
             .thenComparing(member -> rankInZone.getOrDefault(member.id(), 0))
             .thenComparing(member -> member.place().zone()));
     for (Member member : ring) {
@@ -92,7 +93,8 @@ public final class HolderPlacement {
   /** Holders for a new extent: the writer if it can be one, and as many more as are usable. */
   public List<Integer> forWriter(int writer, IntPredicate usable) {
     boolean seated = seats.groups().isEmpty() || seats.groupOf(writer) != Seats.NO_GROUP;
-    boolean holds = seated && positions.containsKey(writer) && takesCopies(writer) && usable.test(writer);
+    boolean holds =
+        seated && positions.containsKey(writer) && takesCopies(writer) && usable.test(writer);
     return fill(holds ? List.of(writer) : List.of(), writer, copies, usable);
   }
 
@@ -159,6 +161,7 @@ public final class HolderPlacement {
       return positions.getOrDefault(anchor, anchor % Math.max(1, ring.size()));
     }
     int own = seats.groupOf(anchor);
-    return groupStarts.getOrDefault(own == Seats.NO_GROUP ? anchor % seats.groups().size() : own, 0);
+    return groupStarts.getOrDefault(
+        own == Seats.NO_GROUP ? anchor % seats.groups().size() : own, 0);
   }
 }

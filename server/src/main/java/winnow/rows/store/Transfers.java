@@ -86,7 +86,9 @@ public final class Transfers {
     if (!pull.file().segment()) {
       try (SharedFile.Lease lease = shelf.lease(pull.file())) {
         return new Chunk(
-            lease.log().blocks((int) pull.from(), (int) pull.to(), CHUNK_BYTES), pull.to(), health.delaysFeeds());
+            lease.log().blocks((int) pull.from(), (int) pull.to(), CHUNK_BYTES),
+            pull.to(),
+            health.delaysFeeds());
       }
     }
     try (DiskFile file = host.disk().open(pull.file().path())) {

@@ -20,7 +20,10 @@ import winnow.rows.store.SeatPlan;
 import winnow.verdict.index.HashRange;
 import winnow.verdict.shard.Messages.Progress;
 
-/** On the leader, gathers what {@link SeatPlan} and {@link RangePlacement} need to know, and proposes their changes. */
+/**
+ * On the leader, gathers what {@link SeatPlan} and {@link RangePlacement} need to know, and
+ * proposes their changes.
+ */
 final class Placer {
   private static final Logger LOG = LoggerFactory.getLogger(Placer.class);
   private static final long PERIOD_MILLIS = 250;
@@ -85,7 +88,10 @@ final class Placer {
     Set<Integer> unfit = unfit(state);
     readyUntilMillis.values().removeIf(until -> until < context.now());
     largeUntilMillis.values().removeIf(until -> until < context.now());
-    if (awaitsJoiners(state) || proposing || !context.ledger().leads() || state.keyMap().ranges().isEmpty()) {
+    if (awaitsJoiners(state)
+        || proposing
+        || !context.ledger().leads()
+        || state.keyMap().ranges().isEmpty()) {
       return;
     }
     Set<Learner> ready = new HashSet<>(readyUntilMillis.keySet());
@@ -133,7 +139,8 @@ final class Placer {
       members = state.cluster().members().size();
       joinedMillis = now;
     }
-    if (now - joinedMillis >= Math.min(MAX_JOIN_PAUSE_MILLIS, JOIN_PAUSE_MILLIS * members - PERIOD_MILLIS)) {
+    if (now - joinedMillis
+        >= Math.min(MAX_JOIN_PAUSE_MILLIS, JOIN_PAUSE_MILLIS * members - PERIOD_MILLIS)) {
       plannedMillis = now;
       return false;
     }
@@ -151,7 +158,8 @@ final class Placer {
     absences.observe(state.cluster(), now);
     Set<Integer> unfit = new HashSet<>(absences.longerThan(context.tuning().replaceAfterMillis()));
     // When many fall behind the cluster is overloaded, and moving copies would add to that.
-    if (!shunnedUntilMillis.isEmpty() && !Absences.isWidespread(state.cluster(), shunnedUntilMillis.size())) {
+    if (!shunnedUntilMillis.isEmpty()
+        && !Absences.isWidespread(state.cluster(), shunnedUntilMillis.size())) {
       unfit.addAll(shunnedUntilMillis.keySet());
     }
     return unfit;

@@ -76,10 +76,9 @@ final class RangeHomes {
    * @param able whether a group can learn one more range
    */
   void level(
-      List<Range> ranges,
-      Predicate<List<Integer>> able,
-      BiConsumer<Range, List<Integer>> move) {
-    List<List<Range>> held = Stream.<List<Range>>generate(ArrayList::new).limit(widths.length).toList();
+      List<Range> ranges, Predicate<List<Integer>> able, BiConsumer<Range, List<Integer>> move) {
+    List<List<Range>> held =
+        Stream.<List<Range>>generate(ArrayList::new).limit(widths.length).toList();
     for (Range range : ranges) {
       Integer home = homeByStart.get(range.from());
       if (home == null) {

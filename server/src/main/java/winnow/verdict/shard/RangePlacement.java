@@ -16,9 +16,9 @@ import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.KeyMap.Learner;
 import winnow.cluster.ledger.KeyMap.Range;
-import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.Round;
@@ -127,7 +127,10 @@ public final class RangePlacement {
     for (int i = 0; i < count; i++) {
       List<Integer> copies = new ArrayList<>();
       if (homes.apply()) {
-        homes.groups().get(i / wantedCopies).stream().filter(this::isFit).limit(wantedCopies).forEach(copies::add);
+        homes.groups().get(i / wantedCopies).stream()
+            .filter(this::isFit)
+            .limit(wantedCopies)
+            .forEach(copies::add);
       }
       for (Integer node;
           copies.size() < wantedCopies && (node = best(_ -> true, copies)) != null; ) {
@@ -386,7 +389,9 @@ public final class RangePlacement {
   }
 
   private boolean isFit(int node) {
-    return member(node).phase() == Member.Phase.ACTIVE && !unfit.contains(node) && !seating.isSpared(node);
+    return member(node).phase() == Member.Phase.ACTIVE
+        && !unfit.contains(node)
+        && !seating.isSpared(node);
   }
 
   private boolean isRetired(int node) {

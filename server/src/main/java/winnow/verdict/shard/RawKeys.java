@@ -118,7 +118,10 @@ final class RawKeys {
     return CatchUp.firstOf(
         context,
         context.byPromise(context.ledger().state(), cursor.source.holders()),
-        holder -> context.network().call(holder, request, context.host().patience().millis(HOLDER_TIMEOUT_MILLIS)));
+        holder ->
+            context
+                .network()
+                .call(holder, request, context.host().patience().millis(HOLDER_TIMEOUT_MILLIS)));
   }
 
   /** An extent that holds the merge back is asked for more next time, and any other for less. */

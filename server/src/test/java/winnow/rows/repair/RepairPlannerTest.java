@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.pcollections.TreePMap;
+import winnow.base.wire.Codec;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.Extents;
@@ -36,6 +37,9 @@ class RepairPlannerTest {
       segments.put(id, new Frozen(id, group, 1 << 20, 0, id << 20, (id + 1) << 20, 0));
     }
     state = state.with(new Extents(TreePMap.empty(), Map.of(1L, segments)));
+    // The seats must outlive a snapshot.
+    state = Codec.decode(LedgerState.class, Codec.encode(LedgerState.class, state));
+    assertThat(state.cluster().seats().groups()).hasSize(12);
     apply(new MemberCommand.Join(100, place(30)));
     reseat();
 
