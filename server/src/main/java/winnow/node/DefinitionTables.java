@@ -2,10 +2,12 @@ package winnow.node;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import winnow.base.row.Field;
 import winnow.base.value.Identifiers;
+import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.ChangeLog;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.View;
@@ -43,15 +45,20 @@ final class DefinitionTables {
             .number("type_oid", column -> column.field().type().oid())
             .number("precision", column -> column.field().type().precision())
             .number("scale", column -> column.field().type().scale()),
-        new Listing<>("grants", state -> Access.grants(state.catalog()))
-            .text("relation", Access.Granted::relation)
-            .text("role", Access.Granted::role)
-            .text("privilege", Access.Granted::privilege),
+        privileges("grants", Access::grants),
+        privileges("privileges", Access::held),
         new Listing<>("changes", state -> ChangeLog.lines(state.catalog()))
             .number("number", ChangeLog.Line::number)
             .time("at", line -> line.millis() * 1000)
             .text("role", ChangeLog.Line::role)
             .text("statement", ChangeLog.Line::statement));
+  }
+
+  private static SystemTable privileges(String name, Function<Catalog, List<Access.Granted>> rows) {
+    return new Listing<>(name, state -> rows.apply(state.catalog()))
+        .text("relation", Access.Granted::relation)
+        .text("role", Access.Granted::role)
+        .text("privilege", Access.Granted::privilege);
   }
 
   /** Only for pg_catalog, which needs a steady number. */

@@ -2,6 +2,7 @@ package winnow.node;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -11,11 +12,16 @@ import winnow.base.row.Column;
 import winnow.base.row.Field;
 import winnow.base.row.LongColumn;
 import winnow.base.row.Type;
+import winnow.base.value.Identifiers;
 import winnow.cluster.ledger.LedgerState;
 import winnow.query.engine.QueryEngine.SystemTable;
 
 /** A table of the sys schema, declared column by column, with one row for each item. */
 final class Listing<T> implements SystemTable {
+  private static final Set<String> DEFINITIONS =
+      Identifiers.words(
+          "tables extents columns roles views view_columns grants privileges changes subscriptions");
+
   private final String name;
   private final Function<LedgerState, List<T>> items;
   private final List<Field> fields = new ArrayList<>();
@@ -58,6 +64,11 @@ final class Listing<T> implements SystemTable {
   @Override
   public String name() {
     return name;
+  }
+
+  @Override
+  public boolean listsDefinitions() {
+    return DEFINITIONS.contains(name);
   }
 
   @Override

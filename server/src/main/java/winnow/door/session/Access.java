@@ -1,5 +1,6 @@
 package winnow.door.session;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,7 @@ import winnow.door.session.Roles.Role;
  * @param known the role that it has now
  */
 public record Access(Session.Login login, @Nullable Role known) {
-  /** A privilege that was granted on one relation. The role may be {@code public}. */
+  /** A privilege on one relation. The role may be {@code public}. */
   public record Granted(String relation, String role, String privilege) {}
 
   boolean has(Catalog catalog, Privilege privilege, String relation) {
@@ -59,11 +60,26 @@ public record Access(Session.Login login, @Nullable Role known) {
             !has(catalog, Privilege.SELECT, relation) && !has(catalog, Privilege.INSERT, relation));
   }
 
+  /** What each role may do with each relation, by whatever grant or right. */
+  public static List<Granted> held(Catalog catalog) {
+    List<Role> roles = Roles.all(catalog);
+    List<Granted> held = new ArrayList<>();
+    for (String relation : Relations.names(catalog)) {
+      for (Privilege privilege : Privilege.on(catalog, relation)) {
+        roles.stream()
+            .filter(role -> privilege.isHeld(catalog, role, relation))
+            .forEach(role -> held.add(new Granted(relation, role.name(), privilege.name())));
+      }
+    }
+    return held;
+  }
+
   public static List<Granted> grants(Catalog catalog) {
     Map<String, Function<String, Granted>> byText = new HashMap<>();
     for (Privilege privilege : Privilege.values()) {
       byText.put(
-          privilege.grantTo(null), relation -> new Granted(relation, "public", privilege.name()));
+          privilege.grantTo(null),
+          relation -> new Granted(relation, Privilege.EVERYONE, privilege.name()));
       for (Role role : Roles.all(catalog)) {
         byText.put(
             privilege.grantTo(role),

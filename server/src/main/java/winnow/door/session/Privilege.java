@@ -1,5 +1,6 @@
 package winnow.door.session;
 
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
@@ -15,13 +16,18 @@ enum Privilege {
   SELECT(Right.READER),
   INSERT(Right.FEED);
 
-  private static final String EVERYONE = "public";
+  static final String EVERYONE = "public";
 
   /** The right that gives it on all relations. */
   final Right everywhere;
 
   Privilege(Right everywhere) {
     this.everywhere = everywhere;
+  }
+
+  /** A view takes no rows. */
+  static List<Privilege> on(Catalog catalog, String relation) {
+    return catalog.tables().containsKey(relation) ? List.of(values()) : List.of(SELECT);
   }
 
   /** The stored text of its grant to a role, or with null to all. */

@@ -51,6 +51,13 @@ public final class Roles {
     String word() {
       return name().toLowerCase(Locale.ROOT);
     }
+
+    static @Nullable Right named(String word) {
+      return Arrays.stream(values())
+          .filter(right -> right.word().equals(word))
+          .findFirst()
+          .orElse(null);
+    }
   }
 
   /**
@@ -198,24 +205,8 @@ public final class Roles {
     if (parts.length != 3 || !parts[0].equals(VERSION)) {
       throw new WinnowException(SqlState.DATA_CORRUPTED, "role \"" + name + "\" is unreadable");
     }
-    List<String> words = parts[2].isEmpty() ? List.of() : List.of(parts[2].split(","));
-    return new Role(name, Long.parseLong(parts[1]), rights(words));
-  }
-
-  static Set<Right> rights(List<String> words) {
-    Set<Right> rights = EnumSet.noneOf(Right.class);
-    for (String word : words) {
-      rights.add(
-          Arrays.stream(Right.values())
-              .filter(right -> right.word().equals(word))
-              .findFirst()
-              .orElseThrow(
-                  () ->
-                      new WinnowException(
-                          SqlState.UNDEFINED_OBJECT,
-                          "role \"" + word + "\" cannot be granted",
-                          "The roles to grant are feed, reader and admin.")));
-    }
-    return rights;
+    Set<Right> rights = EnumSet.allOf(Right.class);
+    rights.removeIf(right -> !List.of(parts[2].split(",")).contains(right.word()));
+    return new Role(name, Long.parseLong(parts[1]), rights);
   }
 }

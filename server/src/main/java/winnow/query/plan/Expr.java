@@ -10,6 +10,7 @@ import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Column;
+import winnow.base.row.Effort;
 import winnow.base.row.Kind;
 import winnow.base.row.Type;
 
@@ -133,6 +134,7 @@ public sealed interface Expr {
 
   /** A copy with each direct operand replaced. */
   default Expr mapOperands(UnaryOperator<Expr> change) {
+    Effort.tick();
     return switch (this) {
       case Ref _, Literal _, Untyped _, UntypedParameter _, Parameter _ -> this;
       case Call call -> new Call(call.function(), map(call.arguments(), change), call.type());

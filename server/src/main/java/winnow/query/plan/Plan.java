@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import winnow.base.row.Effort;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
 
@@ -294,6 +295,7 @@ public sealed interface Plan {
 
   /** A copy with each direct input, and each of this operator's own expressions, replaced. */
   default Plan map(UnaryOperator<Plan> child, UnaryOperator<Expr> expr) {
+    Effort.tick();
     return switch (this) {
       case Scan p -> new Scan(p.table, p.mode, p.columns, expr.apply(p.filter));
       case SystemScan _, Input _ -> this;

@@ -4,10 +4,10 @@
 -- its key's index (+1), its key's constraint (+2), and its raw (+3) and excluded (+4) views.
 
 CREATE VIEW pg_catalog._columns AS
-SELECT 16384 + abs(table_id) % 100000000 * 8 AS relid, *,
-  CASE WHEN "precision" < 0 THEN -1 WHEN type_oid = 1700 THEN "precision" * 65536 + scale + 4
-    ELSE "precision" + 4 END::int AS typmod
+SELECT 16384 + abs(table_id) % 100000000 * 8 AS relid, *, _typmod(type_oid, "precision", scale) AS typmod
 FROM sys.columns;
+
+CREATE VIEW pg_catalog._views AS SELECT _view_oid(id) AS relid, * FROM sys.views;
 
 CREATE VIEW pg_catalog._tables AS
 SELECT relid, table_name AS name, count(*)::int2 AS columns,
@@ -51,9 +51,13 @@ SELECT relid + place AS oid, name || suffix AS relname, namespace::int8 AS relna
   false AS relhasrules, false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity,
   false AS relforcerowsecurity, true AS relispopulated, 'd' AS relreplident, false AS relispartition,
   NULL AS relacl, NULL AS reloptions, NULL AS relpartbound
-FROM pg_catalog._tables, (VALUES
-  (0, '', 2200, 'r', 2, 0), (1, '_pkey', 2200, 'i', 403, 0), (3, '', 2201, 'v', 0, 2),
-  (4, '', 2202, 'v', 0, 3)) f (place, suffix, namespace, kind, method, added);
+FROM (
+  SELECT relid, name, columns, keys, f.* FROM pg_catalog._tables, (VALUES
+    (0, '', 2200, 'r', 2, 0), (1, '_pkey', 2200, 'i', 403, 0), (3, '', 2201, 'v', 0, 2),
+    (4, '', 2202, 'v', 0, 3)) f (place, suffix, namespace, kind, method, added)
+  UNION ALL
+  SELECT _view_oid(view_id), view_name, count(*)::int2, 0::int2, 0, '', 2200, 'v', 0, 0
+  FROM sys.view_columns GROUP BY 1, 2) c;
 
 CREATE VIEW pg_catalog.pg_attribute AS
 SELECT attrelid, attname, atttypid, -1 AS attstattarget, length AS attlen, attnum::int2, 0 AS attndims,
@@ -70,6 +74,9 @@ FROM (
   FROM pg_catalog._tables, (VALUES
     (3, 1, '_seq', 20), (3, 2, '_excluded', 16), (4, 1, '_seq', 20), (4, 2, '_winner_seq', 20),
     (4, 3, '_differs', 16)) h (place, after, name, type_oid)
+  UNION ALL
+  SELECT _view_oid(view_id), name, type_oid, position, _typmod(type_oid, "precision", scale), false
+  FROM sys.view_columns
 ) a (attrelid, attname, atttypid, attnum, atttypmod, attnotnull)
 JOIN pg_catalog._types t ON t.oid = atttypid;
 
@@ -118,6 +125,10 @@ CREATE VIEW pg_catalog.pg_tables AS
 SELECT 'public' AS schemaname, name AS tablename, 'winnow' AS tableowner, NULL AS tablespace,
   true AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
 FROM pg_catalog._tables;
+
+CREATE VIEW pg_catalog.pg_views AS
+SELECT 'public' AS schemaname, name AS viewname, 'winnow' AS viewowner, definition || ';' AS definition
+FROM sys.views;
 
 CREATE VIEW pg_catalog.pg_settings AS
 SELECT * FROM (VALUES
@@ -175,6 +186,20 @@ SELECT 'winnow' AS table_catalog, nspname AS table_schema, relname AS table_name
   CASE relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type,
   CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_insertable_into
 FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE relkind <> 'i';
+
+CREATE VIEW information_schema.views AS
+SELECT 'winnow' AS table_catalog, schemaname AS table_schema, viewname AS table_name,
+  definition AS view_definition, 'NONE' AS check_option, 'NO' AS is_updatable, 'NO' AS is_insertable_into
+FROM pg_catalog.pg_views;
+
+CREATE VIEW information_schema.table_privileges AS
+SELECT 'winnow' AS grantor, CASE role WHEN 'public' THEN 'PUBLIC' ELSE role END AS grantee,
+  'winnow' AS table_catalog, 'public' AS table_schema, relation AS table_name,
+  privilege AS privilege_type, 'NO' AS is_grantable
+FROM sys.grants;
+
+CREATE VIEW information_schema.role_table_grants AS
+SELECT * FROM information_schema.table_privileges WHERE grantee <> 'PUBLIC';
 
 CREATE VIEW information_schema.columns AS
 SELECT 'winnow' AS table_catalog, nspname AS table_schema, relname AS table_name, attname AS column_name,
@@ -237,7 +262,6 @@ CREATE FUNCTION shobj_description(object, catalog) RETURN NULL;
 CREATE FUNCTION col_description(class, number) RETURN NULL;
 CREATE FUNCTION pg_get_expr(tree, class) RETURN NULL;
 CREATE FUNCTION pg_get_expr(tree, class, pretty) RETURN NULL;
-CREATE FUNCTION pg_get_viewdef(class, pretty) RETURN NULL;
 CREATE FUNCTION pg_table_size(class) RETURN NULL::int8;
 CREATE FUNCTION pg_database_size(database) RETURN NULL::int8;
 
@@ -254,6 +278,26 @@ CREATE FUNCTION format_type(type, modifier) RETURN
     WHEN $2::int IS NULL OR $2::int < 0 THEN ''
     WHEN $1 = 1700 THEN '(' || ($2::int - 4) / 65536 || ',' || ($2::int - 4) % 65536 || ')'
     ELSE '(' || $2::int - 4 || ')' END;
+
+CREATE FUNCTION _typmod(type, digits, scale) RETURN
+  CASE WHEN $2 < 0 THEN -1 WHEN $1 = 1700 THEN $2 * 65536 + $3 + 4 ELSE $2 + 4 END::int;
+
+-- Above every table's.
+CREATE FUNCTION _view_oid(id) RETURN 16384 + (100000000 + $1 % 160000000) * 8;
+
+-- A relation may be given by its oid or its name.
+CREATE FUNCTION _class(class) RETURN
+  CASE WHEN $1::text ~ '^[0-9]+$' THEN $1::text::int8 ELSE to_regclass($1::text) END;
+CREATE FUNCTION pg_get_viewdef(class) RETURN
+  (SELECT definition || ';' FROM pg_catalog._views WHERE relid = _class($1));
+CREATE FUNCTION pg_get_viewdef(class, pretty) RETURN pg_get_viewdef($1);
+
+-- A user who is no role is on a cluster without passwords.
+CREATE FUNCTION has_table_privilege(role, class, privileges) RETURN
+  $1 = current_user AND NOT EXISTS (SELECT FROM sys.roles WHERE name = $1) AND upper($3) ~ 'SELECT|INSERT'
+  OR EXISTS (SELECT FROM sys.privileges JOIN pg_catalog.pg_class c ON relname = relation
+    WHERE c.oid = _class($2) AND role = $1 AND strpos(upper($3), privilege) > 0);
+CREATE FUNCTION has_table_privilege(class, privileges) RETURN has_table_privilege(current_user, $1, $2);
 
 CREATE FUNCTION pg_get_constraintdef(constraint_oid) RETURN
   (SELECT 'PRIMARY KEY (' || key_names || ')' FROM pg_catalog._tables WHERE relid + 2 = $1);

@@ -10,6 +10,7 @@ import winnow.base.value.Texts;
 import winnow.query.sql.syntax.Lexer;
 import winnow.query.sql.syntax.Sql;
 import winnow.query.sql.syntax.Token.Sort;
+import winnow.query.sql.syntax.Tokens;
 
 /** Parses the statements of a text one after another. */
 public final class Script {
@@ -21,11 +22,11 @@ public final class Script {
 
   private static final int MAX_ARGUMENTS = 100;
 
-  private final ScriptTokens in;
+  private final Tokens in;
 
   public Script(Sql text) {
     Texts.countCharacters(text.bytes(), text.from(), text.to());
-    in = new ScriptTokens(text);
+    in = new Tokens(text);
   }
 
   /** The one statement of a text, which may be empty. */
@@ -40,8 +41,8 @@ public final class Script {
   }
 
   public boolean hasNext() {
-    while (in.lexer.is(';')) {
-      in.lexer.advance();
+    while (in.lexer().is(';')) {
+      in.lexer().advance();
     }
     return !in.atEnd();
   }
@@ -56,8 +57,8 @@ public final class Script {
     return statement;
   }
 
-  static boolean atQuery(ScriptTokens in) {
-    Lexer at = in.lexer;
+  static boolean atQuery(Tokens in) {
+    Lexer at = in.lexer();
     return at.is("select")
         || at.is("with")
         || at.is("values")
@@ -77,13 +78,14 @@ public final class Script {
   }
 
   private Statement command() {
-    in.require(in.lexer.sort() == Sort.WORD);
-    int start = in.lexer.start();
+    in.require(in.lexer().sort() == Sort.WORD);
+    int start = in.lexer().start();
     String verb = in.value();
     return switch (verb) {
       case "insert" -> WriteGrammar.insert(in);
       case "copy" -> WriteGrammar.copy(in);
-      case "create", "drop", "alter", "grant", "revoke" -> DefinitionGrammar.parse(verb, in);
+      case "create", "drop", "alter", "grant", "revoke" ->
+          new DefinitionGrammar(in).parse(verb, start);
       case "begin", "start", "commit", "end", "rollback", "abort", "savepoint", "release" ->
           SessionGrammar.control(verb, in);
       case "set" -> SessionGrammar.set(in);
@@ -93,7 +95,7 @@ public final class Script {
       case "fetch", "move" -> SessionGrammar.fetch(in, verb.equals("move"));
       case "close" -> new Statement.Close(nameOrAll());
       case "deallocate" -> {
-        in.take("prepare");
+        in.accept("prepare");
         yield new Statement.Deallocate(nameOrAll());
       }
       case "discard" -> {
@@ -109,23 +111,23 @@ public final class Script {
           throw refuse(verb, null);
       case "refresh", "security", "unlisten" -> throw refuse(verb, null);
       default -> {
-        in.lexer.moveTo(start);
-        throw in.lexer.syntaxError();
+        in.lexer().moveTo(start);
+        throw in.unexpected();
       }
     };
   }
 
   private Statement call() {
-    if (!in.take("sys")) {
+    if (!in.accept("sys")) {
       throw refuse("call", null);
     }
     in.expect('.');
-    String name = in.name();
+    String name = in.identifier();
     in.expect('(');
     List<String> arguments = new ArrayList<>();
-    while (!in.take(')')) {
-      in.require(arguments.isEmpty() || in.take(','));
-      in.require(in.lexer.sort() == Sort.STRING || in.lexer.sort() == Sort.NUMBER);
+    while (!in.accept(')')) {
+      in.require(arguments.isEmpty() || in.accept(','));
+      in.require(in.lexer().sort() == Sort.STRING || in.lexer().sort() == Sort.NUMBER);
       in.require(arguments.size() < MAX_ARGUMENTS);
       arguments.add(in.value());
     }
@@ -133,10 +135,10 @@ public final class Script {
   }
 
   private @Nullable String nameOrAll() {
-    return in.take("all") ? null : in.name();
+    return in.accept("all") ? null : in.identifier();
   }
 
   private static WinnowException refuse(String verb, @Nullable String hint) {
-    return ScriptTokens.unsupported(verb.toUpperCase(Locale.ROOT), hint);
+    return Tokens.unsupported(verb.toUpperCase(Locale.ROOT), hint);
   }
 }

@@ -7,140 +7,146 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.query.sql.syntax.Token.Sort;
+import winnow.query.sql.syntax.Tokens;
 
 /** Transactions, settings and cursors, after their first word. */
 final class SessionGrammar {
   private SessionGrammar() {}
 
-  static Statement control(String verb, ScriptTokens in) {
+  static Statement control(String verb, Tokens in) {
     if (verb.equals("savepoint")) {
-      return new Statement.Savepoint(in.name());
+      return new Statement.Savepoint(in.identifier());
     }
     if (verb.equals("release")) {
-      in.take("savepoint");
-      return new Statement.Release(in.name());
+      in.accept("savepoint");
+      return new Statement.Release(in.identifier());
     }
-    in.takeAny("work", "transaction");
+    in.acceptAny("work", "transaction");
     if (verb.equals("begin") || verb.equals("start")) {
       return new Statement.Begin(verb.equals("begin") ? "BEGIN" : "START TRANSACTION", modes(in));
     }
-    if (verb.equals("rollback") && in.take("to")) {
-      in.take("savepoint");
-      return new Statement.RollbackTo(in.name());
+    if (verb.equals("rollback") && in.accept("to")) {
+      in.accept("savepoint");
+      return new Statement.RollbackTo(in.identifier());
     }
-    if (in.lexer.is("prepared")) {
-      throw ScriptTokens.unsupported("two-phase commit", null);
+    if (in.sees("prepared")) {
+      throw Tokens.unsupported("two-phase commit", null);
     }
-    in.takeAll("and", "no", "chain");
+    in.accept("and", "no", "chain");
     return new Statement.End(
-        verb.equals("commit") || verb.equals("end"), in.takeAll("and", "chain"));
+        verb.equals("commit") || verb.equals("end"), in.accept("and", "chain"));
   }
 
   /** Whether the modes ask for READ ONLY or READ WRITE, or null for neither. */
-  private static @Nullable Boolean modes(ScriptTokens in) {
+  private static @Nullable Boolean modes(Tokens in) {
     Boolean readOnly = null;
     while (!in.atEnd()) {
-      if (in.takeAll("isolation", "level")) {
+      if (in.accept("isolation", "level")) {
         in.require(
-            in.take("serializable")
-                || in.takeAll("repeatable", "read")
-                || (in.take("read") && in.takeAny("committed", "uncommitted")));
-      } else if (in.take("read")) {
-        readOnly = in.lexer.is("only");
-        in.require(in.takeAny("only", "write"));
+            in.accept("serializable")
+                || in.accept("repeatable", "read")
+                || (in.accept("read") && in.acceptAny("committed", "uncommitted")));
+      } else if (in.accept("read")) {
+        readOnly = in.sees("only");
+        in.require(in.acceptAny("only", "write"));
       } else {
-        in.require(in.take(',') || in.take("deferrable") || in.takeAll("not", "deferrable"));
+        in.require(in.accept(',') || in.accept("deferrable") || in.accept("not", "deferrable"));
       }
     }
     return readOnly;
   }
 
-  static Statement set(ScriptTokens in) {
-    boolean defaults = in.takeAll("session", "characteristics", "as", "transaction");
-    if (defaults || in.take("transaction")) {
+  static Statement set(Tokens in) {
+    boolean defaults = in.accept("session", "characteristics", "as", "transaction");
+    if (defaults || in.accept("transaction")) {
       Boolean readOnly = modes(in);
       String prefix = defaults ? "default_transaction_" : "transaction_";
       return readOnly == null
           ? new Statement.Assign("SET", prefix + "isolation", null, !defaults)
           : new Statement.Assign("SET", prefix + "read_only", readOnly.toString(), !defaults);
     }
-    boolean local = in.take("local");
-    in.take("session");
-    if (in.lexer.is("role") || in.lexer.is("authorization") || in.lexer.is("constraints")) {
+    boolean local = in.accept("local");
+    in.accept("session");
+    if (in.sees("role") || in.sees("authorization") || in.sees("constraints")) {
       throw in.unsupportedHere("SET ", null);
     }
-    if (in.take("names")) {
+    if (in.accept("names")) {
       return new Statement.Assign("SET", "client_encoding", in.value(), local);
     }
-    boolean timeZone = in.lexer.is("time");
+    return assignment(in, local);
+  }
+
+  /** A setting's name, and then its value. */
+  static Statement.Assign assignment(Tokens in, boolean local) {
+    boolean timeZone = in.sees("time");
     String name = settingName(in);
-    in.require(timeZone || in.take("to") || in.take('='));
-    if (in.take("default") || (timeZone && in.take("local"))) {
+    in.require(timeZone || in.accept("to") || in.accept('='));
+    if (in.accept("default") || (timeZone && in.accept("local"))) {
       return new Statement.Assign("SET", name, null, local);
     }
-    if (timeZone && in.lexer.is("interval")) {
-      throw ScriptTokens.unsupported(
+    if (timeZone && in.sees("interval")) {
+      throw Tokens.unsupported(
           "an interval as the session's time zone", "Give its hours, as in SET TIME ZONE 5.5.");
     }
     List<String> values = new ArrayList<>();
     do {
-      String sign = in.lexer.is('-') || in.lexer.is('+') ? in.value() : "";
+      String sign = in.lexer().is('-') || in.lexer().is('+') ? in.value() : "";
       values.add(sign + in.value());
-    } while (in.take(','));
+    } while (in.accept(','));
     return new Statement.Assign("SET", name, String.join(", ", values), local);
   }
 
-  static Statement reset(ScriptTokens in) {
-    return new Statement.Assign("RESET", in.take("all") ? null : settingName(in), null, false);
+  static Statement.Assign reset(Tokens in) {
+    return new Statement.Assign("RESET", in.accept("all") ? null : settingName(in), null, false);
   }
 
-  static String settingName(ScriptTokens in) {
-    if (in.takeAll("time", "zone")) {
+  static String settingName(Tokens in) {
+    if (in.accept("time", "zone")) {
       return "timezone";
     }
-    if (in.takeAll("transaction", "isolation", "level")) {
+    if (in.accept("transaction", "isolation", "level")) {
       return "transaction_isolation";
     }
-    if (in.takeAll("session", "authorization")) {
+    if (in.accept("session", "authorization")) {
       return "session_authorization";
     }
-    String name = in.name();
-    return (in.take('.') ? name + "." + in.name() : name).toLowerCase(Locale.ROOT);
+    String name = in.identifier();
+    return (in.accept('.') ? name + "." + in.identifier() : name).toLowerCase(Locale.ROOT);
   }
 
-  static Statement declare(ScriptTokens in) {
-    String name = in.name();
+  static Statement declare(Tokens in) {
+    String name = in.identifier();
     boolean binary = false;
-    while (!in.take("cursor")) {
-      if (in.take("binary")) {
+    while (!in.accept("cursor")) {
+      if (in.accept("binary")) {
         binary = true;
-      } else if (in.lexer.is("scroll")) {
-        throw ScriptTokens.unsupported("a SCROLL cursor", "Cursors only move forward.");
+      } else if (in.sees("scroll")) {
+        throw Tokens.unsupported("a SCROLL cursor", "Cursors only move forward.");
       } else {
-        in.require(in.takeAny("insensitive", "asensitive") || in.takeAll("no", "scroll"));
+        in.require(in.acceptAny("insensitive", "asensitive") || in.accept("no", "scroll"));
       }
     }
-    in.takeAll("without", "hold");
-    boolean hold = in.takeAll("with", "hold");
+    in.accept("without", "hold");
+    boolean hold = in.accept("with", "hold");
     in.expect("for");
     in.require(Script.atQuery(in));
     return new Statement.Declare(name, binary, hold, Script.query(in.rest()));
   }
 
-  static Statement fetch(ScriptTokens in, boolean skip) {
-    in.takeAny("next", "forward");
+  static Statement fetch(Tokens in, boolean skip) {
+    in.acceptAny("next", "forward");
     long count = 1;
-    if (in.take("all")) {
+    if (in.accept("all")) {
       count = Long.MAX_VALUE;
-    } else if (in.lexer.sort() == Sort.NUMBER) {
+    } else if (in.lexer().sort() == Sort.NUMBER) {
       count = in.integer();
     }
     if (count == 0
-        || in.take('-')
-        || in.takeAny("prior", "first", "last", "absolute", "relative", "backward")) {
+        || in.accept('-')
+        || in.acceptAny("prior", "first", "last", "absolute", "relative", "backward")) {
       throw new WinnowException(SqlState.WRONG_STATE, "cursor can only scan forward");
     }
-    in.takeAny("from", "in");
-    return new Statement.Fetch(in.name(), count, skip);
+    in.acceptAny("from", "in");
+    return new Statement.Fetch(in.identifier(), count, skip);
   }
 }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Field;
+import winnow.base.row.Type;
 import winnow.door.copy.CopyOptions;
 import winnow.query.sql.syntax.Sql;
 
@@ -39,7 +40,53 @@ public sealed interface Statement {
   record CreateTable(String name, List<Field> fields, List<Integer> key, boolean ifNotExists)
       implements Definition {}
 
-  record DropTables(List<String> names, boolean ifExists) implements Definition {}
+  /** A definition, and its text for the log of changes, which has no password. */
+  record Logged(Definition change, String text) implements Definition {}
+
+  /**
+   * CREATE TABLE ... AS.
+   *
+   * @param columns for the query's first ones
+   */
+  record CreateTableAs(
+      String name,
+      List<ColumnDefinition> columns,
+      List<String> key,
+      boolean ifNotExists,
+      String query,
+      boolean withData)
+      implements Definition {}
+
+  /** The type may be left to a query. */
+  record ColumnDefinition(String name, @Nullable Type type, boolean notNull) {}
+
+  record CreateView(String name, List<String> columns, String query, boolean replace)
+      implements Definition {}
+
+  /** DROP TABLE, or DROP VIEW. */
+  record DropRelations(boolean views, List<String> names, boolean ifExists, boolean cascade)
+      implements Definition {}
+
+  /** ALTER TABLE or ALTER VIEW ... RENAME, of one column if that is given. */
+  record Rename(boolean view, String relation, boolean ifExists, @Nullable String column, String to)
+      implements Definition {}
+
+  /** ALTER ROLE ... SET or RESET. A null value removes the setting, and a null variable all. */
+  record SetForRole(String role, @Nullable String variable, @Nullable String value)
+      implements Definition {}
+
+  /**
+   * GRANT or REVOKE ... ON.
+   *
+   * @param privileges in upper case; none for ALL
+   * @param relations null for all that exist
+   */
+  record GrantOn(
+      List<String> privileges,
+      @Nullable List<String> relations,
+      List<String> roles,
+      boolean granted)
+      implements Definition {}
 
   record AddColumns(String table, boolean ifExists, List<NewColumn> columns)
       implements Definition {}

@@ -7,24 +7,32 @@ import winnow.base.row.Kind;
 import winnow.base.row.SqlState;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
+import winnow.query.sql.Types;
 import winnow.query.sql.syntax.Lexer;
 import winnow.query.sql.syntax.Sql;
 import winnow.query.sql.syntax.Token.Sort;
+import winnow.query.sql.syntax.Tokens;
+import winnow.query.sql.syntax.TypeParser;
 
 /** Parses the rows after VALUES one at a time, so that a huge INSERT needs no syntax tree. */
 public final class ValueRows {
   private static final Cell NULL = new Cell.Null();
   private static final int MAX_PARENTHESES = 2;
 
-  private final ScriptTokens in;
+  private final Tokens in;
   private final Lexer lexer;
   private final int maxWidth;
+  private final @Nullable Spelling[] spellings;
   private int width = -1;
+  private int column;
+
+  private record Spelling(Sql text, Type type) {}
 
   public ValueRows(Sql rows, int maxWidth) {
-    in = new ScriptTokens(rows);
-    lexer = in.lexer;
+    in = new Tokens(rows);
+    lexer = in.lexer();
     this.maxWidth = maxWidth;
+    spellings = new Spelling[maxWidth];
   }
 
   /** The next row, or null after the last. All rows are equally long. */
@@ -42,8 +50,9 @@ public final class ValueRows {
         throw new WinnowException(
             SqlState.SYNTAX_ERROR, "INSERT has more expressions than target columns");
       }
+      column = row.size();
       row.add(cell());
-    } while (in.take(','));
+    } while (in.accept(','));
     in.expect(')');
     if (width >= 0 && row.size() != width) {
       throw new WinnowException(SqlState.SYNTAX_ERROR, "VALUES lists must all be the same length");
@@ -54,12 +63,21 @@ public final class ValueRows {
 
   private Cell cell() {
     int start = lexer.start();
-    Cell simple = in.take("default") ? NULL : simple(0);
+    Cell simple = acceptWord("default") ? NULL : simple(0);
     if (simple != null && atCellEnd()) {
       return simple;
     }
     lexer.moveTo(start);
     return expression();
+  }
+
+  /** Makes no token. */
+  private boolean acceptWord(String word) {
+    boolean seen = lexer.is(word);
+    if (seen) {
+      lexer.advance();
+    }
+    return seen;
   }
 
   private boolean atCellEnd() {
@@ -69,9 +87,9 @@ public final class ValueRows {
   /** A constant or parameter, perhaps with one cast and in parentheses, as drivers write them. */
   private @Nullable Cell simple(int depth) {
     Cell cell;
-    if (depth < MAX_PARENTHESES && in.take('(')) {
+    if (depth < MAX_PARENTHESES && in.accept('(')) {
       cell = simple(depth + 1);
-      if (!in.take(')')) {
+      if (!in.accept(')')) {
         return null;
       }
     } else {
@@ -81,7 +99,30 @@ public final class ValueRows {
       return cell;
     }
     lexer.advance();
-    return cast(cell, TypeGrammar.type(in));
+    return cast(cell, type(false));
+  }
+
+  /** Takes a type that a column may have, or gives null. Each row mostly repeats the one before. */
+  private @Nullable Type type(boolean beforeString) {
+    int start = lexer.start();
+    Spelling last = spellings[column];
+    if (last != null && lexer.startsWith(last.text)) {
+      lexer.moveTo(start + last.text.length());
+      if (beforeString ? lexer.sort() == Sort.STRING : atCellEnd()) {
+        return last.type;
+      }
+      lexer.moveTo(start);
+    }
+    try {
+      Type type = Types.resolve(beforeString ? TypeParser.element(in, true) : TypeParser.type(in));
+      if (type.kind() == Kind.CHAR || type.kind() == Kind.INTERVAL) {
+        return null;
+      }
+      spellings[column] = new Spelling(lexer.since(start), type);
+      return type;
+    } catch (WinnowException leftToThePlanner) {
+      return null;
+    }
   }
 
   private static @Nullable Cell cast(Cell cell, @Nullable Type type) {
@@ -112,21 +153,21 @@ public final class ValueRows {
       return new Cell.Parameter(number - 1, null);
     }
     if (lexer.sort() == Sort.NUMBER
-        || (in.take('-') && lexer.sort() == Sort.NUMBER && lexer.start() == start + 1)) {
+        || (in.accept('-') && lexer.sort() == Sort.NUMBER && lexer.start() == start + 1)) {
       lexer.advance();
       return new Cell.Literal(lexer.since(start), Type.NUMERIC);
     }
     if (lexer.start() != start) {
       return null;
     }
-    if (in.take("null")) {
+    if (acceptWord("null")) {
       return NULL;
     }
-    if (in.take("true") || in.take("false")) {
+    if (acceptWord("true") || acceptWord("false")) {
       return new Cell.Literal(lexer.since(start), Type.BOOL);
     }
-    Type type = TypeGrammar.type(in);
-    if (type == null || type.kind() == Kind.CHAR || lexer.sort() != Sort.STRING) {
+    Type type = lexer.sort() == Sort.WORD && !in.peek(1).is("(") ? type(true) : null;
+    if (type == null || lexer.sort() != Sort.STRING) {
       return null;
     }
     Cell text = atom();

@@ -11,29 +11,30 @@ import winnow.door.copy.CopyOptions;
 import winnow.query.sql.syntax.Lexer;
 import winnow.query.sql.syntax.Sql;
 import winnow.query.sql.syntax.Token.Sort;
+import winnow.query.sql.syntax.Tokens;
 
 /** INSERT and COPY, after their first word. */
 final class WriteGrammar {
   private WriteGrammar() {}
 
-  static Statement insert(ScriptTokens in) {
-    Lexer lexer = in.lexer;
+  static Statement insert(Tokens in) {
+    Lexer lexer = in.lexer();
     in.expect("into");
-    String table = in.table();
-    if (in.take("as")) {
-      in.name();
+    String table = in.relation();
+    if (in.accept("as")) {
+      in.identifier();
     }
     int open = lexer.start();
-    boolean queryInParentheses = in.take('(') && Script.atQuery(in);
+    boolean queryInParentheses = in.accept('(') && Script.atQuery(in);
     lexer.moveTo(open);
     List<String> columns = queryInParentheses ? List.of() : in.columns();
     if (!Script.atQuery(in) || lexer.is("explain")) {
       throw lexer.is("default") || lexer.is("overriding")
           ? in.unsupportedHere("INSERT ... ", null)
-          : lexer.syntaxError();
+          : in.unexpected();
     }
     int queryStart = lexer.start();
-    boolean values = in.take("values");
+    boolean values = in.accept("values");
     int rowsStart = lexer.start();
     int parameters = 0;
     Sql source = lexer.since(rowsStart);
@@ -42,7 +43,7 @@ final class WriteGrammar {
       boolean outerWord = depth == 0 && lexer.sort() == Sort.WORD;
       if (outerWord || in.atEnd()) {
         source = lexer.since(rowsStart);
-        if (in.takeAll("on", "conflict")) {
+        if (in.accept("on", "conflict")) {
           conflictTarget = onConflict(in);
           break;
         }
@@ -60,42 +61,42 @@ final class WriteGrammar {
       }
     }
     if (lexer.is("returning")) {
-      throw ScriptTokens.unsupported(
+      throw Tokens.unsupported(
           "INSERT ... RETURNING", "Whether a row wins is decided after it is acknowledged.");
     }
     source = values ? source : new Sql(source.bytes(), queryStart, source.to());
     return new Statement.Insert(table, columns, source, values, parameters, conflictTarget);
   }
 
-  private static List<String> onConflict(ScriptTokens in) {
+  private static List<String> onConflict(Tokens in) {
     List<String> target = in.columns();
-    if (in.takeAll("on", "constraint")) {
-      in.name();
+    if (in.accept("on", "constraint")) {
+      in.identifier();
     }
     in.expect("do");
-    if (in.lexer.is("update")) {
-      throw ScriptTokens.unsupported("ON CONFLICT DO UPDATE", Script.CORRECTIONS);
+    if (in.sees("update")) {
+      throw Tokens.unsupported("ON CONFLICT DO UPDATE", Script.CORRECTIONS);
     }
     in.expect("nothing");
     return target;
   }
 
-  static Statement copy(ScriptTokens in) {
-    if (in.take('(')) {
+  static Statement copy(Tokens in) {
+    if (in.accept('(')) {
       in.require(Script.atQuery(in));
       String query = Script.query(in.rest());
       in.expect(')');
       in.expect("to");
       return new Statement.CopyOut(query, options(in));
     }
-    int start = in.lexer.start();
+    int start = in.lexer().start();
     do {
-      in.name();
-    } while (in.take('.'));
-    Sql relation = in.lexer.since(start);
+      in.identifier();
+    } while (in.accept('.'));
+    Sql relation = in.lexer().since(start);
     List<String> columns = in.columns();
-    if (in.take("from")) {
-      return new Statement.CopyIn(new ScriptTokens(relation).table(), columns, options(in));
+    if (in.accept("from")) {
+      return new Statement.CopyIn(new Tokens(relation).relation(), columns, options(in));
     }
     in.expect("to");
     String list = columns.stream().map(Identifiers::quote).collect(Collectors.joining(", "));
@@ -103,19 +104,19 @@ final class WriteGrammar {
         "SELECT " + (columns.isEmpty() ? "*" : list) + " FROM " + relation, options(in));
   }
 
-  private static CopyOptions options(ScriptTokens in) {
-    if (!in.takeAny("stdin", "stdout")) {
+  private static CopyOptions options(Tokens in) {
+    if (!in.acceptAny("stdin", "stdout")) {
       in.require(!in.atEnd());
-      throw ScriptTokens.unsupported(
+      throw Tokens.unsupported(
           "COPY with a file or program on the server",
           "Use STDIN or STDOUT, psql's \\copy, or winnow load.");
     }
     Map<String, List<String>> options = new HashMap<>();
-    in.take("with");
-    if (in.take('(')) {
+    in.accept("with");
+    if (in.accept('(')) {
       do {
-        put(options, in.name(), optionValues(in));
-      } while (in.take(','));
+        put(options, in.identifier(), optionValues(in));
+      } while (in.accept(','));
       in.expect(')');
     }
     while (!in.atEnd()) {
@@ -124,31 +125,31 @@ final class WriteGrammar {
     return CopyOptions.of(options);
   }
 
-  private static List<String> optionValues(ScriptTokens in) {
-    if (in.lexer.is(',') || in.lexer.is(')')) {
+  private static List<String> optionValues(Tokens in) {
+    if (in.lexer().is(',') || in.lexer().is(')')) {
       return List.of();
     }
-    if (in.take('*')) {
+    if (in.accept('*')) {
       return List.of(CopyOptions.ALL);
     }
-    return in.lexer.is('(') ? in.columns() : List.of(in.value());
+    return in.lexer().is('(') ? in.columns() : List.of(in.value());
   }
 
   /** The syntax without parentheses, as in {@code WITH CSV HEADER}. */
-  private static void oldOption(ScriptTokens in, Map<String, List<String>> options) {
-    Lexer at = in.lexer;
+  private static void oldOption(Tokens in, Map<String, List<String>> options) {
+    Lexer at = in.lexer();
     if (at.is("csv") || at.is("binary")) {
       put(options, "format", List.of(in.value()));
     } else if (at.is("header") || at.is("freeze")) {
       put(options, in.value(), List.of());
-    } else if (in.take("force")) {
-      String name = in.takeAll("not", "null") ? "force_not_null" : "force_" + in.name();
-      put(options, name, in.take('*') ? List.of(CopyOptions.ALL) : in.names());
+    } else if (in.accept("force")) {
+      String name = in.accept("not", "null") ? "force_not_null" : "force_" + in.identifier();
+      put(options, name, in.accept('*') ? List.of(CopyOptions.ALL) : in.identifiers());
     } else if (at.is("where")) {
-      throw ScriptTokens.unsupported("COPY ... WHERE", null);
+      throw Tokens.unsupported("COPY ... WHERE", null);
     } else {
-      String name = in.name();
-      in.take("as");
+      String name = in.identifier();
+      in.accept("as");
       put(options, name, List.of(in.string()));
     }
   }

@@ -65,6 +65,12 @@ public final class Lexer {
     return sort == Sort.PUNCTUATION && sql[start] == symbol && end - start == 1;
   }
 
+  /** Whether the text from this token on begins with these very bytes. */
+  public boolean startsWith(Sql text) {
+    return Arrays.equals(
+        sql, start, Math.min(limit, start + text.length()), text.bytes(), text.from(), text.to());
+  }
+
   public boolean isCast() {
     return sort == Sort.PUNCTUATION && end - start == 2;
   }
@@ -181,14 +187,6 @@ public final class Lexer {
     }
     start = comma;
     end = comma + 1;
-  }
-
-  public WinnowException syntaxError() {
-    return new WinnowException(
-        SqlState.SYNTAX_ERROR,
-        sort == Sort.END
-            ? "syntax error at end of input"
-            : "syntax error at or near " + Bytes.quoted(sql, start, end));
   }
 
   private void found(Sort kind, int tokenEnd) {

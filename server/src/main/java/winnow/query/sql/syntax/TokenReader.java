@@ -18,8 +18,9 @@ final class TokenReader {
     lexer = new Lexer(text);
   }
 
-  /** The next token; at the end, an END token for ever. */
-  Token next() {
+  /** The first token from a position on; at the end, an END token. */
+  Token at(int position) {
+    lexer.moveTo(position);
     Sort sort = lexer.sort();
     Sql written = lexer.text();
     if (isOperatorSign(written.from())) {
@@ -37,7 +38,7 @@ final class TokenReader {
           }
           default -> text;
         };
-    lexer.advance();
+
     return new Token(sort, text, written);
   }
 
@@ -92,7 +93,7 @@ final class TokenReader {
     while (!unusual && end - start > 1 && "+-".indexOf(lexer.peek(end - 1)) >= 0) {
       end--;
     }
-    lexer.moveTo(end);
+
     Sql written = new Sql(first.bytes(), start, end);
     String text = written.toString();
     return new Token(Sort.OPERATOR, text.equals("!=") ? "<>" : text, written);

@@ -1,52 +1,86 @@
 package winnow.query.sql.syntax;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.base.value.Bytes;
 import winnow.base.value.Identifiers;
 import winnow.query.sql.syntax.Token.Sort;
 
-/** A cursor over a statement's tokens, which also keeps the limits on its size and nesting. */
+/**
+ * The cursor over SQL that every grammar reads through. It also keeps the limits on a query's size
+ * and nesting. Only the tokens that are peeked at or taken become objects.
+ */
 public final class Tokens {
   /** How deep a statement's tree may be. Every later stage recurses along it. */
   public static final int MAX_DEPTH = 400;
 
   public static final int MAX_TOKENS = 500_000;
 
+  private static final int MAX_LIST = 10_000;
+
+  private final Lexer lexer;
   private final TokenReader reader;
-  private final List<Token> read = new ArrayList<>();
-  private int position;
+
+  /** The next tokens, unless the lexer has moved since they were made. */
+  private final List<Token> ahead = new ArrayList<>();
+
+  private long tokensLeft;
   private int depth;
 
-  public Tokens(String sql) {
-    reader = new TokenReader(Sql.of(sql));
+  /** For a query, whose tree grows with its tokens. */
+  public Tokens(String query) {
+    this(Sql.of(query));
+    tokensLeft = MAX_TOKENS;
+  }
+
+  /** For a text of any length. */
+  public Tokens(Sql text) {
+    lexer = new Lexer(text);
+    reader = new TokenReader(text);
+    tokensLeft = Long.MAX_VALUE;
+  }
+
+  /** It stands on the next token, and may be moved. */
+  public Lexer lexer() {
+    return lexer;
   }
 
   public Token peek() {
     return peek(0);
   }
 
-  public Token peek(int ahead) {
-    while (read.size() <= position + ahead) {
-      if (read.size() > MAX_TOKENS) {
-        throw new WinnowException(
-            SqlState.TOO_COMPLEX, "query has more than " + MAX_TOKENS + " tokens");
-      }
-      read.add(reader.next());
+  public Token peek(int beyond) {
+    if (!ahead.isEmpty() && ahead.getFirst().written().from() != lexer.start()) {
+      ahead.clear();
     }
-    return read.get(position + ahead);
+    while (ahead.size() <= beyond) {
+      ahead.add(reader.at(ahead.isEmpty() ? lexer.start() : ahead.getLast().written().to()));
+    }
+    return ahead.get(beyond);
   }
 
   public Token take() {
+    if (tokensLeft-- == 0) {
+      throw new WinnowException(
+          SqlState.TOO_COMPLEX, "query has more than " + MAX_TOKENS + " tokens");
+    }
     Token token = peek();
-    position++;
+    ahead.removeFirst();
+    lexer.moveTo(token.written().to());
     return token;
   }
 
   /** Whether these words or signs come next. */
   public boolean sees(String... texts) {
+    if (Lexer.isLetter((byte) texts[0].charAt(0)) && !lexer.is(texts[0])) {
+      return false;
+    }
     for (int i = 0; i < texts.length; i++) {
       if (!peek(i).is(texts[i])) {
         return false;
@@ -58,8 +92,111 @@ public final class Tokens {
   /** Takes these words or signs if they all come next. */
   public boolean accept(String... texts) {
     boolean seen = sees(texts);
-    position += seen ? texts.length : 0;
+    for (int i = 0; seen && i < texts.length; i++) {
+      take();
+    }
     return seen;
+  }
+
+  /** Takes one sign, also from the start of an operator. */
+  public boolean accept(char sign) {
+    boolean seen = lexer.is(sign);
+    if (seen) {
+      lexer.advance();
+    }
+    return seen;
+  }
+
+  /** Takes one of these words if it is next. */
+  public boolean acceptAny(String... words) {
+    return Arrays.stream(words).anyMatch(this::accept);
+  }
+
+  public void expect(char sign) {
+    require(accept(sign));
+  }
+
+  public void require(boolean wellFormed) {
+    if (!wellFormed) {
+      throw unexpected();
+    }
+  }
+
+  /** Whether the statement ends here. */
+  public boolean atEnd() {
+    return lexer.sort() == Sort.END || lexer.is(';');
+  }
+
+  /** Takes a word, a constant or one sign, and returns its {@link Lexer#value}. */
+  public String value() {
+    require(!atEnd());
+    String value = lexer.value();
+    lexer.advance();
+    return value;
+  }
+
+  public String string() {
+    return expect(Sort.STRING).text();
+  }
+
+  public int integer() {
+    require(lexer.sort() == Sort.NUMBER && lexer.value().matches("[0-9]{1,9}"));
+    return Integer.parseInt(value());
+  }
+
+  /** A name that is stored. It may be a reserved word, and is refused rather than cut short. */
+  public String identifier() {
+    require(lexer.sort() == Sort.WORD || lexer.sort() == Sort.QUOTED_NAME);
+    int length = (lexer.sort() == Sort.WORD ? lexer.text() : lexer.content()).length();
+    require(length > 0);
+    if (length > Identifiers.MAX_BYTES) {
+      throw new WinnowException(
+          SqlState.NAME_TOO_LONG, "a name may have at most " + Identifiers.MAX_BYTES + " bytes");
+    }
+    return value();
+  }
+
+  public List<String> identifiers() {
+    return shortList(this::identifier);
+  }
+
+  /** As {@link #list}, where nothing else bounds its length. */
+  public <T> List<T> shortList(Supplier<T> item) {
+    int[] count = {0};
+    return list(
+        () -> {
+          require(++count[0] <= MAX_LIST);
+          return item.get();
+        });
+  }
+
+  /** Identifiers in parentheses, or none if no parenthesis is next. */
+  public List<String> columns() {
+    return lexer.is('(') ? inParentheses(this::identifiers) : List.of();
+  }
+
+  /** The name of a table or view that can be changed, without its schema. */
+  public String relation() {
+    String name = identifier();
+    for (int part = 0; accept('.'); part++) {
+      if (!name.equals("public") && !(part == 0 && name.equals("winnow"))) {
+        throw new WinnowException(
+            new SqlState("3F000"),
+            "schema \"" + name + "\" has no tables that can be changed",
+            "Tables and views are in the schema public.");
+      }
+      name = identifier();
+    }
+    return name;
+  }
+
+  /** Takes the rest of the statement, or up to a parenthesis that it did not open. */
+  public Sql rest() {
+    int start = lexer.start();
+    for (int open = 0; !atEnd() && (open > 0 || !lexer.is(')')); lexer.advance()) {
+      open += lexer.is('(') ? 1 : lexer.is(')') ? -1 : 0;
+    }
+    return lexer.since(start);
   }
 
   public void expect(String... texts) {
@@ -135,10 +272,20 @@ public final class Tokens {
   }
 
   public WinnowException unexpected() {
-    Token token = peek();
-    String where =
-        token.sort() == Sort.END ? "at end of input" : "at or near \"" + token.written() + "\"";
-    return new WinnowException(SqlState.SYNTAX_ERROR, "syntax error " + where);
+    Sql written = peek().written();
+    return new WinnowException(
+        SqlState.SYNTAX_ERROR,
+        lexer.sort() == Sort.END
+            ? "syntax error at end of input"
+            : "syntax error at or near "
+                + Bytes.quoted(written.bytes(), written.from(), written.to()));
+  }
+
+  /** Refuses the feature that this word begins, or reports a syntax error if it is no word. */
+  public WinnowException unsupportedHere(String prefix, @Nullable String hint) {
+    return lexer.sort() == Sort.WORD
+        ? unsupported(prefix + lexer.value().toUpperCase(Locale.ROOT), hint)
+        : unexpected();
   }
 
   public static WinnowException tooDeep() {
@@ -147,6 +294,10 @@ public final class Tokens {
   }
 
   public static WinnowException unsupported(String what) {
-    return new WinnowException(SqlState.NOT_SUPPORTED, what + " is not supported");
+    return unsupported(what, null);
+  }
+
+  public static WinnowException unsupported(String what, @Nullable String hint) {
+    return new WinnowException(SqlState.NOT_SUPPORTED, what + " is not supported", hint);
   }
 }

@@ -29,7 +29,7 @@ public final class TypeParser {
   private TypeParser() {}
 
   /** The name that pg_type has for a type's unquoted one-word spelling. */
-  public static String usualName(String word) {
+  private static String usualName(String word) {
     return SPELLINGS.getOrDefault(word, word);
   }
 
@@ -57,7 +57,7 @@ public final class TypeParser {
   }
 
   /** A bare {@code char} is char(1), except before a string, where it has no limit. */
-  static TypeName element(Tokens in, boolean beforeString) {
+  public static TypeName element(Tokens in, boolean beforeString) {
     if (in.peek(1).is(".")) {
       in.take();
       in.take();

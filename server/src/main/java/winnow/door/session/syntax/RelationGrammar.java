@@ -1,0 +1,204 @@
+package winnow.door.session.syntax;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import winnow.base.row.Field;
+import winnow.base.row.SqlState;
+import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Relations;
+import winnow.door.copy.Target;
+import winnow.door.session.syntax.Statement.ColumnDefinition;
+import winnow.door.session.syntax.Statement.Definition;
+import winnow.query.sql.syntax.QueryParser;
+import winnow.query.sql.syntax.Sql;
+import winnow.query.sql.syntax.Token.Sort;
+import winnow.query.sql.syntax.Tokens;
+import winnow.query.sql.syntax.TypeParser;
+
+/** The statements that define tables and views, after their first word. For one statement. */
+final class RelationGrammar {
+  private static final int MAX_VIEW_BYTES = 1 << 18;
+  private static final String CONSTRAINTS = "The constraints are NOT NULL and one PRIMARY KEY.";
+  private static final String ALTERATIONS =
+      "A table can be renamed, and its columns can be added or renamed.";
+
+  private final Tokens in;
+  private List<String> key = List.of();
+
+  RelationGrammar(Tokens in) {
+    this.in = in;
+  }
+
+  Definition parse(String verb) {
+    boolean replace = verb.equals("create") && in.accept("or", "replace");
+    boolean view = in.accept("view");
+    if (!view && (replace || !in.accept("table"))) {
+      String hint =
+          in.sees("index")
+              ? "The primary key is indexed already."
+              : in.sees("materialized") ? "Use a view, or CREATE TABLE ... AS." : null;
+      throw in.unsupportedHere(
+          replace ? "CREATE OR REPLACE " : verb.toUpperCase(Locale.ROOT) + " ", hint);
+    }
+    return switch (verb) {
+      case "create" -> view ? createView(replace) : createTable();
+      case "alter" -> alter(view);
+      default -> drop(view);
+    };
+  }
+
+  private Definition createView(boolean replace) {
+    String name = in.relation();
+    List<String> columns = in.columns();
+    if (in.accept("with", "(")) {
+      // Every view is one.
+      if (!in.accept("security_barrier")) {
+        throw in.unsupportedHere("the view option ", null);
+      }
+      in.require(!in.accept('=') || in.acceptAny("true", "on", "false", "off"));
+      in.expect(')');
+    }
+    in.expect("as");
+    Sql text = in.rest();
+    if (text.length() > MAX_VIEW_BYTES) {
+      throw Target.tooLarge("a view's query", MAX_VIEW_BYTES);
+    }
+    Tokens rest = new Tokens(text.toString());
+    String query = query(rest);
+    rest.refuse("WITH CHECK OPTION", "with");
+    rest.expect(Sort.END);
+    return new Statement.CreateView(name, columns, query, replace);
+  }
+
+  /** Takes a query that something may follow, from the start of its text. */
+  private static String query(Tokens text) {
+    new QueryParser(text).query();
+    return text.lexer().since(0).toString();
+  }
+
+  private Definition createTable() {
+    boolean ifNotExists = in.accept("if", "not", "exists");
+    String name = in.relation();
+    List<ColumnDefinition> columns = new ArrayList<>();
+    if (in.accept('(')) {
+      in.shortList(() -> element()).forEach(columns::addAll);
+      in.expect(')');
+    }
+    acceptKey();
+    if (in.accept("as")) {
+      Tokens rest = new Tokens(Script.query(in.rest()));
+      String query = query(rest);
+      boolean withData = rest.accept("with", "data") || !rest.accept("with", "no", "data");
+      rest.expect(Sort.END);
+      return new Statement.CreateTableAs(name, columns, key, ifNotExists, query, withData);
+    }
+    if (!in.atEnd() || columns.isEmpty()) {
+      throw in.unsupportedHere("CREATE TABLE ... ", null);
+    }
+    return TableShapes.table(
+        name, columns.stream().map(RelationGrammar::typed).toList(), key, ifNotExists);
+  }
+
+  /** A column, or none for a key. */
+  private List<ColumnDefinition> element() {
+    if (in.accept("constraint")) {
+      in.identifier();
+    }
+    if (in.sees("unique") || in.sees("check") || in.sees("foreign") || in.sees("like")) {
+      throw in.unsupportedHere("CREATE TABLE with ", CONSTRAINTS);
+    }
+    return acceptKey() ? List.of() : List.of(column());
+  }
+
+  private boolean acceptKey() {
+    boolean seen = in.accept("primary", "key");
+    if (seen) {
+      setKey(in.inParentheses(in::identifiers));
+    }
+    return seen;
+  }
+
+  private void setKey(List<String> columns) {
+    if (!key.isEmpty()) {
+      throw new WinnowException(Relations.BAD_DEFINITION, "multiple primary keys are not allowed");
+    }
+    key = columns;
+  }
+
+  private ColumnDefinition column() {
+    String name = in.identifier();
+    Type type = in.seesName() ? TableShapes.type(TypeParser.type(in)) : null;
+    boolean notNull = false;
+    while (in.peek().sort() == Sort.WORD) {
+      if (in.accept("constraint")) {
+        in.identifier();
+      } else if (in.accept("not", "null")) {
+        notNull = true;
+      } else if (in.accept("primary", "key")) {
+        setKey(List.of(name));
+      } else if (in.accept("collate")) {
+        in.accept("pg_catalog", ".");
+        if (!Set.of("C", "POSIX").contains(in.identifier())) {
+          throw Tokens.unsupported("a collation other than \"C\"");
+        }
+      } else if (!in.accept("null") && !in.accept("default", "null")) {
+        throw in.unsupportedHere("a column with ", CONSTRAINTS);
+      }
+    }
+    return new ColumnDefinition(name, type, notNull);
+  }
+
+  private static Field typed(ColumnDefinition column) {
+    if (column.type() == null) {
+      throw new WinnowException(
+          SqlState.SYNTAX_ERROR, "column \"" + column.name() + "\" needs a type");
+    }
+    return new Field(TableShapes.columnName(column.name()), column.type(), column.notNull());
+  }
+
+  private Definition alter(boolean view) {
+    boolean ifExists = in.accept("if", "exists");
+    in.accept("only");
+    String name = in.relation();
+    if (in.accept("rename", "to")) {
+      return new Statement.Rename(view, name, ifExists, null, in.identifier());
+    } else if (view) {
+      throw in.unsupportedHere("ALTER VIEW ... ", "Use RENAME TO, or CREATE OR REPLACE VIEW.");
+    } else if (in.accept("rename")) {
+      in.refuse("renaming a constraint", "constraint");
+      in.accept("column");
+      String column = in.identifier();
+      in.expect("to");
+      return new Statement.Rename(
+          false, name, ifExists, column, TableShapes.columnName(in.identifier()));
+    }
+    return new Statement.AddColumns(name, ifExists, in.shortList(this::newColumn));
+  }
+
+  private Statement.NewColumn newColumn() {
+    if (!in.accept("add")) {
+      throw in.unsupportedHere("ALTER TABLE ... ", ALTERATIONS);
+    }
+    if (in.sees("constraint") || in.sees("primary") || in.sees("unique")) {
+      throw in.unsupportedHere("ALTER TABLE ... ADD ", ALTERATIONS);
+    }
+    in.accept("column");
+    boolean ifNotExists = in.accept("if", "not", "exists");
+    Field field = typed(column());
+    if (field.notNull() || !key.isEmpty()) {
+      throw Tokens.unsupported(
+          "adding a NOT NULL or key column", "Earlier rows read as NULL in a new column.");
+    }
+    return new Statement.NewColumn(field, ifNotExists);
+  }
+
+  private Definition drop(boolean views) {
+    boolean ifExists = in.accept("if", "exists");
+    List<String> names = in.shortList(in::relation);
+    return new Statement.DropRelations(
+        views, names, ifExists, !in.accept("restrict") && in.accept("cascade"));
+  }
+}

@@ -1,0 +1,125 @@
+package winnow.door.session.syntax;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import winnow.door.session.syntax.Statement.Definition;
+import winnow.query.sql.syntax.Tokens;
+
+/** The statements that define roles and their rights. */
+record RoleGrammar(Tokens in) {
+  private static final Set<String> PRIVILEGES = Set.of("SELECT", "INSERT");
+
+  /** After CREATE, ALTER or DROP ROLE. */
+  Definition role(String verb) {
+    if (verb.equals("drop")) {
+      boolean ifExists = in.accept("if", "exists");
+      return new Statement.DropRoles(in.identifiers(), ifExists);
+    }
+    String name = in.identifier();
+    in.accept("with");
+    return verb.equals("create") ? create(name) : alter(name);
+  }
+
+  private Definition create(String name) {
+    String password = null;
+    boolean login = true;
+    List<String> rights = new ArrayList<>();
+    while (!in.atEnd()) {
+      if (in.accept("in", "role")) {
+        rights.addAll(in.identifiers());
+      } else if (in.accept("superuser")) {
+        rights.add("admin");
+      } else if (in.accept("nologin")) {
+        login = false;
+      } else if (!in.acceptAny("login", "inherit", "nosuperuser", "nocreatedb", "nocreaterole")) {
+        password = password();
+      }
+    }
+    if (!login && password != null) {
+      throw Tokens.unsupported(
+          "NOLOGIN with a password", "A role without a password cannot log in.");
+    }
+    return new Statement.CreateRole(name, password, rights);
+  }
+
+  private Definition alter(String name) {
+    Statement.Assign setting =
+        in.accept("set")
+            ? SessionGrammar.assignment(in, false)
+            : in.accept("reset") ? SessionGrammar.reset(in) : null;
+    return setting == null
+        ? new Statement.SetPassword(name, password())
+        : new Statement.SetForRole(name, setting.name(), setting.value());
+  }
+
+  private @Nullable String password() {
+    in.accept("encrypted");
+    if (!in.accept("password")) {
+      throw in.unsupportedHere("the role option ", "A role has a PASSWORD, and rights from GRANT.");
+    }
+    return in.accept("null") ? null : in.string();
+  }
+
+  Definition grant(boolean granted) {
+    in.refuse("the grant option", "grant", "option");
+    boolean all = in.accept("all", "privileges") || in.accept("all");
+    List<String> named = all ? List.of() : in.identifiers();
+    if (in.sees("(")) {
+      throw Tokens.unsupported("a privilege on some columns", "Grant it on a view of them.");
+    }
+    if (!in.accept("on")) {
+      in.require(!all);
+      return new Statement.Grant(named, grantees(granted), granted);
+    }
+    List<String> privileges = named.stream().map(name -> name.toUpperCase(Locale.ROOT)).toList();
+    if (granted && acceptsWhatAllHave(privileges)) {
+      return new Statement.GrantOn(List.of(), List.of(), grantees(true), true);
+    }
+    for (String privilege : privileges) {
+      if (!PRIVILEGES.contains(privilege)) {
+        throw Tokens.unsupported(
+            (granted ? "granting " : "revoking ") + privilege,
+            "The privileges are SELECT and INSERT.");
+      }
+    }
+    return new Statement.GrantOn(privileges, relations(), grantees(granted), granted);
+  }
+
+  /** Scripts for PostgreSQL begin with these. */
+  private boolean acceptsWhatAllHave(List<String> privileges) {
+    return (privileges.equals(List.of("USAGE")) && in.accept("schema", "public"))
+        || (privileges.equals(List.of("CONNECT")) && in.accept("database", "winnow"));
+  }
+
+  private @Nullable List<String> relations() {
+    if (in.accept("all", "tables", "in", "schema", "public")) {
+      return null;
+    }
+    if (!in.accept("table")
+        && in.peek(1).isName()
+        && !in.peek(1).is("to")
+        && !in.peek(1).is("from")) {
+      throw in.unsupportedHere("a privilege ON ", "Privileges are on tables and views.");
+    }
+    if ((in.sees("raw") || in.sees("excluded")) && in.peek(1).is(".")) {
+      throw Tokens.unsupported(
+          "a privilege on raw or excluded rows alone",
+          "SELECT on a table includes them. Otherwise, grant it on a view of them.");
+    }
+    return in.shortList(in::relation);
+  }
+
+  private List<String> grantees(boolean granted) {
+    in.expect(granted ? "to" : "from");
+    List<String> roles = in.identifiers();
+    if (in.accept("with")) {
+      throw Tokens.unsupported(
+          "WITH GRANT OPTION or WITH ADMIN OPTION", "Only admins grant rights.");
+    }
+    in.require(granted || in.acceptAny("cascade", "restrict") || in.atEnd());
+    return roles;
+  }
+}
