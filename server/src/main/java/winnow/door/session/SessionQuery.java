@@ -4,6 +4,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
@@ -39,6 +40,11 @@ public final class SessionQuery {
 
   List<Type> parameters() {
     return plan.parameters();
+  }
+
+  /** The tables and views that it names. */
+  Set<String> relations() {
+    return plan.relations();
   }
 
   List<Field> fields() {
@@ -86,8 +92,11 @@ public final class SessionQuery {
       }
       plan = fresh;
     }
+    Access access = session.access();
+    for (String relation : plan.relations()) {
+      access.require(state.catalog(), Privilege.SELECT, relation);
+    }
     if (point != null) {
-      session.require(Roles.Right.READER, "read tables");
       refuseOwnRows();
       point.requireSameTables(plan.tables());
       Restoration.requireReadable(state.catalog(), watermark);
@@ -98,7 +107,12 @@ public final class SessionQuery {
             plan,
             read(arguments, variables.zone()),
             new QueryEngine.Context(
-                state, watermark, variables.zone(), transaction.nowMicros(), variables.all()));
+                state,
+                watermark,
+                variables.zone(),
+                transaction.nowMicros(),
+                variables.all(),
+                access::shown));
   }
 
   private boolean readsOwnRows() {

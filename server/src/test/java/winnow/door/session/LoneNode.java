@@ -62,6 +62,11 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
     }
 
     @Override
+    public Set<String> relations() {
+      return sql.startsWith("TABLE ") ? Set.of(sql.substring("TABLE ".length())) : Set.of();
+    }
+
+    @Override
     public boolean needsWatermark() {
       return true;
     }
