@@ -26,7 +26,7 @@ public record Absentees(String at, long waitedMillis, List<Absentee> absent, boo
   /** An ordinary restart takes less, and is not worth a word. */
   static final long NOTABLE_MILLIS = 3000;
 
-  static final Absentees NONE = new Absentees("", -1, List.of(), true);
+  public static final Absentees NONE = new Absentees("", -1, List.of(), true);
 
   public boolean isNotable() {
     return waitedMillis >= NOTABLE_MILLIS;

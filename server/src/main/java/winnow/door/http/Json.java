@@ -2,11 +2,15 @@ package winnow.door.http;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import java.time.ZoneId;
+import java.util.List;
+import winnow.base.row.Batch;
+import winnow.base.row.Field;
 import winnow.base.row.Kind;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.base.value.ByteSink;
 import winnow.base.value.ValueWriter;
+import winnow.door.session.Notice;
 
 /** Writes the values of JSON answers. */
 final class Json {
@@ -18,6 +22,46 @@ final class Json {
     out.put('"');
     out.put(JsonStringEncoder.getInstance().quoteAsUTF8(text));
     out.put('"');
+  }
+
+  /** Opens an object with the member "columns". */
+  static void columns(List<Field> fields, ByteSink out) {
+    out.putText("{\"columns\":[");
+    for (int i = 0; i < fields.size(); i++) {
+      out.putText(i == 0 ? "{\"name\":" : ",{\"name\":");
+      string(fields.get(i).name(), out);
+      out.putText(",\"type\":\"" + fields.get(i).type() + "\"}");
+    }
+    out.put(']');
+  }
+
+  /** Adds the member "notices" to an object. */
+  static void notices(List<Notice> notices, ByteSink out) {
+    out.putText(",\"notices\":[");
+    for (int i = 0; i < notices.size(); i++) {
+      out.putText(i == 0 ? "" : ",");
+      string(notices.get(i).message(), out);
+    }
+    out.put(']');
+  }
+
+  static ValueWriter[] writers(List<Field> fields, ZoneId zone) {
+    return fields.stream().map(field -> writer(field.type(), zone)).toArray(ValueWriter[]::new);
+  }
+
+  static void row(ValueWriter[] writers, Batch batch, int row, ByteSink out) {
+    out.put('[');
+    for (int column = 0; column < writers.length; column++) {
+      if (column > 0) {
+        out.put(',');
+      }
+      if (batch.column(column).isNull(row)) {
+        out.putText("null");
+      } else {
+        writers[column].write(batch.column(column), row, out);
+      }
+    }
+    out.put(']');
   }
 
   /** Bigints and numerics are strings, because many JSON readers would round them. */

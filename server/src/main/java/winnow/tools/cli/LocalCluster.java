@@ -151,7 +151,8 @@ final class LocalCluster {
     if (position < 0 || position > nodes()) {
       throw refusal("--node takes 0 to " + nodes() + ", the last to add a node", null);
     }
-    if (position == nodes()) {
+    boolean added = position == nodes();
+    if (added) {
       saved.setProperty("nodes", String.valueOf(position + 1));
       save();
     }
@@ -159,7 +160,11 @@ final class LocalCluster {
     if (2 * running() > nodes()) {
       Absentees awaited = awaitServingOrAbsentees(position, process);
       if (awaitServing(position, process, Duration.ZERO)) {
-        return "Node " + position + " serves at " + url(position);
+        return "Node "
+            + position
+            + (added ? " was added, and" : "")
+            + " serves at "
+            + url(position);
       } else if (process != null && !process.isAlive()) {
         return "Node " + position + " has been retired. Empty its folder to join as a new member.";
       } else if (awaited != null) {

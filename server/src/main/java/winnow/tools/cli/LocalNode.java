@@ -12,6 +12,7 @@ import java.util.Optional;
 import winnow.base.host.LocalDisk;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.node.LocalNames;
 
 /** One process of a local cluster, known by its folder and its pid file. */
 record LocalNode(Path clusterFolder, int position) {
@@ -63,7 +64,7 @@ record LocalNode(Path clusterFolder, int position) {
   }
 
   private String marker() {
-    return "-Dwinnow.node=" + file("");
+    return "-D" + LocalNames.PROPERTY + "=" + file("");
   }
 
   private Path file(String suffix) {
@@ -71,6 +72,6 @@ record LocalNode(Path clusterFolder, int position) {
   }
 
   private String name(String suffix) {
-    return "node-" + position + suffix;
+    return LocalNames.of(position) + suffix;
   }
 }

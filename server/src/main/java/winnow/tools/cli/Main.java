@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.sql.SQLException;
 import java.util.Locale;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -55,6 +56,12 @@ public final class Main {
   public static void main(String[] arguments) {
     // What a node or command prints is read by programs, and some of it is stored.
     Locale.setDefault(Locale.ROOT);
+    if (Stream.of(arguments).anyMatch(argument -> argument.contains("\uFFFD"))) {
+      // Bytes that the JVM could not decode would silently change a query or a key.
+      System.err.println(
+          "winnow: an argument is not text in this locale's encoding. Set LC_ALL=C.UTF-8.");
+      System.exit(CommandLine.ExitCode.USAGE);
+    }
     System.exit(commandLine().execute(arguments));
   }
 

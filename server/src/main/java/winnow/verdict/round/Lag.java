@@ -1,23 +1,48 @@
 package winnow.verdict.round;
 
 import java.util.ArrayDeque;
+import java.util.List;
 import winnow.base.host.Host;
+import winnow.base.host.Loop;
+import winnow.base.host.Network;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Round;
+import winnow.cluster.ledger.Stamp;
 
-/** The watermark's age: how long the oldest numbered row has waited for its verdict. */
+/**
+ * The watermark's age: how long the oldest numbered row has waited for its verdict.
+ *
+ * <p>A node that follows the ledger times each round by its own clock. One that has just started,
+ * been paused or been cut off learns of rounds late, and goes by the leader's stamps. Only then can
+ * a wrong time of day show in the age.
+ */
 public final class Lag {
   private record Numbered(long endSeq, long atMillis) {}
 
   private static final long CAUGHT_UP = Long.MAX_VALUE;
+  private static final long TICK_MILLIS = 500;
+
+  /** How long after an absence the rounds that arrive may be old ones. */
+  private static final long CATCHING_UP_MILLIS = 2000;
 
   private final Host host;
+  private final Ledger ledger;
   private final ArrayDeque<Numbered> waiting = new ArrayDeque<>();
   private volatile long oldestMillis = CAUGHT_UP;
+  private long inTouchAtMillis;
+  private long absentSinceMillis = Long.MIN_VALUE;
+  private long catchingUpUntilMillis;
 
   public Lag(Host host, Ledger ledger) {
     this.host = host;
-    ledger.subscribe(host.loop("lag"), this::observe);
+    this.ledger = ledger;
+    inTouchAtMillis = host.nowMillis();
+    catchingUpUntilMillis = inTouchAtMillis + CATCHING_UP_MILLIS;
+    observe(ledger.state());
+    Loop loop = host.loop("lag");
+    ledger.subscribe(loop, this::observe);
+    loop.every(TICK_MILLIS, this::noteAbsence);
   }
 
   /** As seen from this node. Safe from any thread. */
@@ -26,14 +51,42 @@ public final class Lag {
     return oldest == CAUGHT_UP ? 0 : host.nowMillis() - oldest;
   }
 
+  private void noteAbsence() {
+    long now = host.nowMillis();
+    if (now - inTouchAtMillis > 2 * TICK_MILLIS) {
+      if (now >= catchingUpUntilMillis) {
+        // A leader stays known for a while after it was last heard.
+        absentSinceMillis = inTouchAtMillis - CATCHING_UP_MILLIS;
+      }
+      catchingUpUntilMillis = now + CATCHING_UP_MILLIS;
+    }
+    if (ledger.leader() != Network.NOBODY) {
+      inTouchAtMillis = now;
+    }
+  }
+
   private void observe(LedgerState state) {
-    long numbered = state.order().numbered();
-    if (waiting.isEmpty() || waiting.getLast().endSeq < numbered) {
-      waiting.add(new Numbered(numbered, host.nowMillis()));
+    noteAbsence();
+    for (Round round : state.order().uncovered()) {
+      if (waiting.isEmpty() || waiting.getLast().endSeq < round.endSeq()) {
+        waiting.add(new Numbered(round.endSeq(), numberedAtMillis(state, round)));
+      }
     }
     while (!waiting.isEmpty() && waiting.getFirst().endSeq <= state.watermark()) {
       waiting.remove();
     }
     oldestMillis = waiting.isEmpty() ? CAUGHT_UP : waiting.getFirst().atMillis;
+  }
+
+  private long numberedAtMillis(LedgerState state, Round round) {
+    long now = host.nowMillis();
+    List<Stamp> stamps = now < catchingUpUntilMillis ? state.timeline().recent() : List.of();
+    for (Stamp stamp : stamps) {
+      if (stamp.endSeq() >= round.endSeq()) {
+        long stamped = now - (host.wallMillis() - stamp.lastMillis());
+        return Math.clamp(stamped, absentSinceMillis, now);
+      }
+    }
+    return now;
   }
 }

@@ -1,0 +1,107 @@
+package winnow.door.http;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import winnow.base.row.Batch;
+import winnow.base.row.Field;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.base.value.ByteSink;
+import winnow.base.value.ValueWriter;
+import winnow.door.session.Notice;
+import winnow.door.session.Portal;
+import winnow.door.session.Result;
+import winnow.door.session.Session;
+import winnow.door.session.door.Pipe;
+import winnow.door.session.syntax.Script;
+import winnow.door.session.syntax.Statement;
+import winnow.query.sql.syntax.Sql;
+
+/**
+ * Runs a block of statements for a person to read, as the console does, and stops at the first that
+ * fails. The answer is JSON Lines, so an error can follow any number of rows.
+ */
+record ScriptRun(Session session, Exchange exchange, List<Notice> notices) {
+  private static final String TYPE = "application/vnd.winnow.preview+jsonl";
+  private static final int SHOWN_ROWS = 1000;
+  private static final int SHOWN_BYTES = 2 << 20;
+
+  /** How long the rows that are not shown are counted. */
+  private static final long COUNTING_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  static boolean isWanted(Exchange exchange) {
+    return exchange.header(HttpHeaderNames.ACCEPT).equals(TYPE);
+  }
+
+  void run(Sql text) {
+    Script script = new Script(text);
+    try {
+      do {
+        session.run(() -> run(script.next()));
+      } while (script.hasNext());
+      if (session.status() != Session.Status.IDLE) {
+        throw new WinnowException(
+            SqlState.WRONG_STATE,
+            "the block ends inside a transaction, so that was rolled back",
+            "End it with COMMIT.");
+      }
+    } catch (WinnowException error) {
+      if (error.state().equals(Pipe.CLOSED)) {
+        throw error;
+      }
+      Json.error(error, exchange.out());
+    }
+    session.lingerUntilReadable();
+    exchange.finish(HttpResponseStatus.OK, TYPE);
+  }
+
+  private void run(Statement statement) {
+    try (Portal portal = session.start(statement, List.of())) {
+      String outcome =
+          switch (portal.result()) {
+            case Result.Done done -> "{\"tag\":\"" + done.tag() + '"';
+            case Result.Rows rows -> sendRows(portal, rows.fields());
+            case Result.CopyIn _, Result.CopyOut _ ->
+                throw new WinnowException(
+                    SqlState.NOT_SUPPORTED,
+                    "COPY needs a SQL client",
+                    "Use psql, winnow load or winnow export.");
+          };
+      session.sync();
+      exchange.out().putText(outcome);
+    }
+    Json.notices(notices, exchange.out());
+    notices.clear();
+    exchange.out().putText("}\n");
+    exchange.flushIfFull(TYPE);
+  }
+
+  private String sendRows(Portal portal, List<Field> fields) {
+    ByteSink out = exchange.out();
+    ValueWriter[] writers = Json.writers(fields, session.variables().zone());
+    Json.columns(fields, out);
+    out.putText("}\n");
+    long rows = 0;
+    long bytes = 0;
+    long shownAtNanos = System.nanoTime();
+    for (Batch batch = portal.next(); batch != null; batch = portal.next()) {
+      for (int row = 0; row < batch.rows() && rows + row < SHOWN_ROWS; row++) {
+        if (bytes < SHOWN_BYTES) {
+          int start = out.size();
+          Json.row(writers, batch, row, out);
+          out.put('\n');
+          bytes += out.size() - start;
+          exchange.flushIfFull(TYPE);
+          shownAtNanos = System.nanoTime();
+        }
+      }
+      rows += batch.rows();
+      if (rows > 0 && System.nanoTime() - shownAtNanos > COUNTING_NANOS) {
+        return "{\"count\":" + rows + ",\"unfinished\":true";
+      }
+    }
+    return "{\"count\":" + rows;
+  }
+}
