@@ -1,5 +1,6 @@
 package winnow.lab;
 
+import winnow.lab.storm.StormCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -15,7 +16,7 @@ import winnow.sim.Simulate;
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     scope = ScopeType.INHERIT,
-    subcommands = {Bench.class, Demo.class, Promises.class, Simulate.class, OracleCommand.class})
+    subcommands = {Bench.class, Demo.class, Promises.class, Simulate.class, OracleCommand.class, StormCommand.class})
 public final class Lab {
   private Lab() {}
 
