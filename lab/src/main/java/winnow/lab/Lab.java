@@ -1,6 +1,5 @@
 package winnow.lab;
 
-import winnow.lab.storm.StormCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -8,6 +7,7 @@ import winnow.lab.bench.Bench;
 import winnow.lab.bench.Demo;
 import winnow.lab.oracle.OracleCommand;
 import winnow.lab.promises.Promises;
+import winnow.lab.storm.StormCommand;
 import winnow.sim.Simulate;
 
 /** The commands that measure and test Winnow. */
@@ -16,7 +16,14 @@ import winnow.sim.Simulate;
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     scope = ScopeType.INHERIT,
-    subcommands = {Bench.class, Demo.class, Promises.class, Simulate.class, OracleCommand.class, StormCommand.class})
+    subcommands = {
+      Bench.class,
+      Demo.class,
+      Promises.class,
+      Simulate.class,
+      OracleCommand.class,
+      StormCommand.class
+    })
 public final class Lab {
   private Lab() {}
 

@@ -42,7 +42,10 @@ record Analyst(Storm storm, int node, RandomGenerator random) {
   private String read(Connection connection, String query)
       throws SQLException, InterruptedException {
     CopyOut rows =
-        connection.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (" + query + ") TO STDOUT");
+        connection
+            .unwrap(PGConnection.class)
+            .getCopyAPI()
+            .copyOut("COPY (" + query + ") TO STDOUT");
     long bytes = 0;
     for (byte[] row; (row = rows.readFromCopy()) != null; ) {
       if (bytes == 0 && random.nextInt(8) == 0) {

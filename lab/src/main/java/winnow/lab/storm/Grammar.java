@@ -26,7 +26,8 @@ final class Grammar {
 
   Grammar() throws IOException {
     List<String> alternatives = new ArrayList<>();
-    for (String line : Resources.readLines(Resources.getResource(Grammar.class, "queries.txt"), UTF_8)) {
+    for (String line :
+        Resources.readLines(Resources.getResource(Grammar.class, "queries.txt"), UTF_8)) {
       if (line.startsWith(":")) {
         alternatives = new ArrayList<>();
         choices.put(line.substring(1), alternatives);

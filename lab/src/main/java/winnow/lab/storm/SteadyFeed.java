@@ -55,7 +55,8 @@ record SteadyFeed(Storm storm, int node, Waits waits) {
 
   /** Returns the watermark at which the row showed. */
   private long awaitReadable(Connection reader, long id, long before) throws SQLException {
-    String lookUp = "SELECT watermark() FROM steady WHERE feed = %d AND id = %d".formatted(node, id);
+    String lookUp =
+        "SELECT watermark() FROM steady WHERE feed = %d AND id = %d".formatted(node, id);
     long start = System.nanoTime();
     List<String> found = List.of();
     long waited = 0;

@@ -117,7 +117,10 @@ final class Storm {
     String message = failure.getMessage().lines().findFirst().orElse("").replaceAll("\\d+", "N");
     count(state + " " + message.substring(0, Math.min(100, message.length())));
     if (FAULTS.contains(state.substring(0, 2))) {
-      broke(failure.getMessage() + ": " + query.substring(0, Math.min(SHOWN_CHARACTERS, query.length())));
+      broke(
+          failure.getMessage()
+              + ": "
+              + query.substring(0, Math.min(SHOWN_CHARACTERS, query.length())));
     }
   }
 

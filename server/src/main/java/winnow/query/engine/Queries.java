@@ -22,6 +22,7 @@ import winnow.base.row.Type;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Stamps;
 import winnow.query.exchange.Exchanges;
 import winnow.query.exec.PlanWeight;
 import winnow.query.exec.Workspace;
@@ -104,7 +105,7 @@ public final class Queries implements QueryEngine {
   /** Also starts serving this node's copies to the queries of other nodes. */
   public static QueryEngine start(
       Host host, Ledger ledger, Store store, KeyLookup keys, List<SystemTable> systemTables) {
-    Workspace workspace = new Workspace(host);
+    Workspace workspace = new Workspace(host, new Stamps(host, ledger));
     long cacheBytes =
         host.settings().getLong("query.cacheBytes", HeapShare.AGGREGATE_CACHE.of(host));
     Reads reads = Reads.start(host, ledger, store, workspace);
@@ -158,7 +159,8 @@ public final class Queries implements QueryEngine {
             planned.fields().stream().map(fields::intern).toList(),
             !planned.relations().isEmpty()
                 || Plans.has(plan, Queries::readsLedger)
-                || Plans.calls(plan, "watermark"),
+                || Plans.calls(plan, "watermark")
+                || Plans.calls(plan, "arrival_time"),
             Plans.tables(plan),
             planned.relations(),
             new WeakReference<>(weighed)),

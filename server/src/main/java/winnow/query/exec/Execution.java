@@ -12,7 +12,6 @@ import winnow.query.exec.function.Compiler;
 import winnow.query.exec.function.Conjunction;
 import winnow.query.exec.function.Constants;
 import winnow.query.exec.memory.Scratch;
-import winnow.query.plan.Bindings;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 
@@ -27,8 +26,8 @@ public final class Execution implements AutoCloseable {
   private final JoinTables tables = new JoinTables();
   private final AtomicInteger sharedIds = new AtomicInteger();
 
-  Execution(Bindings bindings, Scratch scratch) {
-    this.compiler = new Compiler(new CallContext(bindings));
+  Execution(CallContext context, Scratch scratch) {
+    this.compiler = new Compiler(context);
     this.constants = new Constants(compiler);
     this.scratch = scratch;
   }

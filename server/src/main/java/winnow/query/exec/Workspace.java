@@ -1,12 +1,17 @@
 package winnow.query.exec;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import winnow.base.host.Disk;
 import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
 import winnow.base.host.MemoryPool;
 import winnow.base.host.Settings;
+import winnow.cluster.ledger.Stamp;
+import winnow.cluster.ledger.Stamps;
+import winnow.query.exec.function.CallContext;
 import winnow.query.exec.memory.Commons;
 import winnow.query.exec.memory.Scratch;
 import winnow.query.exec.memory.SpillFolder;
@@ -16,6 +21,12 @@ import winnow.query.plan.Bindings;
 public final class Workspace {
   private final MemoryPool pool;
   private final Commons commons;
+  private LongFunction<@Nullable Stamp> stamps = _ -> null;
+
+  public Workspace(Host host, Stamps times) {
+    this(host);
+    stamps = times::ofRow;
+  }
 
   public Workspace(Host host) {
     this(
@@ -51,7 +62,7 @@ public final class Workspace {
 
   /** Starts one query's work on this node. It never blocks. */
   public Execution open(Bindings bindings) {
-    return new Execution(bindings, scratch());
+    return new Execution(new CallContext(bindings, stamps), scratch());
   }
 
   /** For work that computes no expression, such as planning. */

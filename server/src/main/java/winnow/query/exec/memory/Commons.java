@@ -2,9 +2,11 @@ package winnow.query.exec.memory;
 
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import winnow.base.host.MemoryPool;
 import winnow.base.row.Effort;
 
@@ -34,6 +36,7 @@ public final class Commons {
   /** What the queries that wait for a seat hold meanwhile. */
   final MemoryPool waitingRoom;
 
+  private final AtomicReference<@Nullable Reservation> favoured = new AtomicReference<>();
   private final AtomicInteger starved = new AtomicInteger();
 
   /** An operator spills when it outgrows {@code spillBytes}, if the pool has not run out before. */
@@ -45,7 +48,7 @@ public final class Commons {
     this.clock = clock;
     waitingRoom = new MemoryPool(Math.max(LEAST_WAITING_BYTES, part(1, 3)));
     int seatCount = Math.clamp(pool.capacityBytes() / BYTES_PER_SEAT, LEAST_SEATS, MOST_SEATS);
-    // While some wait for memory, newcomers would take what the others free.
+    // While some wait even for a little memory, newcomers would take what the others free.
     seats =
         new Turnstile(
             () -> FULL_SEAT * (starved.get() > 0 ? LEAST_SEATS : seatCount), 10 * MILLI_NANOS);
@@ -60,9 +63,21 @@ public final class Commons {
     return pool.capacityBytes() * numerator / denominator;
   }
 
+  /** Whether its query may use the upper part of the pool, which it then may until that ends. */
+  boolean favours(Reservation asker) {
+    Reservation other = favoured.compareAndExchange(null, asker);
+    return other == null || other.isOfSameQuery(asker);
+  }
+
+  void endFavour(Reservation holder) {
+    if (favoured.get() == holder) {
+      favoured.compareAndSet(holder, null);
+    }
+  }
+
   /** Tries again and again to take memory, for a while. A cancel ends the wait. */
-  boolean await(BooleanSupplier take) {
-    starved.incrementAndGet();
+  boolean await(BooleanSupplier take, boolean little) {
+    starved.addAndGet(little ? 1 : 0);
     try {
       long start = System.nanoTime();
       for (long rest = MILLI_NANOS;
@@ -76,7 +91,7 @@ public final class Commons {
       }
       return false;
     } finally {
-      starved.decrementAndGet();
+      starved.addAndGet(little ? -1 : 0);
     }
   }
 }

@@ -1,6 +1,7 @@
 package winnow.query.exec.memory;
 
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import winnow.base.host.MemoryPool;
 import winnow.base.row.Effort;
 import winnow.base.row.SqlState;
@@ -32,9 +33,8 @@ public final class Reservation implements AutoCloseable {
 
   /** Sets the size for what has another way if this is false. For a little, it waits instead. */
   public boolean tryHold(long bytes) {
-    return bytes <= commons.part(1, 128)
-        ? resize(bytes, ceiling(bytes), true)
-        : resize(bytes, commons.part(3, 4), false);
+    boolean little = bytes <= commons.part(1, 128);
+    return resize(bytes, () -> take(bytes, little ? ceiling(bytes) : commons.part(3, 4)), little);
   }
 
   /** As {@link #tryResize}, for rows that are only waiting. It never blocks. */
@@ -48,7 +48,11 @@ public final class Reservation implements AutoCloseable {
 
   /** Sets the size for what cannot spill, waiting for other queries if need be. */
   public void require(long bytes, String what) {
-    if (bytes > ceiling(bytes) || !resize(bytes, ceiling(bytes), true)) {
+    if (bytes > ceiling(bytes)) {
+      throw refusal(bytes, what);
+    }
+    if (!resize(bytes, () -> isBig(bytes) ? takeBig(bytes) : take(bytes, ceiling(bytes)), true)) {
+      commons.endFavour(this);
       throw refusal(bytes, what);
     }
   }
@@ -56,6 +60,23 @@ public final class Reservation implements AutoCloseable {
   /** As {@link #require}, for a thread that must not wait. */
   public boolean tryRequire(long bytes) {
     return take(bytes, ceiling(bytes));
+  }
+
+  /**
+   * Many that hold part of what they need would wait for each other. So only one query at a time
+   * may go past the middle of the pool with something big, and can finish.
+   */
+  private boolean takeBig(long bytes) {
+    return take(bytes, commons.part(9, 16))
+        || (commons.favours(this) && take(bytes, ceiling(bytes)));
+  }
+
+  boolean isOfSameQuery(Reservation other) {
+    return owner == other.owner;
+  }
+
+  private boolean isBig(long bytes) {
+    return bytes > commons.part(1, 32);
   }
 
   private WinnowException refusal(long bytes, String what) {
@@ -74,11 +95,11 @@ public final class Reservation implements AutoCloseable {
     return owner.heldBytes.get() - held.get() + bytes > SMALL_QUERY_BYTES;
   }
 
-  private boolean resize(long bytes, long ceiling, boolean waits) {
+  private boolean resize(long bytes, BooleanSupplier take, boolean waits) {
     if (bytes > held.get() && makesLarge(bytes)) {
       QueryTask.noteLarge();
     }
-    return take(bytes, ceiling) || (waits && commons.await(() -> take(bytes, ceiling)));
+    return take.getAsBoolean() || (waits && commons.await(take, !isBig(bytes)));
   }
 
   private boolean take(long bytes, long ceiling) {
@@ -87,6 +108,9 @@ public final class Reservation implements AutoCloseable {
     }
     long more = bytes - held.getAndSet(bytes);
     owner.heldBytes.addAndGet(more);
+    if (more < 0 && !isBig(bytes)) {
+      commons.endFavour(this);
+    }
     if (more > 0 && owner.isStopped()) {
       close();
       throw Effort.canceled();
@@ -97,6 +121,7 @@ public final class Reservation implements AutoCloseable {
   @Override
   public void close() {
     claim.close();
+    commons.endFavour(this);
     owner.heldBytes.addAndGet(-held.getAndSet(0));
     owner.forget(this);
   }
