@@ -1,5 +1,6 @@
 package winnow.lab.storm;
 
+import java.util.concurrent.TimeUnit;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.random.RandomGenerator;
@@ -8,7 +9,7 @@ import org.postgresql.copy.CopyOut;
 import winnow.lab.cluster.Sql;
 
 /** One reader of a storm. It times out, stalls and hangs up as well as reading to the end. */
-record Analyst(Storm storm, int node, RandomGenerator random) {
+final class Analyst {
   private static final long MAX_READ_BYTES = 64 << 20;
   private static final int STALL_MILLIS = 3000;
 
@@ -16,17 +17,31 @@ record Analyst(Storm storm, int node, RandomGenerator random) {
   private static final String KNOWN =
       "SELECT count(*), sum(c) FROM (SELECT t, count(*) AS c FROM narrow GROUP BY 1) g";
 
+  private final Storm storm;
+  private final int node;
+  private final RandomGenerator random;
+  private long stalledNanos;
+
+  Analyst(Storm storm, int node, RandomGenerator random) {
+    this.storm = storm;
+    this.node = node;
+    this.random = random;
+  }
+
   void run() throws InterruptedException {
     while (storm.rages()) {
       boolean known = random.nextInt(10) == 0;
       String query = known ? KNOWN : storm.grammar().query(random);
+      int seconds = 1 + random.nextInt(storm.longestSeconds());
+      long deadline = System.nanoTime() + TimeUnit.DAYS.toNanos(1);
+      stalledNanos = 0;
       try (Connection connection = storm.endpoints().connect(node)) {
-        int seconds = 1 + random.nextInt(storm.longestSeconds());
         Sql.execute(connection, "SET statement_timeout = '" + seconds + "s'");
         Sql.execute(connection, "SET winnow.cache = " + random.nextBoolean());
+        deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(seconds);
         storm.count(known ? check(connection) : read(connection, query));
       } catch (SQLException failure) {
-        storm.failed(query, failure);
+        storm.failed(query, failure, System.nanoTime() - deadline - stalledNanos);
       }
     }
   }
@@ -50,6 +65,7 @@ record Analyst(Storm storm, int node, RandomGenerator random) {
     for (byte[] row; (row = rows.readFromCopy()) != null; ) {
       if (bytes == 0 && random.nextInt(8) == 0) {
         Thread.sleep(STALL_MILLIS);
+        stalledNanos = TimeUnit.MILLISECONDS.toNanos(STALL_MILLIS);
       }
       bytes += row.length;
       if (bytes > MAX_READ_BYTES) {

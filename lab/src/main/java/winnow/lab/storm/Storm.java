@@ -1,5 +1,6 @@
 package winnow.lab.storm;
 
+import winnow.lab.cluster.Latency;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -23,6 +24,7 @@ import winnow.lab.cluster.Sql;
 final class Storm {
   private static final int WIDE_SHARE = 10;
   private static final int REST_MILLIS = 5000;
+  private static final long SLOW_STOP_NANOS = 1_000_000_000;
   private static final int SHOWN_CHARACTERS = 400;
 
   /** Classes of SQLSTATE that only a fault of the server explains. */
@@ -35,6 +37,7 @@ final class Storm {
   private final SteadyFeed.Waits waits = new SteadyFeed.Waits();
   private final Map<String, Integer> outcomes = new ConcurrentSkipListMap<>();
   private final List<String> broken = new CopyOnWriteArrayList<>();
+  private final Latency stopping = new Latency();
   private volatile boolean rages = true;
 
   Storm(Endpoints endpoints, int rows, int longestSeconds) throws IOException {
@@ -112,9 +115,17 @@ final class Storm {
     }
   }
 
-  void failed(String query, SQLException failure) {
+  /** The query ended so long after its timeout. */
+  void failed(String query, SQLException failure, long lateNanos) {
     String state = failure.getSQLState();
-    String message = failure.getMessage().lines().findFirst().orElse("").replaceAll("\\d+", "N");
+    String shown = query.substring(0, Math.min(SHOWN_CHARACTERS, query.length()));
+    if (lateNanos > 0) {
+      stopping.record(lateNanos, 1);
+    }
+    if (lateNanos > SLOW_STOP_NANOS) {
+      System.out.println("Stopped " + lateNanos / 1_000_000 + " ms late: " + shown);
+    }
+    String message = String.valueOf(failure.getMessage()).lines().findFirst().orElse("").replaceAll("\\d+", "N");
     count(state + " " + message.substring(0, Math.min(100, message.length())));
     if (FAULTS.contains(state.substring(0, 2))) {
       broke(
@@ -138,6 +149,10 @@ final class Storm {
 
   SteadyFeed.Waits waits() {
     return waits;
+  }
+
+  Latency stopping() {
+    return stopping;
   }
 
   boolean rages() {

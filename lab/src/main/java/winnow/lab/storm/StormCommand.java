@@ -44,6 +44,7 @@ public final class StormCommand implements Callable<Integer> {
       return broken.isEmpty() ? 0 : 1;
     } finally {
       storm.outcomes().forEach((outcome, count) -> System.out.printf("%7d %s%n", count, outcome));
+      System.out.println("Timeout to stopped: " + storm.stopping());
       System.out.println("Login: " + storm.waits().login());
       System.out.println("Sent to acknowledged: " + storm.waits().acknowledged());
       System.out.println("Acknowledged to readable: " + storm.waits().readable());
