@@ -1,8 +1,8 @@
 package winnow.lab.storm;
 
-import java.util.concurrent.TimeUnit;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;

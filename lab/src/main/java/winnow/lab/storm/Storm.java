@@ -1,6 +1,5 @@
 package winnow.lab.storm;
 
-import winnow.lab.cluster.Latency;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -14,6 +13,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import winnow.lab.cluster.Crew;
 import winnow.lab.cluster.Endpoints;
+import winnow.lab.cluster.Latency;
 import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.Sql;
 
@@ -125,13 +125,11 @@ final class Storm {
     if (lateNanos > SLOW_STOP_NANOS) {
       System.out.println("Stopped " + lateNanos / 1_000_000 + " ms late: " + shown);
     }
-    String message = String.valueOf(failure.getMessage()).lines().findFirst().orElse("").replaceAll("\\d+", "N");
+    String message =
+        String.valueOf(failure.getMessage()).lines().findFirst().orElse("").replaceAll("\\d+", "N");
     count(state + " " + message.substring(0, Math.min(100, message.length())));
     if (FAULTS.contains(state.substring(0, 2))) {
-      broke(
-          failure.getMessage()
-              + ": "
-              + query.substring(0, Math.min(SHOWN_CHARACTERS, query.length())));
+      broke(failure.getMessage() + ": " + shown);
     }
   }
 

@@ -53,7 +53,8 @@ class StoppingTest {
       CompletableFuture<String> outcome = startEndless(reader, pid);
       for (int node = 0; node < 2; node++) {
         try (Connection other = cluster.connect(node)) {
-          assertThat(Sql.number(other, "SELECT count(*) FROM notes WHERE id % 2 = 0")).isEqualTo(49);
+          assertThat(Sql.number(other, "SELECT count(*) FROM notes WHERE id % 2 = 0"))
+              .isEqualTo(49);
         }
       }
       assertThat(Sql.rows(admin, "SELECT pg_cancel_backend(" + pid + "), pg_cancel_backend(7)"))

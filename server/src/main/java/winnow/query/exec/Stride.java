@@ -6,7 +6,9 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
+import winnow.base.row.SqlState;
 import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
 import winnow.query.exec.memory.QueryTask;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Expr;
@@ -16,8 +18,8 @@ import winnow.query.plan.Expr;
  * few, and follows the memory that the last ones took. For one thread at a time.
  */
 public final class Stride {
-  private static final int FIRST_ROWS = 8;
-  private static final int MAX_GROWTH = 32;
+  private static final int FIRST_ROWS = 1;
+  private static final int MAX_GROWTH = 64;
   private static final long TARGET_BYTES = 2 << 20;
   private static final int MANY_EXPRESSIONS = 64;
 
@@ -79,8 +81,16 @@ public final class Stride {
     int[] from = {0};
     return () -> {
       @Nullable Batch[] changed = {null};
-      if (from[0] < batch.rows()) {
-        from[0] += feed(batch, from[0], slice -> changed[0] = change.apply(slice));
+      while (changed[0] == null && from[0] < batch.rows()) {
+        try {
+          from[0] += feed(batch, from[0], slice -> changed[0] = change.apply(slice));
+        } catch (WinnowException failure) {
+          // The rows may have turned wider than those before them.
+          if (rows == 1 || !failure.state().equals(SqlState.LIMIT_EXCEEDED)) {
+            throw failure;
+          }
+          rows = 1;
+        }
       }
       return changed[0];
     };

@@ -8,7 +8,7 @@ import winnow.rows.segment.Segment;
  * step and a page can end only between batches.
  */
 final class BatchPace {
-  private static final int FIRST_ROWS = 8;
+  private static final int FIRST_ROWS = 1;
   private static final int MAX_GROWTH = 16;
   private static final long BATCH_MILLIS = 10;
   private static final long BATCH_BYTES = 1 << 20;

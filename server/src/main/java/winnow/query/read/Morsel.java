@@ -32,7 +32,8 @@ final class Morsel implements Batches {
 
   private static final int BATCH_BYTES = 1 << 20;
   private static final int WIDE_ROW_BYTES = BATCH_BYTES / Segment.WINDOW_ROWS;
-  private static final int FIRST_WIDE_ROWS = 16;
+  private static final int FIRST_WIDE_ROWS = 2;
+  private static final int MAX_GROWTH = 64;
   private static final int MANY_COLUMNS = WIDE_ROW_BYTES / Long.BYTES;
 
   private final ExtentScan extent;
@@ -279,7 +280,8 @@ final class Morsel implements Batches {
   private Batch read(int[] places, Selection rows) {
     Batch batch = extent.read(source, places, rows, supply);
     long fitting = (long) BATCH_BYTES * rows.count() / Math.max(1, batch.sizeBytes());
-    batchRows = Math.clamp(fitting, 1, Segment.WINDOW_ROWS);
+    batchRows =
+        Math.clamp(Math.min(fitting, (long) batchRows * MAX_GROWTH), 1, Segment.WINDOW_ROWS);
     return batch;
   }
 }
