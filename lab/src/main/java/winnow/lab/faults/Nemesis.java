@@ -106,7 +106,7 @@ public final class Nemesis {
     }
     int leader = rig.leader();
     if (aim == Aim.FREEZE) {
-      awaitFreeze(victims.getFirst());
+      victims = withFreezing(victims, fault == Fault.RESTORE);
     }
     log.accept(fault + " of " + victims + " at " + aim + "; the leader is " + leader);
     long struck = System.nanoTime();
@@ -180,22 +180,22 @@ public final class Nemesis {
     return List.copyOf(nodes.subList(0, count));
   }
 
-  private void awaitFreeze(int node) {
+  /** Waits for a segment to be written. In a large cluster its writer becomes the first victim. */
+  private List<Integer> withFreezing(List<Integer> victims, boolean prepared) {
+    boolean any = !prepared && rig.members().size() > MOST_IN_TURN;
     long start = System.nanoTime();
     while (System.nanoTime() - start < FREEZE_PATIENCE_NANOS) {
-      // Finished logs wait in the same folder to be reused, and are no sign of a freeze.
-      String[] drafts =
-          rig.cluster
-              .folder(node)
-              .resolve("drafts")
-              .toFile()
-              .list((_, name) -> !name.startsWith("spare-"));
-      if (drafts != null && drafts.length > 0) {
-        return;
+      for (int node : any ? rig.members() : victims.subList(0, 1)) {
+        if (rig.isFreezing(node)) {
+          List<Integer> changed = new ArrayList<>(victims);
+          changed.set(Math.max(0, changed.indexOf(node)), node);
+          return List.copyOf(changed);
+        }
       }
       Pause.millis(1);
     }
     log.accept("  saw no freeze to aim at");
+    return victims;
   }
 
   private void apply(Fault fault, List<Integer> victims) throws IOException, SQLException {

@@ -78,6 +78,17 @@ public final class Rig implements AutoCloseable {
     }
   }
 
+  boolean isFreezing(int node) {
+    // Finished logs wait in the same folder to be reused, and are no sign of a freeze.
+    String[] drafts =
+        cluster
+            .folder(node)
+            .resolve("drafts")
+            .toFile()
+            .list((_, name) -> !name.startsWith("spare-"));
+    return drafts != null && drafts.length > 0;
+  }
+
   List<Integer> stopped() {
     return members.stream().filter(node -> cluster.process(node).isEmpty()).toList();
   }

@@ -57,7 +57,9 @@ final class Clients implements AutoCloseable {
     this.endpoints = endpoints;
     this.table = table;
     stations = Math.min(MAX_STATIONS, endpoints.size());
-    restMillis = Runtime.getRuntime().availableProcessors() < 8 ? 200 : 40;
+    // A query costs every node, so the nodes of a large cluster leave few cores for their clients.
+    boolean fewCores = Runtime.getRuntime().availableProcessors() < Math.max(8, liveNodes);
+    restMillis = fewCores ? 200 : 40;
     plainHttp = endpoints.password().isEmpty();
     writer = new Writer(history, table, plainHttp);
     double feeds = FEEDS_PER_STATION * Math.min(stations, liveNodes);

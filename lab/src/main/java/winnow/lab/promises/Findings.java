@@ -41,7 +41,7 @@ final class Findings {
   private final Map<Promise, List<String>> cases = new EnumMap<>(Promise.class);
   private final Map<Promise, Long> counts = new EnumMap<>(Promise.class);
 
-  void broke(Promise promise, String how) {
+  synchronized void broke(Promise promise, String how) {
     if (counts.merge(promise, 1L, Long::sum) <= CASES_KEPT) {
       cases.computeIfAbsent(promise, _ -> new ArrayList<>()).add(how);
     }

@@ -63,7 +63,7 @@ final class Safety {
     checkWriteOrder();
     checkLineOrder();
     checkWatermarks();
-    history.reads.stream().filter(Call::succeeded).forEach(this::checkRead);
+    history.reads.parallelStream().filter(Call::succeeded).forEach(this::checkRead);
   }
 
   private void checkCopies() {
