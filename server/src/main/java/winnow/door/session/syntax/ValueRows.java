@@ -63,7 +63,7 @@ public final class ValueRows {
 
   private Cell cell() {
     int start = lexer.start();
-    Cell simple = acceptWord("default") ? NULL : simple(0);
+    Cell simple = in.accept("default") ? NULL : simple(0);
     if (simple != null && atCellEnd()) {
       return simple;
     }
@@ -71,14 +71,7 @@ public final class ValueRows {
     return expression();
   }
 
-  /** Makes no token. */
-  private boolean acceptWord(String word) {
-    boolean seen = lexer.is(word);
-    if (seen) {
-      lexer.advance();
-    }
-    return seen;
-  }
+  
 
   private boolean atCellEnd() {
     return lexer.is(',') || lexer.is(')');
@@ -160,10 +153,10 @@ public final class ValueRows {
     if (lexer.start() != start) {
       return null;
     }
-    if (acceptWord("null")) {
+    if (in.accept("null")) {
       return NULL;
     }
-    if (acceptWord("true") || acceptWord("false")) {
+    if (in.accept("true") || in.accept("false")) {
       return new Cell.Literal(lexer.since(start), Type.BOOL);
     }
     Type type = lexer.sort() == Sort.WORD && !in.peek(1).is("(") ? type(true) : null;

@@ -66,23 +66,32 @@ public final class Tokens {
   }
 
   public Token take() {
-    if (tokensLeft-- == 0) {
-      throw new WinnowException(
-          SqlState.TOO_COMPLEX, "query has more than " + MAX_TOKENS + " tokens");
-    }
-    Token token = peek();
+    countToken();
+Token token = peek();
     ahead.removeFirst();
     lexer.moveTo(token.written().to());
     return token;
   }
 
-  /** Whether these words or signs come next. */
+  private void countToken() {
+if (tokensLeft-- == 0) {
+    throw new WinnowException(SqlState.TOO_COMPLEX, "query has more than " + MAX_TOKENS + " tokens");
+  }
+}
+
+/** Whether this word or sign comes next. */
+public boolean sees(String text) {
+  return isWord(text) ? lexer.is(text) : peek().is(text);
+}
+
+private static boolean isWord(String text) { return Lexer.isLetter((byte) text.charAt(0)); }
+
+/** Whether these words or signs come next. */
   public boolean sees(String... texts) {
-    if (Lexer.isLetter((byte) texts[0].charAt(0)) && !lexer.is(texts[0])) {
+    if (!sees(texts[0])) {
       return false;
     }
-    for (int i = 0; i < texts.length; i++) {
-      if (!peek(i).is(texts[i])) {
+    for (int i = 1; i < texts.length; i++) { if (!peek(i).is(texts[i])) {
         return false;
       }
     }
@@ -99,9 +108,13 @@ public final class Tokens {
   }
 
   /** Takes one sign, also from the start of an operator. */
-  public boolean accept(char sign) {
-    boolean seen = lexer.is(sign);
-    if (seen) {
+  public boolean accept(char sign) { return skipIf(lexer.is(sign)); }
+
+public boolean accept(String text) {
+  return isWord(text) ? skipIf(lexer.is(text)) : accept(new String[] {text});
+}
+
+private boolean skipIf(boolean seen) { if (seen) { countToken();
       lexer.advance();
     }
     return seen;
@@ -248,14 +261,12 @@ public final class Tokens {
     List<T> items = new ArrayList<>();
     do {
       items.add(item.get());
-    } while (accept(","));
+    } while (accept(','));
     return items;
   }
 
   public <T> T inParentheses(Supplier<T> content) {
-    expect("(");
-    T result = content.get();
-    expect(")");
+    expect('('); T result = content.get(); expect(')');
     return result;
   }
 
