@@ -3,10 +3,8 @@ package winnow.node;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import winnow.base.row.Field;
-import winnow.base.value.Identifiers;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.ChangeLog;
 import winnow.cluster.ledger.LedgerState;
@@ -23,6 +21,8 @@ final class DefinitionTables {
     }
   }
 
+  private record ViewRead(View view, String relation) {}
+
   private DefinitionTables() {}
 
   static List<SystemTable> all() {
@@ -30,13 +30,11 @@ final class DefinitionTables {
         new Listing<>("views", state -> View.all(state.catalog()))
             .number("id", DefinitionTables::id)
             .text("name", View::name)
-            .text("definition", ViewText::current)
-            .text(
-                "reads",
-                view ->
-                    view.sources().stream()
-                        .map(Identifiers::quote)
-                        .collect(Collectors.joining(", "))),
+            .text("definition", ViewText::current),
+        new Listing<>("view_reads", DefinitionTables::reads)
+            .number("view_id", read -> id(read.view))
+            .text("view_name", read -> read.view.name())
+            .text("relation", ViewRead::relation),
         new Listing<>("view_columns", DefinitionTables::columns)
             .number("view_id", column -> id(column.view))
             .text("view_name", column -> column.view.name())
@@ -70,6 +68,12 @@ final class DefinitionTables {
     return View.all(state.catalog()).stream()
         .flatMap(
             view -> IntStream.range(0, view.fields().size()).mapToObj(i -> new ViewColumn(view, i)))
+        .toList();
+  }
+
+  private static List<ViewRead> reads(LedgerState state) {
+    return View.all(state.catalog()).stream()
+        .flatMap(view -> view.sources().stream().map(name -> new ViewRead(view, name)))
         .toList();
   }
 }

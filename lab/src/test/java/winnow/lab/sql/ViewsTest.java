@@ -133,4 +133,21 @@ class ViewsTest {
         .containsExactly("id|bigint", "name|text", "m|numeric(9,2)");
     assertThat(rows(db, "TABLE u")).isEmpty();
   }
+
+  @Test
+  void onlyFlywaysTableMayGetItsKeyLaterAndHaveADefault() throws SQLException {
+    execute(
+        db,
+        """
+      CREATE TABLE u (installed_rank int NOT NULL, installed_on timestamp NOT NULL DEFAULT now(), success bool);
+      ALTER TABLE u ADD CONSTRAINT u_pk PRIMARY KEY (installed_rank); CREATE INDEX u_s_idx ON u (success);
+      INSERT INTO u (installed_rank, success) VALUES (1, true)""");
+
+    assertThat(rows(db, "SELECT installed_rank FROM u WHERE installed_on > '2020-01-01'"))
+        .containsExactly("1");
+    refused("0A000", db, "CREATE INDEX i ON t (a)");
+    refused("0A000", db, "ALTER TABLE u ADD CONSTRAINT other PRIMARY KEY (success)");
+    refused(
+        "0A000", db, "CREATE TABLE old (k int PRIMARY KEY, installed_on timestamp DEFAULT now())");
+  }
 }

@@ -50,6 +50,7 @@ final class Definitions {
       case Statement.CreateView create -> relations.createView(create);
       case Statement.DropRelations drop -> relations.drop(drop);
       case Statement.AddColumns add -> relations.addColumns(add);
+      case Statement.AddIndex add -> relations.addIndex(add);
       case Statement.Rename rename -> relations.rename(rename);
       case Statement.CreateRole create -> roles.createRole(create);
       case Statement.SetPassword set -> roles.setPassword(set);

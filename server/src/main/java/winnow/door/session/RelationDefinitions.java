@@ -15,6 +15,7 @@ import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.RelationCommand;
 import winnow.cluster.ledger.Relations;
 import winnow.cluster.ledger.View;
+import winnow.door.session.syntax.FlywayHistory;
 import winnow.door.session.syntax.Statement;
 import winnow.door.session.syntax.TableShapes;
 import winnow.query.engine.QueryEngine;
@@ -165,6 +166,17 @@ record RelationDefinitions(Sessions node, CatalogEdit edit) {
       }
     }
     return "ALTER TABLE";
+  }
+
+  String addIndex(Statement.AddIndex add) {
+    boolean key = !add.key().isEmpty();
+    Table table = edit.catalog().tables().get(add.table());
+    if (table == null
+        || !FlywayHistory.is(table.fields())
+        || (key && !add.key().stream().map(table::indexOf).toList().equals(table.key()))) {
+      throw Statement.AddIndex.refusal(key);
+    }
+    return key ? "ALTER TABLE" : "CREATE INDEX";
   }
 
   private boolean exists(String name, boolean view, boolean ifExists) {

@@ -12,6 +12,7 @@ import winnow.base.row.SqlState;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.door.copy.CopyWriter;
+import winnow.door.session.syntax.FlywayHistory;
 import winnow.door.session.syntax.Statement;
 
 /** Says, for each kind of statement, how it is prepared and how it starts. */
@@ -34,6 +35,10 @@ final class Statements {
             query.fields(),
             arguments -> new Result.Rows("SELECT", query.fields(), query.start(arguments)));
       }
+      case Statement.Insert insert
+          when FlywayHistory.lacksTime(insert)
+              && FlywayHistory.is(session.table(insert.table()).fields()) ->
+          prepare(FlywayHistory.withTime(insert), declared);
       case Statement.Insert insert -> new Writes(node, session).prepare(insert, declared);
       case Statement.CopyIn copy -> plain(copy, () -> new Writes(node, session).copy(copy));
       case Statement.CopyOut copy -> plain(copy, () -> copyOut(copy));

@@ -27,6 +27,7 @@ final class RelationGrammar {
 
   private final Tokens in;
   private List<String> key = List.of();
+  private boolean timeHasDefault;
 
   RelationGrammar(Tokens in) {
     this.in = in;
@@ -34,12 +35,12 @@ final class RelationGrammar {
 
   Definition parse(String verb) {
     boolean replace = verb.equals("create") && in.accept("or", "replace");
+    if (verb.equals("create") && !replace && in.accept("index")) {
+      return index();
+    }
     boolean view = in.accept("view");
     if (!view && (replace || !in.accept("table"))) {
-      String hint =
-          in.sees("index")
-              ? "The primary key is indexed already."
-              : in.sees("materialized") ? "Use a view, or CREATE TABLE ... AS." : null;
+      String hint = in.sees("materialized") ? "Use a view, or CREATE TABLE ... AS." : null;
       throw in.unsupportedHere(
           replace ? "CREATE OR REPLACE " : verb.toUpperCase(Locale.ROOT) + " ", hint);
     }
@@ -48,6 +49,17 @@ final class RelationGrammar {
       case "alter" -> alter(view);
       default -> drop(view);
     };
+  }
+
+  private Definition index() {
+    if (!in.peek(1).is("on")) {
+      throw Statement.AddIndex.refusal(false);
+    }
+    in.identifier();
+    in.expect("on");
+    String table = in.relation();
+    in.rest();
+    return new Statement.AddIndex(table, List.of());
   }
 
   private Definition createView(boolean replace) {
@@ -89,6 +101,7 @@ final class RelationGrammar {
     }
     acceptKey();
     if (in.accept("as")) {
+      refuseDefault();
       Tokens rest = new Tokens(Script.query(in.rest()));
       String query = query(rest);
       boolean withData = rest.accept("with", "data") || !rest.accept("with", "no", "data");
@@ -98,8 +111,12 @@ final class RelationGrammar {
     if (!in.atEnd() || columns.isEmpty()) {
       throw in.unsupportedHere("CREATE TABLE ... ", null);
     }
-    return TableShapes.table(
-        name, columns.stream().map(RelationGrammar::typed).toList(), key, ifNotExists);
+    List<Field> fields = columns.stream().map(RelationGrammar::typed).toList();
+    if (timeHasDefault && key.isEmpty() && FlywayHistory.is(fields)) {
+      return TableShapes.table(name, fields, List.of(FlywayHistory.KEY), ifNotExists);
+    }
+    refuseDefault();
+    return TableShapes.table(name, fields, key, ifNotExists);
   }
 
   /** A column, or none for a key. */
@@ -139,6 +156,8 @@ final class RelationGrammar {
         notNull = true;
       } else if (in.accept("primary", "key")) {
         setKey(List.of(name));
+      } else if (name.equals(FlywayHistory.TIME) && in.accept("default", "now", "(", ")")) {
+        timeHasDefault = true;
       } else if (in.accept("collate")) {
         in.accept("pg_catalog", ".");
         if (!Set.of("C", "POSIX").contains(in.identifier())) {
@@ -149,6 +168,12 @@ final class RelationGrammar {
       }
     }
     return new ColumnDefinition(name, type, notNull);
+  }
+
+  private void refuseDefault() {
+    if (timeHasDefault) {
+      throw Tokens.unsupported("a column with DEFAULT", CONSTRAINTS);
+    }
   }
 
   private static Field typed(ColumnDefinition column) {
@@ -175,6 +200,12 @@ final class RelationGrammar {
       return new Statement.Rename(
           false, name, ifExists, column, TableShapes.columnName(in.identifier()));
     }
+    if (in.sees("add", "constraint") && in.peek(3).is("primary")) {
+      in.expect("add", "constraint");
+      in.identifier();
+      in.require(acceptKey());
+      return new Statement.AddIndex(name, key);
+    }
     return new Statement.AddColumns(name, ifExists, in.shortList(this::newColumn));
   }
 
@@ -188,6 +219,7 @@ final class RelationGrammar {
     in.accept("column");
     boolean ifNotExists = in.accept("if", "not", "exists");
     Field field = typed(column());
+    refuseDefault();
     if (field.notNull() || !key.isEmpty()) {
       throw Tokens.unsupported(
           "adding a NOT NULL or key column", "Earlier rows read as NULL in a new column.");

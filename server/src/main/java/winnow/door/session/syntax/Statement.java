@@ -5,8 +5,10 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Field;
 import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
 import winnow.door.copy.CopyOptions;
 import winnow.query.sql.syntax.Sql;
+import winnow.query.sql.syntax.Tokens;
 
 /** A parsed statement. Queries stay text, for the query engine. An empty list of columns is all. */
 public sealed interface Statement {
@@ -90,6 +92,15 @@ public sealed interface Statement {
 
   record AddColumns(String table, boolean ifExists, List<NewColumn> columns)
       implements Definition {}
+
+  /** ALTER TABLE ... ADD PRIMARY KEY, or without a key CREATE INDEX. See {@link FlywayHistory}. */
+  record AddIndex(String table, List<String> key) implements Definition {
+    public static WinnowException refusal(boolean key) {
+      return Tokens.unsupported(
+          key ? "ALTER TABLE ... ADD CONSTRAINT" : "CREATE INDEX",
+          "The primary key is given in CREATE TABLE, and is the one index.");
+    }
+  }
 
   record NewColumn(Field field, boolean ifNotExists) {}
 

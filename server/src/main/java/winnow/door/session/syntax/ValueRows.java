@@ -71,8 +71,6 @@ public final class ValueRows {
     return expression();
   }
 
-  
-
   private boolean atCellEnd() {
     return lexer.is(',') || lexer.is(')');
   }

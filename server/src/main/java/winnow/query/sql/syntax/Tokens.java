@@ -67,31 +67,35 @@ public final class Tokens {
 
   public Token take() {
     countToken();
-Token token = peek();
+    Token token = peek();
     ahead.removeFirst();
     lexer.moveTo(token.written().to());
     return token;
   }
 
   private void countToken() {
-if (tokensLeft-- == 0) {
-    throw new WinnowException(SqlState.TOO_COMPLEX, "query has more than " + MAX_TOKENS + " tokens");
+    if (tokensLeft-- == 0) {
+      throw new WinnowException(
+          SqlState.TOO_COMPLEX, "query has more than " + MAX_TOKENS + " tokens");
+    }
   }
-}
 
-/** Whether this word or sign comes next. */
-public boolean sees(String text) {
-  return isWord(text) ? lexer.is(text) : peek().is(text);
-}
+  /** Whether this word or sign comes next. */
+  public boolean sees(String text) {
+    return isWord(text) ? lexer.is(text) : peek().is(text);
+  }
 
-private static boolean isWord(String text) { return Lexer.isLetter((byte) text.charAt(0)); }
+  private static boolean isWord(String text) {
+    return Lexer.isLetter((byte) text.charAt(0));
+  }
 
-/** Whether these words or signs come next. */
+  /** Whether these words or signs come next. */
   public boolean sees(String... texts) {
     if (!sees(texts[0])) {
       return false;
     }
-    for (int i = 1; i < texts.length; i++) { if (!peek(i).is(texts[i])) {
+    for (int i = 1; i < texts.length; i++) {
+      if (!peek(i).is(texts[i])) {
         return false;
       }
     }
@@ -108,13 +112,17 @@ private static boolean isWord(String text) { return Lexer.isLetter((byte) text.c
   }
 
   /** Takes one sign, also from the start of an operator. */
-  public boolean accept(char sign) { return skipIf(lexer.is(sign)); }
+  public boolean accept(char sign) {
+    return skipIf(lexer.is(sign));
+  }
 
-public boolean accept(String text) {
-  return isWord(text) ? skipIf(lexer.is(text)) : accept(new String[] {text});
-}
+  public boolean accept(String text) {
+    return isWord(text) ? skipIf(lexer.is(text)) : accept(new String[] {text});
+  }
 
-private boolean skipIf(boolean seen) { if (seen) { countToken();
+  private boolean skipIf(boolean seen) {
+    if (seen) {
+      countToken();
       lexer.advance();
     }
     return seen;
@@ -266,7 +274,9 @@ private boolean skipIf(boolean seen) { if (seen) { countToken();
   }
 
   public <T> T inParentheses(Supplier<T> content) {
-    expect('('); T result = content.get(); expect(')');
+    expect('(');
+    T result = content.get();
+    expect(')');
     return result;
   }
 
