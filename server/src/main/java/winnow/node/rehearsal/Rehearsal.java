@@ -1,0 +1,124 @@
+package winnow.node.rehearsal;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.micrometer.core.instrument.Gauge;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.base.host.Host;
+import winnow.base.host.Loop;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.Routes;
+import winnow.door.session.Session;
+
+/**
+ * Warms a node of a large cluster up while no rows flow. There the first rows wait for the slowest
+ * of hundreds of nodes to load, link and compile the data path. Nothing depends on it: it ends as
+ * soon as the cluster numbers a row, and a failure is only logged.
+ */
+public final class Rehearsal {
+  /** Of its folder and all its threads. */
+  static final String NAME = "rehearsal";
+
+  private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+  private static final long LEAST_HEAP_BYTES = 100 << 20;
+  private static final long WATCH_MILLIS = 200;
+  private static final Session.Login LOGIN = new Session.Login("winnow", false);
+  private static final Duration QUIET = Duration.ofSeconds(1);
+
+  /** The quick compiler is done long before the optimising one, which small nodes do not run. */
+  private static final Duration BUDGET =
+      Duration.ofSeconds(System.getProperty("java.vm.info").contains("emulated-client") ? 4 : 15);
+
+  /** Bounds the scratch folder, at about 40 MB. */
+  private static final long MAX_KEYS = 400_000;
+
+  private final Host host;
+  private final Path folder;
+  private final CompletableFuture<String> ended = new CompletableFuture<>();
+  private volatile boolean running;
+  private boolean begun;
+
+  Rehearsal(Host host, Path nodeFolder) {
+    this.host = host;
+    this.folder = nodeFolder.resolve(NAME);
+  }
+
+  /** Rehearses once, if the cluster is or becomes large before it numbers another row. */
+  public static void whenDue(Host host, Ledger ledger, Path nodeFolder) {
+    Rehearsal rehearsal = new Rehearsal(host, nodeFolder);
+    rehearsal.clear();
+    Gauge.builder("winnow.rehearsing", () -> rehearsal.running ? 1 : 0).register(host.meters());
+    if (host.memoryBytes() >= LEAST_HEAP_BYTES) {
+      long numbered = ledger.state().order().numbered();
+      rehearsal.watch(host.loop(NAME), ledger, new Routes(host, ledger), numbered);
+    }
+  }
+
+  private void watch(Loop loop, Ledger ledger, Routes routes, long numbered) {
+    if (ledger.state().order().numbered() != numbered) {
+      ended.complete("rows have come");
+    } else if (!begun && !routes.isDirect()) {
+      begun = true;
+      running = true;
+      Thread.ofPlatform().name(NAME).daemon().start(this::rehearseAndClear);
+    }
+    if (!ended.isDone()) {
+      loop.after(WATCH_MILLIS, () -> watch(loop, ledger, routes, numbered));
+    }
+  }
+
+  private void rehearseAndClear() {
+    try {
+      // A node that has restarted into a busy cluster finds that out first.
+      Thread.sleep(QUIET);
+      if (!ended.isDone()) {
+        long keys = rehearse(BUDGET);
+        LOG.info("Rehearsed with {} rows, until {}", keys, ended.join());
+      }
+    } catch (RuntimeException | InterruptedException failure) {
+      ended.complete(failure.toString());
+      LOG.info("The rehearsal ended early: {}", ended.join());
+    } finally {
+      clear();
+      running = false;
+    }
+  }
+
+  /** Goes on until the whole process has used so much processor time, and returns its rows. */
+  long rehearse(Duration budget) {
+    Duration until = processorTime().plus(budget);
+    try (ScratchCluster cluster = new ScratchCluster(host, bug -> ended.complete(bug.toString()));
+        Session session = cluster.start().open(LOGIN, Map.of(), _ -> {})) {
+      var _ = ended.thenRun(session::cancel);
+      Drill drill = new Drill(session);
+      while (!ended.isDone()) {
+        drill.step();
+        if (drill.keys() >= MAX_KEYS || processorTime().compareTo(until) >= 0) {
+          ended.complete("its budget was spent");
+        }
+      }
+      return drill.keys();
+    }
+  }
+
+  private static Duration processorTime() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
+  }
+
+  void clear() {
+    try {
+      if (Files.exists(folder)) {
+        MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
+    } catch (IOException failure) {
+      LOG.warn("Could not delete {}: {}", folder, failure.toString());
+    }
+  }
+}

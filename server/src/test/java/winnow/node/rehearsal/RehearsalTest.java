@@ -1,0 +1,74 @@
+package winnow.node.rehearsal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.base.host.LocalDisk;
+import winnow.base.host.Machine;
+import winnow.base.host.Settings;
+import winnow.door.session.Session;
+
+/** A node only logs a rehearsal's failure, so it is here that one shows. */
+@Timeout(120)
+class RehearsalTest {
+  private final List<Throwable> broken = new CopyOnWriteArrayList<>();
+  @TempDir Path folder;
+  private Machine host;
+
+  @BeforeEach
+  void makeHostWithoutNetwork() {
+    host =
+        new Machine(
+            new LocalDisk(folder), null, Settings.DEFAULTS, new SimpleMeterRegistry(), broken::add);
+  }
+
+  @Test
+  void theDrillGoesThroughJudgingAndFreezing() {
+    try (ScratchCluster cluster = new ScratchCluster(host, broken::add)) {
+      var sessions = cluster.start();
+      Drill drill = new Drill(sessions.open(new Session.Login("winnow", false), Map.of(), _ -> {}));
+      while (sessions.ledger().state().extents().holderSets().isEmpty()) {
+        drill.step();
+      }
+
+      assertThat(drill.run("SELECT count(*) FROM t")).isEqualTo("" + drill.keys());
+      assertThat(drill.run("SELECT count(*) > 0 FROM excluded.t")).isEqualTo("t");
+    }
+    assertThat(broken).isEmpty();
+  }
+
+  @Test
+  void aRehearsalLeavesNoThreadAndNoFile() throws Exception {
+    Rehearsal rehearsal = new Rehearsal(host, folder);
+
+    assertThat(rehearsal.rehearse(Duration.ofSeconds(1))).isPositive();
+    while (Thread.getAllStackTraces().keySet().stream()
+        .anyMatch(thread -> thread.getName().startsWith(Rehearsal.NAME))) {
+      Thread.sleep(10);
+    }
+    rehearsal.clear();
+    assertThat(folder).isEmptyDirectory();
+    assertThat(Arrays.stream(Path.of("/proc/self/fd").toFile().listFiles()))
+        .noneMatch(descriptor -> target(descriptor.toPath()).startsWith(folder));
+  }
+
+  private static Path target(Path descriptor) {
+    try {
+      return Files.readSymbolicLink(descriptor);
+    } catch (IOException closedSince) {
+      return descriptor;
+    }
+  }
+}
