@@ -2,6 +2,7 @@ package winnow.node;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -13,34 +14,22 @@ import winnow.base.row.Table;
 import winnow.base.value.Identifiers;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.Frozen;
+import winnow.cluster.ledger.HolderSet;
 import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.Restoration;
+import winnow.cluster.ledger.Segments;
 import winnow.door.session.Roles;
 import winnow.query.engine.QueryEngine.SystemTable;
 
 /** The sys schema: the ledger's state as this node has it, which needs no majority. */
 final class SysTables {
   private record ExtentRow(
-      long id,
-      String table,
-      String state,
-      long rows,
-      long covered,
-      long excluded,
-      List<Integer> holders) {}
+      long id, String table, String state, long rows, long excluded, List<Integer> holders) {}
 
-  private record TableRow(Table table, long watermark, List<ExtentRow> extents) {
-    long covered() {
-      return extents.stream().mapToLong(ExtentRow::covered).sum();
-    }
-
-    long excluded() {
-      return extents.stream().mapToLong(ExtentRow::excluded).sum();
-    }
-  }
+  private record TableRow(Table table, long watermark, long extents, long covered, long excluded) {}
 
   private record NodeRow(Member member, long extents, long rows, long keyRanges) {}
 
@@ -98,7 +87,7 @@ final class SysTables {
             .number("raw_rows", TableRow::covered)
             .number("winners", t -> t.covered() - t.excluded())
             .number("excluded", TableRow::excluded)
-            .number("extents", t -> t.extents.size()),
+            .number("extents", TableRow::extents),
         new Listing<>("extents", SysTables::extents)
             .number("id", ExtentRow::id)
             .text("table_name", ExtentRow::table)
@@ -134,12 +123,11 @@ final class SysTables {
 
   private static List<NodeRow> nodes(LedgerState state) {
     Map<Integer, long[]> held = new HashMap<>();
-    for (ExtentRow extent : extents(state)) {
-      for (int holder : extent.holders) {
-        long[] totals = held.computeIfAbsent(holder, _ -> new long[3]);
-        totals[0]++;
-        totals[1] += extent.rows;
-      }
+    for (HolderSet set : state.extents().holderSets()) {
+      addHeld(held, set.holders(), set.sums().segments(), set.sums().rows());
+    }
+    for (Extent log : state.extents().unfrozen().values()) {
+      addHeld(held, log.holders(), 1, log.rows());
     }
     for (KeyMap.Range range : state.keyMap().ranges()) {
       range.copies().forEach(node -> held.computeIfAbsent(node, _ -> new long[3])[2]++);
@@ -154,34 +142,46 @@ final class SysTables {
     return rows;
   }
 
+  private static void addHeld(
+      Map<Integer, long[]> held, List<Integer> holders, int extents, long rows) {
+    for (int holder : holders) {
+      long[] totals = held.computeIfAbsent(holder, _ -> new long[3]);
+      totals[0] += extents;
+      totals[1] += rows;
+    }
+  }
+
   private static List<TableRow> tables(LedgerState state) {
-    return state.catalog().tables().values().stream()
-        .map(table -> new TableRow(table, state.watermark(), extentsOf(state, table)))
-        .toList();
+    var logsByTable = Multimaps.index(state.extents().unfrozen().values(), Extent::table);
+    List<TableRow> rows = new ArrayList<>();
+    for (Table table : state.catalog().tables().values()) {
+      Segments.Sums frozen = state.extents().frozenOf(table.id()).sums();
+      List<Extent> logs = logsByTable.get(table.id());
+      rows.add(
+          new TableRow(
+              table,
+              state.watermark(),
+              frozen.segments() + logs.size(),
+              frozen.rows()
+                  + logs.stream().mapToLong(log -> log.seqs().rowsBelow(state.watermark())).sum(),
+              frozen.losers()
+                  + logs.stream().mapToLong(log -> log.losers().getCardinality()).sum()));
+    }
+    return rows;
   }
 
   private static List<ExtentRow> extents(LedgerState state) {
-    return tables(state).stream().flatMap(table -> table.extents.stream()).toList();
-  }
-
-  private static List<ExtentRow> extentsOf(LedgerState state, Table table) {
+    var logsByTable = Multimaps.index(state.extents().unfrozen().values(), Extent::table);
     List<ExtentRow> rows = new ArrayList<>();
-    for (Frozen f : state.extents().frozenOf(table.id()).values()) {
-      rows.add(
-          new ExtentRow(
-              f.id(), table.name(), "frozen", f.rows(), f.rows(), f.losers(), f.holders()));
-    }
-    for (Extent e : state.extents().unfrozen().values()) {
-      if (e.table() == table.id()) {
+    for (Table table : state.catalog().tables().values()) {
+      for (Frozen f : state.extents().frozenOf(table.id()).values()) {
+        rows.add(new ExtentRow(f.id(), table.name(), "frozen", f.rows(), f.losers(), f.holders()));
+      }
+      for (Extent e : logsByTable.get(table.id())) {
+        String form = e.closed() ? "closed" : "open";
         rows.add(
             new ExtentRow(
-                e.id(),
-                table.name(),
-                e.closed() ? "closed" : "open",
-                e.rows(),
-                e.seqs().rowsBelow(state.watermark()),
-                e.losers().getCardinality(),
-                e.holders()));
+                e.id(), table.name(), form, e.rows(), e.losers().getCardinality(), e.holders()));
       }
     }
     return rows;

@@ -3,45 +3,173 @@ package winnow.base.row;
 import java.util.Arrays;
 
 /**
- * The sequence numbers of an extent's rows: one run of consecutive numbers for each round that
- * numbered some of them. Immutable; successive versions share their arrays.
+ * The sequence numbers of an extent's rows, as runs of consecutive numbers. Every node keeps one
+ * for each open extent, and a round may add a run to it, so runs are packed: each is two varints,
+ * the gap before it and its length. Immutable; successive versions share their arrays.
  */
 public final class SeqMap {
-  public static final SeqMap EMPTY = new SeqMap(new Shared(0), 0);
+  public static final SeqMap EMPTY = new SeqMap(new Packed(0, 0), 0, 0, 0, 0, 0, 0);
+
+  /** A search decodes at most this many runs. */
+  private static final int RUNS_PER_MARK = 32;
+
+  private static final int MAX_RUN_BYTES = 15;
 
   /** Run i ends before offset {@code ends[i]}, and its first row has {@code firstSeqs[i]}. */
   public record Runs(int[] ends, long[] firstSeqs) {}
 
-  private static final class Shared {
-    final int[] ends;
-    final long[] firstSeqs;
-    int used;
+  /**
+   * All runs but a map's last. Each mark says where a run's bytes begin, and the one before ends.
+   */
+  private static final class Packed {
+    final byte[] bytes;
+    final int[] markPositions;
+    final int[] markOffsets;
+    final long[] markSeqs;
+    int usedBytes;
 
-    Shared(int capacity) {
-      ends = new int[capacity];
-      firstSeqs = new long[capacity];
+    Packed(int byteCapacity, int markCapacity) {
+      this(
+          new byte[byteCapacity],
+          new int[markCapacity],
+          new int[markCapacity],
+          new long[markCapacity]);
+    }
+
+    private Packed(byte[] bytes, int[] markPositions, int[] markOffsets, long[] markSeqs) {
+      this.bytes = bytes;
+      this.markPositions = markPositions;
+      this.markOffsets = markOffsets;
+      this.markSeqs = markSeqs;
+    }
+
+    Packed copyWithRoom(int byteCount, int marks) {
+      int markCapacity = marks + marks / 4 + 1;
+      return new Packed(
+          Arrays.copyOf(bytes, byteCount + byteCount / 4 + 2 * MAX_RUN_BYTES),
+          Arrays.copyOf(markPositions, markCapacity),
+          Arrays.copyOf(markOffsets, markCapacity),
+          Arrays.copyOf(markSeqs, markCapacity));
+    }
+
+    int put(int position, long value) {
+      int at = position;
+      for (long rest = value; ; rest >>>= 7) {
+        if (rest >>> 7 == 0) {
+          bytes[at] = (byte) rest;
+          return at + 1;
+        }
+        bytes[at++] = (byte) (rest | 0x80);
+      }
     }
   }
 
-  private final Shared shared;
-  private final int runs;
+  /** Stands on one run, whose rows are {@code [start, end)}. */
+  private final class Cursor {
+    private int position;
+    int start;
+    int end;
+    long firstSeq;
 
-  private SeqMap(Shared shared, int runs) {
-    this.shared = shared;
+    /** On the first run after a mark. With no packed runs, on the only one. */
+    Cursor(int mark) {
+      if (runs > 1) {
+        position = packed.markPositions[mark];
+        start = packed.markOffsets[mark];
+        end = start;
+        firstSeq = packed.markSeqs[mark];
+      }
+      next();
+    }
+
+    long endSeq() {
+      return firstSeq + end - start;
+    }
+
+    void next() {
+      if (position == packedBytes) {
+        start = lastStart;
+        end = rows;
+        firstSeq = lastFirstSeq;
+      } else {
+        firstSeq = endSeq() + varint();
+        start = end;
+        end += (int) varint();
+      }
+    }
+
+    private long varint() {
+      long value = 0;
+      for (int shift = 0; ; shift += 7) {
+        byte next = packed.bytes[position++];
+        value |= (long) (next & 0x7F) << shift;
+        if (next >= 0) {
+          return value;
+        }
+      }
+    }
+  }
+
+  private final Packed packed;
+  private final int packedBytes;
+  private final long packedEndSeq;
+  private final int runs;
+  private final int lastStart;
+  private final long lastFirstSeq;
+  private final int rows;
+
+  private SeqMap(
+      Packed packed,
+      int packedBytes,
+      long packedEndSeq,
+      int runs,
+      int lastStart,
+      long lastFirstSeq,
+      int rows) {
+    this.packed = packed;
+    this.packedBytes = packedBytes;
+    this.packedEndSeq = packedEndSeq;
     this.runs = runs;
+    this.lastStart = lastStart;
+    this.lastFirstSeq = lastFirstSeq;
+    this.rows = rows;
   }
 
   public static SeqMap fromWire(Runs runs) {
-    int count = runs.ends().length;
-    Shared shared = new Shared(count);
-    System.arraycopy(runs.ends(), 0, shared.ends, 0, count);
-    System.arraycopy(runs.firstSeqs(), 0, shared.firstSeqs, 0, count);
-    shared.used = count;
-    return new SeqMap(shared, count);
+    SeqMap map = EMPTY;
+    for (int run = 0; run < runs.ends().length; run++) {
+      map = map.plus(runs.ends()[run], runs.firstSeqs()[run]);
+    }
+    return map;
   }
 
   public Runs toWire() {
-    return new Runs(Arrays.copyOf(shared.ends, runs), Arrays.copyOf(shared.firstSeqs, runs));
+    Runs all = new Runs(new int[runs], new long[runs]);
+    Cursor cursor = new Cursor(0);
+    for (int run = 0; run < runs; run++, cursor.next()) {
+      all.ends[run] = cursor.end;
+      all.firstSeqs[run] = cursor.firstSeq;
+    }
+    return all;
+  }
+
+  /** The packed runs, and the last one. */
+  record Stored(byte[] packed, int rows, long lastFirstSeq) {}
+
+  static SeqMap fromWire2(Stored stored) {
+    Packed unmarked = new Packed(stored.packed, new int[0], new int[0], new long[0]);
+    Cursor cursor =
+        new SeqMap(unmarked, stored.packed.length, 0, 0, -1, stored.lastFirstSeq, stored.rows)
+        .new Cursor(0);
+    SeqMap map = EMPTY;
+    for (; cursor.start >= 0; cursor.next()) {
+      map = map.plus(cursor.end, cursor.firstSeq);
+    }
+    return stored.rows == 0 ? map : map.plus(stored.rows, stored.lastFirstSeq);
+  }
+
+  Stored toWire2() {
+    return new Stored(Arrays.copyOf(packed.bytes, packedBytes), rows, lastFirstSeq);
   }
 
   public int runs() {
@@ -49,38 +177,51 @@ public final class SeqMap {
   }
 
   public int rows() {
-    return start(runs);
+    return rows;
   }
 
   /** This map with the rows up to offset {@code end} numbered from {@code firstSeq}. */
   public SeqMap plus(int end, long firstSeq) {
-    Shared target = shared;
-    synchronized (shared) {
-      if (shared.used != runs || runs == shared.ends.length) {
-        target = new Shared(Math.max(8, runs * 2));
-        System.arraycopy(shared.ends, 0, target.ends, 0, runs);
-        System.arraycopy(shared.firstSeqs, 0, target.firstSeqs, 0, runs);
-      }
-      target.ends[runs] = end;
-      target.firstSeqs[runs] = firstSeq;
-      target.used = runs + 1;
+    if (runs == 0) {
+      return new SeqMap(packed, 0, 0, 1, 0, firstSeq, end);
     }
-    return new SeqMap(target, runs + 1);
+    long endSeq = lastFirstSeq + rows - lastStart;
+    if (firstSeq == endSeq) {
+      return new SeqMap(packed, packedBytes, packedEndSeq, runs, lastStart, lastFirstSeq, end);
+    }
+    int mark = (runs - 1) / RUNS_PER_MARK;
+    synchronized (packed) {
+      boolean fits =
+          packedBytes + MAX_RUN_BYTES <= packed.bytes.length && mark < packed.markSeqs.length;
+      Packed target =
+          fits && packed.usedBytes == packedBytes ? packed : packed.copyWithRoom(packedBytes, mark);
+      if ((runs - 1) % RUNS_PER_MARK == 0) {
+        target.markPositions[mark] = packedBytes;
+        target.markOffsets[mark] = lastStart;
+        target.markSeqs[mark] = packedEndSeq;
+      }
+      target.usedBytes =
+          target.put(target.put(packedBytes, lastFirstSeq - packedEndSeq), rows - lastStart);
+      return new SeqMap(target, target.usedBytes, endSeq, runs + 1, rows, firstSeq, end);
+    }
   }
 
   public long seqAt(int offset) {
-    int run = runAt(offset);
-    return shared.firstSeqs[run] + offset - start(run);
+    Cursor run = runAt(offset);
+    return run.firstSeq + offset - run.start;
   }
 
   /** The sequence numbers of the rows {@code [from, to)}. */
   public long[] seqs(int from, int to) {
     long[] seqs = new long[to - from];
-    int offset = from;
-    for (int run = from < to ? runAt(from) : runs; offset < to; run++) {
-      long base = shared.firstSeqs[run] - start(run);
-      for (int end = Math.min(to, shared.ends[run]); offset < end; offset++) {
-        seqs[offset - from] = base + offset;
+    if (from < to) {
+      requireNumbered(to - 1);
+      Cursor run = runAt(from);
+      for (int offset = from; offset < to; run.next()) {
+        long base = run.firstSeq - run.start;
+        for (int end = Math.min(to, run.end); offset < end; offset++) {
+          seqs[offset - from] = base + offset;
+        }
       }
     }
     return seqs;
@@ -88,23 +229,39 @@ public final class SeqMap {
 
   /** How many rows have a number below {@code seq}. They are a prefix of the extent. */
   public int rowsBelow(long seq) {
-    int found = Arrays.binarySearch(shared.firstSeqs, 0, runs, seq);
-    if (found >= 0) {
-      return start(found);
+    if (runs <= 1 || seq >= packedEndSeq) {
+      return seq <= lastFirstSeq
+          ? lastStart
+          : lastStart + (int) Math.min(rows - lastStart, seq - lastFirstSeq);
     }
-    int run = -found - 2;
-    return run < 0 ? 0 : (int) Math.min(shared.ends[run], start(run) + seq - shared.firstSeqs[run]);
+    Cursor run = new Cursor(markFrom(Arrays.binarySearch(packed.markSeqs, 0, marks(), seq)));
+    while (run.endSeq() <= seq) {
+      run.next();
+    }
+    return seq <= run.firstSeq ? run.start : run.start + (int) (seq - run.firstSeq);
   }
 
-  private int runAt(int offset) {
-    if (offset < 0 || offset >= rows()) {
-      throw new IllegalArgumentException("offset " + offset + " of " + rows() + " has no number");
+  private Cursor runAt(int offset) {
+    requireNumbered(offset);
+    Cursor run = new Cursor(markFrom(Arrays.binarySearch(packed.markOffsets, 0, marks(), offset)));
+    while (run.end <= offset) {
+      run.next();
     }
-    int found = Arrays.binarySearch(shared.ends, 0, runs, offset);
-    return found >= 0 ? found + 1 : -found - 1;
+    return run;
   }
 
-  private int start(int run) {
-    return run == 0 ? 0 : shared.ends[run - 1];
+  private void requireNumbered(int offset) {
+    if (offset < 0 || offset >= rows) {
+      throw new IllegalArgumentException("offset " + offset + " of " + rows + " has no number");
+    }
+  }
+
+  private int marks() {
+    return Math.ceilDiv(Math.max(0, runs - 1), RUNS_PER_MARK);
+  }
+
+  /** The mark at or before a place that a binary search has found. */
+  private static int markFrom(int found) {
+    return found >= 0 ? found : Math.max(0, -found - 2);
   }
 }

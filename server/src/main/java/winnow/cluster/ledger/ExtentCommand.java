@@ -49,6 +49,10 @@ public sealed interface ExtentCommand extends Command {
 
     @Override
     public LedgerState apply(LedgerState state) {
+      return apply(state, TimeSpan.UNKNOWN);
+    }
+
+    private LedgerState apply(LedgerState state, TimeSpan times) {
       Extent old = state.extents().unfrozen().get(extent);
       if (old == null) {
         return state;
@@ -61,8 +65,23 @@ public sealed interface ExtentCommand extends Command {
       int losers = old.losers().getCardinality();
       Frozen segment =
           new Frozen(
-              extent, holders, rows, losers, seqs.seqAt(0), seqs.seqAt(rows - 1) + 1, checksum);
+              extent,
+              holders,
+              rows,
+              losers,
+              seqs.seqAt(0),
+              seqs.seqAt(rows - 1) + 1,
+              checksum,
+              times);
       return state.with(state.extents().with(old.table(), segment));
+    }
+  }
+
+  /** The same, with the winners' times, by which reads leave the segment out. */
+  record FreezeWithTimes(Freeze freeze, TimeSpan times) implements ExtentCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      return freeze.apply(state, times);
     }
   }
 

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,9 +26,6 @@ public record Extents(
     PMap<List<Integer>, HolderSet> sets) {
   static final Extents EMPTY = new Extents(TreePMap.empty(), TreePMap.empty());
 
-  /** Every release's snapshots have this form. */
-  record Stored(TreePMap<Long, Extent> unfrozen, Map<Long, Map<Long, Frozen>> frozen) {}
-
   /** Of segments by table id, and then in order of their ids. */
   public Extents(TreePMap<Long, Extent> unfrozen, Map<Long, ? extends Map<Long, Frozen>> frozen) {
     HashMap<List<Integer>, HolderSet> sets = new HashMap<>();
@@ -38,12 +34,16 @@ public record Extents(
     this(unfrozen, TreePMap.from(tables), HashTreePMap.from(sets));
   }
 
-  static Extents fromWire(Stored stored) {
-    return new Extents(stored.unfrozen, stored.frozen);
+  static Extents fromWire(StoredExtents.First stored) {
+    return stored.read();
   }
 
-  Stored toWire() {
-    return new Stored(unfrozen, Collections.unmodifiableMap(frozen));
+  static Extents fromWire2(StoredExtents.Second stored) {
+    return stored.read();
+  }
+
+  StoredExtents.Second toWire2() {
+    return StoredExtents.Second.of(this);
   }
 
   /** A table's segments. The same object is returned until they change. */

@@ -16,8 +16,20 @@ public record Frozen(
     int losers,
     long firstSeq,
     long endSeq,
-    long checksum) {
+    long checksum,
+    TimeSpan times) {
+  public Frozen(
+      long id,
+      List<Integer> holders,
+      int rows,
+      int losers,
+      long firstSeq,
+      long endSeq,
+      long checksum) {
+    this(id, holders, rows, losers, firstSeq, endSeq, checksum, TimeSpan.UNKNOWN);
+  }
+
   Frozen withHolders(List<Integer> changed) {
-    return new Frozen(id, changed, rows, losers, firstSeq, endSeq, checksum);
+    return new Frozen(id, changed, rows, losers, firstSeq, endSeq, checksum, times);
   }
 }

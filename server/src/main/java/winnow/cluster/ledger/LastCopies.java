@@ -1,6 +1,7 @@
 package winnow.cluster.ledger;
 
 import java.util.List;
+import java.util.stream.Stream;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 
@@ -13,6 +14,14 @@ final class LastCopies {
 
   /** Throws if an extent has a holder in this state, and none among those members. */
   static void require(LedgerState state, Cluster after) {
+    // Segments are walked only to name one.
+    Stream<List<Integer>> sets =
+        Stream.concat(
+            state.extents().holderSets().stream().map(HolderSet::holders),
+            state.extents().unfrozen().values().stream().map(Extent::holders));
+    if (sets.allMatch(holders -> anyLeft(after, holders) || !anyLeft(state.cluster(), holders))) {
+      return;
+    }
     Holding.forEach(
         state,
         holding -> {

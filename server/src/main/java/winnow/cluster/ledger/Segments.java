@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,7 @@ public final class Segments extends AbstractMap<Long, Frozen> {
       long firstId,
       long firstSeq,
       long endSeq,
+      TimeSpan times,
       Sums sums) {
     static Node of(List<Node> children, List<Frozen> segments) {
       long firstId = Long.MAX_VALUE;
@@ -67,8 +69,12 @@ public final class Segments extends AbstractMap<Long, Frozen> {
         endSeq = Math.max(endSeq, segment.endSeq());
         sums = sums.plus(Sums.of(segment));
       }
+      TimeSpan times =
+          Stream.concat(children.stream().map(Node::times), segments.stream().map(Frozen::times))
+              .reduce(TimeSpan::plus)
+              .orElse(TimeSpan.UNKNOWN);
       return new Node(
-          List.copyOf(children), List.copyOf(segments), firstId, firstSeq, endSeq, sums);
+          List.copyOf(children), List.copyOf(segments), firstId, firstSeq, endSeq, times, sums);
     }
 
     int childFor(long id) {
@@ -93,11 +99,11 @@ public final class Segments extends AbstractMap<Long, Frozen> {
       return cut(all).map(part -> of(part, List.of())).toList();
     }
 
-    void overlapping(long from, long to, Consumer<Frozen> action) {
-      if (firstSeq < to && from < endSeq) {
-        children.forEach(child -> child.overlapping(from, to, action));
+    void overlapping(long from, long to, Predicate<TimeSpan> wanted, Consumer<Frozen> action) {
+      if (firstSeq < to && from < endSeq && wanted.test(times)) {
+        children.forEach(child -> child.overlapping(from, to, wanted, action));
         for (Frozen segment : segments) {
-          if (segment.firstSeq() < to && from < segment.endSeq()) {
+          if (segment.firstSeq() < to && from < segment.endSeq() && wanted.test(segment.times())) {
             action.accept(segment);
           }
         }
@@ -146,9 +152,16 @@ public final class Segments extends AbstractMap<Long, Frozen> {
 
   /** Those that may have rows numbered in {@code [firstSeq, endSeq)}, in order of their ids. */
   public List<Frozen> overlapping(long firstSeq, long endSeq) {
+    return overlapping(firstSeq, endSeq, _ -> true);
+  }
+
+  /**
+   * The same, less those whose times fail a test. What passes must pass with any wider span too.
+   */
+  public List<Frozen> overlapping(long firstSeq, long endSeq, Predicate<TimeSpan> wanted) {
     List<Frozen> found = new ArrayList<>();
     if (firstSeq < endSeq) {
-      root.overlapping(firstSeq, endSeq, found::add);
+      root.overlapping(firstSeq, endSeq, wanted, found::add);
     }
     return found;
   }

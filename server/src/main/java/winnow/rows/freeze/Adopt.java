@@ -1,7 +1,6 @@
 package winnow.rows.freeze;
 
 import winnow.base.host.Request;
-import winnow.rows.store.FileId;
 
 /**
  * Asks a node to make a new segment durable, pulling it from the sender. The node then keeps it for
@@ -9,4 +8,4 @@ import winnow.rows.store.FileId;
  *
  * @param index of a ledger state in which the extent is finished
  */
-public record Adopt(FileId segment, long index, boolean check) implements Request<Boolean> {}
+public record Adopt(Built segment, long index, boolean check) implements Request<Boolean> {}

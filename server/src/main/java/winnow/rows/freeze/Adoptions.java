@@ -12,7 +12,7 @@ import winnow.rows.store.LocalStore;
 final class Adoptions {
   private static final long CATCH_UP_MILLIS = 5_000;
 
-  private record Work(FileId segment, boolean check) {}
+  private record Work(Built segment, boolean check) {}
 
   private final Ledger ledger;
   private final LocalStore store;
@@ -32,7 +32,7 @@ final class Adoptions {
   }
 
   private CompletableFuture<Boolean> adopt(int builder, Adopt request) {
-    FileId file = request.segment();
+    FileId file = request.segment().file();
     CompletableFuture<Boolean> durable =
         store.shelf().hasSound(file, 0)
             ? CompletableFuture.completedFuture(true)
@@ -42,6 +42,6 @@ final class Adoptions {
     }
     return durable
         .thenCompose(_ -> ledger.await(state -> state.index() >= request.index(), CATCH_UP_MILLIS))
-        .thenCompose(state -> workshop.check(state, file));
+        .thenCompose(state -> workshop.check(state, request.segment()));
   }
 }

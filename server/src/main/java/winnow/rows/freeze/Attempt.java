@@ -9,7 +9,6 @@ import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.ExtentCommand;
 import winnow.cluster.ledger.Ledger;
-import winnow.rows.store.FileId;
 
 /**
  * One try at taking a built segment to its holders and into the ledger.
@@ -18,7 +17,7 @@ import winnow.rows.store.FileId;
  * @param onUnable hears, on any thread, of each holder that did not take it
  */
 record Attempt(
-    Host host, Ledger ledger, long index, Extent extent, FileId segment, IntConsumer onUnable) {
+    Host host, Ledger ledger, long index, Extent extent, Built segment, IntConsumer onUnable) {
   private static final long TIMEOUT_MILLIS = 15_000;
 
   CompletableFuture<Long> run(List<Integer> holders) {
@@ -56,7 +55,9 @@ record Attempt(
       throw new WinnowException(SqlState.WRONG_STATE, "no holder could check it against a log");
     }
     long losers = ExtentCommand.Freeze.checksumOf(extent.losers());
-    return ledger.propose(
-        new ExtentCommand.Freeze(extent.id(), holders, extent.rows(), losers, segment.checksum()));
+    var freeze =
+        new ExtentCommand.Freeze(
+            extent.id(), holders, extent.rows(), losers, segment.file().checksum());
+    return ledger.propose(new ExtentCommand.FreezeWithTimes(freeze, segment.times()));
   }
 }

@@ -49,7 +49,7 @@ public final class Freezer {
     int failures;
     boolean mine;
     boolean busy;
-    @Nullable FileId built;
+    @Nullable Built built;
 
     Job(long nowMillis) {
       notBeforeMillis = nowMillis;
@@ -147,7 +147,7 @@ public final class Freezer {
     if (!job.mine) {
       claim(extent, job);
     }
-    if (job.built != null && !store.shelf().hasSound(job.built, 0)) {
+    if (job.built != null && !store.shelf().hasSound(job.built.file(), 0)) {
       job.built = null;
     }
     if (!job.mine) {
@@ -197,10 +197,10 @@ public final class Freezer {
     Callbacks.on(
         loop,
         workshop.build(state, extent),
-        file -> {
+        segment -> {
           building--;
           job.busy = false;
-          job.built = file;
+          job.built = segment;
           proceed(extent.id());
         },
         failure -> {
@@ -209,7 +209,7 @@ public final class Freezer {
         });
   }
 
-  private void spread(LedgerState state, Extent extent, Job job, FileId segment) {
+  private void spread(LedgerState state, Extent extent, Job job, Built segment) {
     List<Integer> holders = chooseHolders(extent, job);
     if (holders.size() < placement.leastCopies()) {
       job.failuresByHolder.clear();

@@ -45,7 +45,7 @@ final class SegmentWorkers {
   }
 
   /** Builds a finished extent's segment from this node's log, and makes it durable. */
-  CompletableFuture<FileId> build(LedgerState state, Extent extent) {
+  CompletableFuture<Built> build(LedgerState state, Extent extent) {
     return run(
         () -> {
           store.health().reserve(0);
@@ -64,7 +64,9 @@ final class SegmentWorkers {
                     draft);
             FileId file = FileId.segment(extent.table(), extent.id(), checksum);
             store.shelf().install(draft, file);
-            return file;
+            try (Copy segment = store.open(file)) {
+              return Built.of(file, segment, table);
+            }
           } catch (UncheckedIOException failure) {
             store.health().failed(failure);
             throw failure;
@@ -80,7 +82,8 @@ final class SegmentWorkers {
    *
    * @return false if there is no sound log to compare it with
    */
-  CompletableFuture<Boolean> check(LedgerState state, FileId file) {
+  CompletableFuture<Boolean> check(LedgerState state, Built built) {
+    FileId file = built.file();
     return run(
         () -> {
           Extent extent = state.extents().unfrozen().get(file.extent());
@@ -93,7 +96,7 @@ final class SegmentWorkers {
             if (log.rows() instanceof Segment) {
               return false;
             }
-            if (!Comparison.agree(log, segment)) {
+            if (!Comparison.agree(log, segment) || !built.describes(segment)) {
               throw new WinnowException(
                   SqlState.INTERNAL, file.path() + " differs from the log it was built from");
             }

@@ -1,7 +1,6 @@
 package winnow.verdict.shard;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -25,8 +24,7 @@ final class RawKeys {
   private static final long MIN_READ_BYTES = 1024;
   private static final int MAX_READS_AT_ONCE = 64;
 
-  /** A stretch ends once this many extents have begun in it, or as many as it began with. */
-  private static final int MAX_NEW_EXTENTS = 1024;
+  private static final int ENOUGH_EXTENTS = 256;
 
   private static final class Cursor {
     final Source source;
@@ -63,16 +61,29 @@ final class RawKeys {
     this.range = range;
     this.state = state;
     this.position = fromSeq;
-    List<Source> ahead = Source.between(state, fromSeq, state.watermark());
-    long[] starts = ahead.stream().mapToLong(source -> source.span().firstSeq()).sorted().toArray();
-    int overlapping = (int) Arrays.stream(starts).filter(start -> start <= fromSeq).count();
-    int taken = overlapping + Math.max(overlapping, MAX_NEW_EXTENTS);
-    this.endSeq = taken < starts.length ? starts[taken] : state.watermark();
-    for (Source source : ahead) {
-      if (source.span().firstSeq() < endSeq) {
-        cursors.add(new Cursor(source));
-      }
+    List<Source> ahead = List.of();
+    long until = fromSeq;
+    for (long width = MIN_WINDOW_ROWS;
+        until < state.watermark() && !hasEnough(ahead, fromSeq);
+        width = 2 * Math.min(width, Long.MAX_VALUE / 2)) {
+      until = fromSeq + Math.min(width, state.watermark() - fromSeq);
+      ahead = Source.between(state, fromSeq, until);
     }
+    this.endSeq = until;
+    ahead.forEach(source -> cursors.add(new Cursor(source)));
+  }
+
+  /** Extents that reach across stretches are asked in each, so as many must begin in it. */
+  private boolean hasEnough(List<Source> sources, long fromSeq) {
+    long begin =
+        sources.stream()
+            .map(Source::span)
+            .filter(
+                span ->
+                    span.firstSeq() > fromSeq
+                        && !state.extents().unfrozen().containsKey(span.extent()))
+            .count();
+    return begin >= Math.max(ENOUGH_EXTENTS, sources.size() - begin);
   }
 
   boolean continuesAt(long seq) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import winnow.base.wire.Codec;
@@ -44,6 +45,11 @@ class SegmentsTest {
               expected.values().stream()
                   .filter(s -> s.firstSeq() < from + 50 && s.endSeq() > from)
                   .toList());
+      long day = from / 10;
+      Predicate<TimeSpan> onDay =
+          span -> span.column() < 0 || (span.least() <= day && day <= span.greatest());
+      assertThat(segments.overlapping(0, Long.MAX_VALUE, onDay))
+          .isEqualTo(expected.values().stream().filter(s -> onDay.test(s.times())).toList());
     }
 
     assertThat(extents.frozenOf(1).sums()).isEqualTo(sums(expected.values().stream()));
@@ -59,7 +65,22 @@ class SegmentsTest {
   private Frozen segment(long id) {
     int rows = 1 + random.nextInt(9);
     List<Integer> holders = List.of(1, 2 + random.nextInt(7));
-    return new Frozen(id, holders, rows, rows / 3, 10 * id, 10 * id + 1 + random.nextInt(900), id);
+    TimeSpan times =
+        switch (random.nextInt(500)) {
+          case 0 -> TimeSpan.UNKNOWN;
+          case 1 -> new TimeSpan(2, Long.MAX_VALUE, Long.MIN_VALUE);
+          case 2 -> new TimeSpan(2, Long.MIN_VALUE, Long.MAX_VALUE);
+          default -> new TimeSpan(2, id - random.nextInt(50), id);
+        };
+    return new Frozen(
+        id,
+        holders,
+        rows,
+        rows / 3,
+        10 * id,
+        10 * id + 1 + random.nextInt(900),
+        random.nextLong(),
+        times);
   }
 
   private static Segments.Sums sums(Stream<Frozen> segments) {

@@ -1,0 +1,46 @@
+package winnow.rows.freeze;
+
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.LongColumn;
+import winnow.base.row.Table;
+import winnow.cluster.ledger.TimeSpan;
+import winnow.rows.segment.Segment;
+import winnow.rows.store.Copy;
+import winnow.rows.store.FileId;
+
+/** A new segment, and what the ledger is to know of its winners' times. */
+public record Built(FileId file, TimeSpan times) {
+  /** Reads the times from a segment, as queries will read them. */
+  static Built of(FileId file, Copy segment, @Nullable Table table) {
+    int column = table == null ? -1 : TimeSpan.columnOf(table);
+    return new Built(file, timesOf(segment, column));
+  }
+
+  boolean describes(Copy segment) {
+    return times.equals(timesOf(segment, times.column()));
+  }
+
+  private static TimeSpan timesOf(Copy segment, int column) {
+    if (column < 0) {
+      return TimeSpan.UNKNOWN;
+    }
+    long least = Long.MAX_VALUE;
+    long greatest = Long.MIN_VALUE;
+    // A column that was added after these rows is NULL in all of them.
+    int rows = column < segment.rows().columnCount() ? segment.rows().rows() : 0;
+    for (int from = 0; from < rows; from += Segment.WINDOW_ROWS) {
+      int to = Math.min(rows, from + Segment.WINDOW_ROWS);
+      LongColumn times = (LongColumn) segment.rows().read(new int[] {column}, from, to).column(0);
+      for (int row = 0; row < times.size(); row++) {
+        long time = times.values()[row];
+        if ((time < least || time > greatest)
+            && !times.isNull(row)
+            && !segment.losers().contains(from + row)) {
+          least = Math.min(least, time);
+          greatest = Math.max(greatest, time);
+        }
+      }
+    }
+    return new TimeSpan(column, least, greatest);
+  }
+}
