@@ -53,7 +53,7 @@ public final class SimNetwork implements Network {
     this.host = host;
     this.io = host.loop("link");
     this.patience = new Patience(host::nowMillis);
-    io.every(Patience.TICK_MILLIS, patience::tick);
+    io.execute(this::tickPatience);
   }
 
   /** How many messages this process has sent and received. */
@@ -130,7 +130,11 @@ public final class SimNetwork implements Network {
     throw new UnsupportedOperationException("the world tells simulated nodes who they are");
   }
 
-  void reset() {
+  private void tickPatience() {
+ io.after(patience.tick(), this::tickPatience);
+}
+
+ void reset() {
     List<Runnable> all = new ArrayList<>(resets);
     resets.clear();
     all.forEach(Runnable::run);

@@ -9,15 +9,14 @@ import java.util.function.LongSupplier;
  * rests on this, never safety. Safe from any thread.
  */
 public final class Patience {
-  /** How often {@link #tick} is due. */
-  public static final long TICK_MILLIS = 100;
+  private static final long TICK_MILLIS = 100;
 
   private static final int LARGE_CLUSTER_FACTOR = 4;
   private static final int LATENESS_FACTOR = 4;
   private static final long MAX_LATENESS_MILLIS = 2000;
   private static final int REMEMBERED_SECONDS = 20;
 
-  private record Tick(long atMillis, long awakeMillis) {}
+  private record Tick(long atMillis, long awakeMillis, long pauseMillis) {}
 
   private final LongSupplier clock;
   private final RetryBudget retries = new RetryBudget();
@@ -33,7 +32,7 @@ public final class Patience {
 
   public Patience(LongSupplier clock) {
     this.clock = clock;
-    last = new Tick(clock.getAsLong(), 0);
+    last = new Tick(clock.getAsLong(), 0, TICK_MILLIS);
   }
 
   /** The wait to use in place of one that suits a small cluster with time to spare. */
@@ -63,11 +62,11 @@ public final class Patience {
     large = isLarge;
   }
 
-  /** Called by one thread, with a pause of {@link #TICK_MILLIS} between calls. */
-  public void tick() {
+  /** Called by one thread. Returns how long until it is due again. */
+ public long tick() {
     long now = clock.getAsLong();
-    long lateMillis = Math.clamp(now - last.atMillis - TICK_MILLIS, 0, MAX_LATENESS_MILLIS);
-    last = new Tick(now, awakeAt(last, now));
+    long lateMillis = Math.clamp(now - last.atMillis - last.pauseMillis, 0, MAX_LATENESS_MILLIS);
+    last = new Tick(now, awakeAt(last, now), TICK_MILLIS * (large ? LARGE_CLUSTER_FACTOR : 1));
     if (now / 1000 != second) {
       second = now / 1000;
       slot = (slot + 1) % REMEMBERED_SECONDS;
@@ -77,9 +76,10 @@ public final class Patience {
     long[] sorted = worstBySecond.clone();
     Arrays.sort(sorted);
     latenessMillis = sorted[REMEMBERED_SECONDS - 3];
+ return last.pauseMillis;
   }
 
   private static long awakeAt(Tick tick, long nowMillis) {
-    return tick.awakeMillis + Math.clamp(nowMillis - tick.atMillis, 0, 2 * TICK_MILLIS);
+    return tick.awakeMillis + Math.clamp(nowMillis - tick.atMillis, 0, tick.pauseMillis + TICK_MILLIS);
   }
 }

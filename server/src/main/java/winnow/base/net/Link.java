@@ -1,5 +1,10 @@
 package winnow.base.net;
 
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.Queue;
+import java.util.ArrayDeque;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -26,7 +31,7 @@ import winnow.base.wire.Codec;
  * alone would take minutes to notice a partition or its end. Silence is counted in ticks, so that a
  * pause of this node is not blamed on its peers, and is stretched by its {@link Patience}.
  *
- * <p>All but {@link #send} and {@link #call} runs on the channel's thread.
+ * <p>All but sending, calling and {@link #needsTick} runs on the channel's thread.
  */
 final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
   static final long TICK_MILLIS = 250;
@@ -51,19 +56,25 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
 
   private record Call(Type answerType, CompletableFuture<Object> answer, Future<?> timeout) {}
 
-  private final Channel channel;
+  /** A call that is not encoded yet, and so takes no network memory. */
+ private record Held(long id, Supplier<ByteBuf> frame) {}
+
+ private final Channel channel;
   private final String address;
   private final Frame ping;
   private final Queues queues;
   private final Watcher watcher;
   private final Map<Long, Call> calls = new HashMap<>();
   private final List<ByteBuf> early = new ArrayList<>();
-  private long earlyBytes;
+  private final Queue<Held> held = new ArrayDeque<>();
+ private final AtomicInteger idleTicks = new AtomicInteger();
+ private volatile boolean waiting;
+ private long earlyBytes;
   private boolean connected;
   private boolean closed;
   private boolean owesAnswer;
   private int silentTicks;
-  private int idleTicks;
+  
   private boolean givenUp;
   private boolean suspected;
 
@@ -88,6 +99,7 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
             List<ByteBuf> frames = List.copyOf(early);
             early.clear();
             frames.forEach(channel::writeAndFlush);
+ release();
           } else {
             channel.close();
           }
@@ -113,13 +125,63 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
                 answer.completeExceptionally(unavailable("cannot be reached"));
                 return;
               }
-              Future<?> timeout =
-                  channel
-                      .eventLoop()
-                      .schedule(() -> expire(id), timeoutMillis, TimeUnit.MILLISECONDS);
-              calls.put(id, new Call(answerType, answer, timeout));
+              await(id, answerType, answer, timeoutMillis);
+});
+    return answer;
+  }
+
+  /**
+   * A call that waits while the connection is full, instead of being refused. Its caller keeps the
+   * request until it is answered, and bounds what it has in flight.
+   */
+  CompletableFuture<Object> callWhenRoom(long id, Supplier<ByteBuf> frame, Type answerType, long timeoutMillis) {
+    CompletableFuture<Object> answer = new CompletableFuture<>();
+    channel
+        .eventLoop()
+        .execute(
+            () -> {
+              if (closed) {
+                answer.completeExceptionally(unavailable("cannot be reached"));
+                return;
+              }
+              await(id, answerType, answer, timeoutMillis);
+              held.add(new Held(id, frame));
+              release();
             });
     return answer;
+  }
+
+  private void await(long id, Type answerType, CompletableFuture<Object> answer, long timeoutMillis) {
+    Future<?> timeout = channel.eventLoop().schedule(() -> expire(id), timeoutMillis, TimeUnit.MILLISECONDS);
+    calls.put(id, new Call(answerType, answer, timeout));
+    waiting = true;
+  }
+
+  /** Sends held calls while the socket takes them. One whose caller has given up is dropped. */
+  private void release() {
+    while (!held.isEmpty() && connected && channel.isWritable()) {
+      Held next = held.remove();
+      try {
+        if (calls.containsKey(next.id)) {
+          channel.writeAndFlush(next.frame.get());
+        }
+      } catch (WinnowException unsent) {
+        Objects.requireNonNull(take(next.id)).answer.completeExceptionally(unsent);
+      }
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    channel.eventLoop().execute(this::release);
+  }
+
+  /** Says whether {@link #tick} has anything to do, so that an idle link wakes no thread. */
+  boolean needsTick() {
+    if (waiting) {
+      idleTicks.set(0);
+    }
+    return waiting || idleTicks.incrementAndGet() >= IDLE_TICKS;
   }
 
   void tick(Patience patience) {
@@ -135,9 +197,7 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
         suspected = true;
         watcher.silent();
       }
-    } else if (++idleTicks >= IDLE_TICKS) {
-      channel.close();
-    }
+    } else if (idleTicks.get() >= IDLE_TICKS) { channel.close(); } else { waiting = false; }
   }
 
   Channel channel() {
@@ -181,7 +241,8 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
       return false;
     }
     owesAnswer = true;
-    idleTicks = 0;
+    waiting = true;
+ idleTicks.set(0);
     if (connected) {
       channel.writeAndFlush(frame);
     } else {
@@ -212,11 +273,10 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
   private void onClose() {
     closed = true;
     early.forEach(ByteBuf::release);
-    early.clear();
-    watcher.closed(this);
+    early.clear(); held.clear(); watcher.closed(this);
     if (givenUp) {
       watcher.silent();
-    } else if (idleTicks < IDLE_TICKS) {
+    } else if (idleTicks.get() < IDLE_TICKS) {
       watcher.broken();
     }
     List<Call> lost = new ArrayList<>(calls.values());

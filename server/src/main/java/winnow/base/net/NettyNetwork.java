@@ -1,5 +1,8 @@
 package winnow.base.net;
 
+import java.lang.reflect.Type;
+import java.util.function.Supplier;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimaps;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.Bootstrap;
@@ -102,8 +105,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
         .childHandler(new ControlMark(control, accepting))
         .bind(Addresses.resolve(address))
         .syncUninterruptibly();
-    control.scheduleWithFixedDelay(
-        patience::tick, Patience.TICK_MILLIS, Patience.TICK_MILLIS, TimeUnit.MILLISECONDS);
+    control.execute(this::tickPatience);
     threads.scheduleWithFixedDelay(
         this::tick, Link.TICK_MILLIS, Link.TICK_MILLIS, TimeUnit.MILLISECONDS);
   }
@@ -151,8 +153,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
     long id = calls.incrementAndGet();
     try {
       Link link = link(node, address, request.lane());
-      ByteBuf frame = frame(Frame.Kind.REQUEST, id, node, request);
-      return typed(link.call(id, frame, Handlers.answerType(request.getClass()), timeoutMillis));
+      Type answerType = Handlers.answerType(request.getClass());
+      Supplier<ByteBuf> frame = () -> frame(Frame.Kind.REQUEST, id, node, request);
+      return typed(
+          request.lane() == Message.Lane.INGEST
+              ? link.callWhenRoom(id, frame, answerType, timeoutMillis)
+              : link.call(id, frame.get(), answerType, timeoutMillis));
     } catch (WinnowException unsent) {
       return CompletableFuture.failedFuture(unsent);
     }
@@ -289,8 +295,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
     };
   }
 
-  private void tick() {
-    Multimaps.index(links.values(), link -> link.channel().eventLoop())
+  private void tickPatience() {
+ control.schedule(this::tickPatience, patience.tick(), TimeUnit.MILLISECONDS);
+}
+
+ private void tick() {
+    Multimaps.index(Iterables.filter(links.values(), Link::needsTick), link -> link.channel().eventLoop())
         .asMap()
         .forEach((thread, own) -> thread.execute(() -> own.forEach(link -> link.tick(patience))));
     suspects.forEach(

@@ -17,10 +17,10 @@ final class LinkKeeper {
   private static final long TICK_MILLIS = 500;
   private static final int LINKS_A_TICK = 6;
 
-  /** Links that are open need less haste, but no network should see a neighbour idle for long. */
-  private static final int OPEN_LINKS_A_TICK = 3;
+  private static final List<Lane> LANES = List.of(Lane.INGEST, Lane.QUICK, Lane.BULK);
 
-  private static final long PASS_MILLIS = 20_000;
+  /** Once links are open, a pass uses one lane. No network should see a neighbour idle for long. */
+  private static final long PASS_MILLIS = 15_000;
   private static final long TIMEOUT_MILLIS = 4000;
 
   record Knock(Lane lane) implements Request<Boolean> {}
@@ -62,11 +62,11 @@ final class LinkKeeper {
       nextPassMillis = now + PASS_MILLIS;
       passes++;
       ledgerPeers().forEach(node -> due.add(new Link(node, Lane.CONTROL)));
-      for (Lane lane : List.of(Lane.INGEST, Lane.QUICK, Lane.BULK)) {
+      for (Lane lane : passes == 1 ? LANES : List.of(LANES.get(passes % LANES.size()))) {
         routes.neighbours().forEach(node -> due.add(new Link(node, lane)));
       }
     }
-    for (int i = 0; i < (passes > 1 ? OPEN_LINKS_A_TICK : LINKS_A_TICK) && !due.isEmpty(); i++) {
+    for (int i = 0; i < LINKS_A_TICK && !due.isEmpty(); i++) {
       Link link = due.remove();
       var _ =
           host.network()

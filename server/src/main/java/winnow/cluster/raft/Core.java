@@ -1,5 +1,6 @@
 package winnow.cluster.raft;
 
+import winnow.base.host.ThreadRanks;
 import io.micrometer.core.instrument.Counter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -72,6 +73,7 @@ final class Core implements Voter.Sink {
   }
 
   void start(boolean founder) {
+ ThreadRanks.start(host);
     voter.start(founder);
     loop.execute(this::beat);
     loop.every(Pulse.BEAT_MILLIS, this::beat);

@@ -56,7 +56,10 @@ final class EntryRelay {
 
   private static final long CHILD_MILLIS = 6 * Pulse.BEAT_MILLIS;
 
-  private final Host host;
+  private static final int LARGE_BEATS = 3;
+
+ private final Host host;
+ private final Loop loop;
   private final int self;
   private final Roster roster;
   private final History history;
@@ -74,7 +77,9 @@ final class EntryRelay {
   private long relayHeardAtMillis = Long.MIN_VALUE / 2;
 
   private boolean rewound;
-  private int unfedBeats;
+  private boolean flushDue;
+ private long beats;
+ private long servedAtMillis;
   private @Nullable RelayTree led;
 
   EntryRelay(
@@ -87,6 +92,7 @@ final class EntryRelay {
       IntConsumer onGone,
       Runnable afterPush) {
     this.host = host;
+ this.loop = loop;
     this.self = roster.self();
     this.roster = roster;
     this.history = history;
@@ -118,7 +124,9 @@ final class EntryRelay {
       led = tree();
       tree().childrenOfLeader(self).forEach(node -> child(node, history.index()));
     }
-    upstream.lead(term, now());
+    if (isBeatDue() || upstream.parent() != self || upstream.pulse().term() != term) {
+      upstream.lead(term, now());
+    }
     dropSilentChildren();
     flush();
   }
@@ -128,8 +136,8 @@ final class EntryRelay {
     if (upstream.parent() == self) {
       upstream.resign();
     }
-    dropSilentChildren();
-    boolean fed = upstream.isFed(now());
+    if (!isBeatDue()) { return; }
+ dropSilentChildren(); boolean fed = upstream.isFed(now());
     alive.add(self);
     int[] below = alive.stream().mapToInt(Integer::intValue).toArray();
     alive.clear();
@@ -140,7 +148,7 @@ final class EntryRelay {
         upstream.leader(now()) != Network.NOBODY
             && preferred != upstream.pulse().leader()
             && now() - relayHeardAtMillis <= upstream.freshMillis();
-    unfedBeats = fed || patient ? 0 : unfedBeats + 1;
+    if (fed || patient) { servedAtMillis = now(); }
     int other = fed ? upstream.parent() : patient ? Network.NOBODY : anyOther();
     int[] gone =
         tree().charges(self).stream()
@@ -153,6 +161,11 @@ final class EntryRelay {
     }
   }
 
+  /** Hundreds of nodes that are given longer need not tell each other so often that they live. */
+  private boolean isBeatDue() {
+    return beats++ % (host.patience().isLargeCluster() ? LARGE_BEATS : 1) == 0;
+  }
+
   /** The leader has asked after this node, and so shown where entries can be had. */
   void foundBy(int leader) {
     if (!upstream.isFed(now())) {
@@ -160,9 +173,16 @@ final class EntryRelay {
     }
   }
 
-  /** Sends each child what it has not been sent. */
+  /** Sends each child what it has not been sent, once the entries that are queued are in. */
   void flush() {
-    children.forEach((node, child) -> flush(node, child, false));
+    if (!flushDue && !children.isEmpty()) {
+      flushDue = true;
+      loop.execute(
+          () -> {
+            flushDue = false;
+            children.forEach((node, child) -> flush(node, child, false));
+          });
+    }
   }
 
   /** A child that has just asked is answered even if there is no leader to tell of. */
@@ -252,7 +272,7 @@ final class EntryRelay {
           tree().standIns(self).stream().filter(node -> !host.network().suspects(node)).toList();
       if (!standIns.isEmpty()) {
         return standIns.get(
-            (int) (unfedBeats * Pulse.BEAT_MILLIS / upstream.freshMillis() % standIns.size()));
+            (int) ((now() - servedAtMillis) / upstream.freshMillis() % standIns.size()));
       }
     }
     // The voters that this node knows may all be out of reach.
