@@ -23,8 +23,8 @@ import java.util.Set;
 public final class ThreadRanks {
   private static final long CHECK_MILLIS = 1000;
   private static final int PRIO_PROCESS = 0;
-  private static final int FEEDS = 6;
-  private static final int UPKEEP = 10;
+  private static final int FEEDS = Integer.getInteger("feeds", 3);
+  private static final int UPKEEP = Integer.getInteger("upkeep", 6);
   private static final Path THREADS = Path.of("/proc/self/task");
 
   /** By the start of a thread's name. All others keep their rank. */
@@ -36,7 +36,7 @@ public final class ThreadRanks {
           Map.entry("ingest", FEEDS),
           Map.entry("log", FEEDS),
           Map.entry("C1 Compiler", FEEDS),
-          Map.entry("C2 Compiler", UPKEEP),
+          Map.entry("C2 Compiler", FEEDS), Map.entry("bulk", FEEDS), Map.entry("read", FEEDS),
           Map.entry("scan", UPKEEP),
           Map.entry("exchange", UPKEEP),
           Map.entry("freeze", UPKEEP),

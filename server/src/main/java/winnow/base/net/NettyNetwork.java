@@ -1,5 +1,6 @@
 package winnow.base.net;
 
+import java.util.List;
 import java.lang.reflect.Type;
 import java.util.function.Supplier;
 import com.google.common.collect.Iterables;
@@ -72,6 +73,9 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private final CompletableFuture<Boolean> sought = new CompletableFuture<>();
   private final EventLoopGroup threads;
 
+ /** For the {@code BULK} lane alone, so that rows and keys wait for no query or repair. */
+ private final EventLoopGroup bulkThreads;
+
   /** For the {@code CONTROL} lane alone, so that consensus and liveness wait for no data. */
   private final EventLoop control =
       new MultiThreadIoEventLoopGroup(
@@ -88,7 +92,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
     threads =
         new MultiThreadIoEventLoopGroup(
             count, new DefaultThreadFactory("link", true), NioIoHandler.newFactory());
-    traffic = new Traffic(meters);
+    bulkThreads = new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory("bulk", true), NioIoHandler.newFactory());
+ traffic = new Traffic(meters);
     meters.gauge("winnow.link.connections", links, Map::size);
     SslContext dialingTls = credentials == null ? null : credentials.forDialingNodes();
     SslContext acceptingTls = credentials == null ? null : credentials.forAcceptingNodes();
@@ -102,7 +107,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
         .group(threads)
         .channel(NioServerSocketChannel.class)
         .childOption(ChannelOption.SO_KEEPALIVE, true)
-        .childHandler(new ControlMark(control, accepting))
+        .childHandler(new LaneMark(this::threadsOf, accepting))
         .bind(Addresses.resolve(address))
         .syncUninterruptibly();
     control.execute(this::tickPatience);
@@ -205,8 +210,9 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   @Override
   public void close() {
-    threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
-    control.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    for (EventLoopGroup group : List.of(threads, bulkThreads, control)) {
+      group.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    }
   }
 
   private <R> CompletableFuture<R> callSelf(int self, Request<R> request, long timeoutMillis) {
@@ -242,10 +248,10 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private Link dial(Route route) {
     Identity me = identity;
     traffic.dialed();
-    boolean urgent = route.lane == Message.Lane.CONTROL;
+    
     Channel channel =
         dialer
-            .clone(urgent ? control : threads)
+            .clone(threadsOf(route.lane))
             .option(
                 ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) patience.millis(CONNECT_TIMEOUT_MILLIS))
             .register()
@@ -257,9 +263,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
         .execute(
             () -> {
               channel.pipeline().addLast(link);
-              if (urgent) {
-                channel.pipeline().addFirst(ControlMark.sender());
-              }
+              channel.pipeline().addFirst(LaneMark.sender(route.lane));
               link.begin(channel.connect(Addresses.resolve(route.address)));
             });
     return link;
@@ -275,7 +279,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
       @Override
       public void silent() {
-        if (route.node != NOBODY) {
+        // In a large cluster that lane's thread yields to all others, so its silence says little.
+        if (route.node != NOBODY && !(route.lane == Message.Lane.BULK && patience.isLargeCluster())) {
           suspects.putIfAbsent(route.node, new Suspicion(route.lane, false));
         }
       }
@@ -327,6 +332,14 @@ public final class NettyNetwork implements Network, AutoCloseable {
           channel.pipeline().addLast(new Accepted());
         }
       }
+    };
+  }
+
+  private EventLoopGroup threadsOf(Message.Lane lane) {
+    return switch (lane) {
+      case CONTROL -> control;
+      case INGEST, QUICK -> threads;
+      case BULK -> bulkThreads;
     };
   }
 

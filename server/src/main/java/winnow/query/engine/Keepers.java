@@ -1,5 +1,6 @@
 package winnow.query.engine;
 
+import winnow.base.row.Effort;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
@@ -78,7 +79,7 @@ final class Keepers {
     } catch (ExecutionException | TimeoutException _) {
       return null;
     } catch (InterruptedException _) {
-      throw Vectors.canceled();
+      throw Effort.canceled();
     }
   }
 

@@ -1,5 +1,6 @@
 package winnow.query.read;
 
+import java.util.stream.Stream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -55,7 +56,10 @@ public final class Read implements AutoCloseable {
     /** The holders that the node is to ask in turn, if it acts as a relay. */
     List<Attempt> relayed = List.of();
 
-    long sentMillis;
+    /** Those who may be doing the work, by {@link Offers}. */
+ List<Integer> takers;
+
+ long sentMillis;
     long hedgeMillis;
     int expectedBytes;
     Loop.@Nullable Timer timer;
@@ -64,6 +68,7 @@ public final class Read implements AutoCloseable {
       this.node = node;
       this.turn = turn;
       this.needs = needs;
+ this.takers = List.of(node);
     }
   }
 
@@ -312,13 +317,25 @@ public final class Read implements AutoCloseable {
     attempt.timer = loop.after(Probes.PAUSE_MILLIS, () -> watch(attempt));
 
     List<Relay.Share> shares =
-        attempt.relayed.stream().map(each -> new Relay.Share(each.node, missingOf(each))).toList();
-    Request<Page> message =
-        shares.isEmpty() ? request : new Relay.Ask(request.of(List.of()), shares);
-    shared
-        .network()
-        .call(attempt.node, message, shared.host().patience().millis(CALL_TIMEOUT_MILLIS))
-        .whenCompleteAsync((page, error) -> answered(attempt, page, error), loop);
+        attempt.relayed.stream().map(each -> new Relay.Share(takers(each), missingOf(each))).toList();
+    CompletableFuture<Page> answer =
+        shares.isEmpty()
+            ? Offers.ask(shared.host(), takers(attempt), request)
+            : shared.network().call(attempt.node, new Relay.Ask(request.of(List.of()), shares), shared.host().patience().millis(CALL_TIMEOUT_MILLIS));
+    answer.whenCompleteAsync((page, error) -> answered(attempt, page, error), loop);
+  }
+
+  /** The attempt's node and, on the overlay, some others that hold all of its rows. */
+  private List<Integer> takers(Attempt attempt) {
+    if (attempt.takers.size() == 1 && !attempt.needs.isEmpty() && !shared.routes().isDirect()) {
+      List<Integer> holders = attempt.needs.getFirst().holders;
+      Stream<Integer> others =
+          Homes.startingAt(holders.indexOf(attempt.node), holders).stream()
+              .filter(node -> node != attempt.node && shared.routes().seemsUp(node))
+              .filter(node -> attempt.needs.stream().allMatch(need -> need.isReadableOn(node)));
+      attempt.takers = Stream.concat(Stream.of(attempt.node), others.limit(Offers.MAX_REFUSALS)).toList();
+    }
+    return attempt.takers;
   }
 
   private List<ReadPiece> missingOf(Attempt attempt) {
@@ -475,7 +492,7 @@ public final class Read implements AutoCloseable {
     failure = failure == null ? cause : failure;
     for (Attempt attempt : unanswered) {
       for (Attempt asked : attempt.relayed.isEmpty() ? List.of(attempt) : attempt.relayed) {
-        shared.network().send(asked.node, new Cancel(id));
+        asked.takers.forEach(node -> shared.network().send(node, new Cancel(id)));
       }
     }
     unanswered.clear();

@@ -1,5 +1,6 @@
 package winnow.query.read;
 
+import winnow.cluster.ledger.Seats;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -18,6 +19,9 @@ final class ReadPlacement {
   private static final int FEW_NODES = 5;
   private static final int JOINED_EXTENTS = 4;
 
+ /** In a large cluster, one node of a group is asked for up to this many times the small rows. */
+ private static final int GROUP_EXTENTS = 64;
+
   /** One extent of a read, and where it has been tried. */
   static final class Need {
     final long extent;
@@ -31,7 +35,11 @@ final class ReadPlacement {
       holders = part.holders();
     }
 
-    boolean hasHolderBesides(int node) {
+    boolean isReadableOn(int node) {
+ return holders.contains(node) && !failedOn.contains(node);
+}
+
+ boolean hasHolderBesides(int node) {
       return holders.stream().anyMatch(holder -> holder != node && !failedOn.contains(holder));
     }
   }
@@ -48,7 +56,7 @@ final class ReadPlacement {
 
   /**
    * Gives each extent to its home if that is healthy, and otherwise to its healthy holder with the
-   * fewest rows so far.
+   * fewest rows so far. In a large cluster, a group with few of the rows has them all read by one node.
    *
    * @param smallRows once several nodes are asked, an extent of up to this many rows joins one of
    *     those if it can, since a request costs about as much as reading them
@@ -58,7 +66,17 @@ final class ReadPlacement {
       List<Need> needs, int smallRows, Ledger ledger, Network network) {
     ReadPlacement placement = new ReadPlacement(ledger, network);
     boolean local = needs.stream().mapToLong(need -> need.rows).sum() <= LOCAL_ROWS;
+    Map<Integer, Long> rowsByGroup = new HashMap<>();
+    Seats seats = ledger.state().cluster().seats();
+    if (network.patience().isLargeCluster()) {
+      needs.forEach(need -> rowsByGroup.merge(groupOf(need, seats), (long) need.rows, Long::sum));
+      rowsByGroup.remove(Seats.NO_GROUP);
+    }
+    long groupRows = GROUP_EXTENTS * (long) smallRows;
     for (Need need : needs) {
+      if (rowsByGroup.getOrDefault(groupOf(need, seats), Long.MAX_VALUE) <= groupRows) {
+        need.holders = placement.withOwnChoiceFirst(need.holders);
+      }
       boolean joins = need.rows <= smallRows && placement.placed.size() >= FEW_NODES;
       int node = placement.choose(need, local, joins ? JOINED_EXTENTS * (long) smallRows : 0);
       placement.placed.computeIfAbsent(node, _ -> new ArrayList<>()).add(need);
@@ -67,6 +85,15 @@ final class ReadPlacement {
       }
     }
     return placement.placed;
+  }
+
+  private static int groupOf(Need need, Seats seats) {
+    return need.holders.isEmpty() ? Seats.NO_GROUP : seats.groupOf(need.holders.getFirst());
+  }
+
+  /** The same for all of a group's extents, and different for different coordinators. */
+  private List<Integer> withOwnChoiceFirst(List<Integer> holders) {
+    return Homes.startingAt(ledger.self() % holders.size(), holders.stream().sorted().toList());
   }
 
   /** A node that has been given rows, but fewer than {@code joinBelow}, comes before the home. */

@@ -52,7 +52,8 @@ public final class Reads {
   public static Reads start(Host host, Ledger ledger, Store store, Workspace workspace) {
     Loop loop = host.loop("read");
     RowFetch rowFetch = Holder.start(host, ledger, store, workspace, loop);
-    Buffers buffers = new Buffers(HeapShare.READ_PAGES.of(host));
+    Offers.serve(host, ledger.self());
+ Buffers buffers = new Buffers(HeapShare.READ_PAGES.of(host));
     int directNodes = host.settings().getInt("read.directNodes", DIRECT_NODES);
     int smallRows = host.settings().getInt("read.smallRows", SMALL_ROWS);
     Counter retries = host.meters().counter("winnow.read.retries");

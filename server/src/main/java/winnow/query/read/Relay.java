@@ -1,5 +1,6 @@
 package winnow.query.read;
 
+import winnow.query.exec.memory.QueryTask;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,8 +26,8 @@ final class Relay {
    */
   private static final long WAIT_MILLIS = 600;
 
-  /** One holder's share. */
-  record Share(int node, List<ReadPiece> pieces) {}
+  /** One holder's share, and after it the others that may take all of it instead. */
+  record Share(List<Integer> holders, List<ReadPiece> pieces) {}
 
   /** The request, whose own pieces are ignored, for each of the shares. */
   record Ask(ScanRequest request, List<Share> shares) implements Request<Page> {
@@ -59,14 +60,7 @@ final class Relay {
   /** Runs on the loop, as does all that follows apart from the merge. */
   CompletableFuture<Page> start(Loop loop) {
     for (Share share : ask.shares) {
-      shared
-          .host()
-          .network()
-          .call(
-              share.node,
-              ask.request.of(share.pieces),
-              shared.host().patience().millis(Read.CALL_TIMEOUT_MILLIS))
-          .whenCompleteAsync((page, error) -> answered(share, page, error), loop);
+      Offers.ask(shared.host(), share.holders, ask.request.of(share.pieces)).whenCompleteAsync((page, error) -> answered(share, page, error), loop);
     }
     timer = loop.after(Probes.PAUSE_MILLIS, () -> watch(loop));
     return result;
@@ -94,7 +88,7 @@ final class Relay {
   /** Half of the holders may never answer, so it also stops when all that are left seem down. */
   private void watch(Loop loop) {
     long left = cutOffMillis - shared.host().nowMillis();
-    int slow = (int) awaited.stream().filter(share -> routes.seemsUp(share.node)).count();
+    int slow = (int) awaited.stream().filter(share -> routes.seemsUp(share.holders.getFirst())).count();
     if (slow == 0 || (left <= 0 && shared.host().patience().retries().spend(slow))) {
       stopWaiting();
     } else {
@@ -117,13 +111,13 @@ final class Relay {
 
   private void merge() {
     Fragment fragment = ask.request.fragment();
-    try (Execution execution = shared.workspace().open(fragment.bindings())) {
+    try (Execution execution = shared.workspace().open(fragment.bindings()); QueryTask task = new QueryTask(execution.scratch(), _ -> false)) {
       List<Batch> batches = pages.stream().flatMap(page -> page.batches().stream()).toList();
       result.complete(
           new Page(
               pages.stream().flatMap(page -> page.covered().stream()).toList(),
               pages.stream().flatMapToLong(page -> LongStream.of(page.fruitful())).toArray(),
-              fragment.merge(execution, batches),
+              task.get(() -> fragment.merge(execution, batches)),
               List.of(),
               pages.stream().map(Page::stats).reduce(ScanStats.ZERO, ScanStats::plus)));
     } catch (RuntimeException error) {

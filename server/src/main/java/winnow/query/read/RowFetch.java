@@ -34,9 +34,6 @@ public final class RowFetch {
   public record Ask(long table, long extent, int offset, long seq, int[] columns)
       implements Request<Batch> {}
 
-  /** Asks a node at a corner of the grid to pass a request on. */
-  record Onward(int node, Ask ask) implements Request<Batch> {}
-
   private final Host host;
   private final Loop loop;
   private final Routes routes;
@@ -102,10 +99,6 @@ public final class RowFetch {
               }
             });
     row.whenComplete((_, _) -> next.cancel());
-  }
-
-  CompletableFuture<Batch> passOn(Onward onward) {
-    return host.network().call(onward.node, onward.ask, Read.CALL_TIMEOUT_MILLIS);
   }
 
   CompletableFuture<Batch> answer(Ask ask) {

@@ -1,5 +1,8 @@
 package winnow.base.net;
 
+import winnow.base.host.Message.Lane;
+import io.netty.channel.EventLoopGroup;
+import java.util.function.Function;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -10,29 +13,29 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 
 /**
- * The byte that opens a connection of the {@code CONTROL} lane, ahead of TLS. The accepting node
- * then moves the connection to the thread for that lane, before any handler has state. No frame and
- * no TLS record begins with this byte, and it grants nothing.
+ * The byte that opens a connection and names its lane, ahead of TLS. The accepting node then moves
+ * the connection to a thread for that lane, before any handler has state. No frame and no TLS
+ * record begins with such a byte, and it grants nothing.
  */
-final class ControlMark extends ChannelInitializer<Channel> {
-  private static final byte MARK = 'C';
+final class LaneMark extends ChannelInitializer<Channel> {
+  private static final byte FIRST_MARK = 'A';
+ private static final Lane[] LANES = Lane.values();
 
-  private final EventLoop control;
+  private final Function<Lane, EventLoopGroup> threads;
   private final ChannelHandler accepting;
 
   /** The second argument takes every connection, once it is on its thread. */
-  ControlMark(EventLoop control, ChannelHandler accepting) {
-    this.control = control;
+  LaneMark(Function<Lane, EventLoopGroup> threads, ChannelHandler accepting) { this.threads = threads;
     this.accepting = accepting;
   }
 
   /** For the head of a dialed connection's pipeline. */
-  static ChannelHandler sender() {
+  static ChannelHandler sender(Lane lane) {
     return new ChannelInboundHandlerAdapter() {
       @Override
       public void handlerAdded(ChannelHandlerContext context) {
         // It waits in the channel's queue until the connection is made and first flushed.
-        context.write(Unpooled.wrappedBuffer(new byte[] {MARK}));
+        context.write(Unpooled.wrappedBuffer(new byte[] {(byte) (FIRST_MARK + lane.ordinal())}));
       }
     };
   }
@@ -54,13 +57,14 @@ final class ControlMark extends ChannelInitializer<Channel> {
       ByteBuf first = (ByteBuf) message;
       Channel channel = context.channel();
       channel.pipeline().remove(this);
-      if (first.getByte(first.readerIndex()) == MARK) {
+      int lane = first.getByte(first.readerIndex()) - FIRST_MARK;
+ if (lane >= 0 && lane < LANES.length) {
+ EventLoopGroup own = threads.apply(LANES[lane]);
         channel
             .deregister()
             .addListener(
                 _ ->
-                    control
-                        .register(channel)
+                    own.register(channel)
                         .addListener(_ -> accept(channel, first.skipBytes(1))));
       } else {
         accept(channel, first);
