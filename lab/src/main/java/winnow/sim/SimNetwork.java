@@ -131,10 +131,10 @@ public final class SimNetwork implements Network {
   }
 
   private void tickPatience() {
- io.after(patience.tick(), this::tickPatience);
-}
+    io.after(patience.tick(), this::tickPatience);
+  }
 
- void reset() {
+  void reset() {
     List<Runnable> all = new ArrayList<>(resets);
     resets.clear();
     all.forEach(Runnable::run);

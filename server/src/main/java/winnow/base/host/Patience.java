@@ -9,7 +9,8 @@ import java.util.function.LongSupplier;
  * rests on this, never safety. Safe from any thread.
  */
 public final class Patience {
-  private static final long TICK_MILLIS = 100;
+  /** How often {@link #tick} is due in a small cluster. */
+  public static final long TICK_MILLIS = 100;
 
   private static final int LARGE_CLUSTER_FACTOR = 4;
   private static final int LATENESS_FACTOR = 4;
@@ -63,7 +64,7 @@ public final class Patience {
   }
 
   /** Called by one thread. Returns how long until it is due again. */
- public long tick() {
+  public long tick() {
     long now = clock.getAsLong();
     long lateMillis = Math.clamp(now - last.atMillis - last.pauseMillis, 0, MAX_LATENESS_MILLIS);
     last = new Tick(now, awakeAt(last, now), TICK_MILLIS * (large ? LARGE_CLUSTER_FACTOR : 1));
@@ -76,10 +77,11 @@ public final class Patience {
     long[] sorted = worstBySecond.clone();
     Arrays.sort(sorted);
     latenessMillis = sorted[REMEMBERED_SECONDS - 3];
- return last.pauseMillis;
+    return last.pauseMillis;
   }
 
   private static long awakeAt(Tick tick, long nowMillis) {
-    return tick.awakeMillis + Math.clamp(nowMillis - tick.atMillis, 0, tick.pauseMillis + TICK_MILLIS);
+    return tick.awakeMillis
+        + Math.clamp(nowMillis - tick.atMillis, 0, tick.pauseMillis + TICK_MILLIS);
   }
 }

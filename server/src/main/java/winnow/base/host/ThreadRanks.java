@@ -23,8 +23,8 @@ import java.util.Set;
 public final class ThreadRanks {
   private static final long CHECK_MILLIS = 1000;
   private static final int PRIO_PROCESS = 0;
-  private static final int FEEDS = Integer.getInteger("feeds", 3);
-  private static final int UPKEEP = Integer.getInteger("upkeep", 6);
+  private static final int FEEDS = 3;
+  private static final int UPKEEP = 6;
   private static final Path THREADS = Path.of("/proc/self/task");
 
   /** By the start of a thread's name. All others keep their rank. */
@@ -36,12 +36,15 @@ public final class ThreadRanks {
           Map.entry("ingest", FEEDS),
           Map.entry("log", FEEDS),
           Map.entry("C1 Compiler", FEEDS),
-          Map.entry("C2 Compiler", FEEDS), Map.entry("bulk", FEEDS), Map.entry("read", FEEDS),
+          Map.entry("C2 Compiler", FEEDS),
+          Map.entry("bulk", FEEDS),
+          Map.entry("read", FEEDS),
           Map.entry("scan", UPKEEP),
           Map.entry("exchange", UPKEEP),
           Map.entry("freeze", UPKEEP),
           Map.entry("repair", UPKEEP),
           Map.entry("scrub", UPKEEP),
+          Map.entry("transfer", UPKEEP),
           Map.entry("rehearsal", UPKEEP));
 
   private static final MethodHandle SET_PRIORITY =
@@ -58,14 +61,15 @@ public final class ThreadRanks {
         .every(
             CHECK_MILLIS,
             () -> {
-              if (host.patience().isLargeCluster() && System.getenv("NO_RANKS") == null) {
+              if (host.patience().isLargeCluster()) {
                 ranks.rankNewThreads();
               }
             });
   }
 
   private void rankNewThreads() {
-    Set<String> running = Set.of(Objects.requireNonNullElse(new File(THREADS.toString()).list(), new String[0]));
+    Set<String> running =
+        Set.of(Objects.requireNonNullElse(new File(THREADS.toString()).list(), new String[0]));
     running.stream().filter(thread -> !ranked.contains(thread)).forEach(ThreadRanks::rank);
     ranked = running;
   }

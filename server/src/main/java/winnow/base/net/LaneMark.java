@@ -1,8 +1,5 @@
 package winnow.base.net;
 
-import winnow.base.host.Message.Lane;
-import io.netty.channel.EventLoopGroup;
-import java.util.function.Function;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -10,7 +7,9 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.util.function.Function;
+import winnow.base.host.Message.Lane;
 
 /**
  * The byte that opens a connection and names its lane, ahead of TLS. The accepting node then moves
@@ -19,13 +18,14 @@ import io.netty.channel.EventLoop;
  */
 final class LaneMark extends ChannelInitializer<Channel> {
   private static final byte FIRST_MARK = 'A';
- private static final Lane[] LANES = Lane.values();
+  private static final Lane[] LANES = Lane.values();
 
   private final Function<Lane, EventLoopGroup> threads;
   private final ChannelHandler accepting;
 
   /** The second argument takes every connection, once it is on its thread. */
-  LaneMark(Function<Lane, EventLoopGroup> threads, ChannelHandler accepting) { this.threads = threads;
+  LaneMark(Function<Lane, EventLoopGroup> threads, ChannelHandler accepting) {
+    this.threads = threads;
     this.accepting = accepting;
   }
 
@@ -58,14 +58,12 @@ final class LaneMark extends ChannelInitializer<Channel> {
       Channel channel = context.channel();
       channel.pipeline().remove(this);
       int lane = first.getByte(first.readerIndex()) - FIRST_MARK;
- if (lane >= 0 && lane < LANES.length) {
- EventLoopGroup own = threads.apply(LANES[lane]);
+      if (lane >= 0 && lane < LANES.length) {
+        EventLoopGroup own = threads.apply(LANES[lane]);
         channel
             .deregister()
             .addListener(
-                _ ->
-                    own.register(channel)
-                        .addListener(_ -> accept(channel, first.skipBytes(1))));
+                _ -> own.register(channel).addListener(_ -> accept(channel, first.skipBytes(1))));
       } else {
         accept(channel, first);
       }

@@ -1,10 +1,5 @@
 package winnow.base.net;
 
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
-import java.util.Queue;
-import java.util.ArrayDeque;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -12,13 +7,18 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.lang.reflect.Type;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Patience;
 import winnow.base.row.SqlState;
@@ -57,9 +57,9 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
   private record Call(Type answerType, CompletableFuture<Object> answer, Future<?> timeout) {}
 
   /** A call that is not encoded yet, and so takes no network memory. */
- private record Held(long id, Supplier<ByteBuf> frame) {}
+  private record Held(long id, Supplier<ByteBuf> frame) {}
 
- private final Channel channel;
+  private final Channel channel;
   private final String address;
   private final Frame ping;
   private final Queues queues;
@@ -67,14 +67,14 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
   private final Map<Long, Call> calls = new HashMap<>();
   private final List<ByteBuf> early = new ArrayList<>();
   private final Queue<Held> held = new ArrayDeque<>();
- private final AtomicInteger idleTicks = new AtomicInteger();
- private volatile boolean waiting;
- private long earlyBytes;
+  private final AtomicInteger idleTicks = new AtomicInteger();
+  private volatile boolean waiting;
+  private long earlyBytes;
   private boolean connected;
   private boolean closed;
   private boolean owesAnswer;
   private int silentTicks;
-  
+
   private boolean givenUp;
   private boolean suspected;
 
@@ -99,7 +99,7 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
             List<ByteBuf> frames = List.copyOf(early);
             early.clear();
             frames.forEach(channel::writeAndFlush);
- release();
+            release();
           } else {
             channel.close();
           }
@@ -126,7 +126,7 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
                 return;
               }
               await(id, answerType, answer, timeoutMillis);
-});
+            });
     return answer;
   }
 
@@ -134,7 +134,8 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
    * A call that waits while the connection is full, instead of being refused. Its caller keeps the
    * request until it is answered, and bounds what it has in flight.
    */
-  CompletableFuture<Object> callWhenRoom(long id, Supplier<ByteBuf> frame, Type answerType, long timeoutMillis) {
+  CompletableFuture<Object> callWhenRoom(
+      long id, Supplier<ByteBuf> frame, Type answerType, long timeoutMillis) {
     CompletableFuture<Object> answer = new CompletableFuture<>();
     channel
         .eventLoop()
@@ -151,8 +152,10 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
     return answer;
   }
 
-  private void await(long id, Type answerType, CompletableFuture<Object> answer, long timeoutMillis) {
-    Future<?> timeout = channel.eventLoop().schedule(() -> expire(id), timeoutMillis, TimeUnit.MILLISECONDS);
+  private void await(
+      long id, Type answerType, CompletableFuture<Object> answer, long timeoutMillis) {
+    Future<?> timeout =
+        channel.eventLoop().schedule(() -> expire(id), timeoutMillis, TimeUnit.MILLISECONDS);
     calls.put(id, new Call(answerType, answer, timeout));
     waiting = true;
   }
@@ -197,7 +200,11 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
         suspected = true;
         watcher.silent();
       }
-    } else if (idleTicks.get() >= IDLE_TICKS) { channel.close(); } else { waiting = false; }
+    } else if (idleTicks.get() >= IDLE_TICKS) {
+      channel.close();
+    } else {
+      waiting = false;
+    }
   }
 
   Channel channel() {
@@ -242,7 +249,7 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
     }
     owesAnswer = true;
     waiting = true;
- idleTicks.set(0);
+    idleTicks.set(0);
     if (connected) {
       channel.writeAndFlush(frame);
     } else {
@@ -273,7 +280,9 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
   private void onClose() {
     closed = true;
     early.forEach(ByteBuf::release);
-    early.clear(); held.clear(); watcher.closed(this);
+    early.clear();
+    held.clear();
+    watcher.closed(this);
     if (givenUp) {
       watcher.silent();
     } else if (idleTicks.get() < IDLE_TICKS) {

@@ -1,8 +1,5 @@
 package winnow.base.net;
 
-import java.util.List;
-import java.lang.reflect.Type;
-import java.util.function.Supplier;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimaps;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -25,7 +22,9 @@ import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.lang.reflect.Type;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +32,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,8 +73,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private final CompletableFuture<Boolean> sought = new CompletableFuture<>();
   private final EventLoopGroup threads;
 
- /** For the {@code BULK} lane alone, so that rows and keys wait for no query or repair. */
- private final EventLoopGroup bulkThreads;
+  /** For the {@code BULK} lane alone, so that rows and keys wait for no query or repair. */
+  private final EventLoopGroup bulkThreads;
 
   /** For the {@code CONTROL} lane alone, so that consensus and liveness wait for no data. */
   private final EventLoop control =
@@ -92,8 +92,10 @@ public final class NettyNetwork implements Network, AutoCloseable {
     threads =
         new MultiThreadIoEventLoopGroup(
             count, new DefaultThreadFactory("link", true), NioIoHandler.newFactory());
-    bulkThreads = new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory("bulk", true), NioIoHandler.newFactory());
- traffic = new Traffic(meters);
+    bulkThreads =
+        new MultiThreadIoEventLoopGroup(
+            count, new DefaultThreadFactory("bulk", true), NioIoHandler.newFactory());
+    traffic = new Traffic(meters);
     meters.gauge("winnow.link.connections", links, Map::size);
     SslContext dialingTls = credentials == null ? null : credentials.forDialingNodes();
     SslContext acceptingTls = credentials == null ? null : credentials.forAcceptingNodes();
@@ -248,7 +250,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private Link dial(Route route) {
     Identity me = identity;
     traffic.dialed();
-    
+
     Channel channel =
         dialer
             .clone(threadsOf(route.lane))
@@ -280,7 +282,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
       @Override
       public void silent() {
         // In a large cluster that lane's thread yields to all others, so its silence says little.
-        if (route.node != NOBODY && !(route.lane == Message.Lane.BULK && patience.isLargeCluster())) {
+        if (route.node != NOBODY
+            && !(route.lane == Message.Lane.BULK && patience.isLargeCluster())) {
           suspects.putIfAbsent(route.node, new Suspicion(route.lane, false));
         }
       }
@@ -301,11 +304,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   private void tickPatience() {
- control.schedule(this::tickPatience, patience.tick(), TimeUnit.MILLISECONDS);
-}
+    control.schedule(this::tickPatience, patience.tick(), TimeUnit.MILLISECONDS);
+  }
 
- private void tick() {
-    Multimaps.index(Iterables.filter(links.values(), Link::needsTick), link -> link.channel().eventLoop())
+  private void tick() {
+    Multimaps.index(
+            Iterables.filter(links.values(), Link::needsTick), link -> link.channel().eventLoop())
         .asMap()
         .forEach((thread, own) -> thread.execute(() -> own.forEach(link -> link.tick(patience))));
     suspects.forEach(

@@ -21,6 +21,7 @@ final class LinkKeeper {
 
   /** Once links are open, a pass uses one lane. No network should see a neighbour idle for long. */
   private static final long PASS_MILLIS = 15_000;
+
   private static final long TIMEOUT_MILLIS = 4000;
 
   record Knock(Lane lane) implements Request<Boolean> {}

@@ -1,6 +1,5 @@
 package winnow.cluster.raft;
 
-import winnow.base.host.ThreadRanks;
 import io.micrometer.core.instrument.Counter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +11,7 @@ import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Network;
+import winnow.base.host.ThreadRanks;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Replica;
@@ -73,7 +73,7 @@ final class Core implements Voter.Sink {
   }
 
   void start(boolean founder) {
- ThreadRanks.start(host);
+    ThreadRanks.start(host);
     voter.start(founder);
     loop.execute(this::beat);
     loop.every(Pulse.BEAT_MILLIS, this::beat);

@@ -58,8 +58,8 @@ final class EntryRelay {
 
   private static final int LARGE_BEATS = 3;
 
- private final Host host;
- private final Loop loop;
+  private final Host host;
+  private final Loop loop;
   private final int self;
   private final Roster roster;
   private final History history;
@@ -78,8 +78,8 @@ final class EntryRelay {
 
   private boolean rewound;
   private boolean flushDue;
- private long beats;
- private long servedAtMillis;
+  private long beats;
+  private long servedAtMillis;
   private @Nullable RelayTree led;
 
   EntryRelay(
@@ -92,7 +92,7 @@ final class EntryRelay {
       IntConsumer onGone,
       Runnable afterPush) {
     this.host = host;
- this.loop = loop;
+    this.loop = loop;
     this.self = roster.self();
     this.roster = roster;
     this.history = history;
@@ -136,8 +136,11 @@ final class EntryRelay {
     if (upstream.parent() == self) {
       upstream.resign();
     }
-    if (!isBeatDue()) { return; }
- dropSilentChildren(); boolean fed = upstream.isFed(now());
+    if (!isBeatDue()) {
+      return;
+    }
+    dropSilentChildren();
+    boolean fed = upstream.isFed(now());
     alive.add(self);
     int[] below = alive.stream().mapToInt(Integer::intValue).toArray();
     alive.clear();
@@ -148,7 +151,9 @@ final class EntryRelay {
         upstream.leader(now()) != Network.NOBODY
             && preferred != upstream.pulse().leader()
             && now() - relayHeardAtMillis <= upstream.freshMillis();
-    if (fed || patient) { servedAtMillis = now(); }
+    if (fed || patient) {
+      servedAtMillis = now();
+    }
     int other = fed ? upstream.parent() : patient ? Network.NOBODY : anyOther();
     int[] gone =
         tree().charges(self).stream()

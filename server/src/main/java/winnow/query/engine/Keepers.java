@@ -1,6 +1,5 @@
 package winnow.query.engine;
 
-import winnow.base.row.Effort;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +12,7 @@ import winnow.base.host.Loop;
 import winnow.base.host.Message;
 import winnow.base.host.Network;
 import winnow.base.host.Request;
+import winnow.base.row.Effort;
 import winnow.base.wire.Codec;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Member;
@@ -20,7 +20,6 @@ import winnow.cluster.ledger.Routes;
 import winnow.cluster.ledger.Seating;
 import winnow.query.engine.Versions.Question;
 import winnow.query.engine.Versions.Version;
-import winnow.query.exec.vector.Vectors;
 
 /**
  * Shares cached results between coordinators. Each plan has one keeper, which is told what others

@@ -55,7 +55,11 @@ final class Offers {
     }
     return host.network()
         .call(holders.getFirst(), new Offer(request), timeoutMillis)
-        .thenCompose(reply -> reply.page != null ? CompletableFuture.completedFuture(reply.page) : ask(host, holders.subList(1, holders.size()), request));
+        .thenCompose(
+            reply ->
+                reply.page != null
+                    ? CompletableFuture.completedFuture(reply.page)
+                    : ask(host, holders.subList(1, holders.size()), request));
   }
 
   private CompletableFuture<Reply> answer(ScanRequest request) {
@@ -64,11 +68,14 @@ final class Offers {
       host.meters().counter("winnow.read.refusals").increment();
       return CompletableFuture.completedFuture(new Reply(null));
     }
-    return ask(host, List.of(self), request).whenComplete((_, _) -> finish(turn)).thenApply(Reply::new);
+    return ask(host, List.of(self), request)
+        .whenComplete((_, _) -> finish(turn))
+        .thenApply(Reply::new);
   }
 
   private synchronized @Nullable Taken take() {
-    if (taken.size() >= host.cores() && host.nowMillis() - taken.getFirst().atMillis > BEHIND_MILLIS) {
+    if (taken.size() >= host.cores()
+        && host.nowMillis() - taken.getFirst().atMillis > BEHIND_MILLIS) {
       return null;
     }
     Taken turn = new Taken();

@@ -1,6 +1,5 @@
 package winnow.query.read;
 
-import java.util.stream.Stream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -13,10 +12,10 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Loop;
 import winnow.base.host.Network;
-import winnow.base.host.Request;
 import winnow.base.row.Batch;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -57,9 +56,9 @@ public final class Read implements AutoCloseable {
     List<Attempt> relayed = List.of();
 
     /** Those who may be doing the work, by {@link Offers}. */
- List<Integer> takers;
+    List<Integer> takers;
 
- long sentMillis;
+    long sentMillis;
     long hedgeMillis;
     int expectedBytes;
     Loop.@Nullable Timer timer;
@@ -68,7 +67,7 @@ public final class Read implements AutoCloseable {
       this.node = node;
       this.turn = turn;
       this.needs = needs;
- this.takers = List.of(node);
+      this.takers = List.of(node);
     }
   }
 
@@ -287,7 +286,11 @@ public final class Read implements AutoCloseable {
     if (pieces.isEmpty()) {
       return;
     }
-    int pageBytes = shared.buffers().pageBytes(attempt.turn, fragment.aggregates());
+    int usualBytes = attempt.turn == 0 ? shared.sizes().expectedBytes(fragment) : Integer.MAX_VALUE;
+    int pageBytes =
+        Math.min(
+            shared.buffers().pageBytes(attempt.turn, fragment.aggregates()),
+            PageSizes.allowedBytes(usualBytes));
     ScanRequest request =
         new ScanRequest(
             id,
@@ -299,7 +302,7 @@ public final class Read implements AutoCloseable {
             pageBytes,
             attempt.turn);
     awaited.add(attempt);
-    int expected = Buffers.expectedBytes(request);
+    int expected = Math.min(usualBytes, Buffers.expectedBytes(request));
     shared
         .buffers()
         .expect(expected, fragment.aggregates(), () -> call(attempt, request, expected));
@@ -317,11 +320,18 @@ public final class Read implements AutoCloseable {
     attempt.timer = loop.after(Probes.PAUSE_MILLIS, () -> watch(attempt));
 
     List<Relay.Share> shares =
-        attempt.relayed.stream().map(each -> new Relay.Share(takers(each), missingOf(each))).toList();
+        attempt.relayed.stream()
+            .map(each -> new Relay.Share(takers(each), missingOf(each)))
+            .toList();
     CompletableFuture<Page> answer =
         shares.isEmpty()
             ? Offers.ask(shared.host(), takers(attempt), request)
-            : shared.network().call(attempt.node, new Relay.Ask(request.of(List.of()), shares), shared.host().patience().millis(CALL_TIMEOUT_MILLIS));
+            : shared
+                .network()
+                .call(
+                    attempt.node,
+                    new Relay.Ask(request.of(List.of()), shares),
+                    shared.host().patience().millis(CALL_TIMEOUT_MILLIS));
     answer.whenCompleteAsync((page, error) -> answered(attempt, page, error), loop);
   }
 
@@ -333,7 +343,8 @@ public final class Read implements AutoCloseable {
           Homes.startingAt(holders.indexOf(attempt.node), holders).stream()
               .filter(node -> node != attempt.node && shared.routes().seemsUp(node))
               .filter(node -> attempt.needs.stream().allMatch(need -> need.isReadableOn(node)));
-      attempt.takers = Stream.concat(Stream.of(attempt.node), others.limit(Offers.MAX_REFUSALS)).toList();
+      attempt.takers =
+          Stream.concat(Stream.of(attempt.node), others.limit(Offers.MAX_REFUSALS)).toList();
     }
     return attempt.takers;
   }
@@ -408,6 +419,7 @@ public final class Read implements AutoCloseable {
     }
     if (page != null) {
       answers++;
+      shared.sizes().note(fragment, page);
       shared.host().patience().retries().succeeded();
       slowestMillis = Math.max(slowestMillis, shared.host().nowMillis() - attempt.sentMillis);
       accept(page);

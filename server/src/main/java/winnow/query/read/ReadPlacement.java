@@ -1,6 +1,5 @@
 package winnow.query.read;
 
-import winnow.cluster.ledger.Seats;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -9,6 +8,7 @@ import java.util.Map;
 import winnow.base.host.Network;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.Routes;
+import winnow.cluster.ledger.Seats;
 
 /** Chooses a holder for each extent of a read. */
 final class ReadPlacement {
@@ -19,8 +19,8 @@ final class ReadPlacement {
   private static final int FEW_NODES = 5;
   private static final int JOINED_EXTENTS = 4;
 
- /** In a large cluster, one node of a group is asked for up to this many times the small rows. */
- private static final int GROUP_EXTENTS = 64;
+  /** In a large cluster, one node of a group is asked for up to this many times the small rows. */
+  private static final int GROUP_EXTENTS = 64;
 
   /** One extent of a read, and where it has been tried. */
   static final class Need {
@@ -36,10 +36,10 @@ final class ReadPlacement {
     }
 
     boolean isReadableOn(int node) {
- return holders.contains(node) && !failedOn.contains(node);
-}
+      return holders.contains(node) && !failedOn.contains(node);
+    }
 
- boolean hasHolderBesides(int node) {
+    boolean hasHolderBesides(int node) {
       return holders.stream().anyMatch(holder -> holder != node && !failedOn.contains(holder));
     }
   }
@@ -56,7 +56,8 @@ final class ReadPlacement {
 
   /**
    * Gives each extent to its home if that is healthy, and otherwise to its healthy holder with the
-   * fewest rows so far. In a large cluster, a group with few of the rows has them all read by one node.
+   * fewest rows so far. In a large cluster, a group with few of the rows has them all read by one
+   * node.
    *
    * @param smallRows once several nodes are asked, an extent of up to this many rows joins one of
    *     those if it can, since a request costs about as much as reading them

@@ -30,6 +30,7 @@ public final class Reads {
       Ledger ledger,
       Loop loop,
       Buffers buffers,
+      PageSizes sizes,
       Probes probes,
       Routes routes,
       Counter retries,
@@ -53,7 +54,7 @@ public final class Reads {
     Loop loop = host.loop("read");
     RowFetch rowFetch = Holder.start(host, ledger, store, workspace, loop);
     Offers.serve(host, ledger.self());
- Buffers buffers = new Buffers(HeapShare.READ_PAGES.of(host));
+    Buffers buffers = new Buffers(HeapShare.READ_PAGES.of(host));
     int directNodes = host.settings().getInt("read.directNodes", DIRECT_NODES);
     int smallRows = host.settings().getInt("read.smallRows", SMALL_ROWS);
     Counter retries = host.meters().counter("winnow.read.retries");
@@ -63,6 +64,7 @@ public final class Reads {
             ledger,
             loop,
             buffers,
+            new PageSizes(),
             new Probes(host, loop),
             new Routes(host, ledger),
             retries,

@@ -1,6 +1,5 @@
 package winnow.query.read;
 
-import winnow.query.exec.memory.QueryTask;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +12,7 @@ import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Routes;
 import winnow.query.exec.Execution;
+import winnow.query.exec.memory.QueryTask;
 
 /**
  * Asks some holders for one page each and merges them into one, so that a coordinator in a large
@@ -60,7 +60,8 @@ final class Relay {
   /** Runs on the loop, as does all that follows apart from the merge. */
   CompletableFuture<Page> start(Loop loop) {
     for (Share share : ask.shares) {
-      Offers.ask(shared.host(), share.holders, ask.request.of(share.pieces)).whenCompleteAsync((page, error) -> answered(share, page, error), loop);
+      Offers.ask(shared.host(), share.holders, ask.request.of(share.pieces))
+          .whenCompleteAsync((page, error) -> answered(share, page, error), loop);
     }
     timer = loop.after(Probes.PAUSE_MILLIS, () -> watch(loop));
     return result;
@@ -88,7 +89,8 @@ final class Relay {
   /** Half of the holders may never answer, so it also stops when all that are left seem down. */
   private void watch(Loop loop) {
     long left = cutOffMillis - shared.host().nowMillis();
-    int slow = (int) awaited.stream().filter(share -> routes.seemsUp(share.holders.getFirst())).count();
+    int slow =
+        (int) awaited.stream().filter(share -> routes.seemsUp(share.holders.getFirst())).count();
     if (slow == 0 || (left <= 0 && shared.host().patience().retries().spend(slow))) {
       stopWaiting();
     } else {
@@ -111,7 +113,8 @@ final class Relay {
 
   private void merge() {
     Fragment fragment = ask.request.fragment();
-    try (Execution execution = shared.workspace().open(fragment.bindings()); QueryTask task = new QueryTask(execution.scratch(), _ -> false)) {
+    try (Execution execution = shared.workspace().open(fragment.bindings());
+        QueryTask task = new QueryTask(execution.scratch(), _ -> false)) {
       List<Batch> batches = pages.stream().flatMap(page -> page.batches().stream()).toList();
       result.complete(
           new Page(
