@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import winnow.base.host.Host;
 import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.Routes;
 import winnow.rows.store.HolderPlacement;
 import winnow.rows.store.Loads;
 import winnow.verdict.round.Pace;
@@ -19,6 +20,7 @@ final class HolderChoice {
   private static final long MAX_PATIENCE_MILLIS = 4_000;
   private static final int PACES_OF_PATIENCE = 6;
 
+  private static final long CALM_MILLIS = 50;
   private static final int SPARE_EXTENTS = 2;
 
   private record Shunned(long untilMillis, long forMillis) {}
@@ -117,12 +119,19 @@ final class HolderChoice {
         Math.min(
             MAX_PATIENCE_FACTOR * slowMillis,
             slowMillis + (long) (MAX_PATIENCE_FACTOR * usualLagMillis));
-    if (activeMembers() > Pace.LARGEST_SMALL_CLUSTER) {
+    if (activeMembers() > Routes.SMALL_MEMBERS) {
       patience += PACES_OF_PATIENCE * Pace.millis(ledger.state().cluster());
     }
     // One failure is one node's, and must not slow the answer to a second.
     long doublings = Math.clamp(shunned.keySet().stream().filter(this::shuns).count() - 1, 0, 8);
     return Math.max(patience, Math.min(MAX_PATIENCE_MILLIS, patience << doublings));
+  }
+
+  /** Whether this node and its holders have lately been prompt, so that silence means a fault. */
+  boolean isCalm() {
+    return usualLagMillis < CALM_MILLIS
+        && host.patience().latenessMillis() < CALM_MILLIS
+        && shunned.keySet().stream().noneMatch(this::shuns);
   }
 
   int activeMembers() {

@@ -8,7 +8,8 @@ import winnow.base.host.Settings;
  * @param rounds bounds the sequence numbers that the ledger keeps for one extent
  * @param lingerMillis the least time between small appends, while earlier ones are under way
  * @param slowMillis how long one holder may lag another
- * @param timeoutMillis how long a table may go without an acknowledgement before its writes fail
+ * @param timeoutMillis how long a table may go without an acknowledgement, by the rules of {@link
+ *     Deadlines}
  */
 record Limits(
     int rows,

@@ -86,6 +86,11 @@ final class OpenExtent implements Replication.Listener {
     return durableRows;
   }
 
+  /** Whether its oldest rows lack only their numbers. */
+  boolean awaitsNumbers() {
+    return !closing && !isIdle() && unnumbered.getFirst().endRow <= durableRows;
+  }
+
   boolean hasRefused() {
     return unnumbered.stream().anyMatch(placed -> placed.piece.hasRefused());
   }

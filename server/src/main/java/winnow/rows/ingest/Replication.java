@@ -11,7 +11,9 @@ import winnow.rows.store.Append;
 
 /** Carries one extent's blocks to all its holders, without waiting between appends. */
 final class Replication {
-  private static final long CALL_TIMEOUT_MILLIS = 5_000;
+  private static final long CALL_MILLIS = 5_000;
+  private static final long LARGE_CALL_MILLIS = 60_000;
+  private static final long DEAD_MILLIS = 2_500;
   private static final long RESEND_MILLIS = 10;
   private static final int MAX_LAG_IN_PATIENCES = 3;
   private static final int PATIENCE_WITH_LAST_RESORT = 8;
@@ -93,17 +95,33 @@ final class Replication {
     long lag = now() - oldest.firstStoredMillis;
     for (Link link : behind) {
       long patience = link.patienceFactor * context.holders().patienceMillis();
-      boolean stuck = fewBehind && Math.min(lag, now() - link.progressMillis) > patience;
-      if (stuck || lag > MAX_LAG_IN_PATIENCES * patience) {
+      long silence = Math.min(lag, now() - link.progressMillis);
+      boolean stuck = fewBehind && silence > patience;
+      boolean slow = stuck || lag > MAX_LAG_IN_PATIENCES * patience;
+      if (isLargeCluster()
+          ? (stuck && context.holders().isCalm()) || (slow && seemsDead(link, silence))
+          : slow) {
         listener.failed(link.holder, "it is " + lag + " ms behind");
       }
     }
   }
 
+  /** Among hundreds some are always slow, and a failover is more work for all of them. */
+  private boolean seemsDead(Link link, long silenceMillis) {
+    return context.host().network().suspects(link.holder)
+        || silenceMillis > context.host().patience().millis(DEAD_MILLIS);
+  }
+
+  private boolean isLargeCluster() {
+    return context.host().patience().isLargeCluster();
+  }
+
   private void call(Link link, Sent sent) {
+    long timeoutMillis =
+        isLargeCluster() ? LARGE_CALL_MILLIS : context.host().patience().millis(CALL_MILLIS);
     Callbacks.on(
         context.loop(),
-        context.host().network().call(link.holder, sent.append, CALL_TIMEOUT_MILLIS),
+        context.host().network().call(link.holder, sent.append, timeoutMillis),
         stored -> answered(link, sent, stored),
         failure -> {
           if (awaits(link, sent)) {

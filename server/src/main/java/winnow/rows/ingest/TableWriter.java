@@ -23,6 +23,7 @@ final class TableWriter {
   private static final long PROMPT_COST = 1 << 20;
   private static final double OPEN_AHEAD_AT = 0.5;
   private static final int SMALL_CLUSTER = 8;
+  private static final String TOO_FEW = "too few nodes can store them";
 
   private final WriterContext context;
   private final long table;
@@ -107,7 +108,9 @@ final class TableWriter {
   /** Looks for holders that lag, and for writes that have waited too long. */
   void check() {
     extents().forEach(OpenExtent::check);
-    if (isBusy() && now() - progressMillis > context.limits().timeoutMillis()) {
+    boolean durable = extents().stream().anyMatch(OpenExtent::awaitsNumbers);
+    if (isBusy()
+        && context.deadlines().hasPassed(progressMillis, durable, !obstacle.equals(TOO_FEW))) {
       String cause = obstacle.isEmpty() ? "the ledger is not numbering rows" : obstacle;
       giveUp(
           PendingWrite.unknown(cause),
@@ -236,10 +239,11 @@ final class TableWriter {
     }
     List<Integer> holders = context.holders().choose(context.limits().rows());
     if (holders.isEmpty()) {
-      obstacle = "too few nodes can store them";
+      obstacle = TOO_FEW;
       return;
     }
     opening = true;
+    obstacle = obstacle.equals(TOO_FEW) ? "" : obstacle;
     long doubts = context.holders().doubts(holders);
     openNotBeforeMillis = now() + (doubts > 0 ? RETRY_MILLIS : 0);
     Callbacks.on(

@@ -60,6 +60,7 @@ public final class Writer implements Ingest {
                 ledger,
                 reports,
                 limits,
+                new Deadlines(host, ledger, limits.timeoutMillis()),
                 admission,
                 admitted,
                 new Joints(reports, admitted),
@@ -160,6 +161,7 @@ public final class Writer implements Ingest {
 
   private void check(long scheduledMillis) {
     checking = false;
+    context.deadlines().observe();
     // After a pause of this node's own, answers are waiting to be read, and nobody else is to
     // blame.
     if (context.host().nowMillis() - scheduledMillis < CHECK_MILLIS + STALL_MILLIS

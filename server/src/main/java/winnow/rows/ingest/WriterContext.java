@@ -12,6 +12,7 @@ record WriterContext(
     Ledger ledger,
     Reports reports,
     Limits limits,
+    Deadlines deadlines,
     Admission admission,
     AdmittedWrites admitted,
     Joints joints,
