@@ -100,10 +100,7 @@ final class RemoteRows implements Batches {
       return query
           .shared()
           .aggregates()
-          .rows(
-              query,
-              fragment,
-              from -> read(ReadPlan.of(query.state(), from, query.watermark(), scan)));
+          .rows(query, fragment, from -> LedgerCount.rows(query, fragment, from, this::read));
     }
     if (keys.size() == 0) {
       return Batches.of(List.of());

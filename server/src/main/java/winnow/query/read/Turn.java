@@ -173,7 +173,7 @@ final class Turn {
   private boolean workOn(Worker worker) {
     worker.watch.noteProgress(shared.host().nowMillis());
     try {
-      return worker.task.get(
+      return worker.task.step(
           () -> {
             boolean more = scanOne(worker);
             if (more) {
@@ -184,7 +184,6 @@ final class Turn {
             return more;
           });
     } finally {
-      worker.task.leaveCore();
       worker.watch.endStep();
     }
   }

@@ -89,6 +89,8 @@ public final class NodeJvm {
     words.addAll(
         List.of(
             "-XX:+UseCompactObjectHeaders",
+            // Or loading the classes would cause two full collections as the first load arrives.
+            "-XX:MetaspaceSize=256m",
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:-UsePerfData",
             "--add-modules=jdk.incubator.vector",

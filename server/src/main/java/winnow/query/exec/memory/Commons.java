@@ -37,6 +37,10 @@ public final class Commons {
   final MemoryPool waitingRoom;
 
   private final AtomicReference<@Nullable Reservation> favoured = new AtomicReference<>();
+
+  /** Steps of scans that are running. They wait for no turn, but leave fewer cores to others. */
+  final AtomicInteger shortSteps = new AtomicInteger();
+
   private final AtomicInteger starved = new AtomicInteger();
 
   /** An operator spills when it outgrows {@code spillBytes}, if the pool has not run out before. */
@@ -52,7 +56,8 @@ public final class Commons {
     seats =
         new Turnstile(
             () -> FULL_SEAT * (starved.get() > 0 ? LEAST_SEATS : seatCount), 10 * MILLI_NANOS);
-    cores = new Turnstile(() -> coreCount - coreCount / 4, MILLI_NANOS);
+    cores =
+        new Turnstile(() -> Math.max(1, coreCount - coreCount / 4 - shortSteps.get()), MILLI_NANOS);
   }
 
   public int waitingQueries() {

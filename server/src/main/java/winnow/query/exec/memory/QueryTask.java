@@ -56,6 +56,7 @@ public final class QueryTask extends Effort implements AutoCloseable {
   private long reservedBytes;
   private int slices;
   private boolean large;
+  private boolean inShortStep;
   private volatile Thread thread = Thread.currentThread();
   private volatile long sliceEndMillis;
   private volatile long seatedMillis;
@@ -162,6 +163,7 @@ public final class QueryTask extends Effort implements AutoCloseable {
         noteLarge();
       }
       if (slices > FREE_SLICES && takesTurns) {
+        endShortStep();
         HeapGuard.requireRoom(0);
         core.enter(now + Math.min(MAX_PENALTY_MILLIS, SLICE_MILLIS * slices), this::requireWanted);
       }
@@ -240,9 +242,23 @@ public final class QueryTask extends Effort implements AutoCloseable {
     return commons.clock.getAsLong();
   }
 
-  /** For a thread that goes on to other work. */
-  public void leaveCore() {
-    core.leave();
+  /** As {@link #get}, for a thread that then goes on to other work. */
+  public <T> T step(Supplier<T> work) {
+    inShortStep = true;
+    commons.shortSteps.incrementAndGet();
+    try {
+      return get(work);
+    } finally {
+      endShortStep();
+      core.leave();
+    }
+  }
+
+  private void endShortStep() {
+    if (inShortStep) {
+      inShortStep = false;
+      commons.shortSteps.decrementAndGet();
+    }
   }
 
   @Override
