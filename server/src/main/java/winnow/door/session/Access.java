@@ -54,6 +54,9 @@ public record Access(Session.Login login, @Nullable Role known) {
               ? shown
               : shown.withProperty(role.remove().name(), null);
     }
+    for (Subscription subscription : Subscription.all(catalog)) {
+      shown = shown.withProperty(Subscription.remove(subscription.name()).name(), null);
+    }
     return Relations.hiding(
         shown,
         relation ->

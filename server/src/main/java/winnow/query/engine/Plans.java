@@ -6,7 +6,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import winnow.cluster.ledger.Extent;
-import winnow.cluster.ledger.Frozen;
 import winnow.cluster.ledger.LedgerState;
 import winnow.query.exec.Execution;
 import winnow.query.plan.Datum;
@@ -113,7 +112,7 @@ final class Plans {
   }
 
   static double tableRows(long table, LedgerState state) {
-    return state.extents().frozenOf(table).values().stream().mapToDouble(Frozen::rows).sum()
+    return state.extents().frozenOf(table).sums().rows()
         + state.extents().unfrozen().values().stream()
             .filter(extent -> extent.table() == table)
             .mapToDouble(Extent::rows)
