@@ -128,6 +128,12 @@ class TransactionsTest {
     assertThat(number(writer, count)).isEqualTo(2);
 
     assertThat(at(then, count)).isEqualTo(1);
+    assertThat(
+            rows(
+                writer,
+                "SELECT k FROM timed WHERE arrival_time(_seq) BETWEEN %s::timestamptz - interval '1 min' AND %s::timestamptz - interval '260 ms'"
+                    .formatted(then, then)))
+        .containsExactly("1");
     assertThat(refusalAt("'2001-01-01'", count)).isEqualTo("22023");
     assertThat(refusalAt("'2201-01-01'", count)).isEqualTo("22023");
     assertThat(refusal(reader, "SET winnow.as_of = 'teatime'")).isEqualTo("22023");

@@ -6,6 +6,7 @@ import winnow.base.host.Settings;
  * The writer's settings.
  *
  * @param rounds bounds the sequence numbers that the ledger keeps for one extent
+ * @param smallAgeMillis the age at which an extent closes that has too few rows for a good segment
  * @param lingerMillis the least time between small appends, while earlier ones are under way
  * @param slowMillis how long one holder may lag another
  * @param timeoutMillis how long a table may go without an acknowledgement, by the rules of {@link
@@ -16,10 +17,27 @@ record Limits(
     long bytes,
     int rounds,
     long ageMillis,
+    long smallAgeMillis,
     long lingerMillis,
     long slowMillis,
     long timeoutMillis) {
   private static final int MAX_ROWS = 1 << 26;
+
+  private static final int SMALL_ROWS = 1 << 16;
+
+  /** For all unfrozen extents together. Each round takes about 4 bytes of every node's state. */
+  private static final int MAX_ROUNDS_IN_ALL = 4 << 20;
+
+  private static final int LEAST_SHARE_ROUNDS = 64;
+
+  long ageMillisAt(int extentRows) {
+    return extentRows < SMALL_ROWS ? smallAgeMillis : ageMillis;
+  }
+
+  int roundsAmong(int unfrozenExtents) {
+    return Math.min(
+        rounds, Math.max(LEAST_SHARE_ROUNDS, MAX_ROUNDS_IN_ALL / Math.max(1, unfrozenExtents)));
+  }
 
   static Limits of(Settings settings) {
     return new Limits(
@@ -27,6 +45,7 @@ record Limits(
         settings.getLong("extent.bytes", 256 << 20),
         settings.getInt("extent.rounds", 32_768),
         settings.getLong("extent.ageMillis", 3_600_000),
+        settings.getLong("extent.ageMillis", 7 * 24 * 3_600_000),
         settings.getLong("ingest.lingerMillis", 8),
         settings.getLong("ingest.slowMillis", 400),
         settings.getLong("ingest.timeoutMillis", 8_000));

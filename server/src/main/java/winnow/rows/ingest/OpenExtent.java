@@ -45,7 +45,7 @@ final class OpenExtent implements Replication.Listener {
   private int rows;
   private int durableRows;
   private int reportedRows;
-  private int rounds;
+  private double roundsShare;
   private boolean closing;
   private boolean ended;
 
@@ -115,7 +115,7 @@ final class OpenExtent implements Replication.Listener {
     double age = rows == 0 ? 0 : context.host().nowMillis() - firstRowMillis;
     return Math.max(
         Math.max((double) rows / limits.rows(), (double) bytes / limits.bytes()),
-        Math.max((double) rounds / limits.rounds(), age / limits.ageMillis()));
+        Math.max(roundsShare, age / limits.ageMillisAt(rows)));
   }
 
   boolean takes(StatementPiece piece) {
@@ -163,7 +163,8 @@ final class OpenExtent implements Replication.Listener {
     int waiting = unnumbered.size();
     Extent extent = state.extents().unfrozen().get(id);
     if (extent != null) {
-      rounds = extent.seqs().runs();
+      int mayHave = context.limits().roundsAmong(state.extents().unfrozen().size());
+      roundsShare = (double) extent.seqs().runs() / mayHave;
       acknowledge(extent.rows(), end -> extent.seqs().seqAt(end - 1) + 1);
     } else {
       Frozen segment = state.extents().frozenOf(table).get(id);
