@@ -39,6 +39,7 @@ final class ScaleRun {
   private static final int EXTENT_ROWS = 10_000;
   private static final int LOOK_UP_GAP_MILLIS = 28;
   private static final int REPORT_GAP_MILLIS = 200;
+  private static final int WATCH_MILLIS = 100;
   private static final int LONGEST_PAUSE_MILLIS = 1_000;
   private static final long WARM_UP_MILLIS = 3_000;
   private static final long LINKING_MILLIS = 16_000;
@@ -48,14 +49,21 @@ final class ScaleRun {
   private final Map<SimHost, Services> services = new HashMap<>();
   private final ArrayDeque<Acknowledged> unreadable = new ArrayDeque<>();
   private final Histogram toAcknowledge = new Histogram(3);
-  private final Histogram toReadable = new Histogram(3);
+  final Histogram toReadable = new Histogram(3);
   private final List<Long> readableKeys = new ArrayList<>();
   final Histogram lookUps = new Histogram(3);
   final Histogram reports = new Histogram(3);
   private final SplittableRandom random;
   final World world;
   private final Table table;
-  private long failedWrites;
+  long failedWrites;
+
+  /** The longest that the watermark has stood since the feeds began. */
+  long standstillMillis;
+
+  private long movedMillis;
+  private long watermark;
+
   long failedReads;
 
   ScaleRun(long seed, int nodes, Map<String, String> settings) {
@@ -106,11 +114,29 @@ final class ScaleRun {
     for (int feed = 0; feed < FEEDS; feed++) {
       write(feed, feed * nodes.size() / FEEDS);
     }
+    movedMillis = world.nowMillis();
+    watchWatermark();
     world.runFor(WARM_UP_MILLIS);
     toAcknowledge.reset();
     toReadable.reset();
     lookUp();
     report();
+  }
+
+  /** Gives each node one core, on which work takes from once to three times this long. */
+  void limitCores(double slowness) {
+    world
+        .nodes()
+        .forEach(node -> node.setSlowness(slowness * (1 + 2 * Math.pow(random.nextDouble(), 3))));
+  }
+
+  private void watchWatermark() {
+    world.after(WATCH_MILLIS, this::watchWatermark);
+    if (state().watermark() > watermark) {
+      watermark = state().watermark();
+      movedMillis = world.nowMillis();
+    }
+    standstillMillis = Math.max(standstillMillis, world.nowMillis() - movedMillis);
   }
 
   /**
@@ -141,6 +167,7 @@ final class ScaleRun {
     simulated nodes                  %d
     sent to acknowledged, ms         %s; %d of %d failed
     acknowledged to readable, ms     %s
+    longest standstill, ms           %d
     look-up, ms                      %s
     count of all rows, ms            %s; %d of %d reads failed
     messages/s a node, Raft's aside  %s
@@ -153,6 +180,7 @@ final class ScaleRun {
             failedWrites,
             failedWrites + toAcknowledge.getTotalCount(),
             spread(toReadable),
+            standstillMillis,
             spread(lookUps),
             spread(reports),
             failedReads,

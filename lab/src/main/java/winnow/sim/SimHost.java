@@ -13,6 +13,7 @@ import winnow.base.host.Settings;
 /** One simulated process. Once it has ended, nothing it does has any effect. */
 public final class SimHost implements Host {
   private static final int TASK_MICROS = 100;
+  private static final int TASK_WORK_MICROS = 15;
   private static final int SLOW_TASK_MICROS = 20_000;
   private static final int SLOW_TASK_ODDS = 500;
 
@@ -26,6 +27,7 @@ public final class SimHost implements Host {
   private final long startMillis;
   private boolean alive = true;
   private long pausedUntilMicros;
+  private long busyUntilMicros;
 
   SimHost(World world, SimNode node) {
     this.world = world;
@@ -107,6 +109,12 @@ public final class SimHost implements Host {
     pausedUntilMicros = Math.max(pausedUntilMicros, world.nowMicros() + millis * 1000);
   }
 
+  /** Keeps the machine's one core busy, for as long as its speed makes this much work take. */
+  void spend(long micros) {
+    busyUntilMicros =
+        Math.max(busyUntilMicros, world.nowMicros()) + (long) (micros * node.slowness());
+  }
+
   void end() {
     if (alive) {
       alive = false;
@@ -167,12 +175,14 @@ public final class SimHost implements Host {
     private void scheduleNext() {
       scheduled = true;
       int limit = random.nextInt(SLOW_TASK_ODDS) == 0 ? SLOW_TASK_MICROS : TASK_MICROS;
-      long resumeMicros = Math.max(0, pausedUntilMicros - world.nowMicros());
+      long resumeMicros =
+          Math.max(0, Math.max(pausedUntilMicros, busyUntilMicros) - world.nowMicros());
       world.schedule(resumeMicros + 1 + random.nextInt(limit), this::runNext);
     }
 
     private void runNext() {
-      if (alive && !isPaused()) {
+      if (alive && !isPaused() && world.nowMicros() >= busyUntilMicros) {
+        spend(TASK_WORK_MICROS);
         try {
           run(tasks.remove());
         } catch (RuntimeException broken) {

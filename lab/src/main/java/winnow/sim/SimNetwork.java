@@ -31,6 +31,12 @@ public final class SimNetwork implements Network {
 
   private static final long IDLE_LINK_MILLIS = 60_000;
 
+  private static final int MESSAGE_MICROS = 40;
+  private static final int BYTES_PER_MICRO = 20;
+
+  /** On each end of a new link. */
+  private static final int HANDSHAKE_MICROS = 4_000;
+
   private record Link(int node, Message.Lane lane) {}
 
   private final World world;
@@ -149,6 +155,10 @@ public final class SimNetwork implements Network {
     Long used = usedMillis.put(new Link(node, message.lane()), world.nowMillis());
     if (node != host.id() && (used == null || world.nowMillis() - used > IDLE_LINK_MILLIS)) {
       dials.add(message.getClass().getName());
+      host.spend(HANDSHAKE_MICROS);
+      if (target.isRunning()) {
+        target.host().spend(HANDSHAKE_MICROS);
+      }
     }
     ByteBuf encoded = encode(message.getClass(), message);
     Runnable refuse =
@@ -223,15 +233,19 @@ public final class SimNetwork implements Network {
   private ByteBuf encode(Type type, Object value) {
     ByteBuf out = Unpooled.buffer();
     Codec.write(out, type, value);
-    messages++;
-    bytes += out.readableBytes();
+    count(out);
     return out;
   }
 
   private Object decode(Type type, ByteBuf encoded) {
-    messages++;
-    bytes += encoded.readableBytes();
+    count(encoded);
     return Codec.read(encoded.duplicate(), type);
+  }
+
+  private void count(ByteBuf message) {
+    messages++;
+    bytes += message.readableBytes();
+    host.spend(MESSAGE_MICROS + message.readableBytes() / BYTES_PER_MICRO);
   }
 
   private void suspect(int node) {

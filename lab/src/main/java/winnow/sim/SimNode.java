@@ -14,6 +14,7 @@ public final class SimNode {
   private final Member.Place place;
   private SimDisk disk;
   private int id;
+  private double slowness;
   private @Nullable SimHost host;
   private @Nullable SimLedger ledger;
 
@@ -27,6 +28,15 @@ public final class SimNode {
   /** Its member id, which changes when it is wiped. */
   public int id() {
     return id;
+  }
+
+  /** How long its work takes, where 1 is a usual core. At 0, as at first, work takes no time. */
+  double slowness() {
+    return slowness;
+  }
+
+  void setSlowness(double changed) {
+    slowness = changed;
   }
 
   public SimDisk disk() {

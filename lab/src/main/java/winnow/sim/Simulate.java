@@ -27,13 +27,16 @@ public final class Simulate implements Callable<Integer> {
   @Option(names = "--threads", description = "Default: one for each core.")
   int threads = Runtime.getRuntime().availableProcessors();
 
+  @Option(names = "--nodes", description = "Default: each seed chooses, from 1 to 7.")
+  int nodes;
+
   @Override
   public Integer call() {
     if (seeds > 1) {
       System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "off");
     }
     Map<String, Long> totals = new ConcurrentSkipListMap<>();
-    Map<Long, Throwable> failures = run(from, seeds, threads, totals);
+    Map<Long, Throwable> failures = run(from, seeds, nodes, threads, totals);
     totals.forEach((name, count) -> System.out.printf("%,15d  %s%n", count, name));
     failures.entrySet().stream()
         .limit(FAILURES_SHOWN)
@@ -52,7 +55,8 @@ public final class Simulate implements Callable<Integer> {
   }
 
   /** Returns the failures by seed, and adds up what happened in the other runs. */
-  static Map<Long, Throwable> run(long from, long seeds, int threads, Map<String, Long> totals) {
+  static Map<Long, Throwable> run(
+      long from, long seeds, int nodes, int threads, Map<String, Long> totals) {
     Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();
     try (ForkJoinPool pool = new ForkJoinPool(threads)) {
       LongStream.range(from, from + seeds)
@@ -61,7 +65,7 @@ public final class Simulate implements Callable<Integer> {
                   pool.execute(
                       () -> {
                         try {
-                          new Simulation(seed)
+                          new Simulation(seed, nodes)
                               .run()
                               .forEach((name, n) -> totals.merge(name, (long) n, Long::sum));
                         } catch (RuntimeException | Error broken) {

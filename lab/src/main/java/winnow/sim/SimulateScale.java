@@ -43,6 +43,12 @@ final class SimulateScale implements Runnable {
   @Option(names = "--kills", description = "Nodes to kill half way, the leader first. Default: 0.")
   int kills;
 
+  @Option(
+      names = "--slowness",
+      description =
+          "Gives each node one core that is 1 to 3 times this slow. Default: 0, for work that takes no time.")
+  double slowness;
+
   @Option(names = "--seed", description = "Default: 1.")
   long seed = 1;
 
@@ -51,6 +57,7 @@ final class SimulateScale implements Runnable {
     System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "off");
     ScaleRun run = new ScaleRun(seed, nodes, Map.of());
     System.out.print(catalogue(run.state(), run.table()));
+    run.limitCores(slowness);
     run.warmUp();
     System.out.print(run.run(seconds, pauseGapSeconds, kills));
   }

@@ -29,13 +29,18 @@ final class Simulation {
   private boolean storming = true;
 
   Simulation(long seed) {
+    this(seed, 0);
+  }
+
+  /** With 0 nodes the seed chooses a small cluster. */
+  Simulation(long seed, int nodes) {
     random = new SplittableRandom(seed);
     world =
         new World(
             random.nextLong(),
             settings(),
             (host, ledger) -> services.put(host, Services.start(host, ledger)));
-    world.addNodes(oneOf(1, 2, 3, 3, 3, 4, 5, 5, 5, 7));
+    world.addNodes(nodes > 0 ? nodes : oneOf(1, 2, 3, 3, 3, 4, 5, 5, 5, 7));
     world.consensus().observe((_, state) -> checkNoAlarm(state));
     tables =
         List.of(

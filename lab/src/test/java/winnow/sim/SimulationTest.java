@@ -8,17 +8,26 @@ import org.junit.jupiter.api.Test;
 
 class SimulationTest {
   private static final int SEEDS = 300;
+  private static final int LARGE_SEEDS = 12;
 
   @Test
   void everyInvariantHoldsUnderEveryKindOfFault() {
     Map<String, Long> totals = new ConcurrentSkipListMap<>();
-    assertThat(Simulate.run(0, SEEDS, Runtime.getRuntime().availableProcessors(), totals))
+    assertThat(Simulate.run(0, SEEDS, 0, Runtime.getRuntime().availableProcessors(), totals))
         .isEmpty();
     for (Nemesis.Fault fault : Nemesis.Fault.values()) {
       assertThat(totals).containsKey("fault " + fault);
     }
     assertThat(totals.get("write answered")).isGreaterThan(50L * SEEDS);
     assertThat(totals.get("scan answered")).isGreaterThan(10L * SEEDS);
+  }
+
+  @Test
+  void everyInvariantHoldsWithGroupsRelaysAndTheGrid() {
+    Map<String, Long> totals = new ConcurrentSkipListMap<>();
+    assertThat(Simulate.run(0, LARGE_SEEDS, 36, Runtime.getRuntime().availableProcessors(), totals))
+        .isEmpty();
+    assertThat(totals.get("write answered")).isGreaterThan(50L * LARGE_SEEDS);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package winnow.query.read;
 
+import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.ArrayList;
@@ -7,39 +9,53 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.Frozen;
 import winnow.cluster.ledger.Routes;
+import winnow.cluster.ledger.Segments;
 
 /**
  * Chooses the holder that reads each segment when it can. Each in turn gets the one that is home to
  * the fewest rows so far, so neighbours in time have different homes. That depends only on the
- * table's segments, so all reads choose alike, and a segment fills one node's page cache only.
+ * table's segments, so all reads choose alike, and a segment fills one node's page cache only. With
+ * very many segments that would take long, and a hash of the id spreads them well enough.
  */
 final class Homes {
   private static final int MAX_REMEMBERED_SEGMENTS = 1 << 17;
 
-  /** All of a segment, with its home as the first holder. */
-  record Homed(Frozen segment, ReadPlan.Part part) {}
+  private static final int MAX_CHOSEN_SEGMENTS = 2048;
 
   /** By the identity of a table's segments, which the ledger never changes in place. */
-  private static final Cache<Map<Long, Frozen>, List<Homed>> KNOWN =
+  private static final Cache<Segments, Map<Long, ReadPlan.Part>> KNOWN =
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .weakKeys()
           .maximumWeight(MAX_REMEMBERED_SEGMENTS)
-          .<Map<Long, Frozen>, List<Homed>>weigher((_, homed) -> 1 + homed.size())
+          .<Segments, Map<Long, ReadPlan.Part>>weigher((_, homed) -> 1 + homed.size())
           .build();
 
   /** The rows that each of some holders is home to, and their orders with each of them first. */
-  private record HolderSet(long[][] loads, List<List<Integer>> orders) {}
+  private record Candidates(long[][] loads, List<List<Integer>> orders) {}
 
   private Homes() {}
 
-  static List<Homed> of(Map<Long, Frozen> segments) {
-    return KNOWN.get(segments, Homes::choose);
+  /** Gives all of each of these segments, with its home as the first holder. */
+  static Function<Frozen, ReadPlan.Part> of(Segments segments) {
+    if (segments.size() <= MAX_CHOSEN_SEGMENTS) {
+      return segment -> requireNonNull(KNOWN.get(segments, Homes::choose).get(segment.id()));
+    }
+    return segment -> {
+      int hash = Long.hashCode(segment.id() * 0x9E3779B97F4A7C15L);
+      return whole(
+          segment, startingAt(Math.floorMod(hash, segment.holders().size()), segment.holders()));
+    };
+  }
+
+  private static ReadPlan.Part whole(Frozen segment, List<Integer> holders) {
+    return new ReadPlan.Part(ReadPiece.of(segment.id(), 0, segment.rows()), holders);
   }
 
   /**
@@ -64,12 +80,12 @@ final class Homes {
     return List.copyOf(rotated);
   }
 
-  private static List<Homed> choose(Map<Long, Frozen> segments) {
+  private static Map<Long, ReadPlan.Part> choose(Segments segments) {
     Map<Integer, long[]> loads = new HashMap<>();
-    Map<List<Integer>, HolderSet> sets = new HashMap<>();
-    List<Homed> homed = new ArrayList<>(segments.size());
+    Map<List<Integer>, Candidates> sets = new HashMap<>();
+    Map<Long, ReadPlan.Part> homed = HashMap.newHashMap(segments.size());
     for (Frozen segment : segments.values()) {
-      HolderSet set = sets.computeIfAbsent(segment.holders(), holders -> setOf(holders, loads));
+      Candidates set = sets.computeIfAbsent(segment.holders(), holders -> setOf(holders, loads));
       int home = 0;
       for (int i = 1; i < set.loads.length; i++) {
         home = set.loads[i][0] < set.loads[home][0] ? i : home;
@@ -79,15 +95,13 @@ final class Homes {
         set.loads[home][0] += segment.rows();
         holders = set.orders.get(home);
       }
-      homed.add(
-          new Homed(
-              segment, new ReadPlan.Part(ReadPiece.of(segment.id(), 0, segment.rows()), holders)));
+      homed.put(segment.id(), whole(segment, holders));
     }
     return homed;
   }
 
-  private static HolderSet setOf(List<Integer> holders, Map<Integer, long[]> loads) {
-    return new HolderSet(
+  private static Candidates setOf(List<Integer> holders, Map<Integer, long[]> loads) {
+    return new Candidates(
         holders.stream()
             .map(id -> loads.computeIfAbsent(id, _ -> new long[1]))
             .toArray(long[][]::new),

@@ -4,12 +4,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.Frozen;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Segments;
+import winnow.cluster.ledger.TimeSpan;
 import winnow.query.plan.Plan;
+import winnow.rows.segment.Condition;
 import winnow.verdict.shard.KeyLookup;
 
 /**
@@ -31,12 +35,13 @@ public record ReadPlan(
     long firstSeq = Math.max(fromSeq, pushdown.firstSeq());
     long endSeq = Math.min(watermark, pushdown.endSeq());
     List<Part> parts = new ArrayList<>();
-    for (Homes.Homed homed : Homes.of(state.extents().frozenOf(table))) {
-      Frozen segment = homed.segment();
+    Segments segments = state.extents().frozenOf(table);
+    Function<Frozen, Part> homes = Homes.of(segments);
+    for (Frozen segment :
+        segments.overlapping(firstSeq, endSeq, times -> mayPass(times, scan, pushdown))) {
       // The ledger has dropped a segment's numbers, so its holder finds where the read ends.
-      boolean needed = scan.mode() != Plan.Mode.EXCLUDED || segment.losers() > 0;
-      if (needed && Math.max(firstSeq, segment.firstSeq()) < Math.min(endSeq, segment.endSeq())) {
-        parts.add(homed.part());
+      if (scan.mode() != Plan.Mode.EXCLUDED || segment.losers() > 0) {
+        parts.add(homes.apply(segment));
       }
     }
     for (Extent log : state.extents().unfrozen().values()) {
@@ -49,6 +54,18 @@ public record ReadPlan(
       }
     }
     return new ReadPlan(state.index(), firstSeq, watermark, table, parts);
+  }
+
+  private static boolean mayPass(TimeSpan times, Plan.Scan scan, Pushdown pushdown) {
+    for (Condition condition : pushdown.conditions()) {
+      if (scan.mode() == Plan.Mode.WINNERS
+          && condition.column() == times.column()
+          && condition instanceof Condition.OnLongs onTimes
+          && !onTimes.passesAny(times.least(), times.greatest())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** The part of this plan in some extents. */

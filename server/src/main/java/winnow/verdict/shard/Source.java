@@ -36,10 +36,8 @@ record Source(Span span, List<Integer> holders) {
       }
     }
     for (Table table : state.catalog().tables().values()) {
-      for (Frozen segment : state.extents().frozenOf(table.id()).values()) {
-        if (segment.firstSeq() < endSeq && firstSeq < segment.endSeq()) {
-          sources.add(of(table, segment, Math.max(firstSeq, segment.firstSeq()), endSeq));
-        }
+      for (Frozen segment : state.extents().frozenOf(table.id()).overlapping(firstSeq, endSeq)) {
+        sources.add(of(table, segment, Math.max(firstSeq, segment.firstSeq()), endSeq));
       }
     }
     return sources;
