@@ -20,6 +20,11 @@ final class Meters {
         .register(host.meters());
     FunctionCounter.builder("winnow.process.up.millis", host, Host::nowMillis)
         .register(host.meters());
+    Runtime runtime = Runtime.getRuntime();
+    Gauge.builder("winnow.heap.used.bytes", () -> runtime.totalMemory() - runtime.freeMemory())
+        .register(host.meters());
+    Gauge.builder("winnow.heap.max.bytes", runtime::maxMemory).register(host.meters());
+    Gauge.builder("winnow.disk.free.bytes", host.disk()::freeBytes).register(host.meters());
     return new Listing<>("meters", _ -> plain(host))
         .text("name", meter -> meter.getId().getName())
         .text("tags", Meters::tags)

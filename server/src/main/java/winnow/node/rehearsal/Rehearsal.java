@@ -27,7 +27,7 @@ public final class Rehearsal {
   static final String NAME = "rehearsal";
 
   private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
-  private static final long LEAST_HEAP_BYTES = 100 << 20;
+  private static final long LEAST_HEAP_BYTES = 80 << 20;
   private static final long WATCH_MILLIS = 200;
   private static final Session.Login LOGIN = new Session.Login("winnow", false);
   private static final Duration QUIET = Duration.ofSeconds(1);

@@ -36,7 +36,7 @@ final class ScratchCluster implements AutoCloseable {
   private static final Settings SETTINGS =
       new Settings(
           Map.of(
-              "extent.rows", "20000",
+              "extent.rows", "8000",
               "judge.directNodes", "1",
               "read.directNodes", "1",
               "order.paceMillis", "2"));

@@ -1,5 +1,6 @@
 package winnow.cluster.raft;
 
+import winnow.base.host.Message;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -160,6 +161,11 @@ final class TestNode {
           return CompletableFuture.completedFuture(true);
         });
     caller.network.call(id(), new Stall(), 4 * millis).join();
+  }
+
+  long sentBytes(String kind) {
+    return (long)
+        machine.meters().get("winnow.link.sent.bytes").tag("kind", kind).counter().count();
   }
 
   Patience patience() {

@@ -1,0 +1,73 @@
+package winnow.node;
+
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import winnow.base.host.Host;
+import winnow.base.row.Batch;
+import winnow.base.row.Batches;
+import winnow.base.row.Type;
+import winnow.cluster.ledger.Catalog;
+import winnow.query.engine.QueryEngine;
+
+/**
+ * Times the queries of tables that this node coordinates. The time in which a client does not ask
+ * for more rows is left out.
+ */
+record TimedQueries(QueryEngine engine, Timer timer) implements QueryEngine {
+  static QueryEngine of(Host host, QueryEngine engine) {
+    Duration[] buckets =
+        LongStream.of(1, 5, 25, 100, 250, 1000, 5000, 15_000, 60_000)
+            .mapToObj(Duration::ofMillis)
+            .toArray(Duration[]::new);
+    Timer.Builder timer = Timer.builder("winnow.query").serviceLevelObjectives(buckets);
+    return new TimedQueries(engine, timer.register(host.meters()));
+  }
+
+  @Override
+  public Prepared prepare(Catalog catalog, String sql, List<@Nullable Type> parameters) {
+    return engine.prepare(catalog, sql, parameters);
+  }
+
+  @Override
+  public Batches execute(Prepared query, Batch arguments, Context context) {
+    long start = System.nanoTime();
+    Batches rows = engine.execute(query, arguments, context);
+    return query.tables().isEmpty() ? rows : new Timed(rows, timer, System.nanoTime() - start);
+  }
+
+  private static final class Timed implements Batches {
+    private final Batches rows;
+    private final Timer timer;
+    private long nanos;
+    private boolean recorded;
+
+    Timed(Batches rows, Timer timer, long nanos) {
+      this.rows = rows;
+      this.timer = timer;
+      this.nanos = nanos;
+    }
+
+    @Override
+    public @Nullable Batch next() {
+      long start = System.nanoTime();
+      try {
+        return rows.next();
+      } finally {
+        nanos += System.nanoTime() - start;
+      }
+    }
+
+    @Override
+    public void close() {
+      rows.close();
+      if (!recorded) {
+        recorded = true;
+        timer.record(nanos, TimeUnit.NANOSECONDS);
+      }
+    }
+  }
+}
