@@ -1,6 +1,5 @@
 package winnow.cluster.raft;
 
-import winnow.base.host.Message;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
