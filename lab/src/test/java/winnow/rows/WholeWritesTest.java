@@ -38,6 +38,7 @@ class WholeWritesTest {
   private static final List<Field> FIELDS = List.of(new Field("id", Type.INT8, true));
   private static final RowWrite.Permit UNLESS_REVOKED =
       new RowWrite.Permit(
+          "",
           null,
           catalog -> {
             if (catalog.properties().containsKey("revoked")) {

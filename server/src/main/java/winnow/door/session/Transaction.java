@@ -276,6 +276,7 @@ final class Transaction {
     List<Table> tables = changes.size() > 0 ? List.of() : rows.writtenTables();
     Consumer<Catalog> rights = session.writeCheck(rows.writtenTables());
     return new RowWrite.Permit(
+        session.user(),
         basis,
         catalog -> {
           tables.forEach(table -> CatalogCommit.requireUnchanged(catalog, table));

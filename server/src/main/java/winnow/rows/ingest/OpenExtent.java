@@ -274,7 +274,9 @@ final class OpenExtent implements Replication.Listener {
       int end = placed.endRow - placed.piece.rows();
       for (WritePart part : placed.piece.parts()) {
         end += part.rows();
-        context.admitted().numbered(part, seqAfter.applyAsLong(end));
+        long endSeq = seqAfter.applyAsLong(end);
+        context.feeds().numbered(part, id, end, endSeq);
+        context.admitted().numbered(part, endSeq);
       }
     }
     if (!unnumbered.isEmpty()

@@ -46,6 +46,10 @@ final class PendingWrite {
     return feed;
   }
 
+  String role() {
+    return permit.role();
+  }
+
   long arrivalMillis() {
     return arrivalMillis;
   }

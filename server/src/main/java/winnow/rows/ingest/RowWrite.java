@@ -36,12 +36,13 @@ public record RowWrite(
   /**
    * Why the sender may write.
    *
+   * @param role the sender's, for the metrics
    * @param known a catalog that passes the check
    * @param check throws unless a catalog allows the write. It runs on the writer's loop whenever
    *     the catalog changes before the rows are numbered.
    */
-  public record Permit(@Nullable Catalog known, Consumer<Catalog> check) {
-    public static final Permit ALWAYS = new Permit(null, _ -> {});
+  public record Permit(String role, @Nullable Catalog known, Consumer<Catalog> check) {
+    public static final Permit ALWAYS = new Permit("", null, _ -> {});
   }
 
   public RowWrite {

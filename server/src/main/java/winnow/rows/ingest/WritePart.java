@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.StagingCommand;
 import winnow.rows.store.LogBlock;
 
 /**
@@ -21,6 +22,7 @@ final class WritePart {
 
   private final PendingWrite write;
   private final long table;
+  private final String tableName;
   private final int columns;
   private final int rows;
   private final long cost;
@@ -32,6 +34,7 @@ final class WritePart {
   WritePart(PendingWrite write, RowWrite.Part part) {
     this.write = write;
     table = part.table().id();
+    tableName = StagingCommand.isStaged(part.table()) ? "" : part.table().name();
     columns = part.table().fields().size();
     Batch loose = part.loose();
     if (loose != null && loose.sizeBytes() > Ingest.MAX_WRITE_BYTES) {
@@ -65,6 +68,10 @@ final class WritePart {
 
   long table() {
     return table;
+  }
+
+  String tableName() {
+    return tableName;
   }
 
   int columns() {

@@ -65,7 +65,8 @@ public final class Writer implements Ingest {
                 admitted,
                 new Joints(reports, admitted),
                 new HolderChoice(host, ledger, limits.slowMillis()),
-                Waits.of(host.meters())));
+                Waits.of(host.meters()),
+                new FeedMeters(host.meters())));
     ledger.subscribe(loop, writer::follow);
     loop.every(SWEEP_MILLIS, writer::sweep);
     return writer;
@@ -103,6 +104,7 @@ public final class Writer implements Ingest {
 
   private void follow(LedgerState state) {
     busy.values().forEach(table -> table.follow(state));
+    context.feeds().follow(state);
     if (context.admitted().follow(state)) {
       closeBeforeRefused();
       for (TableWriter table : busy.values()) {

@@ -17,4 +17,5 @@ record WriterContext(
     AdmittedWrites admitted,
     Joints joints,
     HolderChoice holders,
-    Waits waits) {}
+    Waits waits,
+    FeedMeters feeds) {}

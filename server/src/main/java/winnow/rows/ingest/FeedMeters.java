@@ -1,0 +1,63 @@
+package winnow.rows.ingest;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import winnow.cluster.ledger.Extent;
+import winnow.cluster.ledger.LedgerState;
+
+/**
+ * Counts the rows that this node has stored, and the resends among them, by table and role. Only
+ * the writer knows who sent which rows, so it looks their verdicts up once they are covered. Runs
+ * on the writer's loop.
+ */
+final class FeedMeters {
+  private record Source(String table, String role) {}
+
+  private record Counters(Counter rows, Counter resends) {}
+
+  private record Stored(Counter resends, long extent, int from, int to, long endSeq) {}
+
+  /** Counters are never dropped, so further sources share one. */
+  private static final int MAX_SOURCES = 2000;
+
+  private static final Source OTHERS = new Source("", "");
+
+  private final MeterRegistry meters;
+  private final Map<Source, Counters> bySource = new HashMap<>();
+  private final ArrayDeque<Stored> unjudged = new ArrayDeque<>();
+
+  FeedMeters(MeterRegistry meters) {
+    this.meters = meters;
+  }
+
+  /** The part's rows have been numbered, and end at this row of the extent. */
+  void numbered(WritePart part, long extent, int endRow, long endSeq) {
+    Source source = new Source(part.tableName(), part.write().role());
+    boolean fits = bySource.size() < MAX_SOURCES || bySource.containsKey(source);
+    Counters counters = bySource.computeIfAbsent(fits ? source : OTHERS, this::register);
+    counters.rows().increment(part.rows());
+    unjudged.add(new Stored(counters.resends(), extent, endRow - part.rows(), endRow, endSeq));
+  }
+
+  void follow(LedgerState state) {
+    while (!unjudged.isEmpty() && unjudged.getFirst().endSeq() <= state.watermark()) {
+      Stored stored = unjudged.removeFirst();
+      // Null if the table was dropped, or this node skipped the entries before the freezing.
+      Extent extent = state.extents().unfrozen().get(stored.extent());
+      if (extent != null && !extent.losers().isEmpty()) {
+        stored
+            .resends()
+            .increment((double) extent.losers().rangeCardinality(stored.from(), stored.to()));
+      }
+    }
+  }
+
+  private Counters register(Source source) {
+    String[] tags = {"table", source.table(), "role", source.role()};
+    return new Counters(
+        meters.counter("winnow.feed.rows", tags), meters.counter("winnow.feed.resends", tags));
+  }
+}
