@@ -6,6 +6,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Extent;
+import winnow.cluster.ledger.HolderSet;
+import winnow.cluster.ledger.Holding;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
 import winnow.rows.store.HolderPlacement;
@@ -54,6 +56,16 @@ public record Redundancy(
     int unavailable = 0;
     int lost = 0;
     int repairing = 0;
+    for (HolderSet set : state.extents().holderSets()) {
+      repairing += planner.next(set.holders()).isPresent() ? set.sums().segments() : 0;
+    }
+    for (Extent log : state.extents().unfrozen().values()) {
+      boolean due =
+          log.closed()
+              ? planner.next(Holding.of(log)).isPresent()
+              : planner.mustClose(log.holders());
+      repairing += due && log.rows() > 0 ? 1 : 0;
+    }
     int tolerance = cluster.tolerance();
     for (var set : extentsBySet.entrySet()) {
       List<Integer> holders = set.getKey();
@@ -65,7 +77,6 @@ public record Redundancy(
       missingCopies += Math.max(0, copies - up) * count;
       unavailable += up == 0 ? count : 0;
       lost += existing == 0 ? count : 0;
-      repairing += planner.next(holders).isPresent() ? count : 0;
       tolerance = Math.clamp(existing - 1, 0, tolerance);
     }
     return new Redundancy(

@@ -227,7 +227,7 @@ public final class Repair {
 
   private boolean actsOn(Holding holding) {
     if (holding.form() == Holding.Form.OPEN_LOG) {
-      return holding.holders().contains(ledger.self()) && planner.isUnsafe(holding.holders());
+      return holding.holders().contains(ledger.self()) && planner.mustClose(holding.holders());
     }
     var step = planner.next(holding);
     return step.isPresent() && step.get().actor() == ledger.self();

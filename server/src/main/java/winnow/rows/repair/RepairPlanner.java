@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Holding;
 import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.Seating;
 import winnow.rows.store.HolderPlacement;
 
 /**
@@ -85,9 +86,13 @@ final class RepairPlanner {
             .anyMatch(lane -> next(holders, lane).filter(step -> step.actor == node).isPresent());
   }
 
-  /** Whether an open extent has to be closed, so that it can be repaired. */
-  boolean isUnsafe(List<Integer> holders) {
-    return holders.size() < placement.leastCopies() || staying(holders).size() < holders.size();
+  /**
+   * Whether an open extent has to be closed, so that it can be repaired, or leave a spared node.
+   */
+  boolean mustClose(List<Integer> holders) {
+    return holders.size() < placement.leastCopies()
+        || staying(holders).size() < holders.size()
+        || (!groups.isEmpty() && holders.stream().anyMatch(Seating.of(cluster)::isSpared));
   }
 
   private Optional<Step> next(List<Integer> holders, int lane) {
