@@ -10,32 +10,26 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import winnow.tools.files.Backup;
-import winnow.tools.files.Client;
+import winnow.tools.files.BackupCrew;
 import winnow.tools.files.Progress;
 
 /** {@code winnow backup}. */
 @Command(
     name = "backup",
-    description = "Saves all tables at one watermark. A later run adds only the newer rows.",
+    description = "Saves all tables and roles at one watermark. A later run adds only the rest.",
     footer = {"%nExample:", "  winnow backup /backups/winnow"})
 final class BackupCommand implements Callable<Integer> {
   @Spec CommandSpec spec = CommandSpec.create();
-  @Mixin Endpoint endpoint = new Endpoint();
+  @Mixin CrewOptions cluster = new CrewOptions();
 
   @Parameters(paramLabel = "FOLDER")
   Path folder = Path.of("");
 
   @Override
   public Integer call() throws SQLException, IOException {
-    try (Client client = new Client(endpoint::connect, "UTC")) {
-      Backup.Done done =
-          new Backup(client, folder, new Progress(spec.commandLine().getErr())).run();
-      spec.commandLine()
-          .getOut()
-          .printf(
-              "%,d rows added, from watermark %d to %d%n",
-              done.rows(), done.fromWatermark(), done.watermark())
-          .flush();
+    try (BackupCrew crew = cluster.connect()) {
+      Progress progress = new Progress(spec.commandLine().getErr());
+      new Backup(crew, folder, progress, spec.commandLine().getOut()).run();
     }
     return 0;
   }

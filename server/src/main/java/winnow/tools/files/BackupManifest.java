@@ -5,39 +5,52 @@ import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import winnow.base.row.Table;
 import winnow.base.wire.Envelope;
+import winnow.door.session.backup.BackupCut;
+import winnow.door.session.backup.PartChunk;
 
 /**
- * What a backup's folder holds: every raw row below a watermark.
- *
- * <p>The file {@code manifest} is this record in an {@link Envelope}. Each part is a file {@code
- * TABLE_ID-FIRST_SEQ.zst}: a table's raw rows of one range of sequence numbers, in that order, in
- * COPY's text form with times in UTC, compressed by Zstandard. Parts are only ever added.
+ * What a backup's folder holds. The file {@code contents} is this record in an {@link Envelope}.
+ * Each part is a file of {@link PartChunk}s, and stands alone, so any number may be written or read
+ * at once and in any order. Parts are only ever added.
  *
  * @param cluster the id of the cluster whose sequence numbers these are
+ * @param cut of the last run that finished
+ * @param dropped tables of earlier cuts, since a drop may be why the backup is needed
+ * @param parts also those above the cut's watermark, which an interrupted run has left
  */
-public record BackupManifest(long cluster, long watermark, List<BackupManifest.Saved> tables) {
-  private static final String FILE = "manifest";
+public record BackupManifest(
+    long cluster,
+    @Nullable BackupCut cut,
+    List<BackupManifest.Dropped> dropped,
+    List<BackupManifest.Part> parts) {
+  private static final String FILE = "contents";
   private static final Envelope<BackupManifest> FORMAT =
-      new Envelope<>("backup", 1, BackupManifest.class);
+      new Envelope<>("backup", 2, BackupManifest.class);
 
-  /** A table. One that was dropped stays, since the drop may be why the backup is needed. */
-  public record Saved(Table table, boolean dropped, List<Part> parts) {}
+  /** A table as it was at the last watermark at which it was saved. */
+  public record Dropped(Table table, long watermark) {}
 
-  /** One file, with the first {@code columns} columns of its table. */
-  public record Part(String file, int columns, long rows, long winners, String sha256) {}
+  /** All of a table's rows numbered in {@code [from, to)}, with its first {@code columns}. */
+  public record Part(
+      long table, long from, long to, int columns, long rows, long winners, String sha256) {
+    String file() {
+      return file(table, from, to);
+    }
 
-  static boolean existsIn(Path folder) {
-    return Files.exists(folder.resolve(FILE));
+    static String file(long table, long from, long to) {
+      return table + "-" + from + "-" + to + ".part";
+    }
   }
 
-  static BackupManifest read(Path folder) throws IOException {
-    if (!existsIn(folder)) {
-      throw Problems.of(folder + " holds no backup");
-    }
-    return FORMAT.open(Files.readAllBytes(folder.resolve(FILE)));
+  static @Nullable BackupManifest read(Path folder) throws IOException {
+    Path file = folder.resolve(FILE);
+    return Files.exists(file) ? FORMAT.open(Files.readAllBytes(file)) : null;
   }
 
   void write(Path folder) throws IOException {
@@ -47,20 +60,30 @@ public record BackupManifest(long cluster, long watermark, List<BackupManifest.S
     }
   }
 
-  static String checksum(Path file) throws IOException {
-    return MoreFiles.asByteSource(file).hash(Hashing.sha256()).toString();
+  long watermark() {
+    return cut == null ? 0 : cut.watermark();
   }
 
-  /** Reads every part of these tables, and fails unless each is as it was written. */
-  static void check(Path folder, List<Saved> tables) throws IOException {
-    for (Saved saved : tables) {
-      for (Part part : saved.parts()) {
-        Path file = folder.resolve(part.file());
-        if (!Files.exists(file) || !checksum(file).equals(part.sha256())) {
-          throw Problems.of(
-              file + ", a part of table " + saved.table().name() + ", is missing or damaged");
-        }
+  /** This backup once every row below a later cut's watermark is in its parts. */
+  BackupManifest finished(BackupCut later) {
+    List<Dropped> gone = new ArrayList<>(dropped);
+    for (Table table : cut == null ? List.<Table>of() : cut.tables()) {
+      if (later.tables().stream().noneMatch(living -> living.id() == table.id())) {
+        gone.add(new Dropped(table, watermark()));
       }
     }
+    return new BackupManifest(cluster, later, gone, parts);
+  }
+
+  /** A table's parts below a watermark, in order. */
+  List<Part> partsOf(Table table, long watermark) {
+    return parts.stream()
+        .filter(part -> part.table == table.id() && part.to <= watermark)
+        .sorted(Comparator.comparingLong(Part::from))
+        .toList();
+  }
+
+  static String checksum(Path file) throws IOException {
+    return MoreFiles.asByteSource(file).hash(Hashing.sha256()).toString();
   }
 }

@@ -1,98 +1,100 @@
 package winnow.tools.files;
 
-import com.github.luben.zstd.ZstdInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
-import winnow.base.row.Table;
-import winnow.base.value.Identifiers;
-import winnow.tools.files.BackupManifest.Part;
-import winnow.tools.files.BackupManifest.Saved;
+import org.jspecify.annotations.Nullable;
+import winnow.door.session.backup.BackupCut;
 
-/** Sends a backup's raw rows again in their first order, so that the same rows win. */
+/** Chooses and checks what to restore from a backup's folder, and the way to do it. */
 public final class Restore {
-  private static final Duration PART_LIMIT = Duration.ofMinutes(10);
-
   private final Path folder;
-  private final BackupManifest manifest;
-  private final List<Saved> tables;
   private final PrintWriter out;
+  private final @Nullable BackupManifest manifest;
+  private final List<BackupTable> all;
+  private final List<BackupTable> chosen;
+  private final boolean whole;
+  private final long watermark;
 
-  /**
-   * Checks the files of the named tables, dropped ones too; with no names, of all that existed at
-   * the last backup.
-   */
+  /** Takes the named tables, dropped ones too; with no names, all that the last backup found. */
   public Restore(Path folder, List<String> names, PrintWriter out) throws IOException {
     this.folder = folder;
-    this.manifest = BackupManifest.read(folder);
-    this.tables =
-        names.isEmpty()
-            ? manifest.tables().stream().filter(saved -> !saved.dropped()).toList()
-            : names.stream().distinct().map(this::latest).toList();
     this.out = out;
-    BackupManifest.check(folder, tables);
-    out.printf("The backup at watermark %d is whole.%n", manifest.watermark());
+    manifest = BackupManifest.read(folder);
+    BackupTable.Version1 old = BackupTable.readOld(folder);
+    if (manifest != null && manifest.cut() != null) {
+      watermark = manifest.watermark();
+    } else if (old != null) {
+      watermark = old.watermark();
+    } else {
+      throw manifest == null
+          ? Problems.of(folder + " holds no backup")
+          : Problems.of("the backup in " + folder + " is unfinished", "Run winnow backup again.");
+    }
+    all = BackupTable.all(manifest, old);
+    whole = names.isEmpty();
+    chosen =
+        whole
+            ? all.stream().filter(saved -> !saved.dropped()).toList()
+            : names.stream().map(this::named).distinct().toList();
+  }
+
+  /** Checks the named tables, or all in the folder, and lists them as {@code --table} takes them. */
+  public void check() {
+    List<BackupTable> tables = whole ? all : chosen;
+    check(tables);
+    tables.forEach(saved -> out.println("  " + saved.describe()));
     out.flush();
   }
 
-  private Saved latest(String name) {
-    return manifest.tables().reversed().stream()
-        .filter(saved -> saved.table().name().equals(name))
-        .findFirst()
-        .orElseThrow(() -> Problems.of("the backup has no table " + name));
+  private void check(List<BackupTable> tables) {
+    tables.parallelStream().forEach(saved -> saved.check(folder));
+    out.println("The backup at watermark " + watermark + " is whole.");
+    out.flush();
   }
 
-  public void into(Client client, Progress progress) throws SQLException, IOException {
-    List<String> present = Schema.tables(client).stream().map(Table::name).toList();
-    for (Saved saved : tables) {
-      if (present.contains(saved.table().name())) {
-        throw Problems.of(
-            "table "
-                + saved.table().name()
-                + " exists already, and its rows would beat the backup's",
-            "Drop it first, or name the other tables with --table.");
-      }
+  /** Of several tables that have had a name, it stands for the one that has it, or the newest. */
+  private BackupTable named(String name) {
+    List<BackupTable> namesakes =
+        all.reversed().stream().filter(saved -> saved.table().name().equals(name)).toList();
+    if (namesakes.isEmpty()) {
+      return all.stream()
+          .filter(saved -> saved.label().equals(name))
+          .findFirst()
+          .orElseThrow(() -> Problems.of("the backup has no table " + name, "--check lists them."));
     }
-    long all = tables.stream().flatMap(saved -> saved.parts().stream()).mapToLong(Part::rows).sum();
-    long done = 0;
-    for (Saved saved : tables) {
-      Table table = saved.table();
-      Schema.create(client, table);
-      for (Part part : saved.parts()) {
-        done += send(client, table, part);
-        progress.show(table.name(), (double) done / all, done);
+    BackupTable taken =
+        namesakes.stream().filter(saved -> !saved.dropped()).findFirst().orElse(namesakes.getFirst());
+    if (namesakes.size() > 1) {
+      out.println(name + " stands for " + taken.label() + ". --table can name any of these:");
+      namesakes.forEach(saved -> out.println("  " + saved.describe()));
+    }
+    return taken;
+  }
+
+  /**
+   * Restores what was chosen.
+   *
+   * @param newName for the one table that was named, or null
+   */
+  public void into(BackupCrew crew, @Nullable String newName, Progress progress)
+      throws SQLException, IOException {
+    if (newName != null && (whole || chosen.size() > 1)) {
+      throw Problems.of("--as needs --table with one table");
+    }
+    check(chosen);
+    BackupCut cut = manifest == null ? null : manifest.cut();
+    try {
+      if (whole && manifest != null && cut != null) {
+        new RestoreOfCluster(crew, folder, manifest, cut, progress, out).run(chosen);
+      } else {
+        new RestoreOfTables(crew, folder, progress, out).run(chosen, newName, watermark);
       }
+    } finally {
       progress.clear();
-      confirm(client, saved);
+      out.flush();
     }
-  }
-
-  private long send(Client client, Table table, Part part) throws SQLException, IOException {
-    String target = Schema.target(table, table.fields().subList(0, part.columns()));
-    return client.retrying(
-        open -> {
-          try (InputStream rows =
-              new ZstdInputStream(Files.newInputStream(folder.resolve(part.file())))) {
-            return Client.copyIn(open, target, rows, PART_LIMIT);
-          }
-        });
-  }
-
-  private void confirm(Client client, Saved saved) throws SQLException, IOException {
-    String name = saved.table().name();
-    long expected = saved.parts().stream().mapToLong(Part::winners).sum();
-    long found = client.number("SELECT count(*) FROM " + Identifiers.quoteIfNeeded(name));
-    if (found != expected) {
-      throw Problems.of(
-          "table %s has %,d winners, but the backup has %,d".formatted(name, found, expected),
-          "Stop its feeds, drop it, and restore it again.");
-    }
-    out.printf("%s: %,d winners, as in the backup%n", name, found);
-    out.flush();
   }
 }

@@ -1,0 +1,200 @@
+package winnow.tools.files;
+
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+
+/**
+ * Does a list of tasks through all of a cluster's nodes at once. A task whose node fails, or
+ * freezes and is marked down, is done again through another.
+ */
+public final class BackupCrew implements AutoCloseable {
+  /** As the number of jobs: two for each node. */
+  public static final int BY_NODES = 0;
+
+  private static final int MAX_JOBS = 512;
+  private static final int CONTROL_TIMEOUT_MILLIS = 30_000;
+  private static final long TICK_MILLIS = 500;
+  private static final String WHO = "SELECT cluster_id, id FROM sys.coverage, sys.nodes WHERE self";
+
+  /** Connects to one node, as the user of the cluster's URL. */
+  public interface Dialer {
+    Connection connect(String hostAndPort) throws SQLException;
+  }
+
+  /** Work that is safe to do more than once. */
+  interface Task<T> {
+    void run(Connection open, T item) throws SQLException, IOException;
+  }
+
+  /** Runs on the caller's thread now and then while the tasks do. */
+  interface Tick {
+    void run() throws SQLException, IOException;
+  }
+
+  private record Node(long id, String address) {}
+
+  private final Client.Connector anyNode;
+  private final Dialer dialer;
+  private final int jobs;
+  private final Client control;
+  private final long cluster;
+  private final Map<Connection, Long> nodeOf = new ConcurrentHashMap<>();
+  private final AtomicInteger dialed = new AtomicInteger();
+  private volatile List<Node> up = List.of();
+
+  public BackupCrew(Client.Connector anyNode, Dialer dialer, int jobs)
+      throws SQLException, IOException {
+    if (jobs < 0 || jobs > MAX_JOBS) {
+      throw new WinnowException(SqlState.INVALID_PARAMETER, "--jobs is from 1 to " + MAX_JOBS);
+    }
+    this.anyNode = anyNode;
+    this.dialer = dialer;
+    control = new Client(this::connectControl, "UTC");
+    cluster = control.number("SELECT cluster_id FROM sys.coverage");
+    watchNodes();
+    this.jobs = jobs == BY_NODES ? Math.clamp(2L * up.size(), 2, MAX_JOBS) : jobs;
+  }
+
+  /** For short statements, on the caller's thread. */
+  Client control() {
+    return control;
+  }
+
+  int jobs() {
+    return jobs;
+  }
+
+  /** Starts the tasks in order, at most {@code atOnce} at a time. The first failure ends all. */
+  <T> void run(List<T> items, int atOnce, Task<T> task, Tick tick)
+      throws SQLException, IOException {
+    Queue<T> waiting = new ConcurrentLinkedQueue<>(items);
+    AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+    CountDownLatch working = new CountDownLatch(Math.min(atOnce, items.size()));
+    for (long left = working.getCount(); left > 0; left--) {
+      Thread.ofPlatform()
+          .daemon()
+          .uncaughtExceptionHandler((_, thrown) -> fail(failure, thrown, working))
+          .start(() -> work(waiting, task, failure, working));
+    }
+    try {
+      while (!working.await(TICK_MILLIS, TimeUnit.MILLISECONDS) && failure.get() == null) {
+        watchNodes();
+        tick.run();
+      }
+    } catch (InterruptedException interrupt) {
+      throw new WinnowException(SqlState.CANCELED, "interrupted", null, interrupt);
+    } finally {
+      waiting.clear();
+    }
+    switch (failure.get()) {
+      case null -> {}
+      case SQLException refused -> throw refused;
+      case IOException io -> throw io;
+      case Throwable other -> throw WinnowException.of(other);
+    }
+  }
+
+  private <T> void work(
+      Queue<T> waiting,
+      Task<T> task,
+      AtomicReference<@Nullable Throwable> failure,
+      CountDownLatch working) {
+    try (Client client = new Client(this::connectWorker, "UTC")) {
+      for (T next = waiting.poll(); next != null; next = waiting.poll()) {
+        T item = next;
+        client.retrying(
+            open -> {
+              task.run(open, item);
+              return true;
+            });
+      }
+      working.countDown();
+    } catch (SQLException | IOException failed) {
+      fail(failure, failed, working);
+    }
+  }
+
+  private static void fail(
+      AtomicReference<@Nullable Throwable> first, Throwable failure, CountDownLatch working) {
+    first.compareAndSet(null, failure);
+    working.countDown();
+  }
+
+  private Connection connectControl() throws SQLException {
+    Connection open = anyNode.connect();
+    if (open.getNetworkTimeout() == 0) {
+      open.setNetworkTimeout(Runnable::run, CONTROL_TIMEOUT_MILLIS);
+    }
+    return open;
+  }
+
+  /** Behind a proxy or a tunnel, a node's own address may lead nowhere, or to another cluster. */
+  private Connection connectWorker() throws SQLException {
+    List<Node> nodes = up;
+    try {
+      int next = dialed.getAndIncrement() % Math.max(1, nodes.size());
+      return identified(nodes.isEmpty() ? anyNode.connect() : dialer.connect(nodes.get(next).address));
+    } catch (SQLException outOfReach) {
+      return identified(anyNode.connect());
+    }
+  }
+
+  private Connection identified(Connection open) throws SQLException {
+    try {
+      int usual = open.getNetworkTimeout();
+      open.setNetworkTimeout(Runnable::run, CONTROL_TIMEOUT_MILLIS);
+      for (long[] who : Client.query(open, WHO, row -> new long[] {row.getLong(1), row.getLong(2)})) {
+        if (who[0] == cluster) {
+          open.setNetworkTimeout(Runnable::run, usual);
+          nodeOf.put(open, who[1]);
+          return open;
+        }
+      }
+      throw new SQLException("the hosts belong to different clusters", SqlState.WRONG_STATE.code());
+    } catch (SQLException failure) {
+      open.abort(Runnable::run);
+      throw failure;
+    }
+  }
+
+  /** A frozen node sends no error, so its connections are broken once the others miss it. */
+  private void watchNodes() throws SQLException, IOException {
+    List<Node> living =
+        new ArrayList<>(
+            control.query(
+                "SELECT id, sql FROM sys.nodes WHERE up ORDER BY id",
+                row -> new Node(row.getLong(1), row.getString(2))));
+    Collections.rotate(living, (int) ProcessHandle.current().pid());
+    up = living;
+    List<Long> ids = living.stream().map(Node::id).toList();
+    for (Map.Entry<Connection, Long> entry : nodeOf.entrySet()) {
+      if (entry.getKey().isClosed() || !ids.contains(entry.getValue())) {
+        entry.getKey().abort(Runnable::run);
+        nodeOf.remove(entry.getKey());
+      }
+    }
+  }
+
+  @Override
+  public void close() throws SQLException {
+    control.close();
+    for (Connection open : nodeOf.keySet()) {
+      open.abort(Runnable::run);
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package winnow.tools.files;
+
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import winnow.base.row.Table;
+import winnow.base.value.Identifiers;
+import winnow.door.session.backup.BackupCut;
+import winnow.tools.files.BackupManifest.Part;
+
+/**
+ * Cuts what a backup lacks into parts. Each table is cut by its own rows, so a slow one makes few
+ * parts, and a restore makes few segments of it.
+ */
+final class BackupPlan {
+  private static final long BUCKET_SEQS = 1 << 16;
+  private static final long LEAST_ROWS = 1 << 17;
+  private static final long MOST_ROWS = 1 << 20;
+
+  /** Counting is a scan by all nodes, so a few at once keep the cluster busy. */
+  private static final int COUNTS_AT_ONCE = 4;
+
+  /** Some of a table's sequence numbers, and what they hold. */
+  record Span(Table table, long from, long to, long rows, long winners) {}
+
+  private BackupPlan() {}
+
+  /** The parts to make, lowest numbers first. */
+  static List<Span> missing(BackupCrew crew, BackupManifest have, BackupCut cut)
+      throws SQLException, IOException {
+    List<Span> holes = new ArrayList<>();
+    for (Table table : cut.tables()) {
+      long from = 0;
+      for (Part part : have.partsOf(table, cut.watermark())) {
+        holes.add(new Span(table, from, part.from(), 0, 0));
+        from = part.to();
+      }
+      holes.add(new Span(table, from, cut.watermark(), 0, 0));
+    }
+    holes.removeIf(hole -> hole.from == hole.to);
+    Map<Span, List<Span>> counted = new ConcurrentHashMap<>();
+    crew.run(holes, COUNTS_AT_ONCE, (open, hole) -> counted.put(hole, count(open, hole)), () -> {});
+    long rows = counted.values().stream().flatMap(List::stream).mapToLong(Span::rows).sum();
+    long rowsPerPart = Math.clamp(rows / (2L * crew.jobs()), LEAST_ROWS, MOST_ROWS);
+    List<Span> parts = new ArrayList<>();
+    counted.forEach((hole, buckets) -> parts.addAll(merge(hole, buckets, rowsPerPart)));
+    parts.sort(Comparator.comparingLong(Span::from));
+    return parts;
+  }
+
+  private static List<Span> count(Connection open, Span hole) throws SQLException {
+    return Client.query(
+        open,
+        "SELECT _seq / "
+            + BUCKET_SEQS
+            + ", count(*), count(*) FILTER (WHERE NOT _excluded) FROM raw."
+            + Identifiers.quote(hole.table.name())
+            + (" WHERE _seq >= " + hole.from + " AND _seq < " + hole.to + " GROUP BY 1 ORDER BY 1"),
+        row -> {
+          long from = row.getLong(1) * BUCKET_SEQS;
+          return new Span(hole.table, from, from + BUCKET_SEQS, row.getLong(2), row.getLong(3));
+        });
+  }
+
+  /** The parts tile the hole, unless it has no rows. */
+  private static List<Span> merge(Span hole, List<Span> buckets, long rowsPerPart) {
+    List<Span> parts = new ArrayList<>();
+    long from = hole.from;
+    long rows = 0;
+    long winners = 0;
+    for (Span bucket : buckets) {
+      if (rows + bucket.rows > rowsPerPart) {
+        parts.add(new Span(hole.table, from, bucket.from, rows, winners));
+        from = bucket.from;
+        rows = 0;
+        winners = 0;
+      }
+      rows += bucket.rows;
+      winners += bucket.winners;
+    }
+    if (rows > 0) {
+      parts.add(new Span(hole.table, from, hole.to, rows, winners));
+    }
+    return parts;
+  }
+}

@@ -1,0 +1,98 @@
+package winnow.tools.files;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Table;
+import winnow.base.wire.Envelope;
+import winnow.door.session.backup.BackupCut;
+
+/**
+ * A table in a backup's folder, whichever release saved it.
+ *
+ * @param hasNumbers false if a release before 0.4.0 saved it. Its files then hold the rows in order
+ *     but without their numbers, in COPY's text form with times in UTC, compressed by Zstandard.
+ */
+record BackupTable(
+    Table table, boolean dropped, long watermark, boolean hasNumbers, List<Stored> files) {
+  private static final String OLD_FILE = "manifest";
+  private static final Envelope<Version1> OLD_FORMAT = new Envelope<>("backup", 1, Version1.class);
+
+  /** One file, with the first {@code columns} columns of its table. */
+  record Stored(String file, int columns, long rows, long winners, String sha256) {}
+
+  /** What releases before 0.4.0 wrote. It stays, so that they can still restore it. */
+  record Version1(long cluster, long watermark, List<Saved1> tables) {}
+
+  record Saved1(Table table, boolean dropped, List<Stored> files) {}
+
+  static @Nullable Version1 readOld(Path folder) throws IOException {
+    Path file = folder.resolve(OLD_FILE);
+    return Files.exists(file) ? OLD_FORMAT.open(Files.readAllBytes(file)) : null;
+  }
+
+  /** The tables of the folder's last finished backup and those dropped before it, oldest first. */
+  static List<BackupTable> all(@Nullable BackupManifest manifest, @Nullable Version1 old) {
+    List<BackupTable> all = new ArrayList<>();
+    BackupCut cut = manifest == null ? null : manifest.cut();
+    if (manifest != null && cut != null) {
+      cut.tables().forEach(table -> all.add(of(manifest, table, false, cut.watermark())));
+      manifest.dropped().forEach(gone -> all.add(of(manifest, gone.table(), true, gone.watermark())));
+    }
+    if (old != null) {
+      for (Saved1 saved : old.tables) {
+        if (all.stream().noneMatch(newer -> newer.table.id() == saved.table.id())) {
+          boolean dropped = saved.dropped || cut != null;
+          all.add(new BackupTable(saved.table, dropped, old.watermark, false, saved.files));
+        }
+      }
+    }
+    all.sort(Comparator.comparingLong(saved -> saved.table.id()));
+    return all;
+  }
+
+  private static BackupTable of(BackupManifest manifest, Table table, boolean dropped, long at) {
+    List<Stored> files =
+        manifest.partsOf(table, at).stream()
+            .map(p -> new Stored(p.file(), p.columns(), p.rows(), p.winners(), p.sha256()))
+            .toList();
+    return new BackupTable(table, dropped, at, true, files);
+  }
+
+  long rows() {
+    return files.stream().mapToLong(Stored::rows).sum();
+  }
+
+  long winners() {
+    return files.stream().mapToLong(Stored::winners).sum();
+  }
+
+  /** What tells it from other tables of its name. */
+  String label() {
+    return table.name() + "@" + table.id();
+  }
+
+  String describe() {
+    return "%s: %,d winners%s".formatted(label(), winners(), dropped ? ", dropped since" : "");
+  }
+
+  /** Reads every file, and fails unless each is as it was written. */
+  void check(Path folder) {
+    files.parallelStream().forEach(stored -> check(folder.resolve(stored.file), stored.sha256));
+  }
+
+  private void check(Path file, String sha256) {
+    try {
+      if (!Files.exists(file) || !BackupManifest.checksum(file).equals(sha256)) {
+        throw Problems.of(file + ", a part of table " + table.name() + ", is missing or damaged");
+      }
+    } catch (IOException unreadable) {
+      throw new UncheckedIOException(unreadable);
+    }
+  }
+}

@@ -1,0 +1,163 @@
+package winnow.tools.files;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import winnow.base.row.Table;
+import winnow.door.session.backup.BackupCut;
+import winnow.tools.files.BackupManifest.Part;
+
+/**
+ * Restores a whole backup into an empty cluster, with every number and verdict as it was. The
+ * cluster itself knows how far that has come, so running it again goes on from there.
+ */
+final class RestoreOfCluster {
+  private static final Duration POLL = Duration.ofMillis(200);
+
+  private record Piece(Table table, Part part) {}
+
+  private final BackupCrew crew;
+  private final Client control;
+  private final Path folder;
+  private final BackupCut cut;
+  private final String backup;
+  private final Progress progress;
+  private final PrintWriter out;
+  private final NavigableSet<Piece> unplaced =
+      new ConcurrentSkipListSet<>(
+          Comparator.comparingLong((Piece piece) -> piece.part.from())
+              .thenComparingLong(piece -> piece.table.id()));
+  private final AtomicLong placedRows = new AtomicLong();
+  private long reached;
+
+  RestoreOfCluster(
+      BackupCrew crew,
+      Path folder,
+      BackupManifest manifest,
+      BackupCut cut,
+      Progress progress,
+      PrintWriter out) {
+    this.crew = crew;
+    this.control = crew.control();
+    this.folder = folder;
+    this.cut = cut;
+    this.backup = cut.name();
+    this.progress = progress;
+    this.out = out;
+    for (Table table : cut.tables()) {
+      manifest.partsOf(table, cut.watermark()).forEach(p -> unplaced.add(new Piece(table, p)));
+    }
+  }
+
+  void run(List<BackupTable> tables) throws SQLException, IOException {
+    byte[] sealed = BackupCut.FORMAT.seal(cut);
+    String begin = BackupCalls.of("restore_begin", sealed.length);
+    control.retrying(open -> BackupCalls.send(open, begin, new ByteArrayInputStream(sealed)));
+    reached = control.number(BackupCalls.of("restore_reach", backup, 0));
+    if (reached > cut.watermark()) {
+      out.println("This backup has been restored here already.");
+      return;
+    }
+    unplaced.removeIf(piece -> piece.part.to() <= reached);
+    long toPlace = unplaced.stream().mapToLong(piece -> piece.part.rows()).sum();
+    crew.run(
+        List.copyOf(unplaced),
+        crew.jobs(),
+        this::place,
+        () -> {
+          advance();
+          progress.show("rows", (double) placedRows.get() / toPlace, placedRows.get());
+        });
+    advance();
+    confirm(tables);
+    awaitKeyIndex();
+    long rows = tables.stream().mapToLong(BackupTable::rows).sum();
+    long winners = tables.stream().mapToLong(BackupTable::winners).sum();
+    long resumed = control.number(BackupCalls.of("restore_finish", backup, rows, rows - winners));
+    progress.clear();
+    report(tables, resumed);
+  }
+
+  private void place(Connection open, Piece piece) throws SQLException, IOException {
+    Part part = piece.part;
+    BackupCalls.send(
+        open,
+        BackupCalls.of(
+            "restore_part", backup, piece.table.name(), part.columns(), part.from(), part.to()),
+        Files.newInputStream(folder.resolve(part.file())));
+    placedRows.addAndGet(part.rows());
+    unplaced.remove(piece);
+  }
+
+  /** Rows below the watermark are frozen and indexed while the rest arrive. */
+  private void advance() throws SQLException, IOException {
+    long complete = unplaced.stream().findFirst().map(p -> p.part.from()).orElse(cut.watermark());
+    if (complete > reached) {
+      reached = control.number(BackupCalls.of("restore_reach", backup, complete));
+    }
+  }
+
+  private void confirm(List<BackupTable> tables) throws SQLException, IOException {
+    Map<String, List<Long>> found = new HashMap<>();
+    control.retrying(
+        open -> {
+          // sys.tables shows the node's own state, which the call brings up to date.
+          Client.execute(open, BackupCalls.of("restore_reach", backup, 0));
+          return Client.query(
+              open,
+              "SELECT name, raw_rows, winners FROM sys.tables",
+              row -> found.put(row.getString(1), List.of(row.getLong(2), row.getLong(3))));
+        });
+    for (BackupTable saved : tables) {
+      List<Long> expected = List.of(saved.rows(), saved.winners());
+      String name = saved.table().name();
+      if (!expected.equals(found.get(name))) {
+        throw Problems.of(
+            "table %s has %s rows and winners, but the backup has %s"
+                .formatted(name, found.get(name), expected),
+            "Restore into a new cluster.");
+      }
+    }
+  }
+
+  /** A feed that began sooner would wait for the index, with its rows unreadable. */
+  private void awaitKeyIndex() throws SQLException, IOException {
+    String ask = BackupCalls.of("restore_behind");
+    long most = 0;
+    for (long behind = control.number(ask); behind > 0; behind = control.number(ask)) {
+      most = Math.max(most, behind);
+      progress.show("key index", 1 - (double) behind / most, placedRows.get());
+      LockSupport.parkNanos(POLL.toNanos());
+    }
+  }
+
+  private void report(List<BackupTable> tables, long resumed) {
+    for (BackupTable saved : tables) {
+      out.printf("%s: %,d winners, as in the backup%n", saved.table().name(), saved.winners());
+    }
+    out.printf(
+        "Every _seq and watermark up to %s is as it was. New rows are numbered from %s.%n",
+        cut.watermark(), resumed);
+    if (!cut.hasPasswords()) {
+      out.println("The backup has no passwords. Give each role one with ALTER ROLE.");
+    }
+    if (!cut.subscriptions().isEmpty()) {
+      out.println(
+          "Subscriptions are not restored, since their topics have moved on. Create these again: "
+              + String.join(", ", cut.subscriptions()));
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package winnow.tools.files;
+
+import com.github.luben.zstd.ZstdInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Table;
+import winnow.base.value.Identifiers;
+import winnow.tools.files.BackupTable.Stored;
+
+/** Sends tables' raw rows again in their first order, so that the same rows win, with new numbers. */
+final class RestoreOfTables {
+  private final BackupCrew crew;
+  private final Client control;
+  private final Path folder;
+  private final Progress progress;
+  private final PrintWriter out;
+  private final AtomicLong sent = new AtomicLong();
+
+  RestoreOfTables(BackupCrew crew, Path folder, Progress progress, PrintWriter out) {
+    this.crew = crew;
+    this.control = crew.control();
+    this.folder = folder;
+    this.progress = progress;
+    this.out = out;
+  }
+
+  void run(List<BackupTable> tables, @Nullable String newName, long watermark)
+      throws SQLException, IOException {
+    List<String> names =
+        tables.stream().map(t -> Objects.requireNonNullElse(newName, t.table().name())).toList();
+    List<String> present = Schema.tables(control).stream().map(Table::name).toList();
+    for (String name : names) {
+      if (present.contains(name) || names.indexOf(name) != names.lastIndexOf(name)) {
+        throw Problems.of(
+            "table " + name + " exists already, and its rows would beat the backup's",
+            "Drop it first, or restore it under another name with --table and --as.");
+      }
+    }
+    control.number(BackupCalls.of("restore_skip", watermark));
+    long all = tables.stream().mapToLong(BackupTable::rows).sum();
+    for (int i = 0; i < tables.size(); i++) {
+      restore(tables.get(i), names.get(i), all);
+    }
+    out.println(
+        "The rows are numbered anew: no _seq, watermark or time that was recorded for these tables"
+            + " holds here. Roles, rights and views are not restored.");
+    if (tables.stream().anyMatch(saved -> !saved.hasNumbers())) {
+      out.println("A backup from before 0.4.0 holds neither the numbers nor the roles.");
+    }
+  }
+
+  private void restore(BackupTable saved, String name, long all) throws SQLException, IOException {
+    Table table = new Table(0, name, saved.table().fields(), saved.table().key());
+    Schema.create(control, table);
+    crew.run(
+        saved.files(),
+        1,
+        (open, file) -> send(open, table, file, saved.hasNumbers()),
+        () -> progress.show(name, (double) sent.get() / all, sent.get()));
+    progress.clear();
+    long found = winners(table);
+    if (found != saved.winners()) {
+      throw Problems.of(
+          "table %s has %,d winners, but the backup has %,d"
+              .formatted(name, found, saved.winners()),
+          "Stop its feeds, drop it, and restore it again.");
+    }
+    out.printf("%s: %,d winners, as in the backup%n", name, found);
+    out.flush();
+  }
+
+  /** Of all rows that have been acknowledged, through whichever node. */
+  private long winners(Table table) throws SQLException, IOException {
+    control.query(BackupCalls.of("backup_cut"), _ -> true);
+    return control.number("SELECT count(*) FROM " + Identifiers.quote(table.name()));
+  }
+
+  private void send(Connection open, Table table, Stored file, boolean hasNumbers)
+      throws SQLException, IOException {
+    InputStream rows = Files.newInputStream(folder.resolve(file.file()));
+    if (hasNumbers) {
+      BackupCalls.send(open, BackupCalls.of("restore_append", table.name(), file.columns()), rows);
+    } else {
+      String target = Schema.target(table, table.fields().subList(0, file.columns()));
+      BackupCalls.send(open, "COPY " + target + " FROM STDIN", new ZstdInputStream(rows));
+    }
+    sent.addAndGet(file.rows());
+  }
+}
