@@ -17,7 +17,9 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.ArrayList;
+import winnow.lab.cluster.Pause;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -58,6 +60,7 @@ class BackupTest {
   private static Path backup;
   private static long early;
   private static long saved;
+  private static Instant earlyTime;
 
   @TempDir Path dir;
 
@@ -75,6 +78,8 @@ class BackupTest {
     execute(old, "INSERT INTO trades VALUES (7, 2), (0, 2)");
     early = number(old, "SELECT watermark()");
     assertThat(run(source, "backup", backup)).contains("from watermark 0 to " + early);
+    earlyTime = Instant.now();
+    Pause.millis(300);
     execute(old, "ALTER TABLE trades ADD COLUMN desk integer; DROP TABLE remade");
     execute(old, "CREATE TABLE remade (id integer PRIMARY KEY); INSERT INTO remade VALUES (3)");
     execute(old, "INSERT INTO trades SELECT g, 3, 9 FROM generate_series(150001, 300000) g");
@@ -91,6 +96,7 @@ class BackupTest {
   void anInterruptedRestoreGoesOnAndKeepsEveryNumberWatermarkAndRole() throws Exception {
     try (ProcessCluster fresh = ProcessCluster.start(dir.resolve("fresh"), 3);
         Connection db = fresh.connect(0)) {
+      Instant beforeRestore = Instant.now();
       restoreOnePart(db);
       assertThatThrownBy(() -> rows(db, REPORT)).hasMessageContaining("being restored");
       assertThatThrownBy(() -> execute(db, "DROP TABLE trades"))
@@ -103,7 +109,7 @@ class BackupTest {
           List.of(DIGEST, EVERY_ROW.formatted("every"), "SELECT _seq, * FROM remade")) {
         assertThat(rows(db, query)).isEqualTo(rows(old, query));
       }
-      for (long watermark : List.of(1234L, early, saved)) {
+      for (Object watermark : List.of(1234L, early, saved, earlyTime)) {
         assertThat(asOf(db, watermark, REPORT)).isEqualTo(asOf(old, watermark, REPORT));
       }
       assertThat(rows(db, "SELECT * FROM sys.roles")).contains("auditor|reader");
@@ -115,6 +121,7 @@ class BackupTest {
       for (long unknown : List.of(saved + 1, resumed - 1)) {
         assertThatThrownBy(() -> asOf(db, unknown, REPORT)).hasMessageContaining("gap");
       }
+      assertThatThrownBy(() -> asOf(db, beforeRestore, REPORT)).hasMessageContaining("no watermark is known");
       execute(db, "INSERT INTO trades VALUES (8, 4), (-1, 4)");
       assertThat(rows(db, "SELECT id, _seq FROM trades WHERE _seq >= " + saved))
           .containsExactly("-1|" + (resumed + 1));
@@ -234,10 +241,10 @@ class BackupTest {
         .orElseThrow();
   }
 
-  private static List<String> asOf(Connection db, long watermark, String query)
+  private static List<String> asOf(Connection db, Object watermark, String query)
       throws SQLException {
     try {
-      execute(db, "SET winnow.as_of = " + watermark);
+      execute(db, "SET winnow.as_of = '" + watermark + "'");
       return rows(db, query);
     } finally {
       execute(db, "RESET winnow.as_of");

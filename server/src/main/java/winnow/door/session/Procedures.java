@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -22,6 +23,10 @@ import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.base.value.Identifiers;
+import winnow.base.wire.Envelope;
+import winnow.cluster.ledger.Timeline;
+import winnow.cluster.ledger.TimelineCommand;
+import winnow.door.session.backup.SavedStamps;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.RestorationCommand;
@@ -46,7 +51,7 @@ final class Procedures {
   private static final long COVER_MILLIS = 10_000;
   private static final long FREEZE_MILLIS = 20_000;
   private static final int UNFROZEN_PER_NODE = 4;
-  private static final int MAX_CUT_BYTES = 64 << 20;
+  private static final int MAX_SEALED_BYTES = 64 << 20;
 
   private final Sessions node;
   private final Session session;
@@ -62,10 +67,12 @@ final class Procedures {
 
   Prepared prepare(String name) {
     return switch (name + "/" + arguments.size()) {
-      case "backup_cut/0" -> row(Type.BYTEA, this::cut);
+      case "backup_cut/0" -> bytes(this::cut);
+      case "backup_stamps/2" -> bytes(() -> stamps(number(0), number(1)));
       case "backup_part/5" ->
           plain(() -> part(number(0), number(1), number(2), number(3), number(4)));
-      case "restore_begin/1" -> copyIn(source -> begin(source, number(0)));
+      case "restore_begin/1" -> sealed(BackupCut.FORMAT, this::begin);
+      case "restore_stamps/2" -> sealed(SavedStamps.FORMAT, saved -> saved.restore(node.ledger(), text(0)));
       case "restore_part/5" ->
           copyIn(source -> place(source, text(0), text(1), number(2), number(3), number(4)));
       case "restore_reach/2" -> answer(() -> reach(text(0), number(1)));
@@ -81,10 +88,10 @@ final class Procedures {
   }
 
   /** The catalog, once every row that was numbered by then has its verdict. */
-  private Batch cut() {
-    LedgerState state = session.transaction().catchUp();
-    session.require(Roles.Right.READER, "make a backup");
-    Restoration.requireNone(state.catalog());
+  private byte[] cut() {
+    Restoration.requireNone(session.transaction().catchUp().catalog());
+    tick();
+    LedgerState state = node.ledger().state();
     long numbered = state.order().numbered();
     WinnowException.await(
         node.ledger()
@@ -102,16 +109,15 @@ final class Procedures {
     properties
         .keySet()
         .removeIf(name -> name.startsWith("kafka") || (!admin && name.startsWith("password/")));
-    byte[] sealed =
-        BackupCut.FORMAT.seal(
+    return BackupCut.FORMAT.seal(
             new BackupCut(
                 state.cluster().id(),
                 numbered,
                 List.copyOf(state.catalog().published().tables().values()),
                 properties,
                 admin,
-                Subscription.all(state.catalog()).stream().map(Subscription::name).toList()));
-    return Batch.of(new BytesColumn(sealed, new int[] {0, sealed.length}, null, 1));
+                Subscription.all(state.catalog()).stream().map(Subscription::name).toList(),
+ state.timeline().pages(), new SavedStamps(state.timeline().recent())));
   }
 
   private Result part(long id, long columns, long from, long to, long rows) {
@@ -144,17 +150,33 @@ final class Procedures {
         SqlState.UNDEFINED_TABLE, "the table was dropped or renamed during the backup");
   }
 
-  private long begin(ByteSource source, long bytes) {
-    try (MemoryPool.Claim claim = node.memory().statements().claim(0)) {
-      int length = Math.clamp(bytes, 0, MAX_CUT_BYTES);
-      claim.resize(4L * length);
-      BackupCut cut = BackupCut.FORMAT.open(new SourceStream(source).readNBytes(length + 1));
-      CatalogRefill.begin(
-          node.ledger(), cut, Set.copyOf(List.of(Roles.FIRST_ADMIN, session.user())));
-      return cut.tables().size();
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
+  private byte[] stamps(long from, long to) {
+    Timeline timeline = session.transaction().catchUp().timeline();
+    return SavedStamps.FORMAT.seal(SavedStamps.of(node.stamps(), timeline, from, to));
+  }
+
+  private void begin(BackupCut cut) {
+    CatalogRefill.begin(node.ledger(), cut, Set.copyOf(List.of(Roles.FIRST_ADMIN, session.user())));
+  }
+
+  /** Takes one sealed value as a COPY's data. The last argument is its length. */
+  private <T> Prepared sealed(Envelope<T> format, Consumer<T> step) {
+    return copyIn(
+        source -> {
+          try (MemoryPool.Claim claim = node.memory().statements().claim(0)) {
+            int length = Math.clamp(number(arguments.size() - 1), 0, MAX_SEALED_BYTES);
+            claim.resize(4L * length);
+            step.accept(format.open(new SourceStream(source).readNBytes(length + 1)));
+            return 1;
+          } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+          }
+        });
+  }
+
+  /** Settles the watermark of every time up to now. */
+  private void tick() {
+    WinnowException.await(node.ledger().propose(new TimelineCommand.Tick(node.host().wallMillis())));
   }
 
   private long place(
@@ -187,8 +209,9 @@ final class Procedures {
   }
 
   private long finish(String backup, long rows, long losers) {
-    return unlessFinished(
-        backup, () -> new RestorationCommand.Finish(backup, rows, losers, firstNewSeq(0)));
+    long resumed = unlessFinished(backup, () -> new RestorationCommand.Finish(backup, rows, losers, firstNewSeq(0)));
+    tick();
+    return resumed;
   }
 
   /** Returns the watermark afterwards. */
@@ -203,6 +226,7 @@ final class Procedures {
     WinnowException.await(
         CatalogRefill.propose(
             node.ledger(), new RestorationCommand.Skip(firstNewSeq(oldWatermark))));
+    tick();
     return node.ledger().state().watermark();
   }
 
@@ -258,6 +282,17 @@ final class Procedures {
         List.of(),
         fields,
         _ -> new Result.Rows("SELECT", fields, Batches.of(List.of(value.get()))));
+  }
+
+  private Prepared bytes(Supplier<byte[]> backupStep) {
+    return row(
+        Type.BYTEA,
+        () -> {
+          session.transaction().catchUpOnce();
+          session.require(Roles.Right.READER, "make a backup");
+          byte[] value = backupStep.get();
+          return Batch.of(new BytesColumn(value, new int[] {0, value.length}, null, 1));
+        });
   }
 
   private Prepared answer(LongSupplier restoreStep) {

@@ -1,5 +1,7 @@
 package winnow.tools.files;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingOutputStream;
 import java.io.IOException;
@@ -11,7 +13,10 @@ import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import winnow.door.session.backup.SavedStamps;
+import winnow.tools.files.BackupManifest.Times;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -58,8 +63,7 @@ public final class Backup {
         throw Problems.of("another backup is writing to " + folder);
       }
       BackupCut cut =
-          BackupCut.FORMAT.open(
-              crew.control().query("CALL sys.backup_cut()", row -> row.getBytes(1)).getFirst());
+          BackupCut.FORMAT.open(bytes(BackupCalls.of("backup_cut")));
       BackupManifest earlier = earlier(cut);
       extend(earlier, cut);
       out.printf(
@@ -76,20 +80,22 @@ public final class Backup {
     if (earlier == null) {
       BackupTable.Version1 old = BackupTable.readOld(folder);
       long cluster = old == null ? cut.cluster() : old.cluster();
-      earlier = new BackupManifest(cluster, null, List.of(), List.of());
+      earlier = new BackupManifest(cluster, null, List.of(), List.of(), List.of());
     }
     if (earlier.cluster() != cut.cluster()
         || earlier.watermark() > cut.watermark()
         || earlier.parts().stream().anyMatch(part -> part.to() > cut.watermark())) {
       throw Problems.of(folder + " holds a backup of another cluster", "Use a new folder.");
     }
-    for (Part part : earlier.parts()) {
-      if (!Files.exists(folder.resolve(part.file()))) {
-        throw Problems.of(
-            folder.resolve(part.file()) + " is missing", "Start a backup in a new folder.");
+    for (String file :
+        Iterables.concat(
+            Lists.transform(earlier.parts(), Part::file),
+            Lists.transform(earlier.times(), Times::file))) {
+      if (!Files.exists(folder.resolve(file))) {
+        throw Problems.of(folder.resolve(file) + " is missing", "Start a backup in a new folder.");
       }
     }
-    try (var drafts = Files.newDirectoryStream(folder, "{contents,*-*-*.part}*.tmp")) {
+    try (var drafts = Files.newDirectoryStream(folder, "{contents,times-*,*-*-*.part}*.tmp")) {
       for (Path ofKilledRun : drafts) {
         Files.delete(ofKilledRun);
       }
@@ -119,11 +125,29 @@ public final class Backup {
     } finally {
       progress.clear();
     }
-    withParts(earlier).finished(cut).write(folder);
+    withParts(earlier).finished(cut, times(earlier, cut)).write(folder);
+  }
+
+  private List<Times> times(BackupManifest earlier, BackupCut cut) throws SQLException, IOException {
+    List<Times> all = new ArrayList<>(earlier.times());
+    for (long from = all.isEmpty() ? 0 : all.getLast().to(); from < cut.stampPages(); from = all.getLast().to()) {
+      long to = Math.min(cut.stampPages(), from + SavedStamps.MAX_PAGES);
+      byte[] sealed = bytes(BackupCalls.of("backup_stamps", from, to));
+      all.add(new Times(from, to, Hashing.sha256().hashBytes(sealed).toString()));
+      try (DraftFile draft = new DraftFile(folder.resolve(all.getLast().file()))) {
+        Files.write(draft.path(), sealed);
+        draft.publish();
+      }
+    }
+    return all;
+  }
+
+  private byte[] bytes(String call) throws SQLException, IOException {
+    return crew.control().query(call, row -> row.getBytes(1)).getFirst();
   }
 
   private BackupManifest withParts(BackupManifest earlier) {
-    return new BackupManifest(earlier.cluster(), earlier.cut(), earlier.dropped(), List.copyOf(parts));
+    return new BackupManifest(earlier.cluster(), earlier.cut(), earlier.dropped(), List.copyOf(parts), earlier.times());
   }
 
   private void copy(Connection open, Span span) throws SQLException, IOException {

@@ -3,6 +3,7 @@ package winnow.tools.files;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import winnow.base.row.Table;
 import winnow.base.wire.Envelope;
 import winnow.door.session.backup.BackupCut;
 import winnow.door.session.backup.PartChunk;
+import winnow.door.session.backup.SavedStamps;
 
 /**
  * What a backup's folder holds. The file {@code contents} is this record in an {@link Envelope}.
@@ -23,12 +25,14 @@ import winnow.door.session.backup.PartChunk;
  * @param cut of the last run that finished
  * @param dropped tables of earlier cuts, since a drop may be why the backup is needed
  * @param parts also those above the cut's watermark, which an interrupted run has left
+ * @param times in order, up to the cut's
  */
 public record BackupManifest(
     long cluster,
     @Nullable BackupCut cut,
     List<BackupManifest.Dropped> dropped,
-    List<BackupManifest.Part> parts) {
+    List<BackupManifest.Part> parts,
+    List<BackupManifest.Times> times) {
   private static final String FILE = "contents";
   private static final Envelope<BackupManifest> FORMAT =
       new Envelope<>("backup", 2, BackupManifest.class);
@@ -45,6 +49,13 @@ public record BackupManifest(
 
     static String file(long table, long from, long to) {
       return table + "-" + from + "-" + to + ".part";
+    }
+  }
+
+  /** A file of {@link SavedStamps}, with the pages {@code [from, to)} of the timeline. */
+  public record Times(long from, long to, String sha256) {
+    String file() {
+      return "times-" + from + "-" + to;
     }
   }
 
@@ -65,14 +76,14 @@ public record BackupManifest(
   }
 
   /** This backup once every row below a later cut's watermark is in its parts. */
-  BackupManifest finished(BackupCut later) {
+  BackupManifest finished(BackupCut later, List<Times> allTimes) {
     List<Dropped> gone = new ArrayList<>(dropped);
     for (Table table : cut == null ? List.<Table>of() : cut.tables()) {
       if (later.tables().stream().noneMatch(living -> living.id() == table.id())) {
         gone.add(new Dropped(table, watermark()));
       }
     }
-    return new BackupManifest(cluster, later, gone, parts);
+    return new BackupManifest(cluster, later, gone, parts, allTimes);
   }
 
   /** A table's parts below a watermark, in order. */
@@ -83,7 +94,15 @@ public record BackupManifest(
         .toList();
   }
 
-  static String checksum(Path file) throws IOException {
-    return MoreFiles.asByteSource(file).hash(Hashing.sha256()).toString();
+  /** Reads a file, and fails unless it is as it was written. */
+  static void check(Path file, String sha256, String content) {
+    try {
+      if (!Files.exists(file)
+          || !MoreFiles.asByteSource(file).hash(Hashing.sha256()).toString().equals(sha256)) {
+        throw Problems.of(file + ", " + content + ", is missing or damaged");
+      }
+    } catch (IOException unreadable) {
+      throw new UncheckedIOException(unreadable);
+    }
   }
 }

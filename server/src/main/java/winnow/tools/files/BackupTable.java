@@ -1,7 +1,6 @@
 package winnow.tools.files;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -83,16 +82,8 @@ record BackupTable(
 
   /** Reads every file, and fails unless each is as it was written. */
   void check(Path folder) {
-    files.parallelStream().forEach(stored -> check(folder.resolve(stored.file), stored.sha256));
-  }
-
-  private void check(Path file, String sha256) {
-    try {
-      if (!Files.exists(file) || !BackupManifest.checksum(file).equals(sha256)) {
-        throw Problems.of(file + ", a part of table " + table.name() + ", is missing or damaged");
-      }
-    } catch (IOException unreadable) {
-      throw new UncheckedIOException(unreadable);
-    }
+    String content = "a part of table " + table.name();
+    files.parallelStream()
+        .forEach(stored -> BackupManifest.check(folder.resolve(stored.file), stored.sha256, content));
   }
 }

@@ -51,6 +51,11 @@ public final class Restore {
 
   private void check(List<BackupTable> tables) {
     tables.parallelStream().forEach(saved -> saved.check(folder));
+    if (whole && manifest != null) {
+      for (BackupManifest.Times times : manifest.times()) {
+        BackupManifest.check(folder.resolve(times.file()), times.sha256(), "a part of the times");
+      }
+    }
     out.println("The backup at watermark " + watermark + " is whole.");
     out.flush();
   }

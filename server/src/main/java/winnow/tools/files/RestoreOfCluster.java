@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import winnow.base.row.Table;
 import winnow.door.session.backup.BackupCut;
+import winnow.door.session.backup.SavedStamps;
 import winnow.tools.files.BackupManifest.Part;
 
 /**
@@ -34,6 +35,7 @@ final class RestoreOfCluster {
   private final Path folder;
   private final BackupCut cut;
   private final String backup;
+  private final List<BackupManifest.Times> times;
   private final Progress progress;
   private final PrintWriter out;
   private final NavigableSet<Piece> unplaced =
@@ -55,6 +57,7 @@ final class RestoreOfCluster {
     this.folder = folder;
     this.cut = cut;
     this.backup = cut.name();
+    this.times = manifest.times();
     this.progress = progress;
     this.out = out;
     for (Table table : cut.tables()) {
@@ -64,13 +67,13 @@ final class RestoreOfCluster {
 
   void run(List<BackupTable> tables) throws SQLException, IOException {
     byte[] sealed = BackupCut.FORMAT.seal(cut);
-    String begin = BackupCalls.of("restore_begin", sealed.length);
-    control.retrying(open -> BackupCalls.send(open, begin, new ByteArrayInputStream(sealed)));
+    send(BackupCalls.of("restore_begin", sealed.length), sealed);
     reached = control.number(BackupCalls.of("restore_reach", backup, 0));
     if (reached > cut.watermark()) {
       out.println("This backup has been restored here already.");
       return;
     }
+    restoreTimes();
     unplaced.removeIf(piece -> piece.part.to() <= reached);
     long toPlace = unplaced.stream().mapToLong(piece -> piece.part.rows()).sum();
     crew.run(
@@ -89,6 +92,21 @@ final class RestoreOfCluster {
     long resumed = control.number(BackupCalls.of("restore_finish", backup, rows, rows - winners));
     progress.clear();
     report(tables, resumed);
+  }
+
+  private void restoreTimes() throws SQLException, IOException {
+    for (BackupManifest.Times pages : times) {
+      sendStamps(Files.readAllBytes(folder.resolve(pages.file())));
+    }
+    sendStamps(SavedStamps.FORMAT.seal(cut.laterStamps()));
+  }
+
+  private void sendStamps(byte[] sealed) throws SQLException, IOException {
+    send(BackupCalls.of("restore_stamps", backup, sealed.length), sealed);
+  }
+
+  private void send(String call, byte[] data) throws SQLException, IOException {
+    control.retrying(open -> BackupCalls.send(open, call, new ByteArrayInputStream(data)));
   }
 
   private void place(Connection open, Piece piece) throws SQLException, IOException {

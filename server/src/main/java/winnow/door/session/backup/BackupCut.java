@@ -14,6 +14,7 @@ import winnow.base.wire.Envelope;
  * @param properties roles, views, rights and the like
  * @param hasPasswords false if the role that made it may not see them
  * @param subscriptions their names, since they are not saved
+ * @param stampPages how many pages of the timeline come before {@code laterStamps}
  */
 public record BackupCut(
     long cluster,
@@ -21,7 +22,9 @@ public record BackupCut(
     List<Table> tables,
     Map<String, String> properties,
     boolean hasPasswords,
-    List<String> subscriptions) {
+    List<String> subscriptions,
+    long stampPages,
+    SavedStamps laterStamps) {
   public static final Envelope<BackupCut> FORMAT = new Envelope<>("backup cut", 1, BackupCut.class);
 
   /** What tells a restore of this cut from that of any other. */

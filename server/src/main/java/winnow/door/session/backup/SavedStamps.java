@@ -1,0 +1,46 @@
+package winnow.door.session.backup;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.List;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.base.wire.Envelope;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.RestorationCommand;
+import winnow.cluster.ledger.Stamp;
+import winnow.cluster.ledger.Stamps;
+import winnow.cluster.ledger.Timeline;
+import winnow.cluster.ledger.TimelineCommand;
+
+/** A stretch of the timeline, by which a time gives the same watermark after a restore. */
+public record SavedStamps(List<Stamp> stamps) {
+  public static final Envelope<SavedStamps> FORMAT = new Envelope<>("backup stamps", 1, SavedStamps.class);
+  public static final int MAX_PAGES = 32;
+
+  private static final int STAMPS_AT_ONCE = 1000;
+  private static final int MOST_IN_STATE = 5000;
+  private static final long SHELVE_MILLIS = 20_000;
+
+  /** The pages {@code [from, to)}, of those that have left the ledger's state. */
+  public static SavedStamps of(Stamps source, Timeline timeline, long from, long to) {
+    if (to > timeline.pages() || to - from > MAX_PAGES) {
+      throw new WinnowException(SqlState.INVALID_PARAMETER, "these pages of stamps cannot be read");
+    }
+    List<Stamp> stamps = new ArrayList<>();
+    for (long page = from; page < to; page++) {
+      stamps.addAll(source.page(timeline, page));
+    }
+    return new SavedStamps(stamps);
+  }
+
+  /** Adds them after those that the cluster has, as fast as its leader moves them to disk. */
+  public void restore(Ledger ledger, String backup) {
+    for (List<Stamp> some : Lists.partition(stamps, STAMPS_AT_ONCE)) {
+      WinnowException.await(
+          ledger.await(state -> state.timeline().recent().size() <= MOST_IN_STATE, SHELVE_MILLIS));
+      var step = new RestorationCommand.Within(backup, new TimelineCommand.Import(some));
+      WinnowException.await(CatalogRefill.propose(ledger, step));
+    }
+  }
+}
