@@ -2,123 +2,154 @@ package winnow.tools.cli;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
-import org.postgresql.PGConnection;
-import org.postgresql.copy.CopyOut;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import winnow.base.host.LocalDisk;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.base.value.Identifiers;
+import winnow.base.wire.Envelope;
+import winnow.query.exec.function.KeyShares;
+import winnow.tools.cli.VerifyPlan.Subject;
+import winnow.tools.cli.VerifySlice.Finding;
+import winnow.tools.files.BackupCrew;
+import winnow.tools.files.Progress;
 
-/** {@code winnow verify}. It sees keys only as text, so it shares no logic with the key index. */
+/** {@code winnow verify}. */
 @Command(
     name = "verify",
     description = "Recomputes every verdict from the raw rows. Exits 0 only if all agree.",
-    footer = {"%nExample:", "  winnow verify --spill /var/tmp trades"})
+    footer = {
+      "%nExamples:",
+      "  winnow verify --resume audit.state",
+      "  winnow verify --share 1%% trades"
+    })
 final class VerifyCommand implements Callable<Integer> {
-  private static final long SORT_BYTES = 128 << 20;
+  private static final Envelope<State> FORMAT = new Envelope<>("audit", 1, State.class);
 
-  private record Subject(String name, String keyColumns, long watermark, long rawRows) {}
+  /** Every node works on each slice, so a second only fills the pauses of the first. */
+  private static final int SLICES_AT_ONCE = 2;
+
+  /** What {@code --resume} keeps. */
+  record State(List<String> names, String share, VerifyPlan plan, Map<VerifySlice, Finding> found) {}
+
+  private record Task(VerifySlice slice, long watermark) {}
 
   @Spec CommandSpec spec = CommandSpec.create();
   @Mixin Endpoint endpoint = new Endpoint();
 
   @Option(
-      names = "--spill",
-      paramLabel = "DIR",
-      description = "Where the sort keeps its files, about 16 bytes plus the key for each row.")
-  Path spill = Path.of(System.getProperty("java.io.tmpdir"));
+      names = "--share",
+      paramLabel = "P%%|I/N",
+      description = "Only some keys: a random P percent, or the Ith of N equal shares.")
+  String share = "100%";
+
+  @Option(
+      names = "--resume",
+      paramLabel = "FILE",
+      description = "Keeps what is done in this file until the end, and goes on from it.")
+  @Nullable Path resume;
+
+  @Option(names = "--spill", hidden = true, description = "Has no effect: the nodes spill.")
+  String spill = "";
 
   @Parameters(paramLabel = "TABLE", description = "Default: all tables.")
   List<String> tables = new ArrayList<>();
 
+  private final Map<VerifySlice, Finding> found = new ConcurrentHashMap<>();
+
   @Override
   public Integer call() throws SQLException, IOException {
-    PrintWriter out = spec.commandLine().getOut();
-    boolean agree = true;
-    try (Connection connection = endpoint.connect();
-        Statement statement = connection.createStatement()) {
-      for (Subject table : subjects(statement)) {
-        statement.execute("SET winnow.as_of = " + table.watermark);
-        Audit audit = audit(connection, table);
-        long served = number(statement, "SELECT count(*) FROM " + Identifiers.quote(table.name));
-        List<String> faults = new ArrayList<>(audit.examples());
-        if (audit.rows() != table.rawRows) {
-          faults.add("the ledger numbered %,d rows".formatted(table.rawRows));
-        }
-        if (served != audit.keys()) {
-          faults.add("a read of the table counts %,d rows".formatted(served));
-        }
-        out.printf(
-            "%s at watermark %,d: %,d rows, %,d winners, %,d excluded: %s%n",
-            table.name,
-            table.watermark,
-            audit.rows(),
-            audit.keys(),
-            audit.rows() - audit.keys(),
-            faults.isEmpty() ? "all verdicts agree" : "WRONG, for " + audit.wrongKeys() + " keys");
-        faults.forEach(fault -> out.println("  " + fault));
-        agree &= faults.isEmpty();
-      }
+    VerifyPlan.Share shares = VerifyPlan.Share.parse(share);
+    VerifyPlan plan;
+    try (BackupCrew crew = new BackupCrew(endpoint::connect, endpoint::connect, SLICES_AT_ONCE)) {
+      plan = resumed(crew.ask(open -> VerifyPlan.of(open, tables, shares)));
+      List<Task> all =
+          plan.tables().stream()
+              .flatMap(table -> table.slices().stream().map(s -> new Task(s, table.watermark())))
+              .toList();
+      crew.run(
+          all.stream().filter(task -> !found.containsKey(task.slice)).toList(),
+          (open, task) -> audit(plan, open, task),
+          new Progress(spec.commandLine().getErr()),
+          () -> found.values().stream().mapToLong(Finding::rows).sum());
     }
-    out.flush();
+    boolean agree = true;
+    for (Subject table : plan.tables()) {
+      agree &= report(plan, table, spec.commandLine().getOut());
+    }
+    if (resume != null) {
+      Files.deleteIfExists(resume);
+    }
     return agree ? 0 : 1;
   }
 
-  private List<Subject> subjects(Statement statement) throws SQLException {
-    // sys.tables shows this node's own state, which a linearizable read first brings up to date.
-    number(statement, "SELECT watermark()");
-    List<Subject> all = new ArrayList<>();
-    try (ResultSet rows =
-        statement.executeQuery("SELECT name, key_columns, watermark, raw_rows FROM sys.tables")) {
-      while (rows.next()) {
-        all.add(
-            new Subject(rows.getString(1), rows.getString(2), rows.getLong(3), rows.getLong(4)));
-      }
+  private VerifyPlan resumed(VerifyPlan fresh) throws IOException {
+    if (resume == null || !Files.exists(resume)) {
+      save(fresh);
+      return fresh;
     }
-    for (String name : tables) {
-      if (all.stream().noneMatch(table -> table.name.equals(name))) {
-        throw new WinnowException(SqlState.UNDEFINED_TABLE, "there is no table " + name);
-      }
+    State state = FORMAT.open(Files.readAllBytes(resume));
+    if (state.plan.cluster() != fresh.cluster() || !state.names.equals(tables) || !state.share.equals(share)) {
+      throw new WinnowException(
+          SqlState.BAD_FILE, resume + " is of another audit", "Name the same tables and share, or delete it.");
     }
-    return all.stream().filter(table -> tables.isEmpty() || tables.contains(table.name)).toList();
+    found.putAll(state.found);
+    return state.plan;
   }
 
-  private Audit audit(Connection connection, Subject table) throws SQLException, IOException {
-    Audit audit = new Audit();
-    try (LineSorter sorter = new LineSorter(spill, SORT_BYTES)) {
-      CopyOut lines =
-          connection
-              .unwrap(PGConnection.class)
-              .getCopyAPI()
-              .copyOut(
-                  "COPY (SELECT %s, _seq, _excluded FROM raw.%s) TO STDOUT"
-                      .formatted(table.keyColumns, Identifiers.quote(table.name)));
-      for (byte[] line = lines.readFromCopy(); line != null; line = lines.readFromCopy()) {
-        sorter.add(line);
-      }
-      sorter.drain(audit::accept);
-    }
-    audit.finishKey();
-    return audit;
+  private void audit(VerifyPlan plan, Connection open, Task task) throws SQLException {
+    found.put(task.slice, task.slice.audit(open, task.watermark));
+    save(plan);
   }
 
-  private static long number(Statement statement, String query) throws SQLException {
-    try (ResultSet row = statement.executeQuery(query)) {
-      row.next();
-      return row.getLong(1);
+  private synchronized void save(VerifyPlan plan) {
+    if (resume != null) {
+      Path file = resume.toAbsolutePath();
+      new LocalDisk(Objects.requireNonNull(file.getParent()))
+          .replace(
+              String.valueOf(file.getFileName()),
+              FORMAT.seal(new State(tables, share, plan, Map.copyOf(found))));
     }
+  }
+
+  private boolean report(VerifyPlan plan, Subject table, PrintWriter out) {
+    Finding all = table.slices().stream().map(found::get).reduce(Finding.NONE, Finding::plus);
+    List<String> faults = new ArrayList<>(all.examples());
+    if (plan.isWhole() && all.rows() != table.rawRows()) {
+      faults.add("the ledger numbered %,d rows".formatted(table.rawRows()));
+    }
+    if (all.served() != all.keys()) {
+      faults.add("a read of the table counts %,d rows".formatted(all.served()));
+    }
+    boolean agree = faults.isEmpty() && all.wrongKeys() == 0;
+    out.printf(
+        "%s at watermark %,d%s: %,d rows, %,d winners, %,d excluded: %s%n",
+        table.name(),
+        table.watermark(),
+        plan.isWhole()
+            ? ""
+            : ", shares %s to %s of %s".formatted(plan.from() + 1, plan.to(), KeyShares.SHARES),
+        all.rows(),
+        all.keys(),
+        all.rows() - all.keys(),
+        agree ? "all verdicts agree" : "WRONG, for " + all.wrongKeys() + " keys");
+    faults.forEach(fault -> out.println("  " + fault));
+    out.flush();
+    return agree;
   }
 }

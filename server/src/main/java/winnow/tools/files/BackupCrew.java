@@ -14,6 +14,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -37,8 +38,13 @@ public final class BackupCrew implements AutoCloseable {
   }
 
   /** Work that is safe to do more than once. */
-  interface Task<T> {
+  public interface Task<T> {
     void run(Connection open, T item) throws SQLException, IOException;
+  }
+
+  /** A short statement or two that are safe to repeat. */
+  public interface Question<T> {
+    T ask(Connection open) throws SQLException;
   }
 
   /** Runs on the caller's thread now and then while the tasks do. */
@@ -77,6 +83,28 @@ public final class BackupCrew implements AutoCloseable {
 
   int jobs() {
     return jobs;
+  }
+
+  public <T> T ask(Question<T> question) throws SQLException, IOException {
+    return control.retrying(question::ask);
+  }
+
+  /** Does the tasks with all its jobs, and shows how many are done. */
+  public <T> void run(List<T> items, Task<T> task, Progress progress, LongSupplier rows)
+      throws SQLException, IOException {
+    AtomicInteger done = new AtomicInteger();
+    try {
+      run(
+          items,
+          jobs,
+          (open, item) -> {
+            task.run(open, item);
+            done.incrementAndGet();
+          },
+          () -> progress.show("", (double) done.get() / items.size(), rows.getAsLong()));
+    } finally {
+      progress.clear();
+    }
   }
 
   /** Starts the tasks in order, at most {@code atOnce} at a time. The first failure ends all. */
