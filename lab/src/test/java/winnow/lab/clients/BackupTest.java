@@ -19,7 +19,6 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
-import winnow.lab.cluster.Pause;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -30,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
 import winnow.base.wire.Envelope;
 import winnow.door.session.backup.BackupCut;
+import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.tools.cli.Main;
 import winnow.tools.files.BackupManifest;
@@ -71,7 +71,8 @@ class BackupTest {
     old = source.connect(0);
     backup = data.resolve("backup");
     execute(old, "CREATE TABLE trades (id bigint PRIMARY KEY, copy integer)");
-    execute(old, "CREATE TABLE remade (id integer PRIMARY KEY); CREATE ROLE auditor IN ROLE reader");
+    execute(
+        old, "CREATE TABLE remade (id integer PRIMARY KEY); CREATE ROLE auditor IN ROLE reader");
     execute(old, "INSERT INTO trades SELECT g, 1 FROM generate_series(1, 200000) g");
     execute(old, "INSERT INTO remade VALUES (1), (2)");
     execute(old, EVERY_TYPE);
@@ -121,7 +122,8 @@ class BackupTest {
       for (long unknown : List.of(saved + 1, resumed - 1)) {
         assertThatThrownBy(() -> asOf(db, unknown, REPORT)).hasMessageContaining("gap");
       }
-      assertThatThrownBy(() -> asOf(db, beforeRestore, REPORT)).hasMessageContaining("no watermark is known");
+      assertThatThrownBy(() -> asOf(db, beforeRestore, REPORT))
+          .hasMessageContaining("no watermark is known");
       execute(db, "INSERT INTO trades VALUES (8, 4), (-1, 4)");
       assertThat(rows(db, "SELECT id, _seq FROM trades WHERE _seq >= " + saved))
           .containsExactly("-1|" + (resumed + 1));
@@ -204,7 +206,8 @@ class BackupTest {
     String url = "--url=postgresql://auditor@" + host + "/winnow";
     assertThat(run(List.of("backup", dir.resolve("own").toString(), url)))
         .contains("Passwords are not saved");
-    try (Connection reader = DriverManager.getConnection("jdbc:postgresql://" + host + "/winnow?user=auditor")) {
+    try (Connection reader =
+        DriverManager.getConnection("jdbc:postgresql://" + host + "/winnow?user=auditor")) {
       assertThatThrownBy(() -> execute(reader, "CALL sys.restore_skip(1)"))
           .hasMessageContaining("permission denied");
     }

@@ -48,7 +48,8 @@ class VerifyTest {
 
   @Test
   void rightVerdictsPassAndTheSharesTileTheKeys() throws SQLException {
-    assertThat(verify()).endsWith("3,000 rows, 2,000 winners, 1,000 excluded: all verdicts agree\n");
+    assertThat(verify())
+        .endsWith("3,000 rows, 2,000 winners, 1,000 excluded: all verdicts agree\n");
     assertThat(verify("--share=2/4")).contains("shares 251 to 500 of 1000", "all verdicts agree");
     assertThat(verify("--share=0%")).startsWith("winnow: --share is from");
     Finding all = Finding.NONE;

@@ -24,12 +24,11 @@ import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.base.value.Identifiers;
 import winnow.base.wire.Envelope;
-import winnow.cluster.ledger.Timeline;
-import winnow.cluster.ledger.TimelineCommand;
-import winnow.door.session.backup.SavedStamps;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.RestorationCommand;
+import winnow.cluster.ledger.Timeline;
+import winnow.cluster.ledger.TimelineCommand;
 import winnow.door.copy.ByteSource;
 import winnow.door.copy.CopyWriter;
 import winnow.door.copy.SourceStream;
@@ -40,6 +39,7 @@ import winnow.door.session.backup.ExtentRefill;
 import winnow.door.session.backup.PartChunk;
 import winnow.door.session.backup.PartPacker;
 import winnow.door.session.backup.PartRows;
+import winnow.door.session.backup.SavedStamps;
 import winnow.door.session.syntax.Statement;
 import winnow.verdict.shard.IndexProgress;
 
@@ -72,7 +72,8 @@ final class Procedures {
       case "backup_part/5" ->
           plain(() -> part(number(0), number(1), number(2), number(3), number(4)));
       case "restore_begin/1" -> sealed(BackupCut.FORMAT, this::begin);
-      case "restore_stamps/2" -> sealed(SavedStamps.FORMAT, saved -> saved.restore(node.ledger(), text(0)));
+      case "restore_stamps/2" ->
+          sealed(SavedStamps.FORMAT, saved -> saved.restore(node.ledger(), text(0)));
       case "restore_part/5" ->
           copyIn(source -> place(source, text(0), text(1), number(2), number(3), number(4)));
       case "restore_reach/2" -> answer(() -> reach(text(0), number(1)));
@@ -110,14 +111,15 @@ final class Procedures {
         .keySet()
         .removeIf(name -> name.startsWith("kafka") || (!admin && name.startsWith("password/")));
     return BackupCut.FORMAT.seal(
-            new BackupCut(
-                state.cluster().id(),
-                numbered,
-                List.copyOf(state.catalog().published().tables().values()),
-                properties,
-                admin,
-                Subscription.all(state.catalog()).stream().map(Subscription::name).toList(),
- state.timeline().pages(), new SavedStamps(state.timeline().recent())));
+        new BackupCut(
+            state.cluster().id(),
+            numbered,
+            List.copyOf(state.catalog().published().tables().values()),
+            properties,
+            admin,
+            Subscription.all(state.catalog()).stream().map(Subscription::name).toList(),
+            state.timeline().pages(),
+            new SavedStamps(state.timeline().recent())));
   }
 
   private Result part(long id, long columns, long from, long to, long rows) {
@@ -176,7 +178,8 @@ final class Procedures {
 
   /** Settles the watermark of every time up to now. */
   private void tick() {
-    WinnowException.await(node.ledger().propose(new TimelineCommand.Tick(node.host().wallMillis())));
+    WinnowException.await(
+        node.ledger().propose(new TimelineCommand.Tick(node.host().wallMillis())));
   }
 
   private long place(
@@ -209,7 +212,9 @@ final class Procedures {
   }
 
   private long finish(String backup, long rows, long losers) {
-    long resumed = unlessFinished(backup, () -> new RestorationCommand.Finish(backup, rows, losers, firstNewSeq(0)));
+    long resumed =
+        unlessFinished(
+            backup, () -> new RestorationCommand.Finish(backup, rows, losers, firstNewSeq(0)));
     tick();
     return resumed;
   }

@@ -45,7 +45,8 @@ final class VerifyCommand implements Callable<Integer> {
   private static final int SLICES_AT_ONCE = 2;
 
   /** What {@code --resume} keeps. */
-  record State(List<String> names, String share, VerifyPlan plan, Map<VerifySlice, Finding> found) {}
+  record State(
+      List<String> names, String share, VerifyPlan plan, Map<VerifySlice, Finding> found) {}
 
   private record Task(VerifySlice slice, long watermark) {}
 
@@ -104,9 +105,13 @@ final class VerifyCommand implements Callable<Integer> {
       return fresh;
     }
     State state = FORMAT.open(Files.readAllBytes(resume));
-    if (state.plan.cluster() != fresh.cluster() || !state.names.equals(tables) || !state.share.equals(share)) {
+    if (state.plan.cluster() != fresh.cluster()
+        || !state.names.equals(tables)
+        || !state.share.equals(share)) {
       throw new WinnowException(
-          SqlState.BAD_FILE, resume + " is of another audit", "Name the same tables and share, or delete it.");
+          SqlState.BAD_FILE,
+          resume + " is of another audit",
+          "Name the same tables and share, or delete it.");
     }
     found.putAll(state.found);
     return state.plan;

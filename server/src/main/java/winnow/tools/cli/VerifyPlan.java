@@ -103,13 +103,16 @@ record VerifyPlan(long cluster, int from, int to, List<VerifyPlan.Subject> table
     return keys;
   }
 
-  private static List<VerifySlice> slices(String table, List<String> key, Share share, long rowsPerNode) {
+  private static List<VerifySlice> slices(
+      String table, List<String> key, Share share, long rowsPerNode) {
     int width = share.to - share.from;
     long wanted = Math.ceilDiv(rowsPerNode * width / KeyShares.SHARES, SLICE_ROWS_PER_NODE);
     int count = Math.clamp(wanted, 1, Math.min(width, MOST_SLICES));
     List<VerifySlice> slices = new ArrayList<>();
     for (int i = 0; i < count; i++) {
-      slices.add(new VerifySlice(table, key, share.from + width * i / count, share.from + width * (i + 1) / count));
+      slices.add(
+          new VerifySlice(
+              table, key, share.from + width * i / count, share.from + width * (i + 1) / count));
     }
     return slices;
   }

@@ -38,14 +38,19 @@ record VerifySlice(String table, List<String> key, int from, int to) {
       List<String> both = new ArrayList<>(examples);
       other.examples.stream().limit(EXAMPLES - both.size()).forEach(both::add);
       return new Finding(
-          rows + other.rows, keys + other.keys, wrongKeys + other.wrongKeys, served + other.served, both);
+          rows + other.rows,
+          keys + other.keys,
+          wrongKeys + other.wrongKeys,
+          served + other.served,
+          both);
     }
   }
 
   Finding audit(Connection open, long watermark) throws SQLException {
     try (Statement statement = open.createStatement()) {
       statement.execute("SET winnow.as_of = " + watermark);
-      return audit(statement, "raw." + Identifiers.quote(table), "public." + Identifiers.quote(table));
+      return audit(
+          statement, "raw." + Identifiers.quote(table), "public." + Identifiers.quote(table));
     }
   }
 
@@ -56,14 +61,23 @@ record VerifySlice(String table, List<String> key, int from, int to) {
     long[] found =
         numbers(
             statement,
-            "SELECT sum(sent), count(*), count(*) FILTER (WHERE " + WRONG + ") FROM (SELECT " + OF_KEY + source);
+            "SELECT sum(sent), count(*), count(*) FILTER (WHERE "
+                + WRONG
+                + ") FROM (SELECT "
+                + OF_KEY
+                + source);
     long served = numbers(statement, "SELECT count(*) FROM " + winners + filter())[0];
     List<String> examples = new ArrayList<>();
     if (found[2] > 0) {
       String named = "SELECT concat_ws(', ', " + keys + ") AS named, " + OF_KEY + source;
       try (ResultSet wrong =
           statement.executeQuery(
-              "SELECT * FROM (" + named + " WHERE " + WRONG + " ORDER BY lowest LIMIT " + EXAMPLES)) {
+              "SELECT * FROM ("
+                  + named
+                  + " WHERE "
+                  + WRONG
+                  + " ORDER BY lowest LIMIT "
+                  + EXAMPLES)) {
         while (wrong.next()) {
           examples.add(describe(wrong));
         }

@@ -15,15 +15,15 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import winnow.door.session.backup.SavedStamps;
-import winnow.tools.files.BackupManifest.Times;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import winnow.base.host.LocalDisk;
 import winnow.door.session.backup.BackupCut;
+import winnow.door.session.backup.SavedStamps;
 import winnow.tools.files.BackupManifest.Part;
+import winnow.tools.files.BackupManifest.Times;
 import winnow.tools.files.BackupPlan.Span;
 
 /**
@@ -62,12 +62,12 @@ public final class Backup {
       if (lock.tryLock() == null) {
         throw Problems.of("another backup is writing to " + folder);
       }
-      BackupCut cut =
-          BackupCut.FORMAT.open(bytes(BackupCalls.of("backup_cut")));
+      BackupCut cut = BackupCut.FORMAT.open(bytes(BackupCalls.of("backup_cut")));
       BackupManifest earlier = earlier(cut);
       extend(earlier, cut);
       out.printf(
-          "%,d rows added, from watermark %s to %s%n", rows.get(), earlier.watermark(), cut.watermark());
+          "%,d rows added, from watermark %s to %s%n",
+          rows.get(), earlier.watermark(), cut.watermark());
       if (!cut.hasPasswords()) {
         out.println("Passwords are not saved, since only an admin may read them.");
       }
@@ -128,9 +128,12 @@ public final class Backup {
     withParts(earlier).finished(cut, times(earlier, cut)).write(folder);
   }
 
-  private List<Times> times(BackupManifest earlier, BackupCut cut) throws SQLException, IOException {
+  private List<Times> times(BackupManifest earlier, BackupCut cut)
+      throws SQLException, IOException {
     List<Times> all = new ArrayList<>(earlier.times());
-    for (long from = all.isEmpty() ? 0 : all.getLast().to(); from < cut.stampPages(); from = all.getLast().to()) {
+    for (long from = all.isEmpty() ? 0 : all.getLast().to();
+        from < cut.stampPages();
+        from = all.getLast().to()) {
       long to = Math.min(cut.stampPages(), from + SavedStamps.MAX_PAGES);
       byte[] sealed = bytes(BackupCalls.of("backup_stamps", from, to));
       all.add(new Times(from, to, Hashing.sha256().hashBytes(sealed).toString()));
@@ -147,14 +150,17 @@ public final class Backup {
   }
 
   private BackupManifest withParts(BackupManifest earlier) {
-    return new BackupManifest(earlier.cluster(), earlier.cut(), earlier.dropped(), List.copyOf(parts), earlier.times());
+    return new BackupManifest(
+        earlier.cluster(), earlier.cut(), earlier.dropped(), List.copyOf(parts), earlier.times());
   }
 
   private void copy(Connection open, Span span) throws SQLException, IOException {
     long table = span.table().id();
     int columns = span.table().fields().size();
-    String call = BackupCalls.of("backup_part", table, columns, span.from(), span.to(), span.rows());
-    try (DraftFile draft = new DraftFile(folder.resolve(Part.file(table, span.from(), span.to())))) {
+    String call =
+        BackupCalls.of("backup_part", table, columns, span.from(), span.to(), span.rows());
+    try (DraftFile draft =
+        new DraftFile(folder.resolve(Part.file(table, span.from(), span.to())))) {
       var file = new HashingOutputStream(Hashing.sha256(), Files.newOutputStream(draft.path()));
       try (file) {
         Client.copies(open).copyOut(call, file);

@@ -176,7 +176,8 @@ public final class BackupCrew implements AutoCloseable {
     List<Node> nodes = up;
     try {
       int next = dialed.getAndIncrement() % Math.max(1, nodes.size());
-      return identified(nodes.isEmpty() ? anyNode.connect() : dialer.connect(nodes.get(next).address));
+      return identified(
+          nodes.isEmpty() ? anyNode.connect() : dialer.connect(nodes.get(next).address));
     } catch (SQLException outOfReach) {
       return identified(anyNode.connect());
     }
@@ -186,7 +187,8 @@ public final class BackupCrew implements AutoCloseable {
     try {
       int usual = open.getNetworkTimeout();
       open.setNetworkTimeout(Runnable::run, CONTROL_TIMEOUT_MILLIS);
-      for (long[] who : Client.query(open, WHO, row -> new long[] {row.getLong(1), row.getLong(2)})) {
+      for (long[] who :
+          Client.query(open, WHO, row -> new long[] {row.getLong(1), row.getLong(2)})) {
         if (who[0] == cluster) {
           open.setNetworkTimeout(Runnable::run, usual);
           nodeOf.put(open, who[1]);

@@ -41,7 +41,9 @@ record BackupTable(
     BackupCut cut = manifest == null ? null : manifest.cut();
     if (manifest != null && cut != null) {
       cut.tables().forEach(table -> all.add(of(manifest, table, false, cut.watermark())));
-      manifest.dropped().forEach(gone -> all.add(of(manifest, gone.table(), true, gone.watermark())));
+      manifest
+          .dropped()
+          .forEach(gone -> all.add(of(manifest, gone.table(), true, gone.watermark())));
     }
     if (old != null) {
       for (Saved1 saved : old.tables) {
@@ -84,6 +86,7 @@ record BackupTable(
   void check(Path folder) {
     String content = "a part of table " + table.name();
     files.parallelStream()
-        .forEach(stored -> BackupManifest.check(folder.resolve(stored.file), stored.sha256, content));
+        .forEach(
+            stored -> BackupManifest.check(folder.resolve(stored.file), stored.sha256, content));
   }
 }

@@ -41,7 +41,9 @@ public final class Restore {
             : names.stream().map(this::named).distinct().toList();
   }
 
-  /** Checks the named tables, or all in the folder, and lists them as {@code --table} takes them. */
+  /**
+   * Checks the named tables, or all in the folder, and lists them as {@code --table} takes them.
+   */
   public void check() {
     List<BackupTable> tables = whole ? all : chosen;
     check(tables);
@@ -71,7 +73,10 @@ public final class Restore {
           .orElseThrow(() -> Problems.of("the backup has no table " + name, "--check lists them."));
     }
     BackupTable taken =
-        namesakes.stream().filter(saved -> !saved.dropped()).findFirst().orElse(namesakes.getFirst());
+        namesakes.stream()
+            .filter(saved -> !saved.dropped())
+            .findFirst()
+            .orElse(namesakes.getFirst());
     if (namesakes.size() > 1) {
       out.println(name + " stands for " + taken.label() + ". --table can name any of these:");
       namesakes.forEach(saved -> out.println("  " + saved.describe()));

@@ -16,7 +16,9 @@ import winnow.base.row.Table;
 import winnow.base.value.Identifiers;
 import winnow.tools.files.BackupTable.Stored;
 
-/** Sends tables' raw rows again in their first order, so that the same rows win, with new numbers. */
+/**
+ * Sends tables' raw rows again in their first order, so that the same rows win, with new numbers.
+ */
 final class RestoreOfTables {
   private final BackupCrew crew;
   private final Client control;

@@ -15,7 +15,8 @@ import winnow.cluster.ledger.TimelineCommand;
 
 /** A stretch of the timeline, by which a time gives the same watermark after a restore. */
 public record SavedStamps(List<Stamp> stamps) {
-  public static final Envelope<SavedStamps> FORMAT = new Envelope<>("backup stamps", 1, SavedStamps.class);
+  public static final Envelope<SavedStamps> FORMAT =
+      new Envelope<>("backup stamps", 1, SavedStamps.class);
   public static final int MAX_PAGES = 32;
 
   private static final int STAMPS_AT_ONCE = 1000;
