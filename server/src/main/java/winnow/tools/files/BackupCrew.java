@@ -58,6 +58,7 @@ public final class BackupCrew implements AutoCloseable {
   private final Dialer dialer;
   private final int jobs;
   private final Client control;
+  private final Client worker;
   private final long cluster;
   private final Map<Connection, Long> nodeOf = new ConcurrentHashMap<>();
   private final AtomicInteger dialed = new AtomicInteger();
@@ -72,6 +73,9 @@ public final class BackupCrew implements AutoCloseable {
     this.dialer = dialer;
     control = new Client(this::connectControl, "UTC");
     cluster = control.number("SELECT cluster_id FROM sys.coverage");
+    // It is only the model of its twins, which connect when they are used, and keep trying.
+    worker = new Client(this::connectWorker, "UTC");
+    worker.close();
     watchNodes();
     this.jobs = jobs == BY_NODES ? Math.clamp(2L * up.size(), 2, MAX_JOBS) : jobs;
   }
@@ -142,7 +146,7 @@ public final class BackupCrew implements AutoCloseable {
       Task<T> task,
       AtomicReference<@Nullable Throwable> failure,
       CountDownLatch working) {
-    try (Client client = new Client(this::connectWorker, "UTC")) {
+    try (Client client = worker.twin()) {
       for (T next = waiting.poll(); next != null; next = waiting.poll()) {
         T item = next;
         client.retrying(
@@ -164,7 +168,15 @@ public final class BackupCrew implements AutoCloseable {
   }
 
   private Connection connectControl() throws SQLException {
-    Connection open = anyNode.connect();
+    Connection open;
+    try {
+      open = anyNode.connect();
+    } catch (SQLException namedHostsAreDown) {
+      if (up.isEmpty()) {
+        throw namedHostsAreDown;
+      }
+      open = connectWorker();
+    }
     if (open.getNetworkTimeout() == 0) {
       open.setNetworkTimeout(Runnable::run, CONTROL_TIMEOUT_MILLIS);
     }
@@ -212,10 +224,10 @@ public final class BackupCrew implements AutoCloseable {
     Collections.rotate(living, (int) ProcessHandle.current().pid());
     up = living;
     List<Long> ids = living.stream().map(Node::id).toList();
-    for (Map.Entry<Connection, Long> entry : nodeOf.entrySet()) {
-      if (entry.getKey().isClosed() || !ids.contains(entry.getValue())) {
-        entry.getKey().abort(Runnable::run);
-        nodeOf.remove(entry.getKey());
+    for (Connection open : List.copyOf(nodeOf.keySet())) {
+      if (open.isClosed() || !ids.contains(nodeOf.get(open))) {
+        open.abort(Runnable::run);
+        nodeOf.remove(open);
       }
     }
   }
