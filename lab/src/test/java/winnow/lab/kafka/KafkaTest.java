@@ -5,6 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.rows;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -71,10 +81,13 @@ class KafkaTest {
     sendTrades(10_000, 50_000);
     await(db, "SELECT this_node LIKE 'retrying%' FROM sys.subscriptions WHERE name = 'feed'", "t");
     assertThat(broker.committed(group)).isEqualTo(20_000);
+    assertThat(rows(db, "SELECT value > 0 FROM sys.meters WHERE name = 'winnow.kafka.lag' AND tags = 'subscription=feed'"))
+        .containsExactly("t");
 
     cluster.start(1);
     await(() -> broker.committed(group), 60_000L);
     await(db, "SELECT count(*), sum(amount) FROM trades", "50000|1249975500.00");
+    await(db, "SELECT value FROM sys.meters WHERE name = 'winnow.kafka.lag' AND tags = 'subscription=feed'", "0");
     cluster.start(2);
   }
 
@@ -111,7 +124,10 @@ class KafkaTest {
 
     assertThatThrownBy(() -> execute(db, "DROP TABLE notes"))
         .hasMessageContaining("DROP SUBSCRIPTION");
+    assertThat(ledgerFilesWith(Broker.PASSWORD)).isEmpty();
+    await(() -> files("kafka-keys").size(), 3);
     execute(db, "DROP SUBSCRIPTION lines; DROP TABLE notes");
+    await(() -> files("kafka-keys"), List.of());
   }
 
   @Test
@@ -160,6 +176,162 @@ class KafkaTest {
     assertThat(rows(db, "SELECT kafka_offset, error FROM slow_rejected"))
         .containsExactly("1|Kafka deleted the messages at offsets 1 to 3 before they were read");
     execute(db, "DROP SUBSCRIPTION slow");
+  }
+
+  @Test
+  void anOutageHidesNeitherRetentionBeforeTheFirstMessageNorATopicMadeAgain() throws Exception {
+    broker.createTopic("fresh", 1);
+    broker.createTopic("remade", 1);
+    send("remade", 0, 12);
+    String group = subscribe("remade");
+    await(() -> broker.committed(group), 12L);
+    subscribe("fresh");
+    IntStream.range(0, 3).forEach(cluster::pause);
+    try {
+      // The broker answers a waiting fetch within half a second.
+      Thread.sleep(1000);
+      send("fresh", 0, 10);
+      broker.deleteBefore("fresh", 6);
+      broker.deleteTopic("remade");
+      broker.createTopic("remade", 1);
+      try (var producer = broker.producer(Map.of())) {
+        IntStream.range(100, 120).forEach(id -> producer.send(message("remade", id, "")));
+      }
+    } finally {
+      IntStream.range(0, 3).forEach(cluster::resume);
+    }
+    await(() -> broker.committed(group), 20L);
+    await(db, "SELECT count(*), min(id) FROM fresh", "4|6");
+    await(db, "SELECT count(*) FROM remade", "32");
+    assertThat(rows(db, "SELECT error FROM fresh_rejected"))
+        .singleElement(STRING)
+        .startsWith("Kafka deleted the messages at offsets 0 to 5 before they were read");
+    assertThat(rows(db, "SELECT error FROM remade_rejected"))
+        .singleElement(STRING)
+        .contains("made again");
+    execute(db, "DROP SUBSCRIPTION fresh; DROP SUBSCRIPTION remade");
+  }
+
+  @Test
+  void abortedMessagesAreNeitherStoredNorMissed() throws Exception {
+    broker.createTopic("undone", 1);
+    String group = subscribe("undone");
+    try (var producer = broker.producer(Map.of("transactional.id", "undone"))) {
+      producer.initTransactions();
+      for (int id = 0; id < 4; id++) {
+        producer.beginTransaction();
+        producer.send(message("undone", id, "")).get();
+        if (id == 1) {
+          producer.commitTransaction();
+        } else {
+          producer.abortTransaction();
+        }
+      }
+    }
+    await(() -> broker.committed(group), 8L);
+    await(db, "SELECT id FROM raw.undone", "1");
+    assertThat(rows(db, "SELECT error FROM undone_rejected")).isEmpty();
+    execute(db, "DROP SUBSCRIPTION undone");
+  }
+
+  @Test
+  void aCompactedTopicIsRefusedAlsoIfItBecomesOneLater() throws Exception {
+    broker.createTopic("turned", 1);
+    subscribe("turned");
+    broker.setCleanupPolicy("turned", "compact,delete");
+    await(
+        db,
+        "SELECT this_node LIKE '%is compacted%' FROM sys.subscriptions WHERE name = 'turned'",
+        "t");
+    execute(db, "DROP SUBSCRIPTION turned; DROP TABLE turned");
+    assertThatThrownBy(() -> subscribe("turned")).hasMessageContaining("is compacted");
+  }
+
+  @Test
+  void messagesThatUnpackToMoreThanANodeHasAreReadInPieces() throws Exception {
+    broker.createTopic("padded", 1);
+    Map<String, Object> packing =
+        Map.of(
+            "compression.type", "zstd",
+            "batch.size", 16 << 20,
+            "linger.ms", 200,
+            "max.request.size", 200 << 20,
+            "buffer.memory", 200 << 20);
+    try (var producer = broker.producer(packing)) {
+      String padding = " ".repeat(400_000);
+      IntStream.range(0, 1500).forEach(id -> producer.send(message("padded", id, padding)));
+      producer.send(message("padded", -1, " ".repeat(100 << 20))).get();
+      producer.send(message("padded", 1500, "")).get();
+    }
+    String group = subscribe("padded");
+    await(() -> broker.committed(group), 1502L);
+    await(db, "SELECT count(*), min(id) FROM raw.padded", "1501|0");
+    assertThat(rows(db, "SELECT kafka_offset, error FROM padded_rejected"))
+        .singleElement(STRING)
+        .startsWith("1500|the message has 104857609 bytes");
+    assertThat(rows(db, "SELECT count(*) FROM sys.nodes WHERE up")).containsExactly("3");
+    execute(db, "DROP SUBSCRIPTION padded");
+  }
+
+  @Test
+  void aPortThatSpeaksAnotherProtocolShowsInTheStatus() throws Exception {
+    execute(db, "CREATE TABLE astray (id int PRIMARY KEY)");
+    execute(
+        db,
+        "CREATE SUBSCRIPTION astray CONNECTION '%s' TOPIC 'any' INTO astray".formatted(broker.secured));
+    await(
+        db,
+        "SELECT this_node LIKE '%the option tls%' FROM sys.subscriptions WHERE name = 'astray'",
+        "t");
+    execute(db, "DROP SUBSCRIPTION astray");
+  }
+
+  /** Makes a table and a subscription that have the topic's name, and returns the group. */
+  private static String subscribe(String topic) throws SQLException {
+    execute(db, "CREATE TABLE " + topic + " (id int PRIMARY KEY)");
+    execute(
+        db,
+        "CREATE SUBSCRIPTION %1$s CONNECTION '%2$s' TOPIC '%1$s' INTO %1$s"
+            .formatted(topic, broker.plain));
+    return rows(db, "SELECT consumer_group FROM sys.subscriptions WHERE name = '" + topic + "'")
+        .getFirst();
+  }
+
+  private static ProducerRecord<String, String> message(String topic, int id, String padding) {
+    return new ProducerRecord<>(topic, "{\"id\":" + id + padding + "}");
+  }
+
+  private static void send(String topic, int from, int to) {
+    IntStream.range(from, to).forEach(id -> broker.send(topic, "", "{\"id\":" + id + "}"));
+    broker.flush();
+  }
+
+  private static List<Path> files(String folder) throws IOException {
+    List<Path> found = new ArrayList<>();
+    for (int node = 0; node < cluster.nodes(); node++) {
+      if (Files.exists(cluster.folder(node).resolve(folder))) {
+        try (Stream<Path> all = Files.walk(cluster.folder(node).resolve(folder))) {
+          found.addAll(all.filter(Files::isRegularFile).toList());
+        }
+      }
+    }
+    return found;
+  }
+
+  /** Also in base 64, at each of its three alignments. */
+  private static List<Path> ledgerFilesWith(String secret) throws IOException {
+    List<String> forms = new ArrayList<>(List.of(secret));
+    for (int skip = 0; skip < 3; skip++) {
+      forms.add(Base64.getEncoder().encodeToString(secret.substring(skip, skip + 9).getBytes(UTF_8)));
+    }
+    List<Path> found = new ArrayList<>();
+    assertThat(files("ledger")).isNotEmpty();
+    for (Path file : files("ledger")) {
+      if (forms.stream().anyMatch(Files.readString(file, ISO_8859_1)::contains)) {
+        found.add(file);
+      }
+    }
+    return found;
   }
 
   private static void sendTrades(int from, int to) {
