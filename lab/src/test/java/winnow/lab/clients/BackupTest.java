@@ -84,6 +84,8 @@ class BackupTest {
     execute(old, "ALTER TABLE trades ADD COLUMN desk integer; DROP TABLE remade");
     execute(old, "CREATE TABLE remade (id integer PRIMARY KEY); INSERT INTO remade VALUES (3)");
     execute(old, "INSERT INTO trades SELECT g, 3, 9 FROM generate_series(150001, 300000) g");
+    execute(old, "CREATE VIEW sevens AS SELECT * FROM trades WHERE id = 7; CREATE ROLE guest");
+    execute(old, "GRANT SELECT ON sevens TO guest");
     saved = number(old, "SELECT watermark()");
     assertThat(run(source, "backup", backup)).startsWith("150,001 rows added");
   }
@@ -114,6 +116,10 @@ class BackupTest {
         assertThat(asOf(db, watermark, REPORT)).isEqualTo(asOf(old, watermark, REPORT));
       }
       assertThat(rows(db, "SELECT * FROM sys.roles")).contains("auditor|reader");
+      try (Connection guest = connect(fresh, "guest")) {
+        assertThat(rows(guest, "SELECT id, copy FROM sevens")).containsExactly("7|1");
+        assertThatThrownBy(() -> rows(guest, REPORT)).hasMessageContaining("permission denied");
+      }
       assertThat(rows(db, "SELECT winners, excluded FROM sys.coverage"))
           .containsExactly("300009|50002");
 
@@ -161,8 +167,8 @@ class BackupTest {
         manifest.parts().stream().filter(p -> p.columns() == 3).findFirst().orElseThrow();
     String name = part.table() + "-" + part.from() + "-" + part.to() + ".part";
     try (InputStream rows = Files.newInputStream(backup.resolve(name))) {
-      String call = "CALL sys.restore_part('%s', 'trades', 3, %s, %s)";
-      assertThat(copies.copyIn(call.formatted(manifest.cut().name(), part.from(), part.to()), rows))
+      String call = "CALL sys.restore_part('%s', 'trades', 3, %s, %s)".formatted(manifest.cut().name(), part.from(), part.to());
+      assertThat(copies.copyIn(call, rows))
           .isEqualTo(part.rows());
     }
   }
@@ -175,6 +181,12 @@ class BackupTest {
         .contains("numbered anew");
     assertThat(rows(old, EVERY_ROW.formatted("copied")))
         .isEqualTo(rows(old, EVERY_ROW.formatted("every")));
+
+    // It stops at the very end, since a view has the name, and then goes on from its last part.
+    assertThat(run(source, "restore", backup, "--table=trades", "--as=sevens")).contains("winnow: ");
+    assertThat(run(source, "restore", backup, "--table=trades", "--as=resumed"))
+        .contains("resumed: 300,001 winners");
+    assertThat(number(old, "SELECT count(*) FROM raw.resumed WHERE copy = 1")).isEqualTo(200_000);
 
     String first = droppedTable(backup);
     assertThat(run(source, "restore", backup, "--table=" + first, "--as=found"))
@@ -206,8 +218,7 @@ class BackupTest {
     String url = "--url=postgresql://auditor@" + host + "/winnow";
     assertThat(run(List.of("backup", dir.resolve("own").toString(), url)))
         .contains("Passwords are not saved");
-    try (Connection reader =
-        DriverManager.getConnection("jdbc:postgresql://" + host + "/winnow?user=auditor")) {
+    try (Connection reader = connect(source, "auditor")) {
       assertThatThrownBy(() -> execute(reader, "CALL sys.restore_skip(1)"))
           .hasMessageContaining("permission denied");
     }
@@ -229,6 +240,11 @@ class BackupTest {
         assertThat(said).startsWith("winnow: ");
       }
     }
+  }
+
+  private static Connection connect(ProcessCluster cluster, String role) throws SQLException {
+    String host = cluster.endpoints().hosts().getFirst();
+    return DriverManager.getConnection("jdbc:postgresql://" + host + "/winnow?user=" + role);
   }
 
   private static String mode(Path file) throws IOException {

@@ -70,7 +70,7 @@ public record Subscription(
         node.host().network().call(node.ledger().self(), request, ADMIT_MILLIS));
   }
 
-  static Subscription of(
+  private static Subscription of(
       Statement.CreateSubscription create, String group, Target target, Variables variables) {
     Subscription made =
         new Subscription(

@@ -1,6 +1,7 @@
 package winnow.tools.files;
 
 import com.github.luben.zstd.ZstdInputStream;
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
@@ -44,7 +45,7 @@ final class RestoreOfTables {
       if (present.contains(name) || names.indexOf(name) != names.lastIndexOf(name)) {
         throw Problems.of(
             "table " + name + " exists already, and its rows would beat the backup's",
-            "Drop it first, or restore it under another name with --table and --as.");
+            "Drop it first, name only other tables with --table, or give it another name with --as.");
       }
     }
     control.number(BackupCalls.of("restore_skip", watermark));
@@ -60,11 +61,12 @@ final class RestoreOfTables {
     }
   }
 
+  /** The table gets its name once it is whole, so no reader or feed meets it half filled. */
   private void restore(BackupTable saved, String name, long all) throws SQLException, IOException {
-    Table table = new Table(0, name, saved.table().fields(), saved.table().key());
+    Table table = new Table(0, workingName(saved), saved.table().fields(), saved.table().key());
     Schema.create(control, table);
     crew.run(
-        saved.files(),
+        unsent(saved, winners(table)),
         1,
         (open, file) -> send(open, table, file, saved.hasNumbers()),
         () -> progress.show(name, (double) sent.get() / all, sent.get()));
@@ -72,18 +74,42 @@ final class RestoreOfTables {
     long found = winners(table);
     if (found != saved.winners()) {
       throw Problems.of(
-          "table %s has %,d winners, but the backup has %,d"
-              .formatted(name, found, saved.winners()),
-          "Stop its feeds, drop it, and restore it again.");
+          "table %s has %,d winners, but the backup has %,d".formatted(table.name(), found, saved.winners()),
+          "Drop it, and restore again.");
     }
+    // A try whose answer was lost may have renamed it already.
+    String rename = "ALTER TABLE IF EXISTS " + table.name() + " RENAME TO " + Identifiers.quote(name);
+    control.retrying(
+        open -> {
+          Client.execute(open, rename);
+          return true;
+        });
     out.printf("%s: %,d winners, as in the backup%n", name, found);
     out.flush();
   }
 
-  /** Of all rows that have been acknowledged, through whichever node. */
+  private static String workingName(BackupTable saved) {
+    return "restoring_" + Hashing.murmur3_128().hashUnencodedChars(saved.toString());
+  }
+
+  /** Rows are stored in order, so a file is whole if a winner of a later one is there. */
+  private List<Stored> unsent(BackupTable saved, long winnersThere) {
+    List<Stored> files = saved.files();
+    for (long left = winnersThere; files.size() > 1 && left > files.getFirst().winners(); ) {
+      left -= files.getFirst().winners();
+      sent.addAndGet(files.getFirst().rows());
+      files = files.subList(1, files.size());
+    }
+    return files;
+  }
+
   private long winners(Table table) throws SQLException, IOException {
-    control.query(BackupCalls.of("backup_cut"), _ -> true);
-    return control.number("SELECT count(*) FROM " + Identifiers.quote(table.name()));
+    return control.retrying(
+        open -> {
+          Client.execute(open, "SET winnow.fresh = on");
+          String count = "SELECT count(*) FROM " + table.name();
+          return Client.query(open, count, row -> row.getLong(1)).getFirst();
+        });
   }
 
   private void send(Connection open, Table table, Stored file, boolean hasNumbers)
