@@ -102,7 +102,7 @@ class BackupTest {
       Instant beforeRestore = Instant.now();
       restoreOnePart(db);
       assertThatThrownBy(() -> rows(db, REPORT)).hasMessageContaining("being restored");
-      assertThatThrownBy(() -> execute(db, "DROP TABLE trades"))
+      assertThatThrownBy(() -> execute(db, "DROP TABLE every"))
           .hasMessageContaining("being restored");
       fresh.kill(2);
 

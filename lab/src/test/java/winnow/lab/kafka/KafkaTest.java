@@ -96,7 +96,7 @@ class KafkaTest {
     broker.createTopic("notes", 1);
     // The two unterminated quotes would pair up if the messages were read as one text.
     for (String message :
-        Arrays.asList("a;1", "b;x", "\"c;3", "d\";4", null, "e;5\nf;6\n", "g;7\nh")) {
+        Arrays.asList("a;1", "b;x", "\"c;3", "d\";4", null, "e;5\nf;6\n", "g;7\nh", "12\" x 14\";8")) {
       broker.send("notes", "", message);
     }
     execute(db, "CREATE TABLE notes (id int PRIMARY KEY, note text)");
@@ -110,13 +110,12 @@ class KafkaTest {
                 broker.secured,
                 Broker.PASSWORD,
                 Broker.pem("CERTIFICATE", credentials.authority().getEncoded())));
-    await(db, "SELECT * FROM notes ORDER BY id", "1|a", "5|e", "6|f");
+    await(db, "SELECT * FROM notes ORDER BY id", "1|a", "4|d\"", "5|e", "6|f", "8|12\" x 14\"");
     await(
         db,
         "SELECT kafka_offset, message FROM lines_rejected ORDER BY 1",
         "1|b;x",
         "2|\"c;3",
-        "3|d\";4",
         "4|",
         "6|g;7\nh");
     assertThat(rows(db, "SELECT error FROM lines_rejected WHERE kafka_offset = 1").getFirst())

@@ -3,6 +3,7 @@ package winnow.door.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Bytes;
 import java.io.ByteArrayInputStream;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import winnow.door.copy.CopyOptions;
 import winnow.door.copy.CopyReader;
 import winnow.door.copy.JsonRows;
 import winnow.door.copy.OpenRows;
+import winnow.door.copy.RowScanner;
 import winnow.door.copy.Target;
 import winnow.door.session.Session;
 import winnow.door.session.Subscription;
@@ -37,6 +39,7 @@ final class Delivery {
   private final ClientMemory memory;
   private final long maxHeldBytes;
   private final CopyOptions csv;
+  private final RowScanner scanner;
   private final List<KafkaMessage> rejections = new ArrayList<>();
   private long rows;
 
@@ -46,6 +49,7 @@ final class Delivery {
     this.session = session;
     this.memory = memory;
     csv = subscription.csvOptions();
+    scanner = new RowScanner(csv);
   }
 
   long rows() {
@@ -86,12 +90,24 @@ final class Delivery {
     if (!subscription.csv()) {
       return value[0] == '{';
     }
-    int quotes = 0;
-    for (byte c : value) {
-      quotes += c == csv.quote() ? 1 : 0;
+    // A message may begin with a byte order mark.
+    if (value[0] == (byte) 0xef) {
+      return false;
     }
-    // A message may begin with a byte order mark, or be COPY's end marker.
-    return quotes % 2 == 0 && value[0] != (byte) 0xef && value[0] != '\\';
+    return csv.quoting() == CopyOptions.Quoting.AROUND
+        ? isWhole(value)
+        : !Bytes.contains(value, csv.quote()) && !Bytes.contains(value, (byte) '\\');
+  }
+
+  private boolean isWhole(byte[] lines) {
+    try {
+      for (int at = 0; at < lines.length; at = scanner.next()) {
+        scanner.scan(lines, at, lines.length, true);
+      }
+      return true;
+    } catch (WinnowException malformed) {
+      return false;
+    }
   }
 
   /** Adds all the messages' rows and returns nothing, or adds none and returns what is wrong. */

@@ -40,7 +40,7 @@ public record Subscription(
   private static final long ADMIT_MILLIS = 30_000;
   private static final Envelope<Subscription> FORMAT =
       new Envelope<>("subscription", 1, Subscription.class);
-  private static final Set<String> CSV_OPTIONS = Set.of("delimiter", "null", "quote");
+  private static final Set<String> CSV_OPTIONS = Set.of("delimiter", "null", "quote", "quoting");
 
   /** No setting of Kafka's client is passed through, because some of those load code. */
   private static final Map<String, String> OTHER_OPTIONS =
@@ -156,7 +156,7 @@ public record Subscription(
   }
 
   public CopyOptions csvOptions() {
-    Map<String, List<String>> given = new HashMap<>(Map.of("format", List.of("csv")));
+    Map<String, List<String>> given = new HashMap<>(Map.of("format", List.of("csv"), "quoting", List.of("auto")));
     for (String option : CSV_OPTIONS) {
       if (options.containsKey(option)) {
         given.put(option, List.of(option(option, "")));
@@ -178,7 +178,7 @@ public record Subscription(
           PRIMARY KEY (topic, kafka_partition, kafka_offset, kafka_time))
         """
             .formatted(Identifiers.quote(rejectedTable()));
-    return (Statement.CreateTable) Script.single(Sql.of(sql));
+    return (Statement.CreateTable) ((Statement.Logged) Script.single(Sql.of(sql))).change();
   }
 
   /** Without the options, which may hold a password. */
