@@ -85,10 +85,10 @@ class KafkaTest {
         .containsExactly("t");
 
     cluster.start(1);
+    cluster.start(2);
     await(() -> broker.committed(group), 60_000L);
     await(db, "SELECT count(*), sum(amount) FROM trades", "50000|1249975500.00");
     await(db, "SELECT value FROM sys.meters WHERE name = 'winnow.kafka.lag' AND tags = 'subscription=feed'", "0");
-    cluster.start(2);
   }
 
   @Test
