@@ -167,9 +167,10 @@ class BackupTest {
         manifest.parts().stream().filter(p -> p.columns() == 3).findFirst().orElseThrow();
     String name = part.table() + "-" + part.from() + "-" + part.to() + ".part";
     try (InputStream rows = Files.newInputStream(backup.resolve(name))) {
-      String call = "CALL sys.restore_part('%s', 'trades', 3, %s, %s)".formatted(manifest.cut().name(), part.from(), part.to());
-      assertThat(copies.copyIn(call, rows))
-          .isEqualTo(part.rows());
+      String call =
+          "CALL sys.restore_part('%s', 'trades', 3, %s, %s)"
+              .formatted(manifest.cut().name(), part.from(), part.to());
+      assertThat(copies.copyIn(call, rows)).isEqualTo(part.rows());
     }
   }
 
@@ -183,7 +184,8 @@ class BackupTest {
         .isEqualTo(rows(old, EVERY_ROW.formatted("every")));
 
     // It stops at the very end, since a view has the name, and then goes on from its last part.
-    assertThat(run(source, "restore", backup, "--table=trades", "--as=sevens")).contains("winnow: ");
+    assertThat(run(source, "restore", backup, "--table=trades", "--as=sevens"))
+        .contains("winnow: ");
     assertThat(run(source, "restore", backup, "--table=trades", "--as=resumed"))
         .contains("resumed: 300,001 winners");
     assertThat(number(old, "SELECT count(*) FROM raw.resumed WHERE copy = 1")).isEqualTo(200_000);
@@ -218,6 +220,9 @@ class BackupTest {
     String url = "--url=postgresql://auditor@" + host + "/winnow";
     assertThat(run(List.of("backup", dir.resolve("own").toString(), url)))
         .contains("Passwords are not saved");
+    String guest = url.replace("auditor", "guest");
+    assertThat(run(List.of("backup", dir.toString(), guest))).contains("permission denied");
+    assertThat(run(List.of("verify", guest))).contains("permission denied");
     try (Connection reader = connect(source, "auditor")) {
       assertThatThrownBy(() -> execute(reader, "CALL sys.restore_skip(1)"))
           .hasMessageContaining("permission denied");

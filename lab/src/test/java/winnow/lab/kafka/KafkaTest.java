@@ -1,28 +1,28 @@
 package winnow.lab.kafka;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.rows;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.util.ArrayList;
-import java.util.Base64;
-import java.util.Map;
-import java.util.stream.Stream;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -81,14 +81,20 @@ class KafkaTest {
     sendTrades(10_000, 50_000);
     await(db, "SELECT this_node LIKE 'retrying%' FROM sys.subscriptions WHERE name = 'feed'", "t");
     assertThat(broker.committed(group)).isEqualTo(20_000);
-    assertThat(rows(db, "SELECT value > 0 FROM sys.meters WHERE name = 'winnow.kafka.lag' AND tags = 'subscription=feed'"))
+    assertThat(
+            rows(
+                db,
+                "SELECT value > 0 FROM sys.meters WHERE name = 'winnow.kafka.lag' AND tags = 'subscription=feed'"))
         .containsExactly("t");
 
     cluster.start(1);
     cluster.start(2);
     await(() -> broker.committed(group), 60_000L);
     await(db, "SELECT count(*), sum(amount) FROM trades", "50000|1249975500.00");
-    await(db, "SELECT value FROM sys.meters WHERE name = 'winnow.kafka.lag' AND tags = 'subscription=feed'", "0");
+    await(
+        db,
+        "SELECT value FROM sys.meters WHERE name = 'winnow.kafka.lag' AND tags = 'subscription=feed'",
+        "0");
   }
 
   @Test
@@ -96,7 +102,8 @@ class KafkaTest {
     broker.createTopic("notes", 1);
     // The two unterminated quotes would pair up if the messages were read as one text.
     for (String message :
-        Arrays.asList("a;1", "b;x", "\"c;3", "d\";4", null, "e;5\nf;6\n", "g;7\nh", "12\" x 14\";8")) {
+        Arrays.asList(
+            "a;1", "b;x", "\"c;3", "d\";4", null, "e;5\nf;6\n", "g;7\nh", "12\" x 14\";8")) {
       broker.send("notes", "", message);
     }
     execute(db, "CREATE TABLE notes (id int PRIMARY KEY, note text)");
@@ -277,7 +284,8 @@ class KafkaTest {
     execute(db, "CREATE TABLE astray (id int PRIMARY KEY)");
     execute(
         db,
-        "CREATE SUBSCRIPTION astray CONNECTION '%s' TOPIC 'any' INTO astray".formatted(broker.secured));
+        "CREATE SUBSCRIPTION astray CONNECTION '%s' TOPIC 'any' INTO astray"
+            .formatted(broker.secured));
     await(
         db,
         "SELECT this_node LIKE '%the option tls%' FROM sys.subscriptions WHERE name = 'astray'",
@@ -321,7 +329,8 @@ class KafkaTest {
   private static List<Path> ledgerFilesWith(String secret) throws IOException {
     List<String> forms = new ArrayList<>(List.of(secret));
     for (int skip = 0; skip < 3; skip++) {
-      forms.add(Base64.getEncoder().encodeToString(secret.substring(skip, skip + 9).getBytes(UTF_8)));
+      forms.add(
+          Base64.getEncoder().encodeToString(secret.substring(skip, skip + 9).getBytes(UTF_8)));
     }
     List<Path> found = new ArrayList<>();
     assertThat(files("ledger")).isNotEmpty();

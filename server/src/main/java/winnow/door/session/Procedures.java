@@ -67,6 +67,7 @@ final class Procedures {
 
   Prepared prepare(String name) {
     return switch (name + "/" + arguments.size()) {
+      case "require_reader/0" -> bytes(() -> new byte[0]);
       case "backup_cut/0" -> bytes(this::cut);
       case "backup_stamps/2" -> bytes(() -> stamps(number(0), number(1)));
       case "backup_part/5" ->
@@ -294,7 +295,7 @@ final class Procedures {
         Type.BYTEA,
         () -> {
           session.transaction().catchUpOnce();
-          session.require(Roles.Right.READER, "make a backup");
+          session.require(Roles.Right.READER, "read all tables");
           byte[] value = backupStep.get();
           return Batch.of(new BytesColumn(value, new int[] {0, value.length}, null, 1));
         });

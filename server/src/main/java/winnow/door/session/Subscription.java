@@ -156,7 +156,8 @@ public record Subscription(
   }
 
   public CopyOptions csvOptions() {
-    Map<String, List<String>> given = new HashMap<>(Map.of("format", List.of("csv"), "quoting", List.of("auto")));
+    Map<String, List<String>> given =
+        new HashMap<>(Map.of("format", List.of("csv"), "quoting", List.of("auto")));
     for (String option : CSV_OPTIONS) {
       if (options.containsKey(option)) {
         given.put(option, List.of(option(option, "")));

@@ -61,6 +61,10 @@ record VerifyPlan(long cluster, int from, int to, List<VerifyPlan.Subject> table
     try (Statement statement = open.createStatement()) {
       // The sys tables show this node's own state, which a linearizable read brings up to date.
       statement.execute("SELECT watermark()");
+      if (names.isEmpty()) {
+        // Any other role sees only some of the tables.
+        statement.execute("CALL sys.require_reader()");
+      }
       Map<String, List<String>> keys = keys(statement);
       for (String name : names) {
         if (!keys.containsKey(name)) {

@@ -74,11 +74,13 @@ final class RestoreOfTables {
     long found = winners(table);
     if (found != saved.winners()) {
       throw Problems.of(
-          "table %s has %,d winners, but the backup has %,d".formatted(table.name(), found, saved.winners()),
+          "table %s has %,d winners, but the backup has %,d"
+              .formatted(table.name(), found, saved.winners()),
           "Drop it, and restore again.");
     }
     // A try whose answer was lost may have renamed it already.
-    String rename = "ALTER TABLE IF EXISTS " + table.name() + " RENAME TO " + Identifiers.quote(name);
+    String rename =
+        "ALTER TABLE IF EXISTS " + table.name() + " RENAME TO " + Identifiers.quote(name);
     control.retrying(
         open -> {
           Client.execute(open, rename);
