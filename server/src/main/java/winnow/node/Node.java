@@ -94,7 +94,8 @@ public final class Node {
     system.addAll(DefinitionTables.all());
     system.add(new StatActivity());
     QueryEngine engine = Queries.start(host, ledger, data.store(), data.lookup(), system);
-    Sessions sessions = Sessions.start(host, ledger, lag, data.ingest(), engine);
+    Sessions sessions =
+        Sessions.start(host, ledger, lag, data.ingest(), TimedQueries.of(host, engine));
     sessions.backends().serve();
     subscribers.start(sessions);
     SslContext tls = credentials == null ? null : credentials.forAcceptingClients();

@@ -49,12 +49,16 @@ final class Share {
   private int unfinished;
 
   Share(Step.Start stage, Execution execution, Network network, Reads reads, long poolBytes) {
-    this.bufferBytes = Math.min(BUFFER_BYTES, poolBytes / 40);
+    this.bufferBytes = Math.min(BUFFER_BYTES, poolBytes / 64);
     this.stage = stage;
     this.execution = execution;
     this.network = network;
     this.output = new Output(stage.bucketCount(), execution.scratch(), poolBytes / 6);
     this.read = stage.rows() == null ? null : reads.open(stage.rows(), stage.fragment());
+    if (!execution.scratch().reserve().tryRequire(stage.fragment().sizeBytes())) {
+      throw new WinnowException(
+          SqlState.OUT_OF_MEMORY, "out of memory for the plan of a shuffle", "Try again later.");
+    }
     this.buckets = new LinkedBlockingQueue<>(stage.buckets());
   }
 

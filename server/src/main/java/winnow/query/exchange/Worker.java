@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -27,7 +29,12 @@ final class Worker {
   private static final long LEASE_MILLIS = 20_000;
   private static final long CATCH_UP_MILLIS = 500;
   private static final int MAX_JOBS = 256;
-  private static final int MAX_BUSY_SHARES = 4;
+  private static final int MAX_YOUNG_SHARES = 4;
+
+  /** An older share may never end, so others start beside it, as far as memory allows. */
+  private static final long YOUNG_MILLIS = 2000;
+
+  private static final long MEMORY_PER_SHARE = 20 << 20;
 
   private final Host host;
   private final Ledger ledger;
@@ -42,6 +49,8 @@ final class Worker {
 
   private final Map<Long, Lease> jobs = new HashMap<>();
   private final Queue<Share> waiting = new ArrayDeque<>();
+  private final Set<Share> young = new HashSet<>();
+  private final long maxBusyShares;
   private int busyShares;
 
   /** What this node holds for one job, for as long as it hears of it. */
@@ -61,6 +70,7 @@ final class Worker {
     this.reads = reads;
     this.workspace = workspace;
     this.threads = threads;
+    this.maxBusyShares = Math.max(MAX_YOUNG_SHARES, workspace.memoryBytes() / MEMORY_PER_SHARE);
     this.loop = host.loop("exchange");
   }
 
@@ -111,19 +121,28 @@ final class Worker {
 
   /** A share needs only finished stages, so making it wait cannot deadlock. */
   private void startWaiting() {
-    while (busyShares < MAX_BUSY_SHARES && !waiting.isEmpty()) {
+    while (young.size() < MAX_YOUNG_SHARES && busyShares < maxBusyShares && !waiting.isEmpty()) {
       Share share = waiting.remove();
+      young.add(share);
+      busyShares++;
       // On a busy node, more threads would only add to the memory in use.
-      share.start(pool, Math.max(1, threads / ++busyShares));
+      share.start(pool, Math.max(1, threads / busyShares));
+      Loop.Timer aging = loop.after(YOUNG_MILLIS, () -> makeRoomAfter(share));
       share
           .result()
           .whenCompleteAsync(
               (_, _) -> {
+                aging.cancel();
                 busyShares--;
-                startWaiting();
+                makeRoomAfter(share);
               },
               loop);
     }
+  }
+
+  private void makeRoomAfter(Share share) {
+    young.remove(share);
+    startWaiting();
   }
 
   private @Nullable Lease heardOf(long id) {

@@ -6,7 +6,9 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.query.exec.Execution;
+import winnow.query.exec.PlanWeight;
 import winnow.query.exec.Streams;
+import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Bindings;
 import winnow.query.plan.Plan;
 
@@ -34,6 +36,12 @@ public record Fragment(
 
   public Plan.Scan scan() {
     return scansOf(plan).getFirst();
+  }
+
+  /** About how much heap it takes. */
+  public long sizeBytes() {
+    return PlanWeight.of(plan)
+        + inputs.stream().flatMap(List::stream).mapToLong(Vectors::heapBytes).sum();
   }
 
   boolean aggregates() {

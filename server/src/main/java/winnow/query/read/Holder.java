@@ -20,6 +20,9 @@ final class Holder {
   /** A holder further behind than this is passed over for another. */
   private static final long CATCH_UP_MILLIS = 500;
 
+  /** One row by its key goes before the small scans, which may compute anything. */
+  private static final long FETCH_LEAD_MILLIS = 10_000;
+
   private static final int MAX_DEFAULT_THREADS = 16;
 
   /** What all of a holder's turns use. */
@@ -67,7 +70,7 @@ final class Holder {
     host.network()
         .serve(
             RowFetch.Ask.class,
-            work -> holder.lookups.submit(0, work),
+            work -> holder.lookups.submit(-FETCH_LEAD_MILLIS, work),
             (_, ask) -> rows.answer(ask));
     return rows;
   }

@@ -14,9 +14,7 @@ import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
 import winnow.query.exec.Execution;
-import winnow.query.exec.PlanWeight;
 import winnow.query.exec.memory.QueryTask;
-import winnow.query.exec.vector.Vectors;
 import winnow.rows.segment.Segment;
 import winnow.rows.segment.Supply;
 
@@ -116,10 +114,7 @@ final class Turn {
     ReadPlan.requireReadable(state, request.watermark(), request.fragment().scan().table().id());
     execution = shared.workspace().open(request.fragment().bindings());
     pipeline = new Pipeline(request.fragment(), execution);
-    long requestBytes = PlanWeight.of(request.fragment().plan());
-    for (List<Batch> input : request.fragment().inputs()) {
-      requestBytes += input.stream().mapToLong(Vectors::heapBytes).sum();
-    }
+    long requestBytes = request.fragment().sizeBytes();
     if (requestBytes > SMALL_REQUEST_BYTES
         && !execution.scratch().reserve().tryRequire(requestBytes)) {
       throw new WinnowException(SqlState.UNAVAILABLE, "its queries have no memory left");

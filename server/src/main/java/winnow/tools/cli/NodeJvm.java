@@ -70,8 +70,6 @@ public final class NodeJvm {
               "-XX:+UseG1GC",
               "-XX:G1HeapRegionSize=8m",
               "-XX:MaxGCPauseMillis=50",
-              // Queries ask for a collection when the heap is crowded. It must not pause the feeds.
-              "-XX:+ExplicitGCInvokesConcurrent",
               // Memory that is given back has to be zeroed again in the next burst's pauses.
               "-XX:MaxHeapFreeRatio=100",
               // Left alone, garbage would fill the heap, which the page cache has better uses for.

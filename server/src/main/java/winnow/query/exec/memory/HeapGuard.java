@@ -1,41 +1,47 @@
 package winnow.query.exec.memory;
 
-import java.util.concurrent.locks.ReentrantLock;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 
 /**
- * The last defence, against sizes that were misjudged: while the heap itself is nearly full,
- * queries stand still for a collection. If that does not help, the one that asked is refused, which
- * is likeliest to be the one that allocates most.
+ * The last defence, against sizes that were misjudged. The collector keeps a tenth of the heap free
+ * for as long as it can. When it no longer does, a full collection shows whether that is garbage.
+ * If it is not, the long queries that run in the next moment are refused.
  */
 final class HeapGuard {
-  private static final double CROWDED = 0.88;
-  private static final double RELIEVED = 0.82;
-  private static final ReentrantLock COLLECTING = new ReentrantLock();
+  private static final double CROWDED = 0.95;
+  private static final double RELIEVED = 0.85;
+  private static final long REFUSING_NANOS = 200_000_000;
+
+  private static volatile long fullSinceNanos = System.nanoTime() - REFUSING_NANOS;
 
   private HeapGuard() {}
 
-  static void requireRoom(long bytes) {
-    if (!passes(CROWDED, bytes) && !COLLECTING.isLocked()) {
-      return;
+  static void requireRoom() {
+    if (passes(CROWDED)) {
+      collect();
     }
-    COLLECTING.lock();
-    try {
-      if (passes(CROWDED, bytes)) {
-        System.gc();
-        if (passes(RELIEVED, bytes)) {
-          throw new WinnowException(
-              SqlState.OUT_OF_MEMORY, "out of memory: this node's heap is full", Commons.ADVICE);
-        }
-      }
-    } finally {
-      COLLECTING.unlock();
+    if (isRefusing()) {
+      throw new WinnowException(
+          SqlState.OUT_OF_MEMORY, "out of memory: this node's heap is full", Commons.ADVICE);
     }
   }
 
-  private static boolean passes(double share, long moreBytes) {
+  private static synchronized void collect() {
+    if (!isRefusing() && passes(CROWDED)) {
+      System.gc();
+      if (passes(RELIEVED)) {
+        fullSinceNanos = System.nanoTime();
+      }
+    }
+  }
+
+  private static boolean isRefusing() {
+    return System.nanoTime() - fullSinceNanos < REFUSING_NANOS;
+  }
+
+  private static boolean passes(double share) {
     Runtime heap = Runtime.getRuntime();
-    return heap.totalMemory() - heap.freeMemory() + moreBytes > (long) (share * heap.maxMemory());
+    return heap.totalMemory() - heap.freeMemory() > (long) (share * (double) heap.maxMemory());
   }
 }

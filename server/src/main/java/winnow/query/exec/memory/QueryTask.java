@@ -16,10 +16,13 @@ import winnow.query.plan.Caller;
 public final class QueryTask extends Effort implements AutoCloseable {
   private static final long SLICE_MILLIS = 3;
 
+  /** A slice on a core of its own is longer, since handing the core on costs a wake-up. */
+  private static final long TURN_MILLIS = 10;
+
   /** A look-up's waits for other nodes count as slices too. */
   private static final int FREE_SLICES = 4;
 
-  private static final int SLICES_WITHOUT_SEAT = 40;
+  private static final int SLICES_WITHOUT_SEAT = 20;
   private static final long MAX_PENALTY_MILLIS = 1000;
 
   /** A thread that reaches no checkpoint for so long no longer keeps others from a core. */
@@ -164,14 +167,14 @@ public final class QueryTask extends Effort implements AutoCloseable {
       }
       if (slices > FREE_SLICES && takesTurns) {
         endShortStep();
-        HeapGuard.requireRoom(0);
-        core.enter(now + Math.min(MAX_PENALTY_MILLIS, SLICE_MILLIS * slices), this::requireWanted);
+        HeapGuard.requireRoom();
+        core.enter(now + Math.min(MAX_PENALTY_MILLIS, TURN_MILLIS * slices), this::requireWanted);
       }
     } catch (WinnowException refused) {
       failure = refused;
       throw refused;
     }
-    sliceEndMillis = now() + SLICE_MILLIS;
+    sliceEndMillis = now() + (core.isHeld() ? TURN_MILLIS : SLICE_MILLIS);
     if (thread.isVirtual()) {
       Thread.yield();
     }
@@ -229,7 +232,7 @@ public final class QueryTask extends Effort implements AutoCloseable {
     try {
       memory.require(counted, "computing values");
       if (counted > reservedBytes && counted > GUARDED_BYTES) {
-        HeapGuard.requireRoom(counted - reservedBytes);
+        HeapGuard.requireRoom();
       }
     } catch (WinnowException refused) {
       failure = refused;
