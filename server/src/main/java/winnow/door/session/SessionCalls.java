@@ -1,5 +1,24 @@
 package winnow.door.session;
 
+import winnow.base.row.WinnowException;
+import java.util.Locale;
+import winnow.base.row.Type;
+import winnow.base.row.SqlState;
+import winnow.base.row.Batches;
+import java.util.regex.Pattern;
+import java.util.List;
+import winnow.base.value.ValueWriter;
+import winnow.lab.cluster.Sql;
+import java.util.ArrayList;
+import winnow.base.row.ColumnBuilder;
+import java.sql.Statement;
+import java.util.regex.Matcher;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Field;
+import winnow.base.row.Batch;
+import java.time.ZoneOffset;
+import winnow.query.sql.syntax.Tokens;
+import winnow.query.sql.syntax.Lexer;
 import com.google.common.base.Verify;
 
 /** The functions that act on the session. Each is called as the only column of a query, which gives their arguments: {@code SELECT set_config('TimeZone', $1, false)}. */
@@ -9,9 +28,9 @@ final class SessionCalls {
 
   private final Sessions node;
   private final Session session;
+ private final AdvisoryLocks locks;
 
-  SessionCalls(Sessions node, Session session) {
-    this.node = node;
+  SessionCalls(Sessions node, Session session, AdvisoryLocks locks) { this.locks = locks; this.node = node;
     this.session = session;
   }
 
@@ -82,7 +101,7 @@ final class SessionCalls {
   }
 
   private void lock(String function, String key, ColumnBuilder result) {
-    AdvisoryLocks locks = node.locks();
+    
     boolean forTransaction = function.contains("xact");
     if (function.endsWith("unlock")) {
       result.addLong(locks.unlock(session.id(), key) ? 1 : 0);

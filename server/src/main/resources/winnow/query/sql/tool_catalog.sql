@@ -31,8 +31,8 @@ SELECT classid::int8, objid, 0 AS objsubid, refclassid::int8, refobjid::int8, 0 
   SELECT 'pg_class'::regclass, relid + place, 'pg_extension'::regclass, 9000, 'e'
   FROM pg_catalog._tables, (VALUES (3), (4)) f (place)
   UNION ALL
-  SELECT 'pg_class'::regclass, v.relid, 'pg_class'::regclass, r.relid, 'n'
-  FROM pg_catalog._views v JOIN pg_catalog._views r ON r.id < v.id AND strpos(lower(v.definition), lower(r.name)) > 0
+  SELECT 'pg_class'::regclass, _view_oid(view_id), 'pg_class'::regclass, relid, 'n'
+  FROM sys.view_reads JOIN pg_catalog._views ON name = relation
 ) d (classid, objid, refclassid, refobjid, deptype);
 
 -- Kinds of object that Winnow never has.
