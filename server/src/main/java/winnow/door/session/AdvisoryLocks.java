@@ -1,7 +1,27 @@
 package winnow.door.session;
 
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import winnow.base.host.Host;
+import winnow.base.host.Loop;
+import winnow.base.host.Request;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.Ledger;
+
 /**
- * Exclusive advisory locks, which migration tools take. A node notes a session's claim first, and then asks every other node that is up whether it has one too, so of two rivals at least one sees the other. The locks of a node that is marked down no longer count.
+ * Exclusive advisory locks, which migration tools take. A node notes a session's claim first, and
+ * then asks every other node that is up whether it has one too, so of two rivals at least one sees
+ * the other. The locks of a node that is marked down no longer count.
  */
 public final class AdvisoryLocks {
   static final int MAX_PER_SESSION = 1000;
@@ -15,7 +35,9 @@ public final class AdvisoryLocks {
     int lasting;
     boolean forTransaction;
 
-    Claim(long session) { this.session = session; }
+    Claim(long session) {
+      this.session = session;
+    }
   }
 
   private final Host host;
@@ -32,7 +54,11 @@ public final class AdvisoryLocks {
 
   /** Starts answering other nodes. */
   void serve(Loop loop) {
-    host.network().serve(IsClaimed.class, loop, (_, asked) -> CompletableFuture.completedFuture(claims.containsKey(asked.key)));
+    host.network()
+        .serve(
+            IsClaimed.class,
+            loop,
+            (_, asked) -> CompletableFuture.completedFuture(claims.containsKey(asked.key)));
   }
 
   /** Waits for the lock; without end if the timeout is 0. */
@@ -43,7 +69,8 @@ public final class AdvisoryLocks {
         throw new WinnowException(new SqlState("55P03"), "canceling statement due to lock timeout");
       }
       // At random, since two rivals may both have stepped back.
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(ThreadLocalRandom.current().nextInt(MAX_PAUSE_MILLIS)));
+      LockSupport.parkNanos(
+          TimeUnit.MILLISECONDS.toNanos(ThreadLocalRandom.current().nextInt(MAX_PAUSE_MILLIS)));
       Cancellation.check();
     }
   }
@@ -51,12 +78,18 @@ public final class AdvisoryLocks {
   boolean tryLock(long session, String key, boolean forTransaction) {
     Set<String> keys = keysBySession.computeIfAbsent(session, _ -> new HashSet<>());
     if (keys.size() == MAX_PER_SESSION && !keys.contains(key)) {
-      throw new WinnowException(SqlState.LIMIT_EXCEEDED, "a session may hold at most " + MAX_PER_SESSION + " advisory locks");
+      throw new WinnowException(
+          SqlState.LIMIT_EXCEEDED,
+          "a session may hold at most " + MAX_PER_SESSION + " advisory locks");
     }
     Claim claim = claims.computeIfAbsent(key, _ -> new Claim(session));
-    if (claim.session != session) { return false; }
+    if (claim.session != session) {
+      return false;
+    }
     try {
-      if (keys.add(key) && isClaimedElsewhere(key)) { return false; }
+      if (keys.add(key) && isClaimedElsewhere(key)) {
+        return false;
+      }
       claim.forTransaction |= forTransaction;
       claim.lasting += forTransaction ? 0 : 1;
       return true;
@@ -68,16 +101,23 @@ public final class AdvisoryLocks {
   /** A node that does not answer may have the lock. */
   private boolean isClaimedElsewhere(String key) {
     Cluster cluster = ledger.state().cluster();
-    List<CompletableFuture<Boolean>> answers = cluster.members().keySet().stream()
-        .filter(node -> node != ledger.self() && cluster.isUp(node))
-        .map(node -> host.network().call(node, new IsClaimed(key), CALL_MILLIS).exceptionally(_ -> true))
-        .toList();
+    List<CompletableFuture<Boolean>> answers =
+        cluster.members().keySet().stream()
+            .filter(node -> node != ledger.self() && cluster.isUp(node))
+            .map(
+                node ->
+                    host.network()
+                        .call(node, new IsClaimed(key), CALL_MILLIS)
+                        .exceptionally(_ -> true))
+            .toList();
     return answers.stream().anyMatch(WinnowException::await);
   }
 
   boolean unlock(long session, String key) {
     Claim claim = claims.get(key);
-    if (claim == null || claim.session != session || claim.lasting == 0) { return false; }
+    if (claim == null || claim.session != session || claim.lasting == 0) {
+      return false;
+    }
     claim.lasting--;
     dropIfUnused(key, claim, Objects.requireNonNull(keysBySession.get(session)));
     return true;
@@ -86,14 +126,18 @@ public final class AdvisoryLocks {
   /** Releases what was taken for the transaction, or everything. */
   void release(long session, boolean all) {
     Set<String> keys = keysBySession.get(session);
-    if (keys == null) { return; }
+    if (keys == null) {
+      return;
+    }
     for (String key : List.copyOf(keys)) {
       Claim claim = Objects.requireNonNull(claims.get(key));
       claim.forTransaction = false;
       claim.lasting = all ? 0 : claim.lasting;
       dropIfUnused(key, claim, keys);
     }
-    if (keys.isEmpty()) { keysBySession.remove(session); }
+    if (keys.isEmpty()) {
+      keysBySession.remove(session);
+    }
   }
 
   private void dropIfUnused(String key, Claim claim, Set<String> keys) {

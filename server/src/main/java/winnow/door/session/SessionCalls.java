@@ -1,40 +1,51 @@
 package winnow.door.session;
 
-import winnow.base.row.WinnowException;
-import java.util.Locale;
-import winnow.base.row.Type;
-import winnow.base.row.SqlState;
-import winnow.base.row.Batches;
-import java.util.regex.Pattern;
-import java.util.List;
-import winnow.base.value.ValueWriter;
-import winnow.lab.cluster.Sql;
-import java.util.ArrayList;
-import winnow.base.row.ColumnBuilder;
-import java.sql.Statement;
-import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
-import winnow.base.row.Field;
-import winnow.base.row.Batch;
-import java.time.ZoneOffset;
-import winnow.query.sql.syntax.Tokens;
-import winnow.query.sql.syntax.Lexer;
 import com.google.common.base.Verify;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Batch;
+import winnow.base.row.Batches;
+import winnow.base.row.ColumnBuilder;
+import winnow.base.row.Field;
+import winnow.base.row.SqlState;
+import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
+import winnow.base.value.ValueWriter;
+import winnow.door.session.syntax.Statement;
+import winnow.query.sql.syntax.Lexer;
+import winnow.query.sql.syntax.Sql;
+import winnow.query.sql.syntax.Token;
+import winnow.query.sql.syntax.Tokens;
 
-/** The functions that act on the session. Each is called as the only column of a query, which gives their arguments: {@code SELECT set_config('TimeZone', $1, false)}. */
+/**
+ * The functions that act on the session. Each is called as the only column of a query, which gives
+ * their arguments: {@code SELECT set_config('TimeZone', $1, false)}.
+ */
 final class SessionCalls {
-  private static final Pattern LIKELY = Pattern.compile("(?is)\\s*select\\s+(?:pg_catalog\\s*\\.\\s*)?(set_config|pg_(?:try_)?advisory_(?:xact_)?lock|pg_advisory_unlock)\\s*\\(");
-  private static final Pattern ALIAS = Pattern.compile("(?is)\\s*(?:as\\s+(\\w+))?(\\s*|\\s*from\\b.*)");
+  private static final Pattern LIKELY =
+      Pattern.compile(
+          "(?is)\\s*select\\s+(?:pg_catalog\\s*\\.\\s*)?(set_config|pg_(?:try_)?advisory_(?:xact_)?lock|pg_advisory_unlock)\\s*\\(");
+  private static final Pattern ALIAS =
+      Pattern.compile("(?is)\\s*(?:as\\s+(\\w+))?(\\s*|\\s*from\\b.*)");
 
   private final Sessions node;
   private final Session session;
- private final AdvisoryLocks locks;
+  private final AdvisoryLocks locks;
 
-  SessionCalls(Sessions node, Session session, AdvisoryLocks locks) { this.locks = locks; this.node = node;
+  SessionCalls(Sessions node, Session session, AdvisoryLocks locks) {
+    this.locks = locks;
+    this.node = node;
     this.session = session;
   }
 
-  static boolean isOne(Statement.Query query) { return LIKELY.matcher(query.sql()).lookingAt(); }
+  static boolean isOne(Statement.Query query) {
+    return LIKELY.matcher(query.sql()).lookingAt();
+  }
 
   Prepared prepare(Statement.Query statement, List<@Nullable Type> declared) {
     Matcher head = LIKELY.matcher(statement.sql());
@@ -42,23 +53,37 @@ final class SessionCalls {
     String function = head.group(1).toLowerCase(Locale.ROOT);
     List<String> arguments = new ArrayList<>();
     Matcher rest = ALIAS.matcher(split(Sql.of(statement.sql().substring(head.end())), arguments));
-    if (!rest.matches()) { throw Tokens.unsupported(function + " beside anything else in a select list", "Call it by itself."); }
-    SessionQuery query = new SessionQuery(node, session, "SELECT " + typed(function, arguments) + " " + rest.group(2), declared);
+    if (!rest.matches()) {
+      throw Tokens.unsupported(
+          function + " beside anything else in a select list", "Call it by itself.");
+    }
+    SessionQuery query =
+        new SessionQuery(
+            node, session, "SELECT " + typed(function, arguments) + " " + rest.group(2), declared);
     boolean answers = function.contains("try") || function.endsWith("unlock");
     String name = rest.group(1) == null ? function : rest.group(1).toLowerCase(Locale.ROOT);
     Field field = new Field(name, answers ? Type.BOOL : Type.TEXT, false);
-    return new Prepared(statement, query.parameters(), List.of(field),
-        given -> new Result.Rows("SELECT", List.of(field), Batches.of(List.of(callForEach(function, query.start(given), field.type())))));
+    return new Prepared(
+        statement,
+        query.parameters(),
+        List.of(field),
+        given ->
+            new Result.Rows(
+                "SELECT",
+                List.of(field),
+                Batches.of(List.of(callForEach(function, query.start(given), field.type())))));
   }
 
   /** Adds the arguments up to the closing parenthesis, and returns what follows that. */
   private static String split(Sql text, List<String> arguments) {
     Lexer at = new Lexer(text);
-    for (int depth = 0, start = 0; at.sort() != Lexer.Sort.END; at.advance()) {
+    for (int depth = 0, start = 0; at.sort() != Token.Sort.END; at.advance()) {
       if (depth == 0 && (at.is(',') || at.is(')'))) {
         arguments.add(new Sql(text.bytes(), start, at.start()).toString());
         start = at.start() + 1;
-        if (at.is(')')) { return new Sql(text.bytes(), start, text.to()).toString(); }
+        if (at.is(')')) {
+          return new Sql(text.bytes(), start, text.to()).toString();
+        }
       }
       depth += at.is('(') || at.is('[') ? 1 : at.is(')') || at.is(']') ? -1 : 0;
     }
@@ -66,12 +91,16 @@ final class SessionCalls {
   }
 
   private static String typed(String function, List<String> arguments) {
-    String form = switch ((function.equals("set_config") ? "set/" : "lock/") + arguments.size()) {
-      case "set/3" -> "(%s)::text, (%s)::text, (%s)::bool";
-      case "lock/1" -> "(%s)::int8::text";
-      case "lock/2" -> "(%s)::int4 || ',' || (%s)::int4";
-      default -> throw new WinnowException(SqlState.UNDEFINED_FUNCTION, "function " + function + " does not take " + arguments.size() + " arguments");
-    };
+    String form =
+        switch ((function.equals("set_config") ? "set/" : "lock/") + arguments.size()) {
+          case "set/3" -> "(%s)::text, (%s)::text, (%s)::bool";
+          case "lock/1" -> "(%s)::int8::text";
+          case "lock/2" -> "(%s)::int4 || ',' || (%s)::int4";
+          default ->
+              throw new WinnowException(
+                  SqlState.UNDEFINED_FUNCTION,
+                  "function " + function + " does not take " + arguments.size() + " arguments");
+        };
     return form.formatted(arguments.toArray());
   }
 
@@ -82,14 +111,22 @@ final class SessionCalls {
       for (Batch batch = calls.next(); batch != null; batch = calls.next()) {
         for (int row = 0; row < batch.rows(); row++) {
           if (results.size() == AdvisoryLocks.MAX_PER_SESSION) {
-            throw new WinnowException(SqlState.LIMIT_EXCEEDED, function + " may be called for at most " + AdvisoryLocks.MAX_PER_SESSION + " rows");
+            throw new WinnowException(
+                SqlState.LIMIT_EXCEEDED,
+                function + " may be called for at most " + AdvisoryLocks.MAX_PER_SESSION + " rows");
           }
           if (batch.column(0).isNull(row)) {
             results.addNull();
           } else if (function.equals("set_config")) {
             String name = text.string(batch.column(0), row).toLowerCase(Locale.ROOT);
-            boolean local = !batch.column(2).isNull(row) && ValueWriter.longAt(batch.column(2), row) != 0;
-            session.variables().set(name, batch.column(1).isNull(row) ? null : text.string(batch.column(1), row), local);
+            boolean local =
+                !batch.column(2).isNull(row) && ValueWriter.longAt(batch.column(2), row) != 0;
+            session
+                .variables()
+                .set(
+                    name,
+                    batch.column(1).isNull(row) ? null : text.string(batch.column(1), row),
+                    local);
             results.addString(session.variables().get(name));
           } else {
             lock(function, text.string(batch.column(0), row), results);
@@ -101,14 +138,18 @@ final class SessionCalls {
   }
 
   private void lock(String function, String key, ColumnBuilder result) {
-    
+
     boolean forTransaction = function.contains("xact");
     if (function.endsWith("unlock")) {
       result.addLong(locks.unlock(session.id(), key) ? 1 : 0);
     } else if (function.contains("try")) {
       result.addLong(locks.tryLock(session.id(), key, forTransaction) ? 1 : 0);
     } else {
-      locks.lock(session.id(), key, forTransaction, Variable.millis(session.variables().get("lock_timeout")));
+      locks.lock(
+          session.id(),
+          key,
+          forTransaction,
+          Variable.millis(session.variables().get("lock_timeout")));
       result.addString("");
     }
   }

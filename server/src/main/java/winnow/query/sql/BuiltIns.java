@@ -13,7 +13,6 @@ import winnow.base.row.Field;
 import winnow.query.sql.syntax.QueryParser;
 import winnow.query.sql.syntax.QuerySyntax;
 import winnow.query.sql.syntax.Term;
-import winnow.query.sql.syntax.Token;
 import winnow.query.sql.syntax.Tokens;
 import winnow.query.sql.syntax.TypeParser;
 
@@ -24,19 +23,44 @@ final class BuiltIns {
   private static final Map<String, Term> FUNCTIONS = new HashMap<>();
 
   /** Those of PostgreSQL's oids for its catalogs that clients know by number. */
- private static final Map<String, Integer> KNOWN_OIDS = Map.of("pg_type", 1247, "pg_attribute", 1249, "pg_proc", 1255, "pg_class", 1259, "pg_database", 1262, "pg_constraint", 2606, "pg_namespace", 2615, "pg_rewrite", 2618, "pg_extension", 3079);
+  private static final Map<String, Integer> KNOWN_OIDS =
+      Map.of(
+          "pg_type",
+          1247,
+          "pg_attribute",
+          1249,
+          "pg_proc",
+          1255,
+          "pg_class",
+          1259,
+          "pg_database",
+          1262,
+          "pg_constraint",
+          2606,
+          "pg_namespace",
+          2615,
+          "pg_rewrite",
+          2618,
+          "pg_extension",
+          3079);
 
- private static final int FIRST_OTHER_OID = 10_000;
- private static final Map<String, Integer> OIDS = new HashMap<>();
+  private static final int FIRST_OTHER_OID = 10_000;
+  private static final Map<String, Integer> OIDS = new HashMap<>();
 
- static {
-   for (String file : List.of("pg_catalog.sql", "tool_catalog.sql")) {
-     try {
-       Tokens in = new Tokens(Resources.toString(Resources.getResource(BuiltIns.class, file), UTF_8));
-       while (!in.atEnd()) { define(in); in.expect(";"); }
-     } catch (IOException failure) { throw new UncheckedIOException(failure); }
-   }
- }
+  static {
+    for (String file : List.of("pg_catalog.sql", "tool_catalog.sql")) {
+      try {
+        Tokens in =
+            new Tokens(Resources.toString(Resources.getResource(BuiltIns.class, file), UTF_8));
+        while (!in.atEnd()) {
+          define(in);
+          in.expect(";");
+        }
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+    }
+  }
 
   private BuiltIns() {}
 
@@ -45,9 +69,11 @@ final class BuiltIns {
   }
 
   /** The oid of a relation of pg_catalog, whose name may begin with that schema. */
- static @Nullable Integer oid(String name) { return OIDS.get(name.startsWith("pg_catalog.") ? name : "pg_catalog." + name); }
+  static @Nullable Integer oid(String name) {
+    return OIDS.get(name.startsWith("pg_catalog.") ? name : "pg_catalog." + name);
+  }
 
- static @Nullable List<Field> emptyTable(String schema, String name) {
+  static @Nullable List<Field> emptyTable(String schema, String name) {
     return EMPTY_TABLES.get(schema + "." + name);
   }
 
@@ -74,9 +100,11 @@ final class BuiltIns {
 
   private static String qualifiedName(Tokens in) {
     String schema = in.label() + in.take().text();
- String name = in.label();
- if (name.startsWith("pg_")) { OIDS.putIfAbsent(schema + name, KNOWN_OIDS.getOrDefault(name, FIRST_OTHER_OID + OIDS.size())); }
- return schema + name;
+    String name = in.label();
+    if (name.startsWith("pg_")) {
+      OIDS.putIfAbsent(schema + name, KNOWN_OIDS.getOrDefault(name, FIRST_OTHER_OID + OIDS.size()));
+    }
+    return schema + name;
   }
 
   private static Field field(Tokens in) {

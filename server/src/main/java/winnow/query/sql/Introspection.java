@@ -1,5 +1,6 @@
 package winnow.query.sql;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -9,6 +10,7 @@ import winnow.query.exec.Typing;
 import winnow.query.plan.Expr;
 import winnow.query.sql.rel.Exprs;
 import winnow.query.sql.rel.Rel;
+import winnow.query.sql.rel.RelVariables;
 import winnow.query.sql.syntax.QuerySyntax;
 import winnow.query.sql.syntax.Term;
 import winnow.query.sql.syntax.Term.Call;
@@ -28,28 +30,42 @@ record Introspection(TermBinder terms) {
   private static final Set<String> NAMED_OIDS = Set.of("regclass", "regtype", "regnamespace");
 
   /** Columns that name a function, and that clients compare with 0 to find those without one. */
- private static final Set<String> FUNCTION_COLUMNS = Set.of("typinput", "typoutput", "typreceive", "typsend");
+  private static final Set<String> FUNCTION_COLUMNS =
+      Set.of("typinput", "typoutput", "typreceive", "typsend");
 
- /** The rows of a catalog, with the hidden column that says which catalog they are from. */
- static FromBinder.Rows withTableOid(Bound rows, String name, RelVariables variables) {
-   Integer oid = BuiltIns.oid(name);
-   if (oid == null) { return FromBinder.Rows.of(rows); }
-   Bound all = new Bound(rows.rel(), Rel.concat(rows.outputs(), List.of(Expr.Literal.of(oid, Type.INT8))), Rel.concat(rows.names(), List.of("tableoid"))).computed(variables);
-   List<Names.Column> columns = new ArrayList<>(Names.of(all).columns());
-   columns.add(new Names.Column("tableoid", columns.removeLast().value(), true));
-   return new FromBinder.Rows(all.rel(), new Names(List.of(), columns));
- }
+  /** The rows of a catalog, with the hidden column that says which catalog they are from. */
+  static FromBinder.Rows withTableOid(Bound rows, String name, RelVariables variables) {
+    Integer oid = BuiltIns.oid(name);
+    if (oid == null) {
+      return FromBinder.Rows.of(rows);
+    }
+    Bound all =
+        new Bound(
+                rows.rel(),
+                Rel.concat(rows.outputs(), List.of(Expr.Literal.of(oid, Type.INT8))),
+                Rel.concat(rows.names(), List.of("tableoid")))
+            .computed(variables);
+    List<Names.Column> columns = new ArrayList<>(Names.of(all).columns());
+    columns.add(new Names.Column("tableoid", columns.removeLast().value(), true));
+    return new FromBinder.Rows(all.rel(), new Names(List.of(), columns));
+  }
 
- /** A function's name stands in for its oid, and a dash for none. */
- Term.Operator restate(Term.Operator operator) {
-   List<Term> operands = operator.operands();
-   return readsCatalog() && operands.size() == 2 && operands.getLast().equals(new Term.Numeral("0")) && FUNCTION_COLUMNS.contains(columnName(operands.getFirst()))
-       ? Term.Operator.of(operator.name(), operands.getFirst(), new Term.Text("-")) : operator;
- }
+  /** A function's name stands in for its oid, and a dash for none. */
+  Term.Operator restate(Term.Operator operator) {
+    List<Term> operands = operator.operands();
+    return readsCatalog()
+            && operands.size() == 2
+            && operands.getLast().equals(new Term.Numeral("0"))
+            && FUNCTION_COLUMNS.contains(columnName(operands.getFirst()))
+        ? Term.Operator.of(operator.name(), operands.getFirst(), new Term.Text("-"))
+        : operator;
+  }
 
- private static String columnName(Term term) { return term instanceof Term.Name(List<String> parts) ? parts.getLast() : ""; }
+  private static String columnName(Term term) {
+    return term instanceof Term.Name(List<String> parts) ? parts.getLast() : "";
+  }
 
- static Type type(TypeName name) {
+  static Type type(TypeName name) {
     Type type = name.array() ? null : TYPES.get(name.name());
     return type != null ? type : Types.resolve(name);
   }
@@ -58,10 +74,17 @@ record Introspection(TermBinder terms) {
   Expr cast(Term.Cast cast) {
     Term operand = cast.operand();
     String target = cast.type().name();
-    Integer catalog = target.equals("regclass") && operand instanceof Term.Text(String name) ? BuiltIns.oid(name) : null;
- if (catalog != null) { return Expr.Literal.of(catalog, Type.INT8); }
- if (cast.type().array() && readsCatalog() && operand instanceof Term.Name) { return terms.bind(operand); }
- if (NAMED_OIDS.contains(target) && !cast.type().array()) {
+    Integer catalog =
+        target.equals("regclass") && operand instanceof Term.Text(String name)
+            ? BuiltIns.oid(name)
+            : null;
+    if (catalog != null) {
+      return Expr.Literal.of(catalog, Type.INT8);
+    }
+    if (cast.type().array() && readsCatalog() && operand instanceof Term.Name) {
+      return terms.bind(operand);
+    }
+    if (NAMED_OIDS.contains(target) && !cast.type().array()) {
       Expr value = terms.bind(operand);
       return apply(isName(value) ? "to_" + target : "_" + target + "_name", Typing.typed(value));
     }
@@ -81,8 +104,10 @@ record Introspection(TermBinder terms) {
     }
     Type type = type(cast.type());
     if (operand instanceof Term.Cast(Term inner, TypeName via) && NAMED_OIDS.contains(via.name())) {
-      if (inner instanceof Term.Text(String name) && BuiltIns.oid(name) != null) { return Typing.cast(terms.bind(type.kind().isText() ? inner : operand), type); }
- Expr value = Typing.typed(terms.bind(inner));
+      if (inner instanceof Term.Text(String name) && BuiltIns.oid(name) != null) {
+        return Typing.cast(terms.bind(type.kind().isText() ? inner : operand), type);
+      }
+      Expr value = Typing.typed(terms.bind(inner));
       Expr oid = isName(value) ? apply("to_" + via.name(), value) : value;
       return Typing.cast(type.kind().isText() ? apply("_" + via.name() + "_name", oid) : oid, type);
     }
@@ -109,14 +134,16 @@ record Introspection(TermBinder terms) {
     return switch (term) {
       case Term.Subscript(Term array, Term index) -> {
         Expr list = terms.bind(array);
- Expr place = terms.bind(index);
- if (list.type().element() != null) { yield Typing.call("subscript", List.of(list, place)); }
- if (columnName(array).endsWith("name")) {
-   // A name is an array of its characters, counted from 0.
-   Expr one = Expr.Literal.of(1, Type.INT4);
-   yield apply("substr", list, Exprs.call("+", place, one), one);
- }
- Expr element = apply("_subscript", list, place);
+        Expr place = terms.bind(index);
+        if (list.type().element() != null) {
+          yield Typing.call("subscript", List.of(list, place));
+        }
+        if (columnName(array).endsWith("name")) {
+          // A name is an array of its characters, counted from 0.
+          Expr one = Expr.Literal.of(1, Type.INT4);
+          yield apply("substr", list, Exprs.call("+", place, one), one);
+        }
+        Expr element = apply("_subscript", list, place);
         yield array instanceof Call ? element : number(element);
       }
 
@@ -150,10 +177,11 @@ record Introspection(TermBinder terms) {
         yield number(apply("_element", array, place(array)));
       }
       case "array_length", "array_lower", "array_upper", "array_remove" -> {
-   Expr[] arguments = terms.bindAll(call.arguments()).toArray(Expr[]::new);
-   yield apply(arguments[0].type().element() == null ? "_" + call.name() : call.name(), arguments);
- }
- case "generate_subscripts" -> {
+        Expr[] arguments = terms.bindAll(call.arguments()).toArray(Expr[]::new);
+        yield apply(
+            arguments[0].type().element() == null ? "_" + call.name() : call.name(), arguments);
+      }
+      case "generate_subscripts" -> {
         Expr array = terms.bind(first);
         Expr before = Exprs.call("-", place(array), Expr.Literal.of(1, Type.INT4));
         yield Exprs.call("+", before, apply("_first_index", array));

@@ -144,3 +144,10 @@ CREATE FUNCTION _array_lower(list, dimension) RETURN CASE WHEN _array_length($1,
 CREATE FUNCTION _array_upper(list, dimension) RETURN _array_length($1, $2) + _first_index($1) - 1;
 CREATE FUNCTION _array_remove(list, value) RETURN
   '{' || btrim(replace(',' || _elements($1) || ',', ',' || _quoted($2::text) || ',', ','), ',') || '}';
+
+-- It splits at the dots that an even number of quotes follows.
+CREATE FUNCTION parse_ident(name) RETURN string_to_array(
+  (SELECT string_agg(CASE WHEN part LIKE '"%"' THEN replace(substr(part, 2, length(part) - 2), '""', '"')
+      ELSE lower(part) END, chr(1) ORDER BY place)
+    FROM regexp_split_to_table(btrim($1), '\s*\.\s*(?=(?:[^"]*"[^"]*")*[^"]*$)') WITH ORDINALITY p (part, place)),
+  chr(1));
