@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Gauge;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
 import winnow.base.host.Network;
@@ -13,6 +14,7 @@ import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
+import winnow.node.Lookout.Outlook;
 import winnow.rows.repair.Redundancy;
 import winnow.verdict.round.Lag;
 import winnow.verdict.round.Sequencer;
@@ -26,27 +28,45 @@ final class Health {
   /** An acknowledged row is promised to be readable by then. */
   private static final long ALARMING_AGE_MILLIS = 5_000;
 
-  private record Counted(long index, Redundancy redundancy) {}
+  private record Counted(long index, Cluster cluster, Redundancy redundancy) {}
 
   private final Host host;
   private final Ledger ledger;
   private final Lag lag;
+  private final Lookout lookout;
   private volatile @Nullable Counted counted;
 
   Health(Host host, Ledger ledger, Lag lag) {
     this.host = host;
     this.ledger = ledger;
     this.lag = lag;
+    lookout = new Lookout(host, ledger);
     gauge("winnow.watermark", () -> ledger.state().watermark());
     gauge("winnow.watermark.age.seconds", () -> lag.millis() / 1000.0);
     gauge("winnow.rows.numbered", () -> ledger.state().order().numbered());
     gauge("winnow.rows.excluded", () -> ledger.state().order().excluded());
-    gauge("winnow.copies.missing", () -> missingCopies(ledger.state()));
+    gauge("winnow.copies.missing", () -> ofThoseUp(this::missingCopies));
     gauge("winnow.alarms", () -> listAlarms(ledger.state()).size());
     gauge("winnow.leader", () -> ledger.leads() ? 1 : 0);
     gauge(
         "winnow.nodes.down",
-        () -> ledger.state().cluster().active().stream().filter(m -> !m.up()).count());
+        () -> ofThoseUp(state -> state.cluster().active().stream().filter(m -> !m.up()).count()));
+  }
+
+  /**
+   * Unknown in a large cluster without a leader, where every node asking every other would hurt.
+   */
+  private double ofThoseUp(ToLongFunction<LedgerState> count) {
+    if (ledger.leader() != Network.NOBODY) {
+      return (double) count.applyAsLong(ledger.state());
+    }
+    return host.patience().isLargeCluster()
+        ? Double.NaN
+        : (double) count.applyAsLong(look().state());
+  }
+
+  Outlook look() {
+    return lookout.look();
   }
 
   long watermarkAgeMillis() {
@@ -54,11 +74,12 @@ final class Health {
   }
 
   /** Empty when all is well. Blocks while it asks the leader. */
-  String heldBackBy(LedgerState state) {
-    int leader = ledger.leader();
-    if (leader == Network.NOBODY) {
-      return "no leader: this node cannot reach a majority of the voters";
+  String heldBackBy(Outlook outlook) {
+    if (!outlook.serves()) {
+      return outlook.refusal();
     }
+    LedgerState state = outlook.state();
+    int leader = ledger.leader();
     if (state.order().uncovered().isEmpty() || lag.millis() < NOTABLE_AGE_MILLIS) {
       return "";
     }
@@ -84,20 +105,39 @@ final class Health {
   /** It walks every extent, so the columns of one query share it. */
   Redundancy redundancy(LedgerState state) {
     Counted last = counted;
-    if (last == null || last.index() != state.index()) {
-      last = new Counted(state.index(), Redundancy.of(state));
+    if (last == null || last.index() != state.index() || last.cluster() != state.cluster()) {
+      last = new Counted(state.index(), state.cluster(), Redundancy.of(state));
       counted = last;
     }
     return last.redundancy();
   }
 
-  /** Whether voters and key shards are where they belong, so that F nodes may fail. */
-  static boolean isSettled(LedgerState state) {
-    return state.cluster().hasItsVoters() && RangePlacement.isSettled(state);
+  /** How many more nodes could be destroyed without losing a row or a ledger entry. */
+  int mayLose(LedgerState state) {
+    Cluster cluster = state.cluster();
+    long votersDown = cluster.voters().stream().filter(id -> !cluster.isUp(id)).count();
+    return Math.clamp(cluster.tolerance() - votersDown, 0, redundancy(state).tolerance());
   }
 
-  String alarms(LedgerState state) {
-    return String.join("; ", listAlarms(state));
+  /** Whether voters and key shards are up where they belong, so that F nodes may fail. */
+  static boolean isSettled(Outlook outlook) {
+    LedgerState state = outlook.state();
+    Cluster cluster = state.cluster();
+    return outlook.serves()
+        && cluster.hasItsVoters()
+        && cluster.voters().stream().allMatch(cluster::isUp)
+        && state.keyMap().ranges().stream()
+            .flatMap(r -> r.copies().stream())
+            .allMatch(cluster::isUp)
+        && RangePlacement.isSettled(state);
+  }
+
+  String alarms(Outlook outlook) {
+    List<String> alarms = listAlarms(outlook.state());
+    if (outlook.alarmed()) {
+      alarms.addFirst(outlook.refusal());
+    }
+    return String.join("; ", alarms);
   }
 
   private List<String> listAlarms(LedgerState state) {

@@ -1,5 +1,6 @@
 package winnow.node;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Multimaps;
@@ -22,6 +23,7 @@ import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.Segments;
 import winnow.door.session.Roles;
+import winnow.node.Lookout.Outlook;
 import winnow.query.engine.QueryEngine.SystemTable;
 
 /** The sys schema: the ledger's state as this node has it, which needs no majority. */
@@ -43,7 +45,7 @@ final class SysTables {
 
   static List<SystemTable> all(Ledger ledger, Health health) {
     return List.of(
-        new Listing<>("nodes", SysTables::nodes)
+        new Listing<>("nodes", _ -> nodes(health.look().state()))
             .number("id", n -> n.member.id())
             .text("sql", n -> n.member.place().sql())
             .text("http", n -> n.member.place().http())
@@ -52,26 +54,29 @@ final class SysTables {
             .flag("up", n -> n.member.up())
             .flag("writable", n -> n.member.writable())
             .flag("voter", n -> n.member.voter())
-            .flag("leader", n -> n.member.id() == ledger.leader())
+            .flag("leader", n -> n.member.up() && n.member.id() == ledger.leader())
             .flag("self", n -> n.member.id() == ledger.self())
             .number("extents", NodeRow::extents)
             .number("rows_held", NodeRow::rows)
-            .number("key_ranges", NodeRow::keyRanges),
-        new Listing<LedgerState>("coverage", List::of)
-            .number("watermark", LedgerState::watermark)
-            .number("numbered", s -> s.order().numbered())
+            .number("key_ranges", NodeRow::keyRanges)
+            .text(
+                "local_name",
+                n ->
+                    LocalNames.of(
+                        n.member, requireNonNull(ledger.state().cluster().member(ledger.self())))),
+        new Listing<Outlook>("coverage", _ -> List.of(health.look()))
+            .number("watermark", o -> o.state().watermark())
+            .number("numbered", o -> o.state().order().numbered())
             .number("age_ms", _ -> health.watermarkAgeMillis())
-            .number(
-                "winners",
-                s -> s.watermark() - s.order().excluded() - Restoration.unusedNumbers(s.catalog()))
-            .number("excluded", s -> s.order().excluded())
-            .number("ledger_index", LedgerState::index)
-            .number("cluster_id", s -> s.cluster().id())
-            .number("tolerance", s -> s.cluster().tolerance())
-            .number("may_lose", s -> health.redundancy(s).tolerance())
-            .number("repairing", s -> health.redundancy(s).repairing())
-            .number("copies", s -> s.cluster().copies())
-            .number("missing_copies", health::missingCopies)
+            .number("winners", o -> winners(o.state()))
+            .number("excluded", o -> o.state().order().excluded())
+            .number("ledger_index", o -> o.state().index())
+            .number("cluster_id", o -> o.state().cluster().id())
+            .number("tolerance", o -> o.state().cluster().tolerance())
+            .number("may_lose", o -> health.mayLose(o.state()))
+            .number("repairing", o -> o.serves() ? health.redundancy(o.state()).repairing() : 0)
+            .number("copies", o -> o.state().cluster().copies())
+            .number("missing_copies", o -> health.missingCopies(o.state()))
             .flag("settled", Health::isSettled)
             .text("held_back_by", health::heldBackBy)
             .text("alarms", health::alarms),
@@ -113,6 +118,12 @@ final class SysTables {
             .number("hash_from", KeyMap.Range::from)
             .number("hash_to", KeyMap.Range::to)
             .text("copies", r -> list(r.copies())));
+  }
+
+  private static long winners(LedgerState state) {
+    return state.watermark()
+        - state.order().excluded()
+        - Restoration.unusedNumbers(state.catalog());
   }
 
   private static List<ColumnRow> columns(LedgerState state) {

@@ -21,7 +21,8 @@ import winnow.rows.store.HolderPlacement;
  * @param lost with every holder retired
  * @param repairing being copied to a new holder or taken off an old one, without waiting for any
  *     holder that is down
- * @param tolerance how many more nodes could be destroyed without losing a row; F at most
+ * @param tolerance how many more nodes could be destroyed without losing a row, if those that are
+ *     down never return; F at most
  */
 public record Redundancy(
     int extents,
@@ -77,7 +78,7 @@ public record Redundancy(
       missingCopies += Math.max(0, copies - up) * count;
       unavailable += up == 0 ? count : 0;
       lost += existing == 0 ? count : 0;
-      tolerance = Math.clamp(existing - 1, 0, tolerance);
+      tolerance = Math.clamp(up - 1, 0, tolerance);
     }
     return new Redundancy(
         extents, underReplicated, missingCopies, unavailable, lost, repairing, tolerance);
