@@ -1,5 +1,6 @@
 package winnow.base.host;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -35,6 +36,12 @@ public interface Network {
   void send(int node, Message message);
 
   <R> CompletableFuture<R> call(int node, Request<R> request, long timeoutMillis);
+
+  /** Calls several nodes with one request of about this size. The answers are in their order. */
+  default <R> List<CompletableFuture<R>> callAll(
+      List<Integer> nodes, Request<R> request, long sizeBytes, long timeoutMillis) {
+    return nodes.stream().map(node -> call(node, request, timeoutMillis)).toList();
+  }
 
   /** Calls whichever node is at HOST:PORT, for joining and for finding the ledger. */
   <R> CompletableFuture<R> call(String address, Request<R> request, long timeoutMillis);

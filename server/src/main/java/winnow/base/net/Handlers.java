@@ -1,5 +1,8 @@
 package winnow.base.net;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.Map;
@@ -39,6 +42,17 @@ public final class Handlers {
   /** The {@code R} of a class that implements {@code Request<R>}. */
   public static Type answerType(Class<?> request) {
     return ANSWER_TYPES.get(request);
+  }
+
+  public static byte[] encode(Type type, Object value) {
+    ByteBuf out = Unpooled.buffer();
+    Codec.write(out, type, value);
+    return ByteBufUtil.getBytes(out);
+  }
+
+  @SuppressWarnings("unchecked") // The request's class fixes the answer's.
+  public static <R> R decodeAnswer(Request<R> request, byte[] answer) {
+    return (R) Codec.read(Unpooled.wrappedBuffer(answer), answerType(request.getClass()));
   }
 
   public <M extends Message> void listen(Class<M> type, Executor on, Network.Listener<M> listener) {

@@ -2,11 +2,8 @@ package winnow.cluster.ledger;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import java.lang.reflect.Type;
 import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import winnow.base.host.Host;
@@ -55,6 +52,7 @@ public final class Overlay implements Network {
   private final Ledger ledger;
   private final Routes routes;
   private final Loop loop;
+  private final Chains chains;
   private final Handlers handlers = new Handlers();
 
   /**
@@ -68,6 +66,7 @@ public final class Overlay implements Network {
     this.ledger = ledger;
     this.routes = new Routes(host, ledger);
     this.loop = host.loop("overlay");
+    this.chains = new Chains(host, this, handlers, loop, ledger.self());
   }
 
   /** The same host, with the overlay as its network. */
@@ -80,6 +79,7 @@ public final class Overlay implements Network {
             Ask.class,
             Runnable::run,
             (last, ask) -> overlay.ask(last, ask.packet, ask.timeoutMillis));
+    overlay.chains.start();
     LinkKeeper.start(host, ledger, overlay.loop);
     return new Rewired(host, overlay);
   }
@@ -94,14 +94,21 @@ public final class Overlay implements Network {
   }
 
   @Override
-  @SuppressWarnings("unchecked") // The request's class fixes the answer's.
   public <R> CompletableFuture<R> call(int node, Request<R> request, long timeoutMillis) {
     if (goesAsItIs(node, request)) {
       return links.call(node, request, timeoutMillis);
     }
-    Type answerType = Handlers.answerType(request.getClass());
+
     return ask(NOBODY, pack(node, request), timeoutMillis)
-        .thenApply(answer -> (R) Codec.read(Unpooled.wrappedBuffer(answer), answerType));
+        .thenApply(answer -> Handlers.decodeAnswer(request, answer));
+  }
+
+  @Override
+  public <R> List<CompletableFuture<R>> callAll(
+      List<Integer> nodes, Request<R> request, long sizeBytes, long timeoutMillis) {
+    return !routes.isDirect() && chains.suit(sizeBytes)
+        ? chains.call(nodes, request, timeoutMillis)
+        : Network.super.callAll(nodes, request, sizeBytes, timeoutMillis);
   }
 
   private boolean goesAsItIs(int node, Message message) {
@@ -115,7 +122,8 @@ public final class Overlay implements Network {
     Message.Lane lane =
         message.lane() == Message.Lane.CONTROL ? Message.Lane.QUICK : message.lane();
     Class<?> type = message.getClass();
-    return new Packet(ledger.self(), node, MAX_HOPS, lane, Codec.tag(type), encode(type, message));
+    return new Packet(
+        ledger.self(), node, MAX_HOPS, lane, Codec.tag(type), Handlers.encode(type, message));
   }
 
   private void tell(int last, Packet packet) {
@@ -131,7 +139,7 @@ public final class Overlay implements Network {
       Object request = unpack(packet);
       return handlers
           .deliver(packet.from, request)
-          .thenApply(answer -> encode(Handlers.answerType(request.getClass()), answer));
+          .thenApply(answer -> Handlers.encode(Handlers.answerType(request.getClass()), answer));
     }
     int hop = nextHop(last, packet);
     // The next hop gives up first, so that it is not blamed for another's silence.
@@ -156,13 +164,7 @@ public final class Overlay implements Network {
   }
 
   private Object unpack(Packet packet) {
-    return Codec.read(Unpooled.wrappedBuffer(packet.body), handlers.typeOf(packet.tag));
-  }
-
-  private static byte[] encode(Type type, Object value) {
-    ByteBuf out = Unpooled.buffer();
-    Codec.write(out, type, value);
-    return ByteBufUtil.getBytes(out);
+    return Codec.decode(handlers.typeOf(packet.tag), packet.body);
   }
 
   @Override
