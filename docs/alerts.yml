@@ -2,10 +2,10 @@
 groups:
   - name: winnow
     rules:
-      - alert: WinnowVerdictsInDoubt
+      - alert: WinnowHasAnAlarm
         expr: max(winnow_alarms) > 0
         labels: { severity: page }
-        annotations: { summary: "Copies of a key shard disagreed. See sys.coverage, and run winnow verify." }
+        annotations: { summary: "The column alarms of sys.coverage says what is wrong." }
       - alert: WinnowHasNoLeader
         expr: sum(winnow_leader) == 0 or absent(winnow_leader)
         for: 30s
@@ -25,6 +25,27 @@ groups:
         for: 30m
         labels: { severity: ticket }
         annotations: { summary: "Repair has not restored every copy." }
+      - alert: WinnowDiskIsFilling
+        expr: predict_linear(winnow_disk_free_bytes[6h], 86400) < 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} will be full within a day." }
+      - alert: WinnowHeapIsFull
+        expr: min_over_time(winnow_heap_used_bytes[10m]) / winnow_heap_max_bytes > 0.9
+        labels: { severity: ticket }
+        annotations: { summary: "Collections free little on {{ $labels.instance }}. Raise --memory." }
+      - alert: WinnowQueriesAreSlow
+        expr: histogram_quantile(0.95, sum by (le) (rate(winnow_query_seconds_bucket[5m]))) > 5
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "See pg_stat_activity." }
+      - alert: WinnowFeedIsResending
+        expr: >
+          sum by (table, role) (rate(winnow_feed_resends_total[10m]))
+          / sum by (table, role) (rate(winnow_feed_rows_total[10m])) > 0.5
+        for: 30m
+        labels: { severity: ticket }
+        annotations: { summary: "Most of what {{ $labels.role }} sends to {{ $labels.table }} is excluded." }
       - alert: WinnowClientsAreRefused
         expr: sum(rate(winnow_client_errors_total{sqlstate=~"57P03|40003|53...|XX..."}[5m])) > 0.1
         for: 5m
@@ -34,6 +55,10 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations: { summary: "See sys.subscriptions." }
+      - alert: WinnowKafkaConsumerIsBehind
+        expr: sum by (subscription) (winnow_kafka_lag) > 1000000
+        for: 15m
+        labels: { severity: ticket }
       - alert: WinnowKafkaMessagesAreRejected
         expr: sum by (subscription) (increase(winnow_kafka_rejected_total[10m])) > 0
         labels: { severity: ticket }

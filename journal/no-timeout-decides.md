@@ -53,3 +53,18 @@ neither, and must not found again.
 
 The third row is the one that will be felt. If each machine fails to come back from a power loss with chance 1%, an operator is needed after
 3% of such losses with three voters, and after 9% with nine.
+
+## What Ratis does when a write fails
+
+Read from the source of Ratis 3.3.0, after an election on full disks had kept a cluster down.
+
+| Write | What Ratis does | What is done about it |
+|---|---|---|
+| The term | It renames its empty draft over the old record. | A second record is made durable before anything is said in a term. |
+| The term, as a candidate | The election's thread ends, and the server stays a candidate for ever. | A term that is ahead of its record restarts Ratis. |
+| The log | Later appends may never be answered. An unchecked exception makes the writing thread close the server and wait 3 s for itself, still holding the files. | Waits watch for the failure, the hook before a sync returns its error, and a restart waits for the close. |
+| A received snapshot | It may stay paused. | Any failure restarts Ratis. |
+
+Checking the files at a restart also rewrote some, so a voter with a full disk could not answer the others. It now reads first, and mends only
+when Ratis is about to start. With three nodes on one full file system and the leader killed, service resumed 1.6 s after space was freed,
+and at once after a restart of all. Both runs had an emptied record.

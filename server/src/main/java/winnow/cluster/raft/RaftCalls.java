@@ -78,11 +78,17 @@ final class RaftCalls {
 
   private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)
       throws IOException {
-    InstallSnapshotReplyProto reply = ratis.installSnapshot(request);
-    if (request.getSnapshotChunk().getDone()) {
-      ballots.folder().syncSnapshotFolder();
-      machine.snapshots().refresh();
+    try {
+      InstallSnapshotReplyProto reply = ratis.installSnapshot(request);
+      if (request.getSnapshotChunk().getDone()) {
+        ballots.folder().syncSnapshotFolder();
+        machine.snapshots().refresh();
+      }
+      return reply;
+    } catch (IOException | UncheckedIOException failure) {
+      // Ratis may be left paused, between its old log and the snapshot.
+      machine.fail(failure);
+      throw failure;
     }
-    return reply;
   }
 }

@@ -59,7 +59,16 @@ record RaftFolder(Disk disk, Path nodeFolder) {
 
   /** None if neither record of it can be read. */
   OptionalLong term() {
-    return Stream.of(OWN_TERM, METADATA)
+    return termIn(OWN_TERM, METADATA);
+  }
+
+  /** The term that Ratis has managed to record. */
+  OptionalLong ratisTerm() {
+    return termIn(METADATA);
+  }
+
+  private OptionalLong termIn(String... files) {
+    return Stream.of(files)
         .filter(disk::exists)
         .map(file -> TERM.matcher(new String(disk.readAll(file), StandardCharsets.ISO_8859_1)))
         .filter(Matcher::find)

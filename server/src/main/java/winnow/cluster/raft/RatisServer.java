@@ -1,6 +1,7 @@
 package winnow.cluster.raft;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -53,6 +54,7 @@ final class RatisServer {
 
   private final int self;
   private final Executor loop;
+  private final RaftFolder folder;
   private final LogMachine machine;
   private final LinkRpc rpc;
   private final RaftServer server;
@@ -74,6 +76,7 @@ final class RatisServer {
     this.self = self;
     this.loop = loop;
     this.machine = machine;
+    folder = ballots.folder();
     Parameters transport = new Parameters();
     rpc = new LinkRpc(host.network(), ballots, machine);
     transport.put(LinkRpcType.PARAMETER, rpc, LinkRpc.class);
@@ -125,6 +128,23 @@ final class RatisServer {
       answer(new RaftCall(RaftCall.Kind.TAKE_OVER, request.toByteArray()));
     } catch (IOException | RuntimeException refused) {
       LOG.info("Could not stand: {}", refused.toString());
+    }
+  }
+
+  /**
+   * Counts a term that Ratis could not record as a failure. It would otherwise stay a candidate
+   * that never stands again, even once its disk has room. On the voter's loop only.
+   */
+  void checkTermIsRecorded() {
+    // Ratis raises and records a term under this lock.
+    synchronized (division) {
+      try {
+        if (folder.ratisTerm().orElse(-1) < term()) {
+          machine.fail(new IOException("Raft could not record term " + term()));
+        }
+      } catch (UncheckedIOException unreadable) {
+        machine.fail(unreadable);
+      }
     }
   }
 

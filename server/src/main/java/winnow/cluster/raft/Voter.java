@@ -276,6 +276,10 @@ final class Voter {
   }
 
   private void check() {
+    RatisServer running = server;
+    if (running != null && !trustsLeader()) {
+      running.checkTermIsRecorded();
+    }
     restIfTroubled();
     boolean votes = votes(roster.cluster().member(self));
     if (server == null && votes) {

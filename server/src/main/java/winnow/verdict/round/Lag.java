@@ -7,7 +7,6 @@ import winnow.base.host.Loop;
 import winnow.base.host.Network;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.Round;
 import winnow.cluster.ledger.Stamp;
 
 /**
@@ -67,22 +66,25 @@ public final class Lag {
 
   private void observe(LedgerState state) {
     noteAbsence();
-    for (Round round : state.order().uncovered()) {
-      if (waiting.isEmpty() || waiting.getLast().endSeq < round.endSeq()) {
-        waiting.add(new Numbered(round.endSeq(), numberedAtMillis(state, round)));
-      }
-    }
+    state.order().uncovered().forEach(round -> note(state, round.endSeq()));
+    note(state, state.order().numbered());
     while (!waiting.isEmpty() && waiting.getFirst().endSeq <= state.watermark()) {
       waiting.remove();
     }
     oldestMillis = waiting.isEmpty() ? CAUGHT_UP : waiting.getFirst().atMillis;
   }
 
-  private long numberedAtMillis(LedgerState state, Round round) {
+  private void note(LedgerState state, long endSeq) {
+    if (endSeq > (waiting.isEmpty() ? state.watermark() : waiting.getLast().endSeq)) {
+      waiting.add(new Numbered(endSeq, numberedAtMillis(state, endSeq)));
+    }
+  }
+
+  private long numberedAtMillis(LedgerState state, long endSeq) {
     long now = host.nowMillis();
     List<Stamp> stamps = now < catchingUpUntilMillis ? state.timeline().recent() : List.of();
     for (Stamp stamp : stamps) {
-      if (stamp.endSeq() >= round.endSeq()) {
+      if (stamp.endSeq() >= endSeq) {
         long stamped = now - (host.wallMillis() - stamp.lastMillis());
         return Math.clamp(stamped, absentSinceMillis, now);
       }

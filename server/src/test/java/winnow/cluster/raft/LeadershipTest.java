@@ -6,8 +6,10 @@ import static winnow.cluster.raft.TestCluster.await;
 import static winnow.cluster.raft.TestCluster.write;
 
 import java.lang.reflect.Field;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.server.RaftServer;
 import org.junit.jupiter.api.Test;
@@ -71,6 +73,28 @@ class LeadershipTest {
       cluster.isolate(woken);
 
       assertThat(write(cluster.others(woken).getFirst(), 1)).isGreaterThan(before);
+    }
+  }
+
+  /** A folder in the place of Ratis's draft makes its write fail, as a full disk does. */
+  @Test
+  void votersThatCouldNotRecordAnElectionStandAgainOnceTheyCan() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      TestNode leader = cluster.leader();
+      List<TestNode> others = cluster.others(leader);
+      others.forEach(node -> await("a whole log", node::hasWholeLog));
+      long before = write(leader, 1);
+      for (TestNode node : others) {
+        Files.createDirectories(node.folder.resolve(RaftFolder.LOG + "/raft-meta.tmp/full"));
+      }
+      leader.stop();
+      await("a failed election", () -> others.stream().anyMatch(n -> n.ledger().server() == null));
+      for (TestNode node : others) {
+        Files.delete(node.folder.resolve(RaftFolder.LOG + "/raft-meta.tmp/full"));
+        Files.deleteIfExists(node.folder.resolve(RaftFolder.LOG + "/raft-meta.tmp"));
+      }
+
+      assertThat(write(others.getFirst(), 1)).isGreaterThan(before);
     }
   }
 

@@ -19,6 +19,7 @@ import winnow.base.host.Settings;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.MemberCommand;
 
 /** Voters that return with old or damaged disks, on real Ratis servers. */
@@ -115,6 +116,19 @@ class OldDiskTest {
       failing.stallDisk().complete(null);
 
       assertThat(write(failing, 1)).isGreaterThan(version);
+    }
+  }
+
+  @Test
+  void aRetiredMemberThatIsStartedAgainEndsAsRetiredAndNotAsFailed() {
+    try (TestCluster cluster = new TestCluster(folder, 2)) {
+      TestNode retired = cluster.node(1);
+      retired.stop();
+      var retire = new MemberCommand.SetPhase(retired.id(), Member.Phase.RETIRED);
+      retry(() -> cluster.node(0).ledger().propose(retire));
+      retired.start();
+
+      assertThatThrownBy(retired::ledger).hasRootCauseInstanceOf(RetiredException.class);
     }
   }
 

@@ -1,0 +1,49 @@
+package winnow.lab.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class MetricsTest {
+  @Test
+  @Timeout(120)
+  void aScrapeShowsQueriesHeapDiskAndEachRolesResends(@TempDir Path dir) throws Exception {
+    try (ProcessCluster cluster = ProcessCluster.start(dir, 1);
+        Connection connection = cluster.connect(0)) {
+      Sql.execute(connection, "CREATE TABLE t (k int PRIMARY KEY)");
+      Sql.execute(connection, "INSERT INTO t SELECT generate_series(1, 100)");
+      Sql.execute(connection, "INSERT INTO t SELECT generate_series(71, 110)");
+      assertThat(Sql.rows(connection, "SELECT count(*) FROM t")).containsExactly("110");
+      String http = Sql.rows(connection, "SELECT http FROM sys.nodes").getFirst();
+      String resends = "winnow_feed_resends_total{role=\"winnow\",table=\"t\"} 30.0";
+      while (!scrape(http).contains(resends)) {
+        Thread.sleep(20);
+      }
+
+      String metrics = scrape(http);
+      assertThat(metrics)
+          .contains("winnow_feed_rows_total{role=\"winnow\",table=\"t\"} 140.0")
+          .contains("winnow_query_seconds_bucket{le=\"+Inf\"} 1\n");
+      Pattern.compile("winnow_(?!kafka|client_errors)\\w+")
+          .matcher(Files.readString(Path.of("../docs/alerts.yml")))
+          .results()
+          .forEach(name -> assertThat(metrics).as("an alert's metric").contains(name.group()));
+    }
+  }
+
+  private static String scrape(String address) throws IOException {
+    try (InputStream in = URI.create("http://" + address + "/metrics").toURL().openStream()) {
+      return new String(in.readAllBytes(), StandardCharsets.UTF_8);
+    }
+  }
+}
