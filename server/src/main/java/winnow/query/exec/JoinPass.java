@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.Column;
+import winnow.base.row.Effort;
 import winnow.base.row.Type;
 import winnow.query.exec.function.Compiler;
 import winnow.query.exec.function.Conjunction;
@@ -87,7 +88,7 @@ final class JoinPass {
     @Override
     public @Nullable Batch next() {
       while (row < cursors.length) {
-        Vectors.checkCanceled();
+        Effort.check();
         Batch pairs = nextPairs();
         if (pairs != null) {
           pairs.columns().forEach(Vectors::bounded);

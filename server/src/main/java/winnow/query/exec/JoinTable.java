@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import winnow.base.row.Batch;
 import winnow.base.row.Column;
+import winnow.base.row.Effort;
 import winnow.query.exec.vector.KeyTable;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Plan;
@@ -44,7 +45,7 @@ final class JoinTable {
     int[] chunk = new int[Math.min(batch.rows(), BUILD_ROWS)];
     int[] ids = new int[chunk.length];
     for (int row = batch.rows() - 1; row >= 0; ) {
-      Vectors.checkCanceled();
+      Effort.check();
       int count = 0;
       for (; row >= 0 && count < chunk.length; row--) {
         if (unmatchable == null || !unmatchable[row]) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import winnow.base.row.Effort;
 import winnow.base.row.WinnowException;
 import winnow.base.value.Identifiers;
 import winnow.base.value.Numerics;
@@ -42,6 +43,7 @@ final class PictureReader {
   static TimeParts read(List<Item> items, String text) {
     PictureReader reader = new PictureReader(text);
     for (int i = 0; i < items.size() && reader.at < text.length(); i++) {
+      Effort.tick();
       Item item = items.get(i);
       if (!item.keyword().equals("FX") && (i == 0 || !item.keyword().isEmpty())) {
         reader.skipBlanks();

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import winnow.base.row.Effort;
 import winnow.base.row.Kind;
 import winnow.base.value.Numerics;
 import winnow.base.value.Times;
@@ -17,6 +18,7 @@ import winnow.base.value.Times;
 /** to_char, to_date and to_timestamp, with PostgreSQL's template patterns in English. */
 final class TimePictures {
   private static final long SECOND = Times.MICROS_PER_SECOND;
+  private static final long ITEM_BYTES = 80;
   private static final String NUMBERS =
       "HH24|HH12|HH|MI|SSSSS|SSSS|SS|MS|US|FF[1-6]|YYYY|YYY|YY|Y,YYY|Y|IYYY|IYY|IY|IDDD|ID|IW|I|MM|DDD|DD|WW|W|CC|J|Q";
   private static final String WORDS =
@@ -81,9 +83,11 @@ final class TimePictures {
 
   private List<Item> items(String text) {
     if (!text.equals(picture)) {
+      Effort.allocating(ITEM_BYTES * text.length());
       items =
           ITEM.matcher(text)
               .results()
+              .peek(_ -> Effort.tick())
               .map(
                   item ->
                       item.group(3) != null
@@ -112,6 +116,7 @@ final class TimePictures {
     long local = zone == null ? time : CallContext.toLocal(time, zone);
     StringBuilder out = new StringBuilder();
     for (Item item : items) {
+      Effort.tick();
       out.append(
           item.keyword.isEmpty()
               ? item.text

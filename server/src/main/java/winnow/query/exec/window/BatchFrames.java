@@ -3,6 +3,7 @@ package winnow.query.exec.window;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import winnow.base.row.Batch;
+import winnow.base.row.Effort;
 import winnow.query.exec.aggregate.Calculator;
 import winnow.query.exec.memory.Reservation;
 import winnow.query.exec.vector.Vectors;
@@ -79,7 +80,7 @@ final class BatchFrames {
   }
 
   private void add(int[] picked, int[] groups, int count) {
-    Vectors.checkCanceled();
+    Effort.check();
     calculator.add(rows.gather(picked, count), Vectors.ascending(count), groups, count);
     memory.require(calculator.sizeBytes(), "a window's aggregate");
   }
