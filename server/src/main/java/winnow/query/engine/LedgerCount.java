@@ -23,7 +23,7 @@ import winnow.query.read.ReadPlan;
  */
 final class LedgerCount {
   /** Fewer are read in a few milliseconds, which also shows that they can be. */
-  private static final int MIN_SEGMENTS = 2048;
+  private static final int MIN_SEGMENTS = 512;
 
   private LedgerCount() {}
 
