@@ -16,7 +16,7 @@ import winnow.base.row.WinnowException;
  * @param kept prepared statements, portals and the text of queries. Nobody waits for it.
  */
 public record ClientMemory(
-    ClientPool waiting, ClientPool statements, ClientPool writing, MemoryPool kept) {
+    MemoryPool waiting, MemoryPool statements, MemoryPool writing, MemoryPool kept) {
   /** What an open query may hold without asking the memory of queries. */
   public static final int CURSOR_BYTES = 8 << 10;
 
@@ -26,9 +26,9 @@ public record ClientMemory(
 
   public static ClientMemory of(long bytes, long keptBytes) {
     return new ClientMemory(
-        new ClientPool(bytes / 2),
-        new ClientPool(bytes / 4),
-        new ClientPool(bytes / 4),
+        new MemoryPool(bytes / 2),
+        new MemoryPool(bytes / 4),
+        new MemoryPool(bytes / 4),
         new MemoryPool(keptBytes));
   }
 

@@ -47,6 +47,7 @@ public final class Backends {
   private final Host host;
   private final Ledger ledger;
   private final Loop loop;
+  private final AdvisoryLocks locks;
   private final SecureRandom secrets = new SecureRandom();
   private final Map<Integer, Backend> byPid = new ConcurrentHashMap<>();
   private int serial;
@@ -57,6 +58,7 @@ public final class Backends {
     this.ledger = ledger;
     followed = ledger.state().catalog();
     loop = host.loop("backends");
+    locks = new AdvisoryLocks(host, ledger);
     ledger.subscribe(loop, this::follow);
   }
 
@@ -64,6 +66,11 @@ public final class Backends {
   public void serve() {
     host.network().serve(Signal.class, loop, (_, signal) -> answer(signal));
     host.network().serve(Count.class, loop, (_, _) -> CompletableFuture.completedFuture(census()));
+    locks.serve(loop);
+  }
+
+  AdvisoryLocks locks() {
+    return locks;
   }
 
   /** The caller closes it. */

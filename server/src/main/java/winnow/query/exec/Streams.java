@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
+import winnow.base.row.Effort;
 import winnow.query.exec.vector.Vectors;
 
 /** The plumbing between operators. */
@@ -27,7 +28,7 @@ public final class Streams {
   public static void drain(Batches input, Consumer<Batch> sink) {
     try (input) {
       for (Batch batch; (batch = input.next()) != null; ) {
-        Vectors.checkCanceled();
+        Effort.check();
         if (batch.rows() > 0) {
           sink.accept(batch);
         }
@@ -40,7 +41,7 @@ public final class Streams {
     return closing(
         () -> {
           for (Batch batch; (batch = input.next()) != null; ) {
-            Vectors.checkCanceled();
+            Effort.check();
             Batch changed = batch.rows() == 0 ? batch : change.apply(batch);
             if (changed.rows() > 0) {
               return changed;
@@ -107,7 +108,7 @@ public final class Streams {
       @Override
       public @Nullable Batch next() {
         while (current != null) {
-          Vectors.checkCanceled();
+          Effort.check();
           Batch batch = current.next();
           if (batch != null) {
             return batch;

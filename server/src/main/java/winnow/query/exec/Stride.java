@@ -6,6 +6,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
+import winnow.base.row.Kind;
 import winnow.base.row.SqlState;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
@@ -27,18 +28,19 @@ public final class Stride {
 
   /** Whether a few rows may take much memory or time. */
   public static boolean isNeededFor(List<Expr> exprs) {
-    return exprs.size() > MANY_EXPRESSIONS || exprs.stream().anyMatch(Stride::handlesText);
+    return exprs.size() > MANY_EXPRESSIONS || exprs.stream().anyMatch(Stride::mayBeCostly);
   }
 
-  private static boolean handlesText(Expr expr) {
+  private static boolean mayBeCostly(Expr expr) {
     return switch (expr) {
       case Expr.Ref _, Expr.Literal _, Expr.In _ -> false;
       case Expr.Call call when call.function().equals("=") ->
-          call.arguments().stream().anyMatch(Stride::handlesText);
+          call.arguments().stream().anyMatch(Stride::mayBeCostly);
       default ->
           expr.type().form() == Type.Form.BYTES
+              || (expr.type().form() == Type.Form.OBJECT && expr.type().kind() == Kind.NUMERIC)
               || expr.operands().stream()
-                  .anyMatch(each -> each.type().form() == Type.Form.BYTES || handlesText(each));
+                  .anyMatch(each -> each.type().form() == Type.Form.BYTES || mayBeCostly(each));
     };
   }
 

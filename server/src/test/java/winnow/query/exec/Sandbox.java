@@ -19,6 +19,8 @@ import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.base.value.ValueWriter;
 import winnow.cluster.ledger.Catalog;
+import winnow.query.exec.memory.QueryTask;
+import winnow.query.exec.memory.Scratch;
 import winnow.query.plan.Bindings;
 import winnow.query.sql.Planned;
 import winnow.query.sql.Planner;
@@ -42,6 +44,23 @@ final class Sandbox {
 
   /** The answer in a {@link Transcript}'s form. The query must leave no memory reserved. */
   String answer(String sql, String zone) {
+    String answer = compute(sql, zone);
+    assertThat(reservedBytes()).as(sql).isZero();
+    return answer;
+  }
+
+  /** As {@link #answer}, with checkpoints and with computed values counted, as on a node. */
+  String answerAsTask(String sql) {
+    String answer;
+    try (Scratch scratch = workspace.scratch();
+        QueryTask task = new QueryTask(scratch, null)) {
+      answer = task.get(() -> compute(sql, "UTC"));
+    }
+    assertThat(reservedBytes()).as(sql).isZero();
+    return answer;
+  }
+
+  private String compute(String sql, String zone) {
     try (Execution execution =
         workspace.open(new Bindings(Bindings.NONE.arguments(), 0, zone, 0, Map.of()))) {
       Planned planned =
@@ -68,11 +87,10 @@ final class Sandbox {
                                               ? "null"
                                               : writers.get(i).string(batch.column(i), row))
                                   .toList())));
-      assertThat(reservedBytes()).as(sql).isZero();
+      assertThat(execution.scratch().heldBytes()).as(sql).isZero();
       return Transcript.answer(
           types.stream().map(type -> type.kind().name().toLowerCase(Locale.ROOT)).toList(), rows);
     } catch (WinnowException failure) {
-      assertThat(reservedBytes()).as(sql).isZero();
       return "error " + failure.state().code();
     }
   }

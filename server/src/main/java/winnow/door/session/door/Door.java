@@ -23,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -81,8 +82,10 @@ public final class Door implements AutoCloseable {
     loginMillis = host.settings().getLong("client.login_millis", 20_000);
     stallMillis = host.settings().getLong("client.stall_millis", 600_000);
     inputBudget = host.memoryBytes() / 50;
+    // What they hold is reserved as their queries', and must leave room for those that run.
     pausedReaders =
-        new PausedReaders(host.settings().getLong("client.unread_bytes", host.memoryBytes() / 5));
+        new PausedReaders(
+            host.settings().getLong("client.unread_bytes", HeapShare.QUERIES.of(host) / 2));
     threads =
         new MultiThreadIoEventLoopGroup(
             ioThreads, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());

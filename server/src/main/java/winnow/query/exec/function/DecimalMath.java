@@ -3,8 +3,8 @@ package winnow.query.exec.function;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import winnow.base.row.Effort;
 import winnow.base.value.Numerics;
-import winnow.query.exec.vector.Vectors;
 
 /**
  * Roots, logarithms and powers of numerics, rounded to the scales that PostgreSQL 15 gives them.
@@ -144,7 +144,7 @@ public final class DecimalMath {
     for (int n = 1;
         term.signum() != 0 && term.scale() - term.precision() < digits.getPrecision();
         n++) {
-      Vectors.checkCanceled();
+      Effort.check();
       term = term.multiply(small).divide(BigDecimal.valueOf(n), digits);
       sum = sum.add(term, digits);
     }

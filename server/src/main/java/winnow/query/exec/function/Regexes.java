@@ -13,24 +13,16 @@ import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Effort;
-import winnow.base.row.WinnowException;
 
 /**
- * PostgreSQL's regular expressions, translated to Java's. Among alternatives PostgreSQL takes the
- * longest match and Java the first, so the functions that return matched text look for the longest.
+ * The functions of regular expressions. Among alternatives PostgreSQL takes the longest match and
+ * Java the first, so the functions that return matched text look for the longest.
  */
 final class Regexes {
-  private static final List<String> CLASSES =
-      List.of(
-          "Alnum", "Alpha", "Blank", "Cntrl", "Digit", "Graph", "Lower", "Print", "Punct", "Space",
-          "Upper", "XDigit");
-
   /** Compiling cannot be stopped, and may take the square of the length. */
   private static final int MAX_LENGTH = 32 << 10;
 
   private static final int READS_PER_CHECK = 4096;
-  private static final Pattern HEX_CODE = Pattern.compile("\\\\x(\\p{XDigit}+)");
-
   private String source = "";
   private String flags = "";
   private int preference;
@@ -65,7 +57,7 @@ final class Regexes {
           "similar to(text,text" + more + ") bool",
           (cache, row) ->
               cache
-                  .matcher(row.text(0), fromSimilar(row.text(1), row.text(2, "\\")), "")
+                  .matcher(row.text(0), RegexSyntax.fromSimilar(row.text(1), row.text(2, "\\")), "")
                   .matches());
     }
     define(
@@ -104,7 +96,7 @@ final class Regexes {
                 try {
                   return function.apply(cache, row);
                 } catch (StackOverflowError tooDeep) {
-                  throw invalid("it is too complex for so long a text");
+                  throw RegexSyntax.invalid("it is too complex for so long a text");
                 }
               });
         });
@@ -116,46 +108,27 @@ final class Regexes {
         throw FunctionErrors.unsupported("the regular expression option \"" + options + "\"");
       }
       if (regex.length() > MAX_LENGTH) {
-        throw invalid("regular expression is too complex");
+        throw RegexSyntax.invalid("regular expression is too complex");
       }
       try {
         pattern =
             Pattern.compile(
-                translate(regex),
+                RegexSyntax.translate(regex),
                 Pattern.DOTALL
                     | (options.lastIndexOf('i') > options.lastIndexOf('c')
                         ? Pattern.CASE_INSENSITIVE
                         : 0));
       } catch (PatternSyntaxException malformed) {
-        throw invalid(malformed.getDescription());
+        throw RegexSyntax.invalid(malformed.getDescription());
       }
       source = regex;
-      preference = preference(regex);
+      preference = RegexSyntax.preference(regex);
       flags = options;
     }
     return pattern
         .matcher(new Cancelable(text))
         .useTransparentBounds(true)
         .useAnchoringBounds(false);
-  }
-
-  /**
-   * 1 if the whole match is the longest, -1 if it is the shortest, and 0 if Java's first will do.
-   * An alternative at the top decides, or else the first quantifier.
-   */
-  private static int preference(String regex) {
-    String bare =
-        regex
-            .replaceAll("(?s)\\\\.|\\[\\^?]?(\\[:\\w+:]|\\\\.|[^]])*]|\\{\\d+}\\??", "x")
-            .replace("(?", "(");
-    String top = bare;
-    for (String outer = ""; !outer.equals(top); top = top.replaceAll("\\([^()]*\\)", "x")) {
-      outer = top;
-    }
-    if (!top.contains("|") && bare.matches("(?s)[^*+?}|]*[*+?}]\\?.*")) {
-      return -1;
-    }
-    return bare.matches("(?s).*(\\||\\)[*+?{]|[*+?}]\\?).*") ? 1 : 0;
   }
 
   /** Finds the next match, with the preferred length among those that start first. */
@@ -271,104 +244,6 @@ final class Regexes {
     }
   }
 
-  private static String translate(String regex) {
-    StringBuilder out = new StringBuilder();
-    for (int at = 0; at < regex.length(); at++) {
-      char unit = regex.charAt(at);
-      Matcher code = HEX_CODE.matcher(regex).region(at, regex.length());
-      if (code.lookingAt()) {
-        out.append("\\x{").append(code.group(1)).append('}');
-        at = code.end() - 1;
-      } else if (unit == '\\' && at + 1 < regex.length()) {
-        out.append(escape(regex.charAt(++at)));
-      } else if (unit == '[') {
-        at = bracket(regex, at, out);
-      } else if (unit == '$') {
-        out.append("\\z");
-      } else if (unit == '{'
-          && (at + 1 == regex.length() || !Character.isDigit(regex.charAt(at + 1)))) {
-        out.append("\\{");
-      } else if (regex.startsWith("(?", at)
-          && !regex.substring(at + 2).matches("(?s)([:=!]|<[=!]|i\\)).*")) {
-        throw FunctionErrors.unsupported("that embedded option of a regular expression");
-      } else {
-        out.append(unit);
-      }
-    }
-    return out.toString();
-  }
-
-  private static String escape(char unit) {
-    return switch (unit) {
-      case 'y' -> "\\b";
-      case 'Y' -> "\\B";
-      case 'm' -> "\\b(?=\\w)";
-      case 'M' -> "\\b(?<=\\w)";
-      case 'Z' -> "\\z";
-      case 'b' -> "\\x08";
-      case 'B' -> "\\\\";
-      case 'v' -> "\\x0B";
-      default -> {
-        if (Character.isLetter(unit) && "AadDefnrsStuwWx".indexOf(unit) < 0) {
-          throw invalid("invalid escape \\ sequence");
-        }
-        yield "\\" + unit;
-      }
-    };
-  }
-
-  /** Translates a bracket expression, and returns where it ends. */
-  private static int bracket(String regex, int start, StringBuilder out) {
-    int first = regex.startsWith("[^", start) ? start + 2 : start + 1;
-    out.append(regex, start, first);
-    for (int at = first; at < regex.length(); at++) {
-      char unit = regex.charAt(at);
-      if (unit == ']' && at > first) {
-        out.append(unit);
-        return at;
-      } else if (regex.startsWith("[:", at) && regex.indexOf(":]", at + 2) > 0) {
-        String name = regex.substring(at + 2, regex.indexOf(":]", at + 2));
-        out.append("\\p{")
-            .append(
-                CLASSES.stream()
-                    .filter(name::equalsIgnoreCase)
-                    .findAny()
-                    .orElseThrow(() -> invalid("invalid character class")))
-            .append('}');
-        at += name.length() + 3;
-      } else if (unit == '\\' && at + 1 < regex.length()) {
-        out.append(escape(regex.charAt(++at)));
-      } else {
-        out.append("[]&".indexOf(unit) >= 0 ? "\\" : "").append(unit);
-      }
-    }
-    throw invalid("brackets [] not balanced");
-  }
-
-  private static String fromSimilar(String pattern, String escape) {
-    StringBuilder out = new StringBuilder();
-    boolean inBracket = false;
-    for (int at = 0; at < pattern.length(); at++) {
-      char unit = pattern.charAt(at);
-      if (escape.indexOf(unit) >= 0 && at + 1 < pattern.length()) {
-        out.append('\\').append(pattern.charAt(++at));
-      } else if (inBracket || unit == '[') {
-        out.append(unit == '\\' ? "\\" : "").append(unit);
-        inBracket = unit != ']';
-      } else {
-        out.append(
-            unit == '%'
-                ? ".*"
-                : unit == '_' ? "." : (".^$\\".indexOf(unit) >= 0 ? "\\" : "") + unit);
-      }
-    }
-    return out.toString();
-  }
-
-  private static WinnowException invalid(String reason) {
-    return FunctionErrors.coded("2201B", "invalid regular expression: " + reason);
-  }
-
   /** Lets a match that backtracks without end be stopped. */
   private static final class Cancelable implements CharSequence {
     private final String text;
@@ -380,15 +255,20 @@ final class Regexes {
 
     @Override
     public char charAt(int index) {
-      if (++reads % READS_PER_CHECK == 0) {
-        Effort.check();
-      }
+      read();
       return text.charAt(index);
     }
 
     @Override
     public int length() {
+      read();
       return text.length();
+    }
+
+    private void read() {
+      if (++reads % READS_PER_CHECK == 0) {
+        Effort.check();
+      }
     }
 
     @Override

@@ -186,7 +186,7 @@ public final class QueryTask extends Effort implements AutoCloseable {
     }
     try (MemoryPool.Claim room = commons.waitingRoom.claim(0)) {
       // One that comes back from a pause has rows under way, and is first in the queue.
-      if (!large && !room.tryResize(UNCOUNTED_BYTES + scratch.heldBytes.get())) {
+      if (!large && !room.tryResize(UNCOUNTED_BYTES + scratch.heldBytes())) {
         failure =
             new WinnowException(
                 SqlState.OUT_OF_MEMORY,
@@ -214,7 +214,7 @@ public final class QueryTask extends Effort implements AutoCloseable {
     if (now - PAUSED_MILLIS > pausedMillis) {
       return 0;
     }
-    boolean modest = scratch.heldBytes.get() <= 4 * Reservation.SMALL_QUERY_BYTES;
+    boolean modest = scratch.heldBytes() <= 4 * Reservation.SMALL_QUERY_BYTES;
     return modest && now - seatedMillis > SETTLED_MILLIS ? 1 : Commons.FULL_SEAT;
   }
 

@@ -20,6 +20,10 @@ public final class Scratch implements AutoCloseable {
     this.commons = commons;
   }
 
+  public long heldBytes() {
+    return heldBytes.get();
+  }
+
   public Reservation reserve() {
     Reservation reservation = new Reservation(this);
     reservations.add(reservation);

@@ -9,6 +9,7 @@ import winnow.base.row.Batch;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.Column;
 import winnow.base.row.DictColumn;
+import winnow.base.row.Effort;
 import winnow.base.row.Kind;
 import winnow.base.row.LongColumn;
 import winnow.base.row.Type;
@@ -51,7 +52,7 @@ public final class Sorter {
     Sorter sorter = new Sorter(keys, values);
     sorter.later(0, values.rows(), 0, 0);
     while (!sorter.pending.isEmpty()) {
-      Vectors.checkCanceled();
+      Effort.check();
       sorter.refine(sorter.pending.pop());
     }
     return sorter.rows;

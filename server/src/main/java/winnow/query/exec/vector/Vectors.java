@@ -343,8 +343,4 @@ public final class Vectors {
   public static void checkCanceled() {
     Effort.check();
   }
-
-  public static WinnowException canceled() {
-    return Effort.canceled();
-  }
 }

@@ -1,13 +1,17 @@
 package winnow.query.exec.window;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.Column;
+import winnow.base.row.Effort;
 import winnow.query.exec.Streams;
 import winnow.query.exec.function.Compiler;
+import winnow.query.exec.memory.Footprint;
+import winnow.query.exec.memory.QueryTask;
 import winnow.query.exec.memory.Scratch;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Plan;
@@ -84,9 +88,17 @@ public final class Windows implements Batches {
   }
 
   private Batch compute(WindowLayout layout) {
-    return Vectors.beside(
-        layout.page.rows(),
-        new Batch(layout.size(), calls.stream().map(call -> call.apply(layout)).toList()));
+    List<Column> results = new ArrayList<>();
+    Footprint footprint = QueryTask.footprint();
+    footprint.hold(
+        () -> {
+          for (Function<WindowLayout, Column> call : calls) {
+            Effort.check();
+            results.add(call.apply(layout));
+            footprint.add(Vectors.heapBytes(results.getLast()));
+          }
+        });
+    return Vectors.beside(layout.page.rows(), new Batch(layout.size(), results));
   }
 
   @Override
