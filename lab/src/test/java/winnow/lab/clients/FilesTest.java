@@ -13,7 +13,6 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -36,7 +35,7 @@ import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.cluster.Sql;
 import winnow.tools.cli.Main;
 
-/** The commands load, export, backup and restore, against real nodes. */
+/** The commands load and export, against real nodes. */
 class FilesTest {
   private static final String TRADES =
       "DROP TABLE IF EXISTS trades; CREATE TABLE trades (trade_id text PRIMARY KEY, day date, note text, amount numeric(18,2))";
@@ -235,6 +234,7 @@ class FilesTest {
     assertThat(Sql.rows(winnow, "SELECT * FROM every WHERE id < 6 EXCEPT TABLE again")).isEmpty();
   }
 
+<<<<<<< ours
   @Test
   void aWorkbookHasTextAsTextAndExactMoney() throws Exception {
     Sql.execute(
@@ -313,6 +313,8 @@ class FilesTest {
     }
   }
 
+=======
+>>>>>>> theirs
   private static Arguments form(String content, String second) {
     return Arguments.of(content.getBytes(UTF_8), second);
   }
