@@ -51,6 +51,10 @@ record Asking(Session session, Exchange exchange, ClientMemory memory, List<Noti
   void run() {
     try (MemoryPool.Claim claim = memory.kept().claim(UNCOUNTED_BYTES)) {
       ByteSink body = readBody(claim);
+      if (ScriptRun.isWanted(exchange)) {
+        new ScriptRun(session, exchange, notices).run(new Sql(body.array(), 0, body.size()));
+        return;
+      }
       if (!exchange.mediaType().equals(Json.TYPE)) {
         answer(new Sql(body.array(), 0, body.size()), List.of());
         return;
@@ -128,45 +132,25 @@ record Asking(Session session, Exchange exchange, ClientMemory memory, List<Noti
       out.putText("{\"tag\":");
       Json.string(((Result.Done) portal.result()).tag(), out);
     } else {
-      out.putText("{\"columns\":[");
-      for (int i = 0; i < fields.size(); i++) {
-        out.putText(i == 0 ? "{\"name\":" : ",{\"name\":");
-        Json.string(fields.get(i).name(), out);
-        out.putText(",\"type\":\"" + fields.get(i).type() + "\"}");
-      }
-      out.putText("],\"rows\":[");
+      Json.columns(fields, out);
+      out.putText(",\"rows\":[");
       writeRows(portal, fields, out);
       out.put(']');
     }
-    out.putText(",\"notices\":[");
-    for (int i = 0; i < notices.size(); i++) {
-      out.putText(i == 0 ? "" : ",");
-      Json.string(notices.get(i).message(), out);
-    }
-    out.putText("]}\n");
+    Json.notices(notices, out);
+    out.putText("}\n");
     exchange.finish(HttpResponseStatus.OK, Json.TYPE);
   }
 
   private void writeRows(Portal portal, List<Field> fields, ByteSink out) {
-    ValueWriter[] writers =
-        fields.stream()
-            .map(field -> Json.writer(field.type(), session.variables().zone()))
-            .toArray(ValueWriter[]::new);
+    ValueWriter[] writers = Json.writers(fields, session.variables().zone());
     boolean first = true;
     for (Batch batch = portal.next(); batch != null; batch = portal.next()) {
       for (int row = 0; row < batch.rows(); row++, first = false) {
         if (!first) {
           out.put(',');
         }
-        for (int column = 0; column < writers.length; column++) {
-          out.put(column == 0 ? '[' : ',');
-          if (batch.column(column).isNull(row)) {
-            out.putText("null");
-          } else {
-            writers[column].write(batch.column(column), row, out);
-          }
-        }
-        out.put(']');
+        Json.row(writers, batch, row, out);
         exchange.flushIfFull(Json.TYPE);
       }
     }
