@@ -5,20 +5,30 @@ import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
@@ -234,7 +244,58 @@ class FilesTest {
     assertThat(Sql.rows(winnow, "SELECT * FROM every WHERE id < 6 EXCEPT TABLE again")).isEmpty();
   }
 
-<<<<<<< ours
+  @Test
+  void inchMarksBetweenTabsAreTextOverHttp() throws Exception {
+    int port = Integer.parseInt(cluster.endpoints().hosts().get(1).replaceFirst(".*:", "")) + 3000;
+    HttpRequest post =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/tables/trades/rows"))
+            .header("Content-Type", "text/tab-separated-values")
+            .POST(
+                HttpRequest.BodyPublishers.ofString(
+                    "trade_id\tnote\tamount\na\t3\" bolt\t1\nb\tnut\t2\nc\t4\" bolt\t3\n"))
+            .build();
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      assertThat(http.send(post, HttpResponse.BodyHandlers.ofString()).body())
+          .isEqualTo("{\"rows\":3}\n");
+    }
+    assertThat(Sql.rows(winnow, "TABLE trades ORDER BY 1"))
+        .containsExactly("a||3\" bolt|1.00", "b||nut|2.00", "c||4\" bolt|3.00");
+  }
+
+  @Test
+  void withoutALocaleAQueryKeepsItsLetters() throws Exception {
+    Sql.execute(winnow, "INSERT INTO trades VALUES ('Zürich')");
+    // The script as it is installed, which builds nothing.
+    Files.copy(Path.of("../winnow"), dir.resolve("winnow"), StandardCopyOption.COPY_ATTRIBUTES);
+    Files.createSymbolicLink(dir.resolve("scripts"), Path.of("../scripts").toAbsolutePath());
+    Manifest manifest = new Manifest();
+    manifest.getMainAttributes().putValue("Manifest-Version", "1.0");
+    manifest
+        .getMainAttributes()
+        .putValue(
+            "Class-Path",
+            Splitter.on(':')
+                .splitToStream(System.getProperty("java.class.path"))
+                .map(entry -> Path.of(entry).toUri().toString())
+                .collect(Collectors.joining(" ")));
+    new JarOutputStream(
+            Files.newOutputStream(Files.createDirectory(dir.resolve("lib")).resolve("all.jar")),
+            manifest)
+        .close();
+    String command =
+        "cd \"$0\" && env -i PATH=/usr/bin:/bin JAVA_HOME=\"$1\" ./winnow export --url \"$2\" $'SELECT trade_id FROM trades WHERE trade_id = \\'Z\\303\\274rich\\'' out.csv";
+    ProcessCluster.run(
+        List.of(
+            "bash",
+            "-c",
+            command,
+            dir.toString(),
+            System.getProperty("java.home"),
+            cluster.endpoints().url()),
+        Map.of());
+    assertThat(Files.readString(dir.resolve("out.csv"))).isEqualTo("trade_id\nZürich\n");
+  }
+
   @Test
   void aWorkbookHasTextAsTextAndExactMoney() throws Exception {
     Sql.execute(
@@ -260,61 +321,6 @@ class FilesTest {
     assertThat(dir.toFile().list()).containsExactly("trades.xlsx");
   }
 
-  @Test
-  void anIncrementalBackupRestoresTheSameWinnersAndLosersInANewCluster() throws Exception {
-    Path backup = dir.resolve("backup");
-    Sql.execute(winnow, ALL_TYPES);
-    Sql.copy(winnow, "trades", "a,,first,1\nb,,,2\na,,second,3\n");
-    assertThat(run("backup " + backup)).contains("from watermark 0 to");
-    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(backup)))
-        .isEqualTo("rwx------");
-    Sql.execute(winnow, "ALTER TABLE trades ADD COLUMN desk integer; DROP TABLE every");
-    Sql.copy(winnow, "trades", "b,,third,4,7\nc,,,5,8\n");
-    assertThat(run("backup " + backup)).startsWith("2 rows added");
-
-    try (ProcessCluster fresh = ProcessCluster.start(dir.resolve("fresh"), 1);
-        Connection restored = fresh.connect(0)) {
-      String url = fresh.endpoints().url();
-      assertThat(run(url, "restore " + backup))
-          .contains("trades: 3 winners")
-          .doesNotContain("every");
-      String raw = "SELECT trade_id, note, amount, desk, _excluded FROM raw.trades ORDER BY _seq";
-      assertThat(Sql.rows(restored, raw)).hasSize(5).isEqualTo(Sql.rows(winnow, raw));
-
-      assertThat(run(url, "restore " + backup + " --table every")).contains("every: 5 winners");
-      Sql.execute(winnow, ALL_TYPES);
-      assertThat(
-              Sql.rows(
-                  restored, "SELECT id, \"A text\", wide, f8, tz, bin::text FROM every ORDER BY 1"))
-          .isEqualTo(
-              Sql.rows(
-                  winnow, "SELECT id, \"A text\", wide, f8, tz, bin::text FROM every ORDER BY 1"));
-      assertThat(run(url, "restore " + backup)).contains("exists already");
-      assertThat(run(url, "backup " + backup)).contains("another cluster");
-    }
-  }
-
-  @Test
-  void aBackupWithAnyDamagedFileIsRefused() throws Exception {
-    Path backup = dir.resolve("backup");
-    Sql.execute(winnow, "DROP TABLE IF EXISTS every, again, orders");
-    Sql.copy(winnow, "trades", "a,,,1\n");
-    run("backup " + backup);
-    assertThat(run("restore --check " + backup)).contains("is whole");
-    try (Stream<Path> files = Files.list(backup)) {
-      for (Path file : files.filter(each -> !each.endsWith("lock")).toList()) {
-        byte[] whole = Files.readAllBytes(file);
-        byte[] damaged = whole.clone();
-        damaged[damaged.length / 2] ^= 1;
-        Files.write(file, damaged);
-        assertThat(run("restore --check " + backup)).startsWith("winnow: ");
-        Files.write(file, whole);
-      }
-    }
-  }
-
-=======
->>>>>>> theirs
   private static Arguments form(String content, String second) {
     return Arguments.of(content.getBytes(UTF_8), second);
   }

@@ -32,7 +32,7 @@ public final class Export {
     }
     String bare = source.strip().replaceFirst(";\\s*$", "");
     String query = (bare.matches("([\\w.]|\"[^\"]*\")+") ? "SELECT * FROM " + bare : bare) + "\n";
-    long watermark = asOf != null ? asOf : Watermarks.coveringAcknowledged(client);
+    long watermark = asOf != null ? asOf : client.retrying(Export::freshWatermark);
     try (DraftFile draft = DraftFile.replacing(file)) {
       long rows =
           client.retrying(
@@ -48,6 +48,12 @@ public final class Export {
       draft.publish();
       return new Done(rows, watermark);
     }
+  }
+
+  /** One that covers every acknowledged row. While it is held back, the server refuses. */
+  private static long freshWatermark(Connection open) throws SQLException {
+    Client.execute(open, "SET winnow.fresh = on");
+    return Client.query(open, "SELECT watermark()", row -> row.getLong(1)).getFirst();
   }
 
   private static long text(Connection open, String query, Path file, String name)
