@@ -108,20 +108,21 @@ final class FileCommands {
       findings.broke(Promise.BACKUPS_RESTORE, Clients.error(failure));
     }
     try {
-      run(endpoints.hosts(), "verify", table, "--spill=" + dir);
+      run(endpoints.hosts(), "verify", table);
     } catch (SQLException failure) {
       findings.broke(Promise.VERIFY_AGREES, Clients.error(failure));
     }
   }
 
-  /** Restores into a new node, where the same rows must win and lose in the same order. */
+  /** Restores into a new node, where the same rows must win and lose with the same numbers. */
   void checkRestore(Truth truth, int port, Findings findings) {
     try (ProcessCluster fresh = new ProcessCluster(dir.resolve("restored"), 1, port, Map.of())) {
       fresh.up("1g", List.of());
-      fresh.winnow("restore", backup(), "--table=" + table, "--url=" + fresh.endpoints().url());
+      fresh.winnow("restore", backup(), "--url=" + fresh.endpoints().url());
       try (Client client = new Client(fresh.endpoints(), 0, Clients.TIMEOUT_SECONDS)) {
         Stored restored = new Stored(history.writes, findings);
-        restored.load(client, table, client.number("SELECT watermark()"));
+        restored.load(
+            client, table, client.number("SELECT coalesce(max(_seq) + 1, 0) FROM raw." + table));
         compare(truth, restored.truth(), findings);
       }
     } catch (IOException | SQLException failure) {
@@ -135,6 +136,7 @@ final class FileCommands {
         .filter(
             row ->
                 row >= restored.size()
+                    || restored.seq(row) != truth.seq(row)
                     || restored.write(row).id() != truth.write(row).id()
                     || restored.line(row) != truth.line(row))
         .findFirst()
