@@ -11,6 +11,7 @@ import winnow.base.row.Field;
 import winnow.base.row.SqlState;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Relations;
 import winnow.door.copy.CopyWriter;
 import winnow.door.session.syntax.FlywayHistory;
 import winnow.door.session.syntax.Statement;
@@ -27,6 +28,9 @@ final class Statements {
 
   Prepared prepare(Statement statement, List<@Nullable Type> declared) {
     return switch (statement) {
+      case Statement.Query select when SessionCalls.isOne(select) ->
+          new SessionCalls(node, session, node.backends().locks()).prepare(select, declared);
+      case Statement.Lock lock -> done(lock, () -> lock(lock));
       case Statement.Query select -> {
         SessionQuery query = new SessionQuery(node, session, select.sql(), declared);
         yield new Prepared(
@@ -136,6 +140,14 @@ final class Statements {
         });
   }
 
+  /** Reads need no lock, since they stay at their watermark. This only checks the names. */
+  private String lock(Statement.Lock lock) {
+    session.transaction().requireBlock("LOCK TABLE");
+    lock.relations()
+        .forEach(name -> session.withCatalog(catalog -> Relations.require(catalog, name)));
+    return "LOCK TABLE";
+  }
+
   private String assign(Statement.Assign assign) {
     if (assign.name() == null) {
       session.variables().resetAll();
@@ -170,6 +182,7 @@ final class Statements {
     session.portals().closeAll();
     session.preparedStatements().clear();
     session.variables().resetAll();
+    node.backends().locks().release(session.id(), true);
     return "DISCARD ALL";
   }
 }

@@ -79,7 +79,12 @@ final class RowFunctions {
         return expand(call);
       }
       if (values.isEmpty()) {
-        throw Tokens.unsupported("unnest of an empty array");
+        if (!(call.arguments().getFirst() instanceof Term.Cast(Term _, Term.TypeName type))) {
+          throw Tokens.unsupported("unnest of an empty array without a type");
+        }
+        Term none = new Term.Cast(new Term.Null(), Term.TypeName.of(type.name()));
+        Bound one = new QueryBinder(statement).values(List.of(List.of(none)), scope);
+        return new Bound(new Rel.Filter(one.rel(), Expr.Literal.FALSE), one.outputs(), one.names());
       }
     }
     return new QueryBinder(statement).values(values.stream().map(List::of).toList(), scope);

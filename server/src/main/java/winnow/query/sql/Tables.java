@@ -69,8 +69,10 @@ final class Tables {
       statement.noteCatalogRead();
     }
     if (view != null) {
-      return Rows.of(
-          new QueryBinder(statement).bind(view, Scope.EMPTY).computed(statement.variables()));
+      return Introspection.withTableOid(
+          new QueryBinder(statement).bind(view, Scope.EMPTY).computed(statement.variables()),
+          name,
+          statement.variables());
     }
     List<Field> fields = empty != null ? empty : statement.schemas().system().fields(schema, name);
     if (fields == null) {
@@ -83,7 +85,10 @@ final class Tables {
             ? new Plan.Values(List.of(), types)
             : new Plan.SystemScan(schema, name, types);
     Rel rel = new Rel.Source(plan, columns);
-    return Rows.of(new Bound(rel, List.copyOf(columns), fields.stream().map(Field::name).toList()));
+    return Introspection.withTableOid(
+        new Bound(rel, List.copyOf(columns), fields.stream().map(Field::name).toList()),
+        name,
+        statement.variables());
   }
 
   /**

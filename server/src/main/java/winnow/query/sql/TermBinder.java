@@ -50,7 +50,8 @@ record TermBinder(Block block, Scope scope, String clause) {
       case Term.Name name -> scope.column(name);
       case Term.Cast cast -> learn(new Introspection(this).cast(cast));
       case Term.Collate collate -> collated(collate);
-      case Term.Operator operator -> learn(new ComparisonBinder(this).operator(operator));
+      case Term.Operator operator ->
+          learn(new ComparisonBinder(this).operator(new Introspection(this).restate(operator)));
       case Term.In in -> learn(new ComparisonBinder(this).in(in));
       case Term.Quantified quantified -> learn(new ComparisonBinder(this).quantified(quantified));
       case Term.Call call when call.name().equals("coalesce") ->

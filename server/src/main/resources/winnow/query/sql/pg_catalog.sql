@@ -32,13 +32,17 @@ SELECT oid::int8, name, sql_name, length::int2, category, array_oid::int8 FROM (
 CREATE VIEW pg_catalog.pg_type AS
 SELECT oid, name AS typname, 11::int8 AS typnamespace, 10::int8 AS typowner, length AS typlen,
   'b' AS typtype, category AS typcategory, true AS typisdefined, ',' AS typdelim, 0::int8 AS typrelid,
-  0::int8 AS typelem, array_oid AS typarray, name || 'in' AS typinput, false AS typnotnull,
+  0::int8 AS typelem, array_oid AS typarray, name || 'in' AS typinput, name || 'out' AS typoutput,
+  name || joint || 'recv' AS typreceive, name || joint || 'send' AS typsend, _storage(oid, length) AS typstorage,
+  false AS typnotnull,
   0::int8 AS typbasetype, -1 AS typtypmod, 0 AS typndims, 0::int8 AS typcollation,
   NULL AS typdefault, NULL AS typacl
-FROM pg_catalog._types;
+FROM (SELECT *, CASE WHEN category IN ('D', 'T') OR name IN ('numeric', 'uuid') THEN '_' ELSE '' END AS joint
+  FROM pg_catalog._types) t;
 
 CREATE VIEW pg_catalog.pg_namespace AS
-SELECT oid::int8, nspname, 10::int8 AS nspowner, NULL AS nspacl FROM (VALUES
+SELECT oid::int8, nspname, 10::int8 AS nspowner,
+  CASE nspname WHEN 'public' THEN '{winnow=UC/winnow,=U/winnow}' END AS nspacl FROM (VALUES
   (11, 'pg_catalog'), (2200, 'public'), (2201, 'raw'), (2202, 'excluded'), (2203, 'sys'),
   (2204, 'information_schema')) n (oid, nspname);
 
@@ -50,18 +54,21 @@ SELECT relid + place AS oid, name || suffix AS relname, namespace::int8 AS relna
   CASE kind WHEN 'i' THEN keys ELSE columns + added::int2 END AS relnatts, 0::int2 AS relchecks,
   false AS relhasrules, false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity,
   false AS relforcerowsecurity, true AS relispopulated, 'd' AS relreplident, false AS relispartition,
-  NULL AS relacl, NULL AS reloptions, NULL AS relpartbound
+  CASE WHEN place = 0 THEN acl END AS relacl, 0::int8 AS relfrozenxid, 0::int8 AS relminmxid, NULL AS reloptions, NULL AS relpartbound
 FROM (
   SELECT relid, name, columns, keys, f.* FROM pg_catalog._tables, (VALUES
     (0, '', 2200, 'r', 2, 0), (1, '_pkey', 2200, 'i', 403, 0), (3, '', 2201, 'v', 0, 2),
     (4, '', 2202, 'v', 0, 3)) f (place, suffix, namespace, kind, method, added)
   UNION ALL
   SELECT _view_oid(view_id), view_name, count(*)::int2, 0::int2, 0, '', 2200, 'v', 0, 0
-  FROM sys.view_columns GROUP BY 1, 2) c;
+  FROM sys.view_columns GROUP BY 1, 2) c
+LEFT JOIN pg_catalog._acls ON relation = name;
 
 CREATE VIEW pg_catalog.pg_attribute AS
 SELECT attrelid, attname, atttypid, -1 AS attstattarget, length AS attlen, attnum::int2, 0 AS attndims,
-  atttypmod, CASE WHEN atttypid = 1700 THEN 'm' WHEN length < 0 THEN 'x' ELSE 'p' END AS attstorage,
+  atttypmod, _storage(atttypid, length) AS attstorage,
+  CASE WHEN length = 8 OR atttypid = 1186 THEN 'd' WHEN length = 2 THEN 's' WHEN length IN (1, 16, 64) THEN 'c'
+    ELSE 'i' END AS attalign, false AS atthasmissing, NULL AS attmissingval,
   '' AS attcompression, attnotnull,
   false AS atthasdef, '' AS attidentity, '' AS attgenerated, false AS attisdropped, true AS attislocal,
   0 AS attinhcount, 0::int8 AS attcollation, NULL AS attacl, NULL AS attoptions, NULL AS attfdwoptions
@@ -98,7 +105,8 @@ SELECT relid + 2 AS oid, name || '_pkey' AS conname, 2200::int8 AS connamespace,
 FROM pg_catalog._tables;
 
 CREATE VIEW pg_catalog.pg_am AS
-SELECT oid::int8, amname, amtype FROM (VALUES (2, 'heap', 't'), (403, 'btree', 'i')) a (oid, amname, amtype);
+SELECT oid::int8, amname, amtype, '-' AS amhandler
+FROM (VALUES (2, 'heap', 't'), (403, 'btree', 'i')) a (oid, amname, amtype);
 
 CREATE VIEW pg_catalog.pg_database AS
 SELECT 5::int8 AS oid, 'winnow' AS datname, 10::int8 AS datdba, 6 AS encoding, 'c' AS datlocprovider,
@@ -141,6 +149,7 @@ SELECT * FROM (VALUES
   ('search_path', current_setting('search_path', true)),
   ('server_version', current_setting('server_version', true)),
   ('server_version_num', current_setting('server_version_num', true)),
+  ('standard_conforming_strings', current_setting('standard_conforming_strings', true)),
   ('statement_timeout', current_setting('statement_timeout', true)),
   ('TimeZone', current_setting('TimeZone', true))) s (name, setting);
 
@@ -148,32 +157,7 @@ CREATE VIEW pg_catalog.pg_get_keywords AS
 SELECT * FROM unnest('{analyse,analyze,concurrently,do,freeze,ilike,isnull,limit,notnull,offset,
   returning,variadic,verbose}'::text[]) word;
 
--- Kinds of object that Winnow never has.
-
 CREATE TABLE pg_catalog.pg_attrdef (oid oid, adrelid oid, adnum int2, adbin text);
-CREATE TABLE pg_catalog.pg_auth_members (roleid oid, member oid, grantor oid, admin_option bool);
-CREATE TABLE pg_catalog.pg_collation (oid oid, collname text, collnamespace oid);
-CREATE TABLE pg_catalog.pg_depend (classid oid, objid oid, objsubid int, refclassid oid, refobjid oid,
-  refobjsubid int, deptype text);
-CREATE TABLE pg_catalog.pg_description (objoid oid, classoid oid, objsubid int, description text);
-CREATE TABLE pg_catalog.pg_enum (oid oid, enumtypid oid, enumsortorder real, enumlabel text);
-CREATE TABLE pg_catalog.pg_extension (oid oid, extname text, extnamespace oid, extversion text);
-CREATE TABLE pg_catalog.pg_inherits (inhrelid oid, inhparent oid, inhseqno int, inhdetachpending bool);
-CREATE TABLE pg_catalog.pg_opclass (oid oid, opcmethod oid, opcname text, opcdefault bool);
-CREATE TABLE pg_catalog.pg_policy (oid oid, polname text, polrelid oid, polcmd text, polpermissive bool,
-  polroles text, polqual text, polwithcheck text);
-CREATE TABLE pg_catalog.pg_proc (oid oid, proname text, pronamespace oid, proowner oid, prokind text,
-  prorettype oid, proargtypes text, proargnames text, proargmodes text, proallargtypes text);
-CREATE TABLE pg_catalog.pg_publication (oid oid, pubname text, pubowner oid, puballtables bool);
-CREATE TABLE pg_catalog.pg_publication_namespace (oid oid, pnpubid oid, pnnspid oid);
-CREATE TABLE pg_catalog.pg_publication_rel (oid oid, prpubid oid, prrelid oid, prqual text, prattrs text);
-CREATE TABLE pg_catalog.pg_range (rngtypid oid, rngsubtype oid, rngmultitypid oid);
-CREATE TABLE pg_catalog.pg_rewrite (oid oid, rulename text, ev_class oid, ev_enabled text);
-CREATE TABLE pg_catalog.pg_sequence (seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8,
-  seqmax int8, seqmin int8, seqcache int8, seqcycle bool);
-CREATE TABLE pg_catalog.pg_statistic_ext (oid oid, stxrelid oid, stxname text, stxnamespace oid,
-  stxstattarget int, stxkind text);
-CREATE TABLE pg_catalog.pg_trigger (oid oid, tgrelid oid, tgname text, tgenabled text, tgisinternal bool);
 
 -- information_schema
 
@@ -279,6 +263,7 @@ CREATE FUNCTION format_type(type, modifier) RETURN
     WHEN $1 = 1700 THEN '(' || ($2::int - 4) / 65536 || ',' || ($2::int - 4) % 65536 || ')'
     ELSE '(' || $2::int - 4 || ')' END;
 
+CREATE FUNCTION _storage(type, length) RETURN CASE WHEN $1 = 1700 THEN 'm' WHEN $2 < 0 THEN 'x' ELSE 'p' END;
 CREATE FUNCTION _typmod(type, digits, scale) RETURN
   CASE WHEN $2 < 0 THEN -1 WHEN $1 = 1700 THEN $2 * 65536 + $3 + 4 ELSE $2 + 4 END::int;
 

@@ -107,7 +107,8 @@ public final class Script {
       case "vacuum", "analyze", "analyse", "reindex", "cluster", "checkpoint" ->
           throw refuse(verb, "Tables need no upkeep.");
       case "call" -> call();
-      case "comment", "do", "import", "listen", "load", "lock", "notify", "reassign" ->
+      case "lock" -> SessionGrammar.lock(in);
+      case "comment", "do", "import", "listen", "load", "notify", "reassign" ->
           throw refuse(verb, null);
       case "refresh", "security", "unlisten" -> throw refuse(verb, null);
       default -> {

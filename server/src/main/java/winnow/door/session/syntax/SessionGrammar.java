@@ -67,7 +67,11 @@ final class SessionGrammar {
     }
     boolean local = in.accept("local");
     in.accept("session");
-    if (in.sees("role") || in.sees("authorization") || in.sees("constraints")) {
+    if (in.accept("role")) {
+      var _ = in.accept("to") || in.accept('=');
+      return new Statement.Assign("SET", "role", in.value(), local);
+    }
+    if (in.sees("authorization") || in.sees("constraints")) {
       throw in.unsupportedHere("SET ", null);
     }
     if (in.accept("names")) {
@@ -94,6 +98,20 @@ final class SessionGrammar {
       values.add(sign + in.value());
     } while (in.accept(','));
     return new Statement.Assign("SET", name, String.join(", ", values), local);
+  }
+
+  static Statement lock(Tokens in) {
+    in.accept("table");
+    List<String> relations = new ArrayList<>();
+    do {
+      relations.add(in.relation());
+    } while (in.accept(','));
+    if (!in.accept("in", "access", "share", "mode")) {
+      throw Tokens.unsupported(
+          "LOCK in any mode but ACCESS SHARE", "Reads stay at their watermark without a lock.");
+    }
+    in.accept("nowait");
+    return new Statement.Lock(relations);
   }
 
   static Statement.Assign reset(Tokens in) {

@@ -149,6 +149,9 @@ public sealed interface Statement {
   record Assign(String tag, @Nullable String name, @Nullable String value, boolean local)
       implements Statement {}
 
+  /** LOCK TABLE ... IN ACCESS SHARE MODE. */
+  record Lock(List<String> relations) implements Statement {}
+
   record Show(String name) implements Statement {}
 
   record Declare(String name, boolean binary, boolean hold, String sql) implements Statement {}
