@@ -5,11 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Field;
+import winnow.base.row.Type;
 import winnow.query.sql.syntax.QueryParser;
 import winnow.query.sql.syntax.QuerySyntax;
 import winnow.query.sql.syntax.Term;
@@ -88,7 +90,12 @@ final class BuiltIns {
       in.expect("as");
       VIEWS.put(name, new QueryParser(in).query());
     } else if (in.accept("create", "table")) {
-      EMPTY_TABLES.put(qualifiedName(in), in.inParentheses(() -> in.list(() -> field(in))));
+      String name = qualifiedName(in);
+      List<Field> fields = new ArrayList<>(in.inParentheses(() -> in.list(() -> field(in))));
+      if (OIDS.containsKey(name)) {
+        fields.add(new Field("tableoid", Type.INT8, false));
+      }
+      EMPTY_TABLES.put(name, List.copyOf(fields));
     } else {
       in.expect("create", "function");
       String name = in.label();

@@ -39,12 +39,15 @@ record Introspection(TermBinder terms) {
     if (oid == null) {
       return FromBinder.Rows.of(rows);
     }
+    // A table without rows has the column already, and must still be seen to have none.
     Bound all =
-        new Bound(
-                rows.rel(),
-                Rel.concat(rows.outputs(), List.of(Expr.Literal.of(oid, Type.INT8))),
-                Rel.concat(rows.names(), List.of("tableoid")))
-            .computed(variables);
+        rows.names().contains("tableoid")
+            ? rows
+            : new Bound(
+                    rows.rel(),
+                    Rel.concat(rows.outputs(), List.of(Expr.Literal.of(oid, Type.INT8))),
+                    Rel.concat(rows.names(), List.of("tableoid")))
+                .computed(variables);
     List<Names.Column> columns = new ArrayList<>(Names.of(all).columns());
     columns.add(new Names.Column("tableoid", columns.removeLast().value(), true));
     return new FromBinder.Rows(all.rel(), new Names(List.of(), columns));
