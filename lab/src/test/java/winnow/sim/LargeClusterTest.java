@@ -69,6 +69,20 @@ class LargeClusterTest {
     }
   }
 
+  @Test
+  void nodesThatAreShortOfProcessorTimeDelayWritesAndMakeNoMoreWork() {
+    ScaleRun run = new ScaleRun(5, 120, Map.of());
+    int dialed = run.dials().size();
+    run.limitCores(12);
+    run.warmUp();
+    run.world.runFor(10_000);
+    assertThat(run.standstillMillis).isLessThan(3_000);
+    assertThat(run.toReadable.getMaxValue()).isLessThan(5_000);
+    assertThat(run.failedWrites + run.failedReads).isZero();
+    assertThat(run.holderSets()).isLessThanOrEqualTo(120 / 5);
+    assertThat(run.dials().size() - dialed).isLessThan(3 * 120);
+  }
+
   private static void pauseAnyButTheLeader(ScaleRun run) {
     run.world.nodes().get(1 + run.world.random().nextInt(NODES - 1)).pause(1_500);
   }

@@ -38,6 +38,7 @@ public final class ThreadRanks {
           Map.entry("C1 Compiler", FEEDS),
           Map.entry("C2 Compiler", FEEDS),
           Map.entry("bulk", FEEDS),
+          Map.entry("tail", FEEDS),
           Map.entry("read", FEEDS),
           Map.entry("scan", UPKEEP),
           Map.entry("exchange", UPKEEP),

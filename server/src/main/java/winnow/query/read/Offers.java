@@ -43,8 +43,14 @@ final class Offers {
   }
 
   static void serve(Host host, int self) {
-    Offers offers = new Offers(host, self);
-    host.network().serve(Offer.class, Runnable::run, (_, offer) -> offers.answer(offer.request));
+    // Reads of the newest rows have threads of their own, and so a queue of their own.
+    Offers tails = new Offers(host, self);
+    Offers scans = new Offers(host, self);
+    host.network()
+        .serve(
+            Offer.class,
+            Runnable::run,
+            (_, offer) -> (offer.request.isTail() ? tails : scans).answer(offer.request));
   }
 
   /** Offers a scan to some holders of all its rows in turn. The last may not refuse. */

@@ -31,6 +31,10 @@ final class Relay {
 
   /** The request, whose own pieces are ignored, for each of the shares. */
   record Ask(ScanRequest request, List<Share> shares) implements Request<Page> {
+    boolean isTail() {
+      return shares.stream().allMatch(share -> request.of(share.pieces).isTail());
+    }
+
     @Override
     public Lane lane() {
       return Lane.BULK;

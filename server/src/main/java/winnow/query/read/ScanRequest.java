@@ -23,6 +23,7 @@ record ScanRequest(
     int turn)
     implements Request<Page> {
   private static final int LOOKUP_ROWS = 16;
+  private static final int TAIL_ROWS = 4 << 20;
 
   ScanRequest of(List<ReadPiece> others) {
     return new ScanRequest(
@@ -33,6 +34,11 @@ record ScanRequest(
   boolean isLookup() {
     return pieces.size() <= LOOKUP_ROWS
         && pieces.stream().mapToLong(ReadPiece::rows).sum() <= LOOKUP_ROWS;
+  }
+
+  /** Whether it reads only what is new since an earlier read, and not much of that. */
+  boolean isTail() {
+    return firstSeq > 0 && pieces.stream().mapToLong(ReadPiece::rows).sum() <= TAIL_ROWS;
   }
 
   @Override

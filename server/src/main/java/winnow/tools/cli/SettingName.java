@@ -40,7 +40,6 @@ final class SettingName implements ITypeConverter<String> {
           "judge.threads",
           "ledger.accept_damage",
           "ledger.election_ms",
-          "ledger.grace_ms",
           "ledger.snapshot_entries",
           "ledger.voter_away_ms",
           "order.backlogKeys",

@@ -245,7 +245,7 @@ class RaftLedgerTest {
 
   @Test
   void restartedVotersDoNotWaitForOneWhoseDiskWasEmptied() {
-    try (TestCluster cluster = new TestCluster(folder, 3, 1, Map.of("ledger.grace_ms", "600000"))) {
+    try (TestCluster cluster = new TestCluster(folder, 3, 1, Map.of())) {
       TestNode leader = cluster.leader();
       TestNode emptied = cluster.others(leader).getFirst();
       long version = write(leader, 1);
@@ -281,7 +281,7 @@ class RaftLedgerTest {
 
   @Test
   void aVoterWhoseLogFailsVotesAgainSoonAfterItsDiskRecovers() {
-    try (TestCluster cluster = new TestCluster(folder, 3, 1, Map.of("ledger.grace_ms", "500"))) {
+    try (TestCluster cluster = new TestCluster(folder, 3, 1, Map.of())) {
       TestNode leader = cluster.leader();
       TestNode failing = cluster.others(leader).get(0);
       failing.stallDisk().completeExceptionally(new IOException("No space left on device"));
