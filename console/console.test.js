@@ -143,8 +143,61 @@ test("shows users' text as text", async () => {
   assert.equal(await page.locator("img").count(), 0);
 });
 
+test("shows every digit of a long amount", async () => {
+  const amount = "123456789012345678901234567890123456.78";
+  await run(`SELECT ${amount}, to_char(0.5, '0.00') || repeat('0', 70) || ' end'`);
+  await shows("#answer td", amount);
+  const clipped = (cells) => cells.filter((cell) => cell.scrollWidth > cell.clientWidth).length;
+  assert.equal(await page.locator("#answer td").evaluateAll(clipped), 0);
+});
+
+test("runs a block up to its first error, and refreshes", async () => {
+  await run(`CREATE TABLE pasted (k int PRIMARY KEY, v text); -- a comment; with a semicolon
+    INSERT INTO pasted SELECT g, 'a;b' FROM generate_series(1, 25) g;
+    INSERT INTO pasted SELECT g, 'v' || g FROM generate_series(1, 25) g ORDER BY g;
+    SELECT count(*) FROM pasted; SELECT 1 / 0; DROP TABLE pasted`);
+  await shows("#answer-note", /^CREATE TABLE\nINSERT 0 25\nINSERT 0 25\n1 row\ndivision by zero/);
+  await shows("#tables tr", /^pasted2525/);
+});
+
+test("counts the resends that differ, and pages through them", async () => {
+  await page.selectOption("#table", "pasted");
+  await shows("#resends-note", "25 differ among all duplicates. Showing 1 to 10.");
+  for (const range of ["11 to 20", "21 to 25"]) {
+    await page.click("#older");
+    await shows("#resends-note", range);
+  }
+  await shows("#resends td", /^v1$/);
+  assert.ok(await page.isDisabled("#older"));
+  await page.click("#newer");
+  await shows("#resends-note", "11 to 20");
+});
+
+test("shows the first rows of a wide answer, and an error that follows many rows", async () => {
+  await run("SELECT g, repeat('x', 2500) FROM generate_series(1, 10000) g");
+  await shows("#answer-note", /10,000 rows; the first \d+ are shown/);
+  await run("SELECT repeat('x', 100), 1 / (50000 - g) FROM generate_series(1, 50000) g");
+  await shows("#answer-note", "division by zero");
+});
+
+test("says what took effect before a stop", async () => {
+  await run(`INSERT INTO pasted VALUES (100, 'kept');
+    SELECT count(*) FROM generate_series(1, 100000000000)`);
+  await shows("#tables tr", /^pasted26/);
+  await page.click("#run");
+  await shows("#answer-note", /^INSERT 0 1\ncanceling statement/);
+});
+
 test("says when a node is down", async () => {
   process.kill(Number(readFileSync(join(folder, "node-2.pid"), "utf8")), "SIGKILL");
   await shows("#state", "Nodes down: 1");
-  await shows("#nodes .bad", "down");
+  await shows("#nodes tr", /^node-2.*down/);
+});
+
+test("says who is down when no majority is left to record it", async () => {
+  process.kill(Number(readFileSync(join(folder, "node-1.pid"), "utf8")), "SIGKILL");
+  await shows("#state", /no majority.*Nodes down: 2/);
+  await shows("#nodes tr", /^node-1.*down/);
+  await run("SELECT missing_copies > 0, may_lose, settled FROM sys.coverage");
+  await shows("#answer tbody tr", /^true0false$/);
 });

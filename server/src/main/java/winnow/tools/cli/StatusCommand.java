@@ -44,14 +44,14 @@ final class StatusCommand implements Callable<Integer> {
             "Repairs    %,d copies missing, %,d extents moving; voters and key shards are %s%n",
             c.getLong("missing_copies"),
             c.getLong("repairing"),
-            c.getBoolean("settled") ? "in place" : "moving");
+            c.getBoolean("settled") ? "in place" : "not in place");
         out.printf("Alarms     %s%n", orElse(c.getString("alarms"), "none"));
       }
       print(
           out,
           statement,
           """
-          SELECT id AS node, sql AS address, zone,
+          SELECT id AS node, rtrim(sql || ' ' || local_name) AS address, zone,
             CASE WHEN NOT up THEN 'down' WHEN NOT writable THEN 'not writable'
               WHEN phase = 'active' THEN 'up' ELSE phase END AS state,
             CASE WHEN leader THEN 'leader' WHEN voter THEN 'voter' ELSE '' END AS ledger,
