@@ -103,7 +103,7 @@ public final class Freezer {
     placement = placement.of(state.cluster());
     jobs.keySet().removeIf(id -> !state.extents().unfrozen().containsKey(id));
     for (Extent extent : state.extents().unfrozen().values()) {
-      if (!toBuild.contains(extent.id()) && !toSpread.contains(extent.id())) {
+      if (extent.closed() && !toBuild.contains(extent.id()) && !toSpread.contains(extent.id())) {
         advance(state, extent.id());
       }
     }

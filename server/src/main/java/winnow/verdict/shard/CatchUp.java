@@ -2,6 +2,7 @@ package winnow.verdict.shard;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -26,11 +27,15 @@ final class CatchUp {
   /** While raw rows are being read, the donors are tried again this often. */
   private static final long DONOR_PAUSE_MILLIS = 2000;
 
+  /** Fewer are read from raw rows at once, since the watermark may be waiting. */
+  private static final long FAR_ROWS = 1 << 20;
+
   private final ShardContext context;
   private final HashRange range;
 
   private @Nullable RawKeys raw;
   private long askDonorsAtMillis;
+  private @Nullable Long waitingSinceMillis;
 
   CatchUp(ShardContext context, HashRange range) {
     this.context = context;
@@ -43,9 +48,9 @@ final class CatchUp {
       return fromRawRows(state, fromSeq);
     }
     KeyMap map = state.keyMap();
+    List<Integer> copies = map.ranges().get(map.indexAt(range.from())).copies();
     List<Integer> donors = new ArrayList<>(List.of(context.self()));
-    for (int node :
-        context.byPromise(state, map.ranges().get(map.indexAt(range.from())).copies())) {
+    for (int node : context.byPromise(state, copies)) {
       if (node != context.self() && context.seemsUp(state, node)) {
         donors.add(node);
       }
@@ -54,15 +59,33 @@ final class CatchUp {
         .thenApplyAsync(
             winners -> {
               raw = null;
+              waitingSinceMillis = null;
               return new Step(winners, true);
             },
             context.loop())
         .exceptionallyComposeAsync(
-            _ -> {
+            none -> {
+              if (state.watermark() - fromSeq > FAR_ROWS && waitsForFirst(state, copies)) {
+                return CompletableFuture.failedFuture(none);
+              }
               askDonorsAtMillis = context.now() + DONOR_PAUSE_MILLIS;
               return fromRawRows(state, fromSeq);
             },
             context.loop());
+  }
+
+  /**
+   * When all copies are behind, as after a restore, only the first reads the raw rows, since that
+   * means hashing every key of every range. The others take its winners while it gives any.
+   */
+  private boolean waitsForFirst(LedgerState state, List<Integer> copies) {
+    int self = context.self();
+    if (copies.stream().filter(node -> context.seemsUp(state, node)).findFirst().orElse(self)
+        == self) {
+      return false;
+    }
+    waitingSinceMillis = Objects.requireNonNullElse(waitingSinceMillis, context.now());
+    return context.now() - waitingSinceMillis < DONOR_PAUSE_MILLIS;
   }
 
   private CompletableFuture<Stretch> fromDonor(int donor, long fromSeq, long untilSeq) {

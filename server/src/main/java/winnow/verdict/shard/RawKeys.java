@@ -166,7 +166,7 @@ final class RawKeys {
         .host()
         .meters()
         .counter("winnow.judge.rows.reread")
-        .increment((double) (end - position));
+        .increment(taken.stream().mapToInt(KeyPiece::rows).sum());
     position = end;
     return new Stretch(taken, end);
   }
