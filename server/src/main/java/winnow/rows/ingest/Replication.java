@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import winnow.base.host.Callbacks;
 import winnow.rows.store.Append;
 
@@ -72,7 +73,12 @@ final class Replication {
   void send(Append append, int endRow) {
     Sent sent = new Sent(append, endRow, now());
     pending.add(sent);
-    links.forEach(link -> call(link, sent));
+    List<Integer> holders = links.stream().map(link -> link.holder).toList();
+    long bytes = append.blocks().stream().mapToLong(block -> block.length).sum();
+    var answers = context.host().network().callAll(holders, append, bytes, timeoutMillis());
+    for (int i = 0; i < links.size(); i++) {
+      await(links.get(i), sent, answers.get(i));
+    }
   }
 
   /** Ignores all further answers. */
@@ -117,11 +123,17 @@ final class Replication {
   }
 
   private void call(Link link, Sent sent) {
-    long timeoutMillis =
-        isLargeCluster() ? LARGE_CALL_MILLIS : context.host().patience().millis(CALL_MILLIS);
+    await(link, sent, context.host().network().call(link.holder, sent.append, timeoutMillis()));
+  }
+
+  private long timeoutMillis() {
+    return isLargeCluster() ? LARGE_CALL_MILLIS : context.host().patience().millis(CALL_MILLIS);
+  }
+
+  private void await(Link link, Sent sent, CompletableFuture<Append.Stored> answer) {
     Callbacks.on(
         context.loop(),
-        context.host().network().call(link.holder, sent.append, timeoutMillis),
+        answer,
         stored -> answered(link, sent, stored),
         failure -> {
           if (awaits(link, sent)) {
