@@ -68,6 +68,10 @@ final class Commit {
       }
       return endSeq;
     } catch (WinnowException failure) {
+      if (!visible && changes.size() > 0 && failure.state().equals(SqlState.UNDEFINED_TABLE)) {
+        // Each table was there when its statement ran, so the transaction is worth another try.
+        throw CatalogCommit.conflict(failure.getMessage());
+      }
       throw visible && !failure.state().equals(SqlState.OUTCOME_UNKNOWN)
           ? partlyDone(failure)
           : failure;

@@ -222,6 +222,7 @@ public final class Session implements AutoCloseable {
   @Override
   public void close() {
     transaction.finish(false);
+    node.backends().locks().release(id, true);
     portals.closeAll();
     preparedStatements.clear();
   }

@@ -1,6 +1,8 @@
 package winnow.door.session;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -15,13 +17,19 @@ import winnow.cluster.ledger.StagingCommand;
 
 /**
  * The tables that this node's open transactions have made. It drops the staged tables that nobody
- * will publish: this node's that are not among them, and on the leader those of silent nodes.
+ * will publish: this node's that are not among them, and on the leader those of nodes that are
+ * retired or have long been silent.
  */
 final class StagedTables {
   private static final long SWEEP_MILLIS = 1_000;
+
+  /** A node that was only paused goes on with its transactions. */
+  private static final int SILENT_SWEEPS = 600;
+
   private static final int MOST_PER_SWEEP = 1_000;
 
   private final Ledger ledger;
+  private final Map<Integer, Integer> silentSweeps = new HashMap<>();
   private final AtomicLong tokens;
   private final Set<String> wanted = ConcurrentHashMap.newKeySet();
 
@@ -51,6 +59,12 @@ final class StagedTables {
 
   private void sweep() {
     LedgerState state = ledger.state();
+    silentSweeps.keySet().removeIf(state.cluster()::isUp);
+    state.catalog().staged().stream()
+        .map(StagingCommand::owner)
+        .distinct()
+        .filter(owner -> !state.cluster().isUp(owner))
+        .forEach(owner -> silentSweeps.merge(owner, 1, Integer::sum));
     state.catalog().staged().stream()
         .filter(table -> isAbandoned(table, state))
         .limit(MOST_PER_SWEEP)
@@ -61,6 +75,8 @@ final class StagedTables {
     int owner = StagingCommand.owner(table);
     return owner == ledger.self()
         ? !wanted.contains(table.name())
-        : ledger.leads() && !state.cluster().isUp(owner);
+        : ledger.leads()
+            && (state.cluster().isRetired(owner)
+                || silentSweeps.getOrDefault(owner, 0) > SILENT_SWEEPS);
   }
 }

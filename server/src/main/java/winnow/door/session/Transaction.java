@@ -202,6 +202,7 @@ final class Transaction {
     status = Session.Status.IDLE;
     watermark = UNPINNED;
     startMicros = UNPINNED;
+    node.backends().locks().release(session.id(), false);
     session.variables().endTransaction(committed);
     session.portals().endTransaction(committed);
   }

@@ -61,6 +61,9 @@ public record Variable(String name, String initial, Function<String, @Nullable S
               matching("extra_float_digits", "1", "[123]"),
               matching("row_security", "on", "on|off"),
               matching("jit", "off", "on|off"),
+              new Variable("synchronize_seqscans", "off", Variable::onOrOff),
+              new Variable("check_function_bodies", "on", Variable::onOrOff),
+              new Variable("role", "none", v -> v),
               always("synchronous_commit", "on", "on|off|local|remote_write|remote_apply"),
               always("transaction_isolation", "repeatable read", ISOLATION),
               always("default_transaction_isolation", "repeatable read", ISOLATION),
@@ -137,10 +140,16 @@ public record Variable(String name, String initial, Function<String, @Nullable S
     return Times.zone(value) == null ? null : lower(value).equals("utc") ? "UTC" : value;
   }
 
+  /**
+   * Names are always looked for in pg_catalog and public, so no other schema that has tables may
+   * come before public. As in PostgreSQL, those that do not exist are passed over.
+   */
   private static @Nullable String searchPath(String value) {
-    List<String> schemas = List.of(value.replace("\"", "").strip().split(" *, *"));
-    boolean usual = Set.of("$user", "public", "pg_catalog").containsAll(schemas);
-    return usual && schemas.contains("public") ? value : null;
+    return Stream.of(lower(value).replace("\"", "").strip().split(" *, *"))
+            .takeWhile(schema -> !schema.equals("public"))
+            .anyMatch(Set.of("raw", "excluded", "sys", "information_schema")::contains)
+        ? null
+        : value;
   }
 
   private static String lower(String text) {

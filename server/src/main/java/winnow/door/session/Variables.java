@@ -167,7 +167,10 @@ public final class Variables {
           AsOf.canonical(
               checked, Objects.requireNonNull(Times.zone(values.getOrDefault("timezone", "UTC"))));
     }
-    if (checked == null) {
+    // A session keeps the role that logged in.
+    boolean otherRole =
+        name.equals("role") && !value.equals("none") && !value.equals(values.get("current_user"));
+    if (checked == null || otherRole) {
       throw new WinnowException(
           SqlState.INVALID_PARAMETER,
           "invalid or unsupported value for parameter \"" + name + "\": \"" + value + "\"");
