@@ -1,5 +1,6 @@
 package winnow.cluster.raft;
 
+import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -67,7 +68,7 @@ final class Voter {
   private @Nullable LogEnd promised;
 
   /** Of the running server. */
-  private Trust trust = Trust.INCOMPLETE;
+  private volatile Trust trust = Trust.INCOMPLETE;
 
   private long calledAtMillis;
   private long surveyedAtMillis;
@@ -84,6 +85,8 @@ final class Voter {
     loop = host.loop("ledger-voter");
     surveyor = new Surveyor(host, loop, roster, this::surveyed);
     acceptsDamage = acceptsDamage(host);
+    Gauge.builder("winnow.ledger.current", () -> isCurrentOrNoVoter() ? 1 : 0)
+        .register(host.meters());
   }
 
   static boolean acceptsDamage(Host host) {
@@ -118,6 +121,10 @@ final class Voter {
           }
           loop.every(CHECK_MILLIS, this::check);
         });
+  }
+
+  private boolean isCurrentOrNoVoter() {
+    return !votes(roster.cluster().member(self)) || (server != null && trust == Trust.CURRENT);
   }
 
   /** Null unless Ratis runs. Safe from any thread. */
@@ -265,8 +272,8 @@ final class Voter {
       run = ballots.run();
       RatisServer started =
           new RatisServer(host, loop, self, ballots, machine, own.voters(), founder);
-      server = started;
       trust = own.trust();
+      server = started;
       watch = new LeaderWatch(host, loop, started, this::testify);
       noteProgress(started);
     } catch (IOException | UncheckedIOException | CompletionException failure) {

@@ -91,18 +91,21 @@ class SurveyTest {
   void aDamagedVoterDoesNotStandInForAnAbsentOne() {
     Survey survey = new Survey(1, at(1, 10, THREE, INCOMPLETE));
     survey.add(2, at(1, 12, THREE, CURRENT));
+    survey.giveUpOn(3);
     assertThat(survey.floor(0, false)).isEmpty();
 
-    assertThat(survey.floor(0, false)).isEmpty();
+    survey.add(3, at(1, 12, THREE, UNCHECKED));
+    assertThat(survey.floor(0, false)).isPresent();
   }
 
   @Test
   void noFloorLiesBelowAnEntryKnownToBeCommitted() {
     Survey survey = new Survey(1, at(1, 10, THREE, UNCHECKED));
     survey.add(2, at(1, 12, THREE, UNCHECKED));
-    assertThat(survey.floor(13, false)).isEmpty();
+    survey.giveUpOn(3);
 
     assertThat(survey.floor(13, false)).isEmpty();
+    assertThat(survey.floor(12, false)).isPresent();
   }
 
   @Test
@@ -113,7 +116,10 @@ class SurveyTest {
     survey.add(3, at(2, 50, now, CURRENT));
 
     assertThat(survey.others()).contains(4, 5);
-    assertThat(survey.floor(0, false)).isEmpty();
+    assertThat(survey.absent()).containsExactly(4, 5);
+    survey.giveUpOn(4);
+    survey.giveUpOn(5);
+    assertThat(survey.floor(0, false)).as("with one log of the newer voters' three").isEmpty();
   }
 
   @Test

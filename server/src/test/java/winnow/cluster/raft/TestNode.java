@@ -143,7 +143,9 @@ final class TestNode {
   }
 
   boolean hasWholeLog() {
-    return files("raft.incomplete").isEmpty() && !files("raft-meta.conf").isEmpty();
+    return machine.meters().get("winnow.ledger.current").gauge().value() == 1
+        && files("raft.incomplete").isEmpty()
+        && !files("raft-meta.conf").isEmpty();
   }
 
   int knownMembers() {
