@@ -32,6 +32,7 @@ final class Holder {
   private final Ledger ledger;
   private final Scheduler scans;
   private final Scheduler lookups;
+  private final Scheduler tails;
   private final Set<Turn> turns = ConcurrentHashMap.newKeySet();
 
   /** A cancel may overtake its request, which travels in another lane. */
@@ -51,6 +52,7 @@ final class Holder {
             .getInt("read.threads", Math.clamp(host.cores() / 2, 1, MAX_DEFAULT_THREADS));
     scans = new Scheduler(host, "scan", Math.max(1, threads));
     lookups = new Scheduler(host, "lookup", Math.max(1, threads / 2));
+    tails = new Scheduler(host, "tail", Math.max(1, threads / 2));
   }
 
   static RowFetch start(Host host, Ledger ledger, Store store, Workspace workspace, Loop loop) {
@@ -61,7 +63,8 @@ final class Holder {
         .serve(
             Relay.Ask.class,
             loop,
-            (_, ask) -> new Relay(holder.shared, holder.scans, routes, ask).start(loop));
+            (_, ask) ->
+                new Relay(holder.shared, holder.scheduler(ask.isTail()), routes, ask).start(loop));
     host.network()
         .serve(Probes.Ask.class, Runnable::run, (_, _) -> CompletableFuture.completedFuture(true));
     host.network().listen(Cancel.class, Runnable::run, (_, cancel) -> holder.cancel(cancel.read()));
@@ -77,12 +80,17 @@ final class Holder {
 
   /** With an older state, the live sets would lack losers that the watermark covers. */
   private CompletableFuture<Page> answer(ScanRequest request) {
-    Scheduler scheduler = request.isLookup() ? lookups : scans;
+    Scheduler scheduler = request.isLookup() ? lookups : scheduler(request.isTail());
     return ledger
         .await(
             state -> state.index() >= request.ledgerIndex(),
             shared.host.patience().millis(CATCH_UP_MILLIS))
         .thenCompose(state -> run(new Turn(shared, scheduler, state, request)));
+  }
+
+  /** In a large cluster some holder is always behind with reports, and new rows must not wait. */
+  private Scheduler scheduler(boolean tail) {
+    return tail && shared.host.patience().isLargeCluster() ? tails : scans;
   }
 
   private void cancel(long read) {

@@ -338,9 +338,4 @@ public final class Vectors {
         ? head(column, to)
         : column.gather(IntStream.range(from, to).toArray(), to - from);
   }
-
-  /** See {@link Effort#check}. */
-  public static void checkCanceled() {
-    Effort.check();
-  }
 }
