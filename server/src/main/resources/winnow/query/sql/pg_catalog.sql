@@ -54,7 +54,8 @@ SELECT relid + place AS oid, name || suffix AS relname, namespace::int8 AS relna
   CASE kind WHEN 'i' THEN keys ELSE columns + added::int2 END AS relnatts, 0::int2 AS relchecks,
   false AS relhasrules, false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity,
   false AS relforcerowsecurity, true AS relispopulated, 'd' AS relreplident, false AS relispartition,
-  CASE WHEN place = 0 THEN acl END AS relacl, 0::int8 AS relfrozenxid, 0::int8 AS relminmxid, NULL AS reloptions, NULL AS relpartbound
+  CASE WHEN place = 0 THEN acl END AS relacl, 0 AS relallvisible,
+  0::int8 AS relfrozenxid, 0::int8 AS relminmxid, NULL AS reloptions, NULL AS relpartbound
 FROM (
   SELECT relid, name, columns, keys, f.* FROM pg_catalog._tables, (VALUES
     (0, '', 2200, 'r', 2, 0), (1, '_pkey', 2200, 'i', 403, 0), (3, '', 2201, 'v', 0, 2),
@@ -111,7 +112,8 @@ FROM (VALUES (2, 'heap', 't'), (403, 'btree', 'i')) a (oid, amname, amtype);
 CREATE VIEW pg_catalog.pg_database AS
 SELECT 5::int8 AS oid, 'winnow' AS datname, 10::int8 AS datdba, 6 AS encoding, 'c' AS datlocprovider,
   false AS datistemplate, true AS datallowconn, -1 AS datconnlimit, 1663::int8 AS dattablespace,
-  'C' AS datcollate, 'C' AS datctype, NULL AS daticulocale, NULL AS datacl;
+  'C' AS datcollate, 'C' AS datctype, NULL AS daticulocale, NULL AS datcollversion,
+  0::int8 AS datfrozenxid, 0::int8 AS datminmxid, NULL AS datacl;
 
 CREATE VIEW pg_catalog.pg_tablespace AS
 SELECT 1663::int8 AS oid, 'pg_default' AS spcname, 10::int8 AS spcowner, NULL AS spcacl, NULL AS spcoptions;
