@@ -34,6 +34,7 @@ import winnow.cluster.raft.RetiredException;
       "  oracle    Compares the answers of queries with PostgreSQL's.",
       "  promises  Checks the five promises while nodes fail under load.",
       "  simulate  Runs seeded simulations of a whole cluster.",
+      "  storm     Asks hundreds of heavy queries at once, beside feeds.",
       "%nExamples:",
       "  winnow cluster up --nodes 5 --dir data",
       "  winnow load trades trades.csv",
