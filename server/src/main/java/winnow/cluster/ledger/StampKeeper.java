@@ -54,6 +54,7 @@ public final class StampKeeper {
   public static void start(Host host, Ledger ledger) {
     StampKeeper keeper = new StampKeeper(host, ledger);
     Loop loop = keeper.loop;
+    AgreedTime.serve(host);
     host.network()
         .serve(Keep.class, Runnable::run, (_, keep) -> loop.submit(() -> keeper.write(keep.page)));
     host.network()
@@ -87,7 +88,9 @@ public final class StampKeeper {
     Timeline timeline = state.timeline();
     if (ledger.leads() && lacksFirstStamp(state)) {
       // If it fails, the stamp is still lacking at the next look.
-      var _ = ledger.propose(new TimelineCommand.Tick(host.wallMillis()));
+      var _ =
+          AgreedTime.ask(host, state.cluster())
+              .thenCompose(now -> ledger.propose(new TimelineCommand.Tick(now)));
     }
     if (!ledger.leads() || timeline.recent().size() <= StampPage.MOST_STAMPS) {
       loop.after(PAUSE_MILLIS, this::shelve);

@@ -7,6 +7,7 @@ import java.util.Set;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.AgreedTime;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Remakes;
@@ -21,7 +22,7 @@ record ReadPoint(LedgerState state, long watermark, boolean chosen) {
   private static final long STALE_MILLIS = 5_000;
   private static final long PATIENCE_MILLIS = 10_000;
 
-  /** A client's clock may be this far ahead of the node's when it asks for "now". */
+  /** A client's clock may be this far ahead of the cluster's when it asks for "now". */
   private static final long AHEAD_MILLIS = 1_000;
 
   static ReadPoint choose(Sessions node, Session session) {
@@ -53,7 +54,8 @@ record ReadPoint(LedgerState state, long watermark, boolean chosen) {
   private static ReadPoint live(Sessions node, Session session, LedgerState read) {
     Transaction transaction = session.transaction();
     long needed =
-        session.variables().fresh() ? read.order().numbered() : transaction.acknowledged();
+        Math.max(
+            transaction.acknowledged(), session.variables().fresh() ? read.order().numbered() : 0);
     LedgerState state = transaction.isPinned() ? read : covering(node, read, needed);
     long lagMillis = node.lag().millis();
     if (lagMillis > STALE_MILLIS) {
@@ -80,7 +82,8 @@ record ReadPoint(LedgerState state, long watermark, boolean chosen) {
   /** While no rows come, no stamp does, and the reader has one made. */
   private static long watermarkAt(Sessions node, LedgerState read, long millis) {
     if (millis >= read.timeline().clockMillis()) {
-      long aheadMillis = millis - node.host().wallMillis();
+      long now = WinnowException.await(AgreedTime.ask(node.host(), read.cluster()));
+      long aheadMillis = millis - now;
       if (aheadMillis > AHEAD_MILLIS) {
         throw new WinnowException(
             SqlState.INVALID_PARAMETER,
@@ -88,8 +91,8 @@ record ReadPoint(LedgerState state, long watermark, boolean chosen) {
             "Use an earlier time, or RESET winnow.as_of.");
       }
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(Math.max(0, aheadMillis + 1)));
-      long now = Math.max(millis + 1, node.host().wallMillis());
-      WinnowException.await(node.ledger().propose(new TimelineCommand.Tick(now)));
+      WinnowException.await(
+          node.ledger().propose(new TimelineCommand.Tick(Math.max(millis + 1, now))));
     }
     return node.stamps().watermarkAt(node.ledger().state().timeline(), millis);
   }

@@ -62,6 +62,12 @@ final class RowCommit {
     }
   }
 
+  /** Starts one write of a table's chunks, which the caller waits for. */
+  CompletableFuture<Long> start(Table table, List<Chunk> chunks) {
+    send(Map.of(table, chunks), List.of(), false, null);
+    return inFlight.removeLast();
+  }
+
   /** Starts writing a table's chunks, and takes them out of the list. */
   void writeInPieces(Table table, List<Chunk> chunks) {
     if (bytes(chunks) > ATOMIC_BYTES) {
@@ -81,7 +87,7 @@ final class RowCommit {
     return sent;
   }
 
-  private static WinnowException unknown(WinnowException cause) {
+  static WinnowException unknown(WinnowException cause) {
     return new WinnowException(
         SqlState.OUTCOME_UNKNOWN,
         "the transaction may or may not have been stored: " + cause.getMessage(),

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -162,6 +163,16 @@ public final class Session implements AutoCloseable {
   /** Ends an implicit transaction. When it returns, its rows are acknowledged. */
   public void sync() {
     transaction.sync();
+  }
+
+  /**
+   * As {@link #sync}, for a client that has sent more without waiting. Later statements keep their
+   * order, and reads wait for the rows.
+   *
+   * @return the acknowledgement, or null if it has been waited for
+   */
+  public @Nullable CompletableFuture<Long> syncLater() {
+    return transaction.syncLater();
   }
 
   /**

@@ -4,12 +4,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.LedgerState;
 import winnow.door.session.syntax.Statement;
@@ -23,6 +26,7 @@ final class Transaction {
   private final Sessions node;
   private final Session session;
   private final List<Savepoint> savepoints = new ArrayList<>();
+  private final PipelinedWrites pipelined;
   private Changes changes;
   private @Nullable PendingRows rows;
 
@@ -42,6 +46,7 @@ final class Transaction {
   Transaction(Sessions node, Session session) {
     this.node = node;
     this.session = session;
+    pipelined = new PipelinedWrites(node);
     changes = new Changes(node);
   }
 
@@ -65,9 +70,9 @@ final class Transaction {
     return rows == null ? Set.of() : rows.written();
   }
 
-  /** One more than the last sequence number of this session's acknowledged rows. */
+  /** One more than the last sequence number of this session's acknowledged rows. May wait. */
   long acknowledged() {
-    return acknowledged;
+    return Math.max(acknowledged, pipelined.settle());
   }
 
   /** A linearizable read, which also brings this node's own state up to date. */
@@ -79,7 +84,8 @@ final class Transaction {
 
   /** Sees to it that this node knows the tables and roles as of the transaction's start. */
   void catchUpOnce() {
-    if (!caughtUp && !node.lease().holds()) {
+    // Behind unanswered writes the state is recent enough to try with, and the fence does the rest.
+    if (!caughtUp && !node.lease().holds() && pipelined.isEmpty()) {
       catchUp();
     }
     if (basis == null) {
@@ -157,6 +163,35 @@ final class Transaction {
   void sync() {
     if (status == Session.Status.IDLE) {
       commit();
+    }
+  }
+
+  /** As {@link #sync}, but if it only adds rows to one table, it returns what to wait for. */
+  @Nullable CompletableFuture<Long> syncLater() {
+    boolean onlyRows =
+        status == Session.Status.IDLE
+            && written().size() == 1
+            && !changes.isUsed()
+            && startMicros == UNPINNED
+            && !session.variables().haveChanged();
+    long id = onlyRows ? written().iterator().next() : 0;
+    List<PendingRows.Chunk> chunks = onlyRows ? rows().chunks().get(id) : null;
+    long bytes = chunks == null ? 0 : RowCommit.bytes(chunks);
+    if (chunks == null || bytes > RowCommit.ATOMIC_BYTES) {
+      sync();
+      return null;
+    }
+    try {
+      Table table = CatalogCommand.find(node.ledger().state(), id);
+      RowCommit writer = new RowCommit(node, session.id(), rows, permit());
+      long timeoutMillis =
+          LongStream.of(session.variables().timeoutMillis(), Backend.currentLimitMillis())
+              .filter(limit -> limit > 0)
+              .min()
+              .orElse(0);
+      return pipelined.start(id, bytes, timeoutMillis, () -> writer.start(table, chunks));
+    } finally {
+      finish(true);
     }
   }
 
@@ -261,6 +296,7 @@ final class Transaction {
       return;
     }
     try {
+      pipelined.settle();
       RowCommit writer = new RowCommit(node, session.id(), rows, permit());
       long endSeq = new Commit(node, changes, rows, writer).run(status != Session.Status.IDLE);
       acknowledged = Math.max(acknowledged, endSeq);

@@ -116,6 +116,11 @@ public final class Variables {
     use(initial.plus("transaction_read_only", get("transaction_read_only")));
   }
 
+  /** Whether the transaction has set something that would outlast it. */
+  boolean haveChanged() {
+    return lasting != committed;
+  }
+
   Mark mark() {
     return new Mark(lasting, current);
   }

@@ -79,6 +79,9 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
   /** The number of writes after which all fail. */
   public volatile int writesAllowed = Integer.MAX_VALUE;
 
+  /** Writes are acknowledged when this is. */
+  public volatile CompletableFuture<?> answers = CompletableFuture.completedFuture(null);
+
   private final Machine machine;
   private final Replica replica;
   private final Door door;
@@ -155,7 +158,7 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
       end += rows.rows();
     }
     advance(end, judging ? end : state().watermark());
-    return CompletableFuture.completedFuture(end);
+    return answers.thenCombine(CompletableFuture.completedFuture(end), (_, seq) -> seq);
   }
 
   /** Stops the watermark, or lets it catch up. */
