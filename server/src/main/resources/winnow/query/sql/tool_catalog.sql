@@ -32,7 +32,8 @@ SELECT classid::int8, objid, 0 AS objsubid, refclassid::int8, refobjid::int8, 0 
   FROM pg_catalog._tables, (VALUES (3), (4)) f (place)
   UNION ALL
   SELECT 'pg_class'::regclass, _view_oid(view_id), 'pg_class'::regclass, relid, 'n'
-  FROM sys.view_reads JOIN pg_catalog._views ON name = relation
+  FROM sys.view_reads
+  JOIN (SELECT relid, name FROM pg_catalog._views UNION ALL SELECT relid, name FROM pg_catalog._tables) r ON name = relation
 ) d (classid, objid, refclassid, refobjid, deptype);
 
 -- Kinds of object that Winnow never has.
@@ -44,6 +45,7 @@ CREATE TABLE pg_catalog.pg_cast (oid oid, castsource oid, casttarget oid, castfu
   castmethod text);
 CREATE TABLE pg_catalog.pg_collation (oid oid, collname text, collnamespace oid, collowner oid, collencoding int);
 CREATE TABLE pg_catalog.pg_conversion (oid oid, conname text, connamespace oid, conowner oid, contoencoding int);
+CREATE TABLE pg_catalog.pg_db_role_setting (setdatabase oid, setrole oid, setconfig text);
 CREATE TABLE pg_catalog.pg_default_acl (oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype text,
   defaclacl text);
 CREATE TABLE pg_catalog.pg_description (objoid oid, classoid oid, objsubid int, description text);
@@ -86,6 +88,7 @@ CREATE TABLE pg_catalog.pg_seclabels (objoid oid, classoid oid, objsubid int, pr
 CREATE TABLE pg_catalog.pg_sequence (seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8,
   seqmax int8, seqmin int8, seqcache int8, seqcycle bool);
 CREATE TABLE pg_catalog.pg_shdescription (objoid oid, classoid oid, description text);
+CREATE TABLE pg_catalog.pg_shseclabel (objoid oid, classoid oid, provider text, label text);
 CREATE TABLE pg_catalog.pg_statistic_ext (oid oid, stxrelid oid, stxname text, stxnamespace oid, stxowner oid,
   stxstattarget int, stxkind text);
 CREATE TABLE pg_catalog.pg_subscription (oid oid, subdbid oid, subname text, subowner oid, subconninfo text,
