@@ -14,7 +14,12 @@ public final class RetryBudget {
     successes = Math.min(successes + 1, SUCCESSES_PER_RETRY * MOST_RETRIES);
   }
 
-  /** Takes all of so many retries, or none. */
+  /** Whether there is enough for one, without which it is no use to find out who is slow. */
+ public synchronized boolean hasAny() {
+ return successes >= SUCCESSES_PER_RETRY;
+}
+
+ /** Takes all of so many retries, or none. */
   public synchronized boolean spend(int retries) {
     boolean affordable = successes >= retries * SUCCESSES_PER_RETRY;
     successes -= affordable ? retries * SUCCESSES_PER_RETRY : 0;

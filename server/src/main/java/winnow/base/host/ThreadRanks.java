@@ -15,7 +15,7 @@ import java.util.Set;
 /**
  * Who gets the processor when there is too little, in a large cluster. There a round waits for the
  * slowest of hundreds of nodes, so the ledger, the links and judging come first. Taking in rows
- * comes next, and scans and upkeep last. Linux does the rest, by each thread's nice value.
+ * comes next, then upkeep, and reports last. Linux does the rest, by each thread's nice value.
  *
  * <p>Threads are known by name, since the JVM and libraries start some of them. A small cluster
  * keeps equal ranks: lowering them also yields to other programs, and cannot be undone.
@@ -25,6 +25,7 @@ public final class ThreadRanks {
   private static final int PRIO_PROCESS = 0;
   private static final int FEEDS = 3;
   private static final int UPKEEP = 6;
+ private static final int REPORTS = 11;
   private static final Path THREADS = Path.of("/proc/self/task");
 
   /** By the start of a thread's name. All others keep their rank. */
@@ -40,8 +41,8 @@ public final class ThreadRanks {
           Map.entry("bulk", FEEDS),
           Map.entry("tail", FEEDS),
           Map.entry("read", FEEDS),
-          Map.entry("scan", UPKEEP),
-          Map.entry("exchange", UPKEEP),
+          Map.entry("scan", REPORTS),
+          Map.entry("exchange", REPORTS),
           Map.entry("freeze", UPKEEP),
           Map.entry("repair", UPKEEP),
           Map.entry("scrub", UPKEEP),

@@ -1,5 +1,6 @@
 package winnow.cluster.raft;
 
+import winnow.cluster.ledger.Seating;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -72,7 +73,15 @@ record VoterPlan(Cluster cluster, int leader, Set<Integer> away, Set<Integer> si
   }
 
   private boolean isFit(Member member) {
-    return member.phase() == Member.Phase.ACTIVE && !away.contains(member.id());
+    return member.phase() == Member.Phase.ACTIVE && !away.contains(member.id()) && !isFrontDoor(member);
+  }
+
+  /**
+   * The founder's address is the one that every client has been given, so it gets more than its
+   * share of feeds. Where voters are spared other work, it gives up its vote.
+   */
+  private boolean isFrontDoor(Member member) {
+    return member.id() == cluster.members().firstKey() && Seating.of(cluster).size() >= Seating.SPARING_MEMBERS;
   }
 
   /** How many fit voters share a member's zone. */

@@ -1,5 +1,6 @@
 package winnow.query.read;
 
+import winnow.base.host.Patience;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -373,19 +374,35 @@ public final class Read implements AutoCloseable {
       retry(moved, attempt.node);
       advance();
     }
-    if (awaited.contains(attempt)) {
-      shared
-          .probes()
-          .answers(attempt.node, waited)
-          .thenAcceptAsync(alive -> probed(attempt, alive), loop);
+    if (!awaited.contains(attempt)) {
+      return;
     }
+    if (isWorthProbing(attempt)) {
+      shared.probes().answers(attempt.node, waited).thenAcceptAsync(alive -> probed(attempt, alive), loop);
+    } else {
+      probed(attempt, shared.routes().seemsUp(attempt.node));
+    }
+  }
+
+  /** A large cluster probes only stragglers, and none while this node is itself short of time. */
+  private boolean isWorthProbing(Attempt attempt) {
+    Patience patience = shared.host().patience();
+    return !patience.isLargeCluster()
+        || (mostHaveAnswered()
+            && patience.latenessMillis() < Probes.PAUSE_MILLIS
+            && patience.retries().hasAny()
+            && shared.routes().seemsUp(attempt.node));
+  }
+
+  private boolean mostHaveAnswered() {
+    return awaited.size() - 1 <= answers;
   }
 
   /** When the read's other holders are about as slow, asking again would only add to their load. */
   private boolean lagsBehind(Attempt attempt, long waitedMillis) {
-    boolean mostAnswered = awaited.size() - 1 <= answers;
+    
     return waitedMillis >= LAG * attempt.hedgeMillis
-        || (mostAnswered && waitedMillis >= Math.max(attempt.hedgeMillis, LAG * slowestMillis));
+        || (mostHaveAnswered() && waitedMillis >= Math.max(attempt.hedgeMillis, LAG * slowestMillis));
   }
 
   /** Asking others for what a node that seems up is slow with draws on the node's budget. */
@@ -400,7 +417,7 @@ public final class Read implements AutoCloseable {
     }
     if (alive || !mayReplace(attempt)) {
       long waited = shared.host().nowMillis() - attempt.sentMillis;
-      long pause = Math.clamp(waited / 2, Probes.PAUSE_MILLIS, MAX_PROBE_PAUSE_MILLIS);
+      long pause = Math.clamp(waited / 2, Probes.PAUSE_MILLIS, shared.host().patience().millis(MAX_PROBE_PAUSE_MILLIS));
       attempt.timer = loop.after(pause, () -> watch(attempt));
     } else {
       lastReason = "node " + attempt.node + " does not answer";

@@ -23,7 +23,7 @@ record ScanRequest(
     int turn)
     implements Request<Page> {
   private static final int LOOKUP_ROWS = 16;
-  private static final int TAIL_ROWS = 4 << 20;
+  private static final int TAIL_ROWS = 16 << 20;
 
   ScanRequest of(List<ReadPiece> others) {
     return new ScanRequest(
