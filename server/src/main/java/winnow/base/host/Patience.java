@@ -51,7 +51,12 @@ public final class Patience {
     return latenessMillis;
   }
 
-  public RetryBudget retries() {
+  /** Whether this node has lately been short of processor time even for its most urgent thread. */
+ public boolean isLate() {
+ return latenessMillis >= TICK_MILLIS;
+}
+
+ public RetryBudget retries() {
     return retries;
   }
 

@@ -188,7 +188,7 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
   }
 
   void tick(Patience patience) {
-    hasty = !patience.isLargeCluster() && patience.latenessMillis() < TICK_MILLIS;
+    hasty = !patience.isLargeCluster() && !patience.isLate();
     if (owesAnswer || !calls.isEmpty()) {
       long silentMillis = ++silentTicks * TICK_MILLIS;
       if (silentTicks == PING_AT_TICK) {

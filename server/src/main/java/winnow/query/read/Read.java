@@ -338,7 +338,8 @@ public final class Read implements AutoCloseable {
 
   /** The attempt's node and, on the overlay, some others that hold all of its rows. */
   private List<Integer> takers(Attempt attempt) {
-    if (attempt.takers.size() == 1 && !attempt.needs.isEmpty() && !shared.routes().isDirect()) {
+    // A node that is late itself takes it that all are, and that refusals would only add work.
+ if (attempt.takers.size() == 1 && !attempt.needs.isEmpty() && !shared.routes().isDirect() && !shared.host().patience().isLate()) {
       List<Integer> holders = attempt.needs.getFirst().holders;
       Stream<Integer> others =
           Homes.startingAt(holders.indexOf(attempt.node), holders).stream()
@@ -389,7 +390,7 @@ public final class Read implements AutoCloseable {
     Patience patience = shared.host().patience();
     return !patience.isLargeCluster()
         || (mostHaveAnswered()
-            && patience.latenessMillis() < Probes.PAUSE_MILLIS
+            && !patience.isLate()
             && patience.retries().hasAny()
             && shared.routes().seemsUp(attempt.node));
   }
