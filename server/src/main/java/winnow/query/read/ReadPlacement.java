@@ -76,7 +76,7 @@ final class ReadPlacement {
     long groupRows = GROUP_EXTENTS * (long) smallRows;
     for (Need need : needs) {
       if (rowsByGroup.getOrDefault(groupOf(need, seats), Long.MAX_VALUE) <= groupRows) {
-        need.holders = placement.withOwnChoiceFirst(need.holders);
+        need.holders = placement.withOwnChoiceFirst(need.holders, groupOf(need, seats));
       }
       boolean joins = need.rows <= smallRows && placement.placed.size() >= FEW_NODES;
       int node = placement.choose(need, local, joins ? JOINED_EXTENTS * (long) smallRows : 0);
@@ -92,9 +92,10 @@ final class ReadPlacement {
     return need.holders.isEmpty() ? Seats.NO_GROUP : seats.groupOf(need.holders.getFirst());
   }
 
-  /** The same for all of a group's extents, and different for different coordinators. */
-  private List<Integer> withOwnChoiceFirst(List<Integer> holders) {
-    return Homes.startingAt(ledger.self() % holders.size(), holders.stream().sorted().toList());
+  /** The same for all of a group's extents, but different for different coordinators and groups,
+ * so that no one holder or corner is in the way of a whole read. */
+  private List<Integer> withOwnChoiceFirst(List<Integer> holders, int group) {
+    return Homes.startingAt((ledger.self() + group) % holders.size(), holders.stream().sorted().toList());
   }
 
   /** A node that has been given rows, but fewer than {@code joinBelow}, comes before the home. */
