@@ -52,11 +52,11 @@ public final class Patience {
   }
 
   /** Whether this node has lately been short of processor time even for its most urgent thread. */
- public boolean isLate() {
- return latenessMillis >= TICK_MILLIS;
-}
+  public boolean isLate() {
+    return latenessMillis >= TICK_MILLIS;
+  }
 
- public RetryBudget retries() {
+  public RetryBudget retries() {
     return retries;
   }
 

@@ -15,11 +15,11 @@ public final class RetryBudget {
   }
 
   /** Whether there is enough for one, without which it is no use to find out who is slow. */
- public synchronized boolean hasAny() {
- return successes >= SUCCESSES_PER_RETRY;
-}
+  public synchronized boolean hasAny() {
+    return successes >= SUCCESSES_PER_RETRY;
+  }
 
- /** Takes all of so many retries, or none. */
+  /** Takes all of so many retries, or none. */
   public synchronized boolean spend(int retries) {
     boolean affordable = successes >= retries * SUCCESSES_PER_RETRY;
     successes -= affordable ? retries * SUCCESSES_PER_RETRY : 0;

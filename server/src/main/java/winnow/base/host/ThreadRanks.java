@@ -25,7 +25,7 @@ public final class ThreadRanks {
   private static final int PRIO_PROCESS = 0;
   private static final int FEEDS = 3;
   private static final int UPKEEP = 6;
- private static final int REPORTS = 11;
+  private static final int REPORTS = 11;
   private static final Path THREADS = Path.of("/proc/self/task");
 
   /** By the start of a thread's name. All others keep their rank. */

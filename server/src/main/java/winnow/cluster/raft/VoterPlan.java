@@ -1,6 +1,5 @@
 package winnow.cluster.raft;
 
-import winnow.cluster.ledger.Seating;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.Seating;
 
 /**
  * The next step towards 2F + 1 healthy voters, spread over the zones. A step adds all that are
@@ -73,7 +73,9 @@ record VoterPlan(Cluster cluster, int leader, Set<Integer> away, Set<Integer> si
   }
 
   private boolean isFit(Member member) {
-    return member.phase() == Member.Phase.ACTIVE && !away.contains(member.id()) && !isFrontDoor(member);
+    return member.phase() == Member.Phase.ACTIVE
+        && !away.contains(member.id())
+        && !isFrontDoor(member);
   }
 
   /**
@@ -81,7 +83,8 @@ record VoterPlan(Cluster cluster, int leader, Set<Integer> away, Set<Integer> si
    * share of feeds. Where voters are spared other work, it gives up its vote.
    */
   private boolean isFrontDoor(Member member) {
-    return member.id() == cluster.members().firstKey() && Seating.of(cluster).size() >= Seating.SPARING_MEMBERS;
+    return member.id() == cluster.members().firstKey()
+        && Seating.of(cluster).size() >= Seating.SPARING_MEMBERS;
   }
 
   /** How many fit voters share a member's zone. */

@@ -12,6 +12,9 @@ import winnow.query.plan.Plan;
  * follows the newest rows would then fall further behind with each wait.
  */
 final class PageSizes {
+  /** Pages below this need not wait for room, as those of a single group need not. */
+  static final int SMALL_BYTES = 32 << 10;
+
   private static final int REMEMBERED = 256;
   private static final int LEAST_PAGE_BYTES = 256 << 10;
   private static final int HEADROOM = 8;

@@ -17,7 +17,6 @@ final class Probes {
 
   private static final long MIN_TIMEOUT_MILLIS = 400;
   private static final long MAX_TIMEOUT_MILLIS = 2000;
-  
 
   record Ask() implements Request<Boolean> {}
 
@@ -26,7 +25,6 @@ final class Probes {
   private final Host host;
   private final Loop loop;
   private final Map<Integer, Probe> latest = new HashMap<>();
-  
 
   Probes(Host host, Loop loop) {
     this.host = host;
@@ -39,16 +37,14 @@ final class Probes {
     Probe probe = latest.get(node);
     if (probe == null || (probe.answered.isDone() && now - probe.sentMillis >= PAUSE_MILLIS)) {
       long timeout = Math.clamp(waitedMillis, MIN_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
-probe =
+      probe =
           new Probe(
               now,
               host.network()
                   .call(node, new Ask(), timeout)
-                  .handleAsync((_, error) -> error == null , loop));
+                  .handleAsync((_, error) -> error == null, loop));
       latest.put(node, probe);
     }
     return probe.answered;
   }
-
-  
 }

@@ -1,6 +1,5 @@
 package winnow.query.read;
 
-import winnow.base.host.Patience;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -17,6 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Loop;
 import winnow.base.host.Network;
+import winnow.base.host.Patience;
 import winnow.base.row.Batch;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -303,7 +303,10 @@ public final class Read implements AutoCloseable {
             pageBytes,
             attempt.turn);
     awaited.add(attempt);
-    int expected = Math.min(usualBytes, Buffers.expectedBytes(request));
+    int expected =
+        usualBytes < PageSizes.SMALL_BYTES
+            ? 0
+            : Math.min(usualBytes, Buffers.expectedBytes(request));
     shared
         .buffers()
         .expect(expected, fragment.aggregates(), () -> call(attempt, request, expected));
@@ -339,7 +342,10 @@ public final class Read implements AutoCloseable {
   /** The attempt's node and, on the overlay, some others that hold all of its rows. */
   private List<Integer> takers(Attempt attempt) {
     // A node that is late itself takes it that all are, and that refusals would only add work.
- if (attempt.takers.size() == 1 && !attempt.needs.isEmpty() && !shared.routes().isDirect() && !shared.host().patience().isLate()) {
+    if (attempt.takers.size() == 1
+        && !attempt.needs.isEmpty()
+        && !shared.routes().isDirect()
+        && !shared.host().patience().isLate()) {
       List<Integer> holders = attempt.needs.getFirst().holders;
       Stream<Integer> others =
           Homes.startingAt(holders.indexOf(attempt.node), holders).stream()
@@ -379,7 +385,10 @@ public final class Read implements AutoCloseable {
       return;
     }
     if (isWorthProbing(attempt)) {
-      shared.probes().answers(attempt.node, waited).thenAcceptAsync(alive -> probed(attempt, alive), loop);
+      shared
+          .probes()
+          .answers(attempt.node, waited)
+          .thenAcceptAsync(alive -> probed(attempt, alive), loop);
     } else {
       probed(attempt, shared.routes().seemsUp(attempt.node));
     }
@@ -401,9 +410,10 @@ public final class Read implements AutoCloseable {
 
   /** When the read's other holders are about as slow, asking again would only add to their load. */
   private boolean lagsBehind(Attempt attempt, long waitedMillis) {
-    
+
     return waitedMillis >= LAG * attempt.hedgeMillis
-        || (mostHaveAnswered() && waitedMillis >= Math.max(attempt.hedgeMillis, LAG * slowestMillis));
+        || (mostHaveAnswered()
+            && waitedMillis >= Math.max(attempt.hedgeMillis, LAG * slowestMillis));
   }
 
   /** Asking others for what a node that seems up is slow with draws on the node's budget. */
@@ -418,7 +428,11 @@ public final class Read implements AutoCloseable {
     }
     if (alive || !mayReplace(attempt)) {
       long waited = shared.host().nowMillis() - attempt.sentMillis;
-      long pause = Math.clamp(waited / 2, Probes.PAUSE_MILLIS, shared.host().patience().millis(MAX_PROBE_PAUSE_MILLIS));
+      long pause =
+          Math.clamp(
+              waited / 2,
+              Probes.PAUSE_MILLIS,
+              shared.host().patience().millis(MAX_PROBE_PAUSE_MILLIS));
       attempt.timer = loop.after(pause, () -> watch(attempt));
     } else {
       lastReason = "node " + attempt.node + " does not answer";

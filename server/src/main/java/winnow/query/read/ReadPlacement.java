@@ -92,10 +92,13 @@ final class ReadPlacement {
     return need.holders.isEmpty() ? Seats.NO_GROUP : seats.groupOf(need.holders.getFirst());
   }
 
-  /** The same for all of a group's extents, but different for different coordinators and groups,
- * so that no one holder or corner is in the way of a whole read. */
+  /**
+   * The same for all of a group's extents, but different for different coordinators and groups, so
+   * that no one holder or corner is in the way of a whole read.
+   */
   private List<Integer> withOwnChoiceFirst(List<Integer> holders, int group) {
-    return Homes.startingAt((ledger.self() + group) % holders.size(), holders.stream().sorted().toList());
+    return Homes.startingAt(
+        (ledger.self() + group) % holders.size(), holders.stream().sorted().toList());
   }
 
   /** A node that has been given rows, but fewer than {@code joinBelow}, comes before the home. */

@@ -86,7 +86,7 @@ public final class SlowStart {
     oldShare = Math.max(oldShare * FADING, (double) outcome.lost / Math.max(1, piece.rows));
     baseMillis = piece.atLeastLimit ? outcome.millis : baseMillis;
     limitKeys =
-        outcome.millis < baseMillis + Replays.LATE_MILLIS
+        outcome.millis < baseMillis + host.patience().millis(Replays.LATE_MILLIS)
             ? Math.min(mostKeys, limitKeys + outcome.lost / 2)
             : Math.max(leastKeys, limitKeys / 2);
   }
