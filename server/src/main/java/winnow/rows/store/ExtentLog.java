@@ -13,10 +13,19 @@ import winnow.rows.segment.Rows;
 final class ExtentLog implements Rows, AutoCloseable {
   private static final int RECOVERY_WINDOW_BYTES = 32 << 10;
 
+  /** Past this, writing the bytes twice costs more than the file system's journal does. */
+  private static final int MAX_SMALL_SYNC_BYTES = 16 << 10;
+
+  private static final ByteBuffer ZEROS = ByteBuffer.allocate(256 << 10).asReadOnlyBuffer();
+
   private final long extent;
   private final DiskFile file;
   private volatile LogIndex index;
   private boolean appendable;
+  private long syncedSize;
+
+  /** The file is known to be at least this long. */
+  private long writtenSize;
 
   private ExtentLog(long extent, DiskFile file, LogIndex index, boolean appendable) {
     this.extent = extent;
@@ -76,7 +85,29 @@ final class ExtentLog implements Rows, AutoCloseable {
 
   void sync() {
     requireAppendable();
-    change(file::sync);
+    change(
+        () -> {
+          writeAhead();
+          file.sync();
+        });
+    syncedSize = index.size();
+  }
+
+  /**
+   * A sync that lengthens the file also commits the file system's journal, which nearly doubles its
+   * time. So a log that takes small appends is lengthened with zeros, by a quarter at a time.
+   */
+  private void writeAhead() {
+    long end = index.size();
+    long ahead = Math.min(ZEROS.capacity(), end / 4);
+    long added = end - syncedSize;
+    if (end > writtenSize && added <= MAX_SMALL_SYNC_BYTES && ahead >= 4 * added) {
+      writtenSize = file.size();
+      if (writtenSize == end) {
+        file.writeLazily(end, ZEROS.slice(0, (int) ahead));
+        writtenSize += ahead;
+      }
+    }
   }
 
   /** Refuses all further rows. */

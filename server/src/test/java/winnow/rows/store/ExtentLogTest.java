@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -113,6 +115,24 @@ class ExtentLogTest {
     }
     try (ExtentLog log = ExtentLog.recover(EXTENT + 1, disk.open("log"))) {
       assertThat(log.rows()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void smallSyncsSeldomLengthenTheFileAndItsZerosAreNoRows() {
+    Set<Long> sizes = new HashSet<>();
+    try (ExtentLog log = write();
+        DiskFile file = disk.open("log")) {
+      for (int row = 0; row < 300; row++) {
+        log.append(blocks(row, 1));
+        log.sync();
+        sizes.add(file.size());
+      }
+    }
+    assertThat(sizes).hasSizeLessThan(40);
+    try (ExtentLog log = recover()) {
+      assertThat(log.rows()).isEqualTo(300);
+      assertRows(log.read(BOTH, 0, 300), IntStream.range(0, 300).toArray());
     }
   }
 
