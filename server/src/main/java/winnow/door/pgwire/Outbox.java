@@ -14,7 +14,7 @@ import winnow.door.session.door.Pipe;
 /** The messages for a client. They are sent when it waits for them, or when there are many. */
 final class Outbox {
   private static final int FIRST_BYTES = 512;
-  private static final int IDLE_BYTES = 8 << 10;
+  private static final int IDLE_BYTES = 2 << 10;
   private static final int FULL_BYTES = 60 << 10;
 
   private final Pipe pipe;

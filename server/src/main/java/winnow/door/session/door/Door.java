@@ -35,7 +35,10 @@ import winnow.base.row.WinnowException;
 public final class Door implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Door.class);
   private static final int MAX_CONNECTIONS = 10_000;
-  private static final int HEAP_PER_CONNECTION = 24 << 10;
+
+  /** An idle one takes about an eighth of this, out of what the heap's shares leave. */
+  private static final int HEAP_PER_CONNECTION = 64 << 10;
+
   private static final int MAX_READ_BYTES = 128 << 10;
   private static final int CROWDED_READ_BYTES = 4 << 10;
 

@@ -1,5 +1,8 @@
 package winnow.query.exec.memory;
 
+import java.lang.management.MemoryType;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.ManagementFactory;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 
@@ -9,7 +12,7 @@ import winnow.base.row.WinnowException;
  * If it is not, the long queries that run in the next moment are refused.
  */
 final class HeapGuard {
-  private static final double CROWDED = 0.95;
+  private static final double CROWDED = 0.92;
   private static final double RELIEVED = 0.85;
   private static final long REFUSING_NANOS = 200_000_000;
 
@@ -18,7 +21,7 @@ final class HeapGuard {
   private HeapGuard() {}
 
   static void requireRoom() {
-    if (passes(CROWDED)) {
+    if (isCrowded()) {
       collect();
     }
     if (isRefusing()) {
@@ -28,12 +31,21 @@ final class HeapGuard {
   }
 
   private static synchronized void collect() {
-    if (!isRefusing() && passes(CROWDED)) {
+    if (!isRefusing() && isCrowded()) {
       System.gc();
       if (passes(RELIEVED)) {
         fullSinceNanos = System.nanoTime();
       }
     }
+  }
+
+  /** Young garbage alone often fills the heap, so the old generation has to be full too. */
+  private static boolean isCrowded() {
+    return passes(CROWDED)
+        && ManagementFactory.getMemoryPoolMXBeans().stream()
+            .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
+            .map(MemoryPoolMXBean::getUsage)
+            .allMatch(old -> old.getUsed() > (long) (CROWDED * (double) old.getMax()));
   }
 
   private static boolean isRefusing() {

@@ -22,6 +22,9 @@ public final class QueryTask extends Effort implements AutoCloseable {
   /** A look-up's waits for other nodes count as slices too. */
   private static final int FREE_SLICES = 4;
 
+  /** Far more than a look-up passes, so a task past these has been computing and not waiting. */
+  private static final int FREE_CHECKPOINTS = 100;
+
   private static final int SLICES_WITHOUT_SEAT = 20;
   private static final long MAX_PENALTY_MILLIS = 1000;
 
@@ -57,6 +60,7 @@ public final class QueryTask extends Effort implements AutoCloseable {
   private @Nullable Reservation memory;
   private @Nullable WinnowException failure;
   private long reservedBytes;
+  private long checkpoints;
   private int slices;
   private boolean large;
   private boolean inShortStep;
@@ -141,6 +145,7 @@ public final class QueryTask extends Effort implements AutoCloseable {
   @Override
   protected void checkpoint() {
     requireWanted();
+    checkpoints++;
     long now = now();
     if (now >= sliceEndMillis) {
       nextSlice(now);
@@ -165,7 +170,7 @@ public final class QueryTask extends Effort implements AutoCloseable {
       if (++slices == SLICES_WITHOUT_SEAT) {
         noteLarge();
       }
-      if (slices > FREE_SLICES && takesTurns) {
+      if (takesTurns && (slices > FREE_SLICES || checkpoints > FREE_CHECKPOINTS)) {
         endShortStep();
         HeapGuard.requireRoom();
         core.enter(now + Math.min(MAX_PENALTY_MILLIS, TURN_MILLIS * slices), this::requireWanted);
