@@ -15,7 +15,8 @@ import winnow.lab.cluster.Sql;
 class FullHeapTest {
   @Test
   void aQueryThatTheBudgetMisjudgesIsRefusedAndTheNodeLives(@TempDir Path folder) throws Exception {
-    try (ProcessCluster cluster = new ProcessCluster(folder, 1, ProcessCluster.freePort(1), Map.of());
+    try (ProcessCluster cluster =
+            new ProcessCluster(folder, 1, ProcessCluster.freePort(1), Map.of());
         Connection sql = cluster.up("256m", List.of("exec.memoryBytes=50000000000")).connect(0)) {
       String sort = "SELECT repeat('x', 1000) || g FROM generate_series(1, 50000000) g ORDER BY 1";
       assertThatThrownBy(() -> Sql.rows(sql, sort)).hasMessageContaining("heap is full");

@@ -41,6 +41,14 @@ public abstract class Effort {
     }
   }
 
+  /** Says that the thread has just spent this long waiting, and not computing. */
+  public static void waited(long nanos) {
+    Effort current = CURRENT.get();
+    if (current != null) {
+      current.excuse(nanos);
+    }
+  }
+
   public static WinnowException canceled() {
     return new WinnowException(SqlState.CANCELED, "canceling statement");
   }
@@ -61,6 +69,8 @@ public abstract class Effort {
   }
 
   protected abstract void checkpoint();
+
+  protected abstract void excuse(long nanos);
 
   protected abstract void makeRoom(long bytes);
 }

@@ -45,7 +45,10 @@ public final class WinnowException extends RuntimeException {
   /** Waits for a result. Never call it on a loop. An interrupt cancels the wait. */
   public static <T> T await(CompletableFuture<T> future) {
     try {
-      return future.get();
+      long start = System.nanoTime();
+      T result = future.get();
+      Effort.waited(System.nanoTime() - start);
+      return result;
     } catch (ExecutionException failure) {
       throw of(failure);
     } catch (InterruptedException interrupt) {

@@ -149,6 +149,7 @@ final class Query {
       }
 
       private @Nullable Batch pull() {
+        task.rest(0);
         rows = rows == null ? start.get() : rows;
         Batch batch = rows.next();
         task.rest(batch == null ? 0 : outputBytes(batch));

@@ -14,6 +14,7 @@ import winnow.query.exec.memory.Reservation;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Plan;
 import winnow.query.read.Fragment;
+import winnow.query.read.Pushdown;
 import winnow.query.read.Read;
 import winnow.query.read.ReadPlan;
 import winnow.query.read.ScanStats;
@@ -111,7 +112,8 @@ final class RemoteRows implements Batches {
 
   private Batches read(ReadPlan planned) {
     plan = planned;
-    if (planned.rows() > FEW_ROWS) {
+    // A reader that follows _seq must not fall behind, so it needs a seat only for its memory.
+    if (planned.rows() > FEW_ROWS && Pushdown.of(fragment.scan()).firstSeq() == 0) {
       QueryTask.noteLarge();
     }
     read = query.shared().reads().open(planned, fragment);

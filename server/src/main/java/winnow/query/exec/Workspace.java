@@ -19,7 +19,10 @@ import winnow.query.plan.Bindings;
 
 /** A node's memory and scratch disk for queries. */
 public final class Workspace {
-  private final MemoryPool pool;
+  /** What it takes to read a row of the largest size, which even the smallest node must. */
+  private static final long LARGEST_ROW_BYTES = 40 << 20;
+
+  private final long shareBytes;
   private final Commons commons;
   private LongFunction<@Nullable Stamp> stamps = _ -> null;
 
@@ -45,19 +48,21 @@ public final class Workspace {
       long heapBytes,
       int cores,
       LongSupplier clock) {
-    this.pool =
-        new MemoryPool(settings.getLong("exec.memoryBytes", HeapShare.QUERIES.of(heapBytes)));
+    shareBytes = settings.getLong("exec.memoryBytes", HeapShare.QUERIES.of(heapBytes));
+    MemoryPool pool =
+        new MemoryPool(
+            settings.getLong("exec.memoryBytes", Math.max(shareBytes, LARGEST_ROW_BYTES)));
     SpillFolder folder =
         new SpillFolder(disk, settings.getLong("exec.keepFreeDiskBytes", 2L << 30));
-    long spillBytes = settings.getLong("exec.spillBytes", pool.capacityBytes() * 3 / 4);
-    this.commons = new Commons(pool, folder, spillBytes, cores, clock);
+    long spillBytes = settings.getLong("exec.spillBytes", shareBytes * 3 / 4);
+    this.commons = new Commons(pool, shareBytes, folder, spillBytes, cores, clock);
     meters.gauge("winnow.exec.waiting", commons, Commons::waitingQueries);
     meters.gauge("winnow.exec.memory.bytes", pool, MemoryPool::usedBytes);
     meters.gauge("winnow.exec.spilled.bytes", folder, SpillFolder::writtenBytes);
   }
 
   public long memoryBytes() {
-    return pool.capacityBytes();
+    return shareBytes;
   }
 
   /** Starts one query's work on this node. It never blocks. */

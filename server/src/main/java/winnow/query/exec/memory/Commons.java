@@ -29,6 +29,7 @@ public final class Commons {
   final MemoryPool pool;
   final SpillFolder folder;
   final long spillBytes;
+  private final long shareBytes;
   final LongSupplier clock;
   final Turnstile seats;
   final Turnstile cores;
@@ -43,15 +44,24 @@ public final class Commons {
 
   private final AtomicInteger starved = new AtomicInteger();
 
-  /** An operator spills when it outgrows {@code spillBytes}, if the pool has not run out before. */
+  /**
+   * An operator spills when it outgrows {@code spillBytes}, if the pool has not run out before.
+   * What the pool has beyond {@code shareBytes} is for the favoured query alone.
+   */
   public Commons(
-      MemoryPool pool, SpillFolder folder, long spillBytes, int coreCount, LongSupplier clock) {
+      MemoryPool pool,
+      long shareBytes,
+      SpillFolder folder,
+      long spillBytes,
+      int coreCount,
+      LongSupplier clock) {
     this.pool = pool;
+    this.shareBytes = shareBytes;
     this.folder = folder;
     this.spillBytes = spillBytes;
     this.clock = clock;
     waitingRoom = new MemoryPool(Math.max(LEAST_WAITING_BYTES, part(1, 3)));
-    int seatCount = Math.clamp(pool.capacityBytes() / BYTES_PER_SEAT, LEAST_SEATS, MOST_SEATS);
+    int seatCount = Math.clamp(shareBytes / BYTES_PER_SEAT, LEAST_SEATS, MOST_SEATS);
     // While some wait even for a little memory, newcomers would take what the others free.
     seats =
         new Turnstile(
@@ -64,8 +74,13 @@ public final class Commons {
     return seats.waiting();
   }
 
+  /** The most that the pool's use may come to through the favoured query. */
+  long favouredCeiling() {
+    return pool.capacityBytes() - part(1, 16);
+  }
+
   long part(int numerator, int denominator) {
-    return pool.capacityBytes() * numerator / denominator;
+    return shareBytes * numerator / denominator;
   }
 
   /** Whether its query may use the upper part of the pool, which it then may until that ends. */

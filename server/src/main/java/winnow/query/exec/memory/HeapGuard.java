@@ -1,8 +1,8 @@
 package winnow.query.exec.memory;
 
-import java.lang.management.MemoryType;
-import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 

@@ -19,7 +19,7 @@ public final class QueryTask extends Effort implements AutoCloseable {
   /** A slice on a core of its own is longer, since handing the core on costs a wake-up. */
   private static final long TURN_MILLIS = 10;
 
-  /** A look-up's waits for other nodes count as slices too. */
+  /** On a busy machine even a look-up may take a few slices. */
   private static final int FREE_SLICES = 4;
 
   /** Far more than a look-up passes, so a task past these has been computing and not waiting. */
@@ -121,6 +121,9 @@ public final class QueryTask extends Effort implements AutoCloseable {
   /** Does some of the work. One thread at a time may. */
   public <T extends @Nullable Object> T get(Supplier<T> work) {
     thread = Thread.currentThread();
+    if (now() - sliceEndMillis > PAUSED_MILLIS) {
+      sliceEndMillis = now() + SLICE_MILLIS;
+    }
     pausedMillis = RUNNING;
     try {
       if (large) {
@@ -221,6 +224,12 @@ public final class QueryTask extends Effort implements AutoCloseable {
     }
     boolean modest = scratch.heldBytes() <= 4 * Reservation.SMALL_QUERY_BYTES;
     return modest && now - seatedMillis > SETTLED_MILLIS ? 1 : Commons.FULL_SEAT;
+  }
+
+  @Override
+  protected void excuse(long nanos) {
+    // Rounded up, or many short waits would add up to slices.
+    sliceEndMillis = Math.min(sliceEndMillis + Math.ceilDiv(nanos, 1_000_000), now() + TURN_MILLIS);
   }
 
   @Override

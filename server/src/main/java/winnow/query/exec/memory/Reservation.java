@@ -48,7 +48,7 @@ public final class Reservation implements AutoCloseable {
 
   /** Sets the size for what cannot spill, waiting for other queries if need be. */
   public void require(long bytes, String what) {
-    if (bytes > ceiling(bytes)) {
+    if (bytes > commons.favouredCeiling()) {
       throw refusal(bytes, what);
     }
     if (!resize(bytes, () -> isBig(bytes) ? takeBig(bytes) : take(bytes, ceiling(bytes)), true)) {
@@ -68,7 +68,7 @@ public final class Reservation implements AutoCloseable {
    */
   private boolean takeBig(long bytes) {
     return take(bytes, commons.part(9, 16))
-        || (commons.favours(this) && take(bytes, ceiling(bytes)));
+        || (commons.favours(this) && take(bytes, commons.favouredCeiling()));
   }
 
   boolean isOfSameQuery(Reservation other) {
