@@ -12,6 +12,7 @@ import org.slf4j.LoggerFactory;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Request;
+import winnow.cluster.ledger.AgreedTime;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.KeyMap;
@@ -55,6 +56,7 @@ public final class Sequencer {
   private final Host host;
   private final Ledger ledger;
   private final Loop loop;
+  private final AgreedTime time;
   private final Window window;
   private final Intake intake = new Intake();
   private final CopyProgress progress = new CopyProgress();
@@ -72,6 +74,7 @@ public final class Sequencer {
     this.host = host;
     this.ledger = ledger;
     this.loop = loop;
+    this.time = new AgreedTime(host, ledger, loop);
     this.state = ledger.state();
     this.pace = Pace.of(state.cluster(), host.settings());
     this.window = new Window(host.settings().getLong("order.windowRows", 200_000));
@@ -223,7 +226,7 @@ public final class Sequencer {
     List<Round> uncovered = state.order().uncovered();
     proposedMillis = now;
     nextEntryMillis = now + pace.millisAfter(uncovered);
-    proposal = ledger.propose(new OrderCommand.Cut(coverage, rows, host.wallMillis()));
+    proposal = ledger.propose(new OrderCommand.Cut(coverage, rows, time.millis()));
     proposal.whenComplete((_, _) -> loop.execute(() -> wakeAt(nextEntryMillis)));
     wakeAt(now + patienceMillis);
   }
