@@ -91,7 +91,7 @@ final class Transfers {
     Collections.shuffle(nodes, random);
     try (Link link = Link.toNext(history, Promise.TRANSACTIONS_SHOW_WHOLE, endpoints, nodes)) {
       long until = System.nanoTime() + 3_000_000_000L;
-      for (int i = 0; i < STATEMENTS_PER_VISIT && System.nanoTime() < until; i++) {
+      for (int i = 0; i < STATEMENTS_PER_VISIT && System.nanoTime() < until && !link.connection().isClosed(); i++) {
         step.take(link, random);
         Pause.millis(random.nextInt(40));
       }
