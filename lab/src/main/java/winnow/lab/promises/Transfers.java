@@ -34,7 +34,9 @@ final class Transfers {
   private static final String NO_TABLE = "42P01";
   private static final String MADE_LATER = "22023";
   private static final String TIMED_OUT = "57014";
-  private static final String REFUSED = "57P03";
+
+  /** The errors which promise that nothing was stored. */
+  private static final Set<String> REFUSALS = Set.of("57P03", "40001", TIMED_OUT);
 
   private enum Fate {
     STORED,
@@ -91,7 +93,9 @@ final class Transfers {
     Collections.shuffle(nodes, random);
     try (Link link = Link.toNext(history, Promise.TRANSACTIONS_SHOW_WHOLE, endpoints, nodes)) {
       long until = System.nanoTime() + 3_000_000_000L;
-      for (int i = 0; i < STATEMENTS_PER_VISIT && System.nanoTime() < until && !link.connection().isClosed(); i++) {
+      for (int i = 0;
+          i < STATEMENTS_PER_VISIT && System.nanoTime() < until && !link.connection().isClosed();
+          i++) {
         step.take(link, random);
         Pause.millis(random.nextInt(40));
       }
@@ -167,7 +171,7 @@ final class Transfers {
       history.otherRows.addAndGet(rollsBack ? 0 : rows);
       return rollsBack ? Fate.NOT_STORED : Fate.STORED;
     }
-    boolean denied = rollsBack || probe.outcome().equals(REFUSED);
+    boolean denied = rollsBack || REFUSALS.contains(probe.outcome());
     history.otherRowsInDoubt.addAndGet(denied ? 0 : rows);
     link.close();
     return denied ? Fate.NOT_STORED : Fate.IN_DOUBT;

@@ -268,6 +268,15 @@ class DoctoredHistoryTest {
   }
 
   @Test
+  void anAsOfThatSplitsATransactionIsCaught() {
+    Write both = write(Form.TRANSACTION, 6, "", 3, 4);
+    store(both, 0, false);
+    store(both, 1, false);
+    history.numbers.add(choice(8, 5, 5));
+    assertThat(broken()).containsExactly(Promise.STATEMENTS_ARE_ATOMIC);
+  }
+
+  @Test
   void aTimeThatGivesAnotherMomentsWatermarkIsCaught() {
     history.times.add(choice(20, 5 * SECOND, 2));
     assertThat(broken()).isEmpty();
