@@ -245,21 +245,28 @@ class FilesTest {
   }
 
   @Test
-  void inchMarksBetweenTabsAreTextOverHttp() throws Exception {
+  void tabsOverHttpKeepInchMarksAndAskAboutBackslashes() throws Exception {
+    assertThat(postTabs("", "a\t3\" bolt\t1\nb\tnut\t2\nc\t4\" bolt\t3\n"))
+        .isEqualTo("{\"rows\":3}\n");
+    assertThat(postTabs("", "d\tx\\\\y\t4\n")).contains("escapes", "?quoting=");
+    postTabs("?quoting=backslash", "d\tx\\\\y\t4\n");
+    postTabs("?quoting=none", "e\t\"x\"\t5\n");
+    assertThat(Sql.rows(winnow, "TABLE trades ORDER BY 1"))
+        .containsExactly(
+            "a||3\" bolt|1.00", "b||nut|2.00", "c||4\" bolt|3.00", "d||x\\y|4.00", "e||\"x\"|5.00");
+  }
+
+  private static String postTabs(String options, String rows) throws Exception {
     int port = Integer.parseInt(cluster.endpoints().hosts().get(1).replaceFirst(".*:", "")) + 3000;
     HttpRequest post =
-        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/tables/trades/rows"))
+        HttpRequest.newBuilder(
+                URI.create("http://127.0.0.1:" + port + "/tables/trades/rows" + options))
             .header("Content-Type", "text/tab-separated-values")
-            .POST(
-                HttpRequest.BodyPublishers.ofString(
-                    "trade_id\tnote\tamount\na\t3\" bolt\t1\nb\tnut\t2\nc\t4\" bolt\t3\n"))
+            .POST(HttpRequest.BodyPublishers.ofString("trade_id\tnote\tamount\n" + rows))
             .build();
     try (HttpClient http = HttpClient.newHttpClient()) {
-      assertThat(http.send(post, HttpResponse.BodyHandlers.ofString()).body())
-          .isEqualTo("{\"rows\":3}\n");
+      return http.send(post, HttpResponse.BodyHandlers.ofString()).body();
     }
-    assertThat(Sql.rows(winnow, "TABLE trades ORDER BY 1"))
-        .containsExactly("a||3\" bolt|1.00", "b||nut|2.00", "c||4\" bolt|3.00");
   }
 
   @Test

@@ -15,7 +15,15 @@ import java.util.Set;
  */
 record Url(String route, Map<String, List<String>> parameters) {
   private static final Set<String> COPY_OPTIONS =
-      Set.of("delimiter", "null", "header", "quote", "escape", "force_null", "force_not_null");
+      Set.of(
+          "delimiter",
+          "null",
+          "header",
+          "quote",
+          "quoting",
+          "escape",
+          "force_null",
+          "force_not_null");
 
   static Url of(HttpRequest request) {
     if (request.decoderResult().isFailure()) {
