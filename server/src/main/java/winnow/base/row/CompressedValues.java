@@ -49,6 +49,7 @@ final class CompressedValues implements ValuePacking {
 
   /** All the values at {@code at}, end to end. */
   static byte[] read(byte[] bytes, int at) {
+    Effort.allocating(LittleEndian.getInt(bytes, at));
     byte[] values = new byte[LittleEndian.getInt(bytes, at)];
     int length = LittleEndian.getInt(bytes, at + Integer.BYTES);
     Library.LZ4.safeDecompressor().decompress(bytes, at + HEADER_BYTES, length, values, 0);

@@ -66,6 +66,7 @@ public final class Joining {
       pieces.add(DictColumn.plain(column));
       length = Math.addExact(length, dataBytes(pieces.getLast()));
     }
+    Effort.allocating(length);
     byte[] data = new byte[length];
     int[] offsets = new int[rows + 1];
     boolean[] nulls = null;

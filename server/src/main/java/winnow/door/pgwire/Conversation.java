@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.door.session.Backend;
@@ -37,6 +38,7 @@ final class Conversation {
     this.session = session;
     this.in = in;
     this.out = out;
+    in.beforeWaiting(() -> out.releaseUntil(pipe::hasInput));
     answers = new Answers(session, pipe, in, out);
     extended = new ExtendedQuery(session, backend, in, out, answers);
   }
@@ -47,11 +49,12 @@ final class Conversation {
       int type = in.next(session.idleLimitMillis());
       switch (type) {
         case 'X' -> {
+          out.releaseAll();
           return;
         }
         case 'S' -> {
           skipping = false;
-          attempt(session::sync);
+          attempt(() -> sync(""));
           ready();
         }
         case 'P', 'B', 'D', 'E', 'C' ->
@@ -96,6 +99,7 @@ final class Conversation {
     Statement statement = script.next();
     moreStatements = script.hasNext();
     if (statement instanceof Statement.Query) {
+      out.releaseAll();
       in.moveBodyToQueries();
     }
     String tag;
@@ -108,9 +112,24 @@ final class Conversation {
     if (!moreStatements) {
       // Before the tag, which is the acknowledgement.
       in.releaseBody();
-      session.sync();
+      if (sync(tag)) {
+        return;
+      }
     }
     out.complete(tag);
+  }
+
+  /** Says whether the answer was put off, which it is for a client that has sent more already. */
+  private boolean sync(String tag) {
+    if (!in.hasInput() && !out.isHolding()) {
+      session.sync();
+      return false;
+    }
+    CompletableFuture<Long> acknowledgement = session.syncLater();
+    if (acknowledgement != null) {
+      out.hold(acknowledgement, tag);
+    }
+    return acknowledgement != null;
   }
 
   /** Does one step, and says whether it succeeded. The client hears of a failure at once. */

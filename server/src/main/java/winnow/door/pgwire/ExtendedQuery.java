@@ -188,6 +188,9 @@ final class ExtendedQuery {
     if (portal.started() && !(portal.result() instanceof Result.Rows)) {
       throw new WinnowException(SqlState.WRONG_STATE, "portal \"" + name + "\" cannot be run");
     }
+    if (portal.fields() != null) {
+      out.releaseAll();
+    }
     String tag = answers.carry(portal, maxRows > 0 ? maxRows : Long.MAX_VALUE);
     if (tag == null) {
       out.signal('s');

@@ -27,6 +27,7 @@ final class Inbox implements AutoCloseable {
   private final byte[] header = new byte[HEADER_BYTES];
   private int headerBytes;
   private @Nullable ByteBuf buffer;
+  private Runnable beforeWaiting = () -> {};
   private int unread;
   private boolean movedBody;
   private MemoryPool.@Nullable Claim claim;
@@ -35,6 +36,11 @@ final class Inbox implements AutoCloseable {
     this.pipe = pipe;
     this.node = node;
     this.maxMessageBytes = maxMessageBytes;
+  }
+
+  /** Says what to do before more bytes are taken, which may wait for the client. */
+  void beforeWaiting(Runnable action) {
+    beforeWaiting = action;
   }
 
   boolean hasInput() {
@@ -181,6 +187,7 @@ final class Inbox implements AutoCloseable {
 
   private ByteBuf buffer(long limitMillis) {
     if (buffer == null) {
+      beforeWaiting.run();
       buffer = (ByteBuf) pipe.take(limitMillis);
     }
     return buffer;

@@ -1,6 +1,10 @@
 package winnow.door.pgwire;
 
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Field;
 import winnow.base.row.SqlState;
@@ -17,7 +21,15 @@ final class Outbox {
   private static final int IDLE_BYTES = 2 << 10;
   private static final int FULL_BYTES = 60 << 10;
 
+  /** A commit whose answer belongs at this position, less {@link #gone}, of the sink. */
+  private record Held(long at, CompletableFuture<?> commit, String tag) {}
+
   private final Pipe pipe;
+  private final ArrayDeque<Held> held = new ArrayDeque<>();
+
+  /** How far the messages have moved toward the sink's start. */
+  private long gone;
+
   private ByteSink sink = new ByteSink(FIRST_BYTES);
 
   /** Where the last whole message ends. A failure may have left part of another after it. */
@@ -55,24 +67,91 @@ final class Outbox {
     end();
   }
 
-  void flushIfFull() {
-    if (whole >= FULL_BYTES) {
+  /**
+   * Holds back all further messages until a commit is answered. Its tag, if any, or its error goes
+   * first.
+   */
+  void hold(CompletableFuture<?> commit, String tag) {
+    held.add(new Held(gone + whole, commit, tag));
+    var _ = commit.whenComplete((_, _) -> pipe.wake());
+  }
+
+  boolean isHolding() {
+    return !held.isEmpty();
+  }
+
+  /** Sends what is held back as its commits are answered, until there is none or the test holds. */
+  void releaseUntil(BooleanSupplier enough) {
+    if (isHolding()) {
+      flush();
+    }
+    while (isHolding() && !enough.getAsBoolean()) {
+      pipe.awaitWake(() -> held.getFirst().commit.isDone() || enough.getAsBoolean());
       flush();
     }
   }
 
+  /** For before a query, so that no acknowledgement waits until it ends. */
+  void releaseAll() {
+    releaseUntil(() -> false);
+  }
+
+  void flushIfFull() {
+    if (whole >= FULL_BYTES) {
+      flush();
+      releaseUntil(() -> whole < FULL_BYTES);
+    }
+  }
+
+  /** Sends all that is not held back. */
   void flush() {
-    if (whole > 0) {
-      for (; sent < whole; sent += Pipe.MAX_WRITE_BYTES) {
+    answerHeld();
+    int free = isHolding() ? (int) (held.getFirst().at - gone) : whole;
+    if (free > 0) {
+      while (sent < free) {
         pipe.awaitSent();
-        pipe.send(pipe.copy(sink.array(), sent, Math.min(Pipe.MAX_WRITE_BYTES, whole - sent)));
-      }
-      if (whole > Pipe.MAX_WRITE_BYTES) {
-        sink = new ByteSink(FIRST_BYTES);
+        int length = Math.min(Pipe.MAX_WRITE_BYTES, free - sent);
+        pipe.send(pipe.copy(sink.array(), sent, length));
+        sent += length;
       }
       sent = 0;
-      whole = 0;
+      whole -= free;
+      gone += free;
+      if (whole == 0 && free > Pipe.MAX_WRITE_BYTES) {
+        sink = new ByteSink(FIRST_BYTES);
+      } else {
+        System.arraycopy(sink.array(), free, sink.array(), 0, whole);
+      }
     }
+  }
+
+  /** Puts the answers of the oldest commits, as far as they have come, in their places. */
+  private void answerHeld() {
+    if (!isHolding() || !held.getFirst().commit.isDone()) {
+      return;
+    }
+    byte[] before = Arrays.copyOf(sink.array(), whole);
+    int copied = 0;
+    whole = 0;
+    while (isHolding() && held.getFirst().commit.isDone()) {
+      Held answered = held.removeFirst();
+      int at = (int) (answered.at - gone);
+      append(before, copied, at);
+      copied = at;
+      if (answered.commit.isCompletedExceptionally()) {
+        error("ERROR", WinnowException.of(answered.commit.exceptionNow()));
+      } else if (!answered.tag.isEmpty()) {
+        complete(answered.tag);
+      }
+    }
+    gone -= whole - copied;
+    append(before, copied, before.length);
+  }
+
+  private void append(byte[] messages, int from, int to) {
+    sink.truncate(whole);
+    sink.put(messages, from, to - from);
+    whole = sink.size();
   }
 
   void ready(Session.Status status) {
@@ -85,7 +164,7 @@ final class Outbox {
             });
     end();
     flush();
-    if (sink.array().length > IDLE_BYTES) {
+    if (whole == 0 && sink.array().length > IDLE_BYTES) {
       sink = new ByteSink(FIRST_BYTES);
     }
   }

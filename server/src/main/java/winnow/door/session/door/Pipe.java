@@ -134,6 +134,17 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
     return message;
   }
 
+  /** Has {@link #awaitWake} look again. Safe from any thread. */
+  public void wake() {
+    LockSupport.unpark(thread);
+  }
+
+  /** Waits for a condition, which is tested after each {@link #wake} and each input. */
+  public void awaitWake(BooleanSupplier done) {
+    hasNews();
+    await(done, FOREVER, 0);
+  }
+
   /** If there is none, it also sees to it that more is read. */
   private boolean hasNews() {
     if (ended || expulsion != null || !arrived.isEmpty()) {

@@ -1,0 +1,111 @@
+package winnow.door.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.door.pgwire.RawClient.message;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.base.value.ByteSink;
+import winnow.door.session.LoneNode;
+
+/** A client that sends its next statement before the last is acknowledged. */
+@Timeout(60)
+class PipeliningTest {
+  private final CompletableFuture<Void> answers = new CompletableFuture<>();
+  private LoneNode node;
+  private RawClient client;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws IOException {
+    node = new LoneNode(folder, Map.of(), null);
+    client = new RawClient(node.port()).logIn();
+    send("CREATE TABLE t (k int PRIMARY KEY); CREATE TABLE u (k int PRIMARY KEY)");
+    client.readUntil('Z');
+    node.answers = answers;
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    client.close();
+    node.close();
+  }
+
+  @Test
+  void writesGoOnAndNoneIsAcknowledgedEarlyOrPassesOneToAnotherTable() throws Exception {
+    send(insert("t", 1), insert("t", 2), insert("u", 3), "SELECT watermark()");
+    awaitWrites(2);
+    Thread.sleep(100);
+    assertThat(node.rows()).containsExactly("1", "2");
+    assertThat(client.in.available()).isZero();
+
+    answers.complete(null);
+    assertThat(read(4)).isEqualTo("CZCZCZTDCZ");
+  }
+
+  @Test
+  void eachFailureIsAnsweredInItsOwnPlace() throws Exception {
+    node.writesAllowed = 2;
+    send(insert("t", 1), "INSERT INTO t VALUES ('x')", insert("t", 2), insert("t", 3), "");
+    awaitWrites(2);
+
+    answers.complete(null);
+    assertThat(read(5)).isEqualTo("CZE(22P02)ZCZE(57P03)ZIZ");
+  }
+
+  @Test
+  void thousandsOfSyncsKeepTheirOrder() throws Exception {
+    ByteSink all = new ByteSink(0);
+    for (int k = 0; k < 3000; k++) {
+      all.put(message('P', "", insert("t", k), (short) 0));
+      all.put(message('B', "", "", (short) 0, (short) 0, (short) 0));
+      all.put(message('E', "", 0));
+      all.put(message('S'));
+    }
+    client.send(all.toBytes());
+    awaitWrites(500);
+
+    answers.complete(null);
+    assertThat(read(3000)).isEqualTo("12CZ".repeat(3000));
+    assertThat(node.rows()).isEqualTo(IntStream.range(0, 3000).mapToObj(k -> "" + k).toList());
+  }
+
+  @Test
+  void oneThatPassesItsTimeoutMayHaveBeenStored() throws Exception {
+    send("SET statement_timeout = 500", insert("t", 1), insert("t", 2));
+    assertThat(read(3)).isEqualTo("CZE(40003)ZE(40003)Z");
+  }
+
+  private static String insert(String table, int key) {
+    return "INSERT INTO " + table + " VALUES (" + key + ")";
+  }
+
+  private void send(String... queries) throws IOException {
+    ByteSink all = new ByteSink(0);
+    for (String query : queries) {
+      all.put(message('Q', query));
+    }
+    client.send(all.toBytes());
+  }
+
+  private String read(int transactions) throws IOException {
+    StringBuilder seen = new StringBuilder();
+    for (int i = 0; i < transactions; i++) {
+      seen.append(client.readUntil('Z'));
+    }
+    return seen.toString();
+  }
+
+  private void awaitWrites(int count) throws InterruptedException {
+    while (node.writes.size() < count) {
+      Thread.sleep(5);
+    }
+  }
+}
