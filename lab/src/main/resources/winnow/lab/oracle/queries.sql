@@ -199,3 +199,49 @@ select min(s), max(s), min(v), max(uid::text), min(bin::text) from t group by id
 select id, max(s) over (order by id rows 30 preceding), min(s) over (order by id desc) from t
 select * from (select k, count(*) n from t group by k) x where n > 20 and k::text like '1%' order by 2 desc, 1 limit 3;
 select * from (select id, rank() over (partition by amount order by id) r, amount from t) x where amount::text like '%.00'
+
+-- As-of subqueries
+select u.venue, u.id, (select t.id from t where t.k = u.k and t.d <= u.d order by t.d desc, t.id limit 1) from u
+select u.venue, u.id, n.* from u left join lateral (select t.id, t.i2 from t where t.k = u.k and t.b and u.id > t.i2 order by t.i2 desc, t.id desc limit 3) n on true
+select a.id, n.id from t a, lateral (select b.id from t b where b.tz > a.tz order by b.tz, b.id limit 2) n
+select a.id, (select b.id from t b where b.k is not distinct from a.k and b.s = a.s and b.amount >= a.amount and a.b order by b.amount nulls first, b.id limit 1) from t a
+select a.id, (select max(b.ts) from t b where b.b = a.b and b.ts < a.ts), (select min(b.wide) from t b where b.wide >= a.wide) from t a
+select a.id, (select max(b.edge) from t b where b.edge < a.edge), (select min(b.edge) from t b where b.edge >= a.edge) from t a where a.k < 5
+select a.id, (select b.id from t b where b.id <= a.id and b.id >= a.id - 3 order by b.id desc limit 1), (select b.id from t b where b.id < a.id order by b.id limit 1) from t a where a.k < 9
+select w.id, exists (select from t where t.k = w.k and t.id < w.id * 50 order by t.id desc limit 1), (select max(id) from nothing n where n.id <= w.id) from w
+
+-- Limits and conditions that go before a subquery
+select id, (select count(*) from u where u.k = t.k), exists (select from w where w.k > t.k) from t order by -id limit 5 offset 2;
+select id, (select count(*) from u where u.k = t.k) n from t order by n desc, id limit 5;
+select t.id, l.id from t left join lateral (select id from u where u.k = t.k order by id desc limit 1) l on l.id > 40 order by t.id limit 20;
+select t.id, l.id from t, lateral (select id from u where u.k = t.k order by id desc limit 1) l order by t.id limit 20;
+select count(*) from (select (select max(id) from u where u.k = t.k) from t limit 7) s
+select * from (select id, k, (select sum(100 / (u.k - t.k)) from u where u.k > t.k) from t) s where k = 3
+
+-- Joins on ranges and on OR
+select count(*), sum(a.id - b.id) from t a join t b on b.i2 between a.i2 - 2 and a.i2
+select count(*), count(a.id), count(b.id) from t a full join t b on a.b = b.b and b.ts > a.ts and b.ts < a.ts + interval '2 days'
+select count(*), count(u.id) from t left join u on t.id > u.id * 20 and t.id <= u.id * 20 + u.k
+select count(*), sum(a.id) from t a join t b on (b.k is null or b.k > a.k + 27) and (a.i2 is null or a.i2 >= b.i2)
+select id from t a where not exists (select from t b where b.amount > a.amount and b.price < a.price)
+select count(*) from t a join t b on a.edge < b.edge and a.wide >= b.wide
+select count(*) from t a join t b on a.k < b.k - 28 and case when b.k <> 0 then 100 / b.k end < a.i2
+select count(*), sum(t.id), sum(u.id) from t join u on t.k = u.k or t.i2 = u.id or (t.s = u.s and t.d = u.d)
+select count(*), count(u.id) from t left join u on t.amount = u.amount or t.c = u.venue and t.b
+select id from t a where exists (select from t b where b.b = a.b and (b.id = a.id + 1 or b.i2 = a.id))
+
+-- Joins inside subqueries
+select count(*) from (select a.id x, b.id + 1 y from t a, u b where a.b) s, w where w.id * 3 = s.x and w.k = s.y
+with p as (select a.id x, b.k y from w a, w b) select * from p, p q, w where p.x = q.y and w.id = p.y and q.x = w.k
+with p as (select a.id x, 1 y from w a, w b where a.k = b.k) select * from (p join w on w.id = p.x) left join p q on q.x = w.k
+
+-- Joins onto a whole key
+select u.* from (values ('a', 1), ('a', 1), ('ab', 2), ('é', 3), (null, 4), ('sell', 5), ('a', null)) p (venue, id) join u using (venue, id)
+select t.id, u.k from t left join u on u.venue = t.s and u.id = t.k and u.amount > 0 where t.id < 400 and t.b
+select * from u where (venue, id) in (select s, k from w union all select 'a', id from w)
+select w.id from w where not exists (select from u where u.venue = w.s || null and u.id = w.k)
+
+-- DISTINCT beside other aggregates
+select k, count(distinct s), count(*), sum(amount), avg(i2), max(ts) from t group by k
+select b, sum(distinct k), avg(distinct k), count(i8) filter (where k > 99), avg(price) filter (where k > 20), sum(i2), bool_or(b) from t group by b
+select c, count(distinct d), avg(f4), avg(ts - timestamp '2024-01-01'), min(v), sum(case when b then amount else 0 end) from t group by c

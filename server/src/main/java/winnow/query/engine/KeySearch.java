@@ -2,6 +2,7 @@ package winnow.query.engine;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.BytesColumn;
@@ -26,27 +27,40 @@ final class KeySearch {
   }
 
   static @Nullable BytesColumn keysOf(Plan.Scan scan, Pushdown pushdown) {
+    return keysOf(scan, pushdown, Map.of());
+  }
+
+  /** {@code together} has rows of values for some columns of the key, by their positions. */
+  static @Nullable BytesColumn keysOf(
+      Plan.Scan scan, Pushdown pushdown, Map<Integer, Column> together) {
     if (scan.mode() != Plan.Mode.WINNERS) {
       return null;
     }
-    List<Condition> conditions = pushdown.conditions();
     List<Column> choices = new ArrayList<>();
-    long keys = 1;
+    int[] strides = new int[scan.table().key().size()];
+    long keys = together.values().stream().mapToInt(Column::size).findAny().orElse(1);
     for (int column : scan.table().key()) {
-      Column fewest = null;
-      for (Condition condition : conditions) {
-        Column values = condition.column() == column ? valuesOf(condition) : null;
-        if (values != null && (fewest == null || values.size() < fewest.size())) {
-          fewest = values;
-        }
-      }
-      if (fewest == null || keys * fewest.size() > MAX_KEYS) {
+      boolean given = together.containsKey(column);
+      Column values = given ? together.get(column) : fewestValues(pushdown, column);
+      strides[choices.size()] = given ? 1 : (int) keys;
+      keys *= given || values == null ? 1 : values.size();
+      if (values == null || keys > MAX_KEYS) {
         return null;
       }
-      keys *= fewest.size();
-      choices.add(fewest);
+      choices.add(values);
     }
-    return KeyEncoding.encode(combinations(choices, (int) keys));
+    return KeyEncoding.encode(combinations(choices, strides, (int) keys));
+  }
+
+  private static @Nullable Column fewestValues(Pushdown pushdown, int column) {
+    Column fewest = null;
+    for (Condition condition : pushdown.conditions()) {
+      Column values = condition.column() == column ? valuesOf(condition) : null;
+      if (values != null && (fewest == null || values.size() < fewest.size())) {
+        fewest = values;
+      }
+    }
+    return fewest;
   }
 
   private static @Nullable Column valuesOf(Condition condition) {
@@ -61,16 +75,15 @@ final class KeySearch {
     };
   }
 
-  private static Batch combinations(List<Column> choices, int count) {
+  private static Batch combinations(List<Column> choices, int[] strides, int count) {
     List<Column> columns = new ArrayList<>();
     int[] picked = new int[count];
-    int stride = 1;
     for (Column values : choices) {
+      int stride = strides[columns.size()];
       for (int key = 0; key < count; key++) {
         picked[key] = key / stride % values.size();
       }
       columns.add(values.gather(picked, count));
-      stride *= values.size();
     }
     return new Batch(count, columns);
   }

@@ -25,7 +25,7 @@ final class SmallSide {
   private static final int LONGEST_LIST = 1 << 16;
 
   /** Finding a row through the key index costs as much as scanning this many. */
-  private static final int ROWS_PER_LOOKUP = 1000;
+  static final int ROWS_PER_LOOKUP = 1000;
 
   private final Query query;
   private final Plan.Join join;
@@ -67,19 +67,47 @@ final class SmallSide {
           case RIGHT -> isLeft;
           case FULL -> true;
         };
+    List<Plan.JoinKey> strict = join.keys().stream().filter(key -> !key.nullsMatch()).toList();
+    Plan found =
+        keepsUnmatched || strict.size() < 2
+            ? null
+            : new WholeKeys(
+                    query,
+                    side,
+                    rows,
+                    strict.stream().map(key -> isLeft ? key.left() : key.right()).toList())
+                .lookUp(
+                    larger, strict.stream().map(key -> isLeft ? key.right() : key.left()).toList());
+    if (found != null) {
+      return found;
+    }
     Plan narrowed = larger;
     for (int i = 0; i < keys.size() && !keepsUnmatched; i++) {
       Plan.JoinKey key = join.keys().get(i);
-      if (!key.nullsMatch()) {
+      if (!key.nullsMatch() || !hasNull(keys.get(i))) {
         narrowed = push(narrowed, isLeft ? key.right() : key.left(), keys.get(i), broadcast);
       }
     }
     return narrowed;
   }
 
+  private boolean hasNull(Expr key) {
+    Batch counts =
+        aggregate(List.of(), List.of(Typing.aggregate("count"), Typing.aggregate("count", key)))
+            .getFirst();
+    return Vectors.longs(counts.column(0))[0] != Vectors.longs(counts.column(1))[0];
+  }
+
   private Plan push(Plan plan, Expr tested, Expr known, boolean broadcast) {
     return switch (plan) {
-      case Plan.Union _, Plan.Filter _ ->
+      case Plan.Aggregate aggregate
+          when aggregate.phase() == Plan.Phase.COMPLETE
+              && tested.columns().length() <= aggregate.keys().size() ->
+          plan.mapChildren(
+              input -> push(input, tested.substitute(aggregate.keys()::get), known, broadcast));
+      case Plan.Window window when window.partition().contains(tested) ->
+          plan.mapChildren(input -> push(input, tested, known, broadcast));
+      case Plan.Union _, Plan.Filter _, Plan.Sort _ ->
           plan.mapChildren(input -> push(input, tested, known, broadcast));
       case Plan.Project project -> {
         Expr below = project.beneath(tested);

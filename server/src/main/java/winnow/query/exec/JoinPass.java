@@ -12,6 +12,7 @@ import winnow.base.row.Effort;
 import winnow.base.row.Type;
 import winnow.query.exec.function.Compiler;
 import winnow.query.exec.function.Conjunction;
+import winnow.query.exec.memory.Scratch;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
@@ -22,6 +23,7 @@ final class JoinPass {
   private final List<Type> leftTypes;
   private final List<Type> rightTypes;
   private final JoinTable table;
+  private final Compiler compiler;
   private final @Nullable Conjunction residual;
   private final BitSet residualColumns;
   private final BitSet matchedRight = new BitSet();
@@ -43,6 +45,7 @@ final class JoinPass {
     this.leftTypes = plan.left().types();
     this.rightTypes = plan.right().types();
     this.table = table;
+    this.compiler = compiler;
     this.residual =
         plan.residual().equals(Expr.Literal.TRUE)
             ? null
@@ -53,10 +56,23 @@ final class JoinPass {
     this.last = last;
   }
 
-  /** The left batches start with their keys. */
+  /** The left batches start with their keys. An index of the right rows may take some memory. */
+  Batches run(Batches left, Scratch scratch) {
+    JoinIndexer indexer = new JoinIndexer(plan, table, compiler, scratch);
+    return Streams.closing(run(left, indexer), indexer::close);
+  }
+
   Batches run(Batches left) {
+    return run(left, (JoinIndexer) null);
+  }
+
+  private Batches run(Batches left, @Nullable JoinIndexer indexer) {
     return Streams.concat(
-        2, step -> step == 0 ? Streams.flatMap(left, Probe::new) : unmatchedRight());
+        2,
+        step ->
+            step == 0
+                ? Streams.flatMap(left, keyed -> new Probe(keyed, indexer))
+                : unmatchedRight());
   }
 
   private Batches unmatchedRight() {
@@ -73,14 +89,16 @@ final class JoinPass {
   private final class Probe implements Batches {
     private final Batch left;
     private final int[] cursors;
+    private final JoinIndex.@Nullable Cursors indexed;
     private final boolean[] matched;
     private final int pairsAtOnce;
     private int row;
     private boolean finished;
 
-    Probe(Batch keyed) {
+    Probe(Batch keyed, @Nullable JoinIndexer indexer) {
       this.left = Vectors.columns(keyed, plan.keys().size(), keyed.columns().size());
       this.cursors = table.find(keyed);
+      this.indexed = indexer == null ? null : indexer.find(left, cursors);
       this.pairsAtOnce = Vectors.rowsPerBatch(Vectors.widestRow(left) + table.widestRow());
       this.matched = new boolean[left.rows()];
     }
@@ -105,7 +123,10 @@ final class JoinPass {
       int[] lefts =
           new int[table.isUnique() ? Math.min(pairsAtOnce, cursors.length - row) : pairsAtOnce];
       int[] rights = new int[lefts.length];
-      int count = table.isUnique() ? onlyMatches(lefts, rights) : chainedMatches(lefts, rights);
+      int count =
+          indexed != null
+              ? indexedMatches(indexed, lefts, rights)
+              : table.isUnique() ? onlyMatches(lefts, rights) : chainedMatches(lefts, rights);
       if (residual != null && count > 0) {
         count = test(residual, lefts, rights, count);
       }
@@ -132,6 +153,21 @@ final class JoinPass {
         count += ~cursors[at] >>> 31;
       }
       row = end;
+      return count;
+    }
+
+    private int indexedMatches(JoinIndex.Cursors candidates, int[] lefts, int[] rights) {
+      boolean pairs = plan.kind().yieldsRight();
+      int count = 0;
+      while (row < cursors.length && count < lefts.length) {
+        int right = !pairs && matched[row] ? JoinTable.NONE : candidates.next(row);
+        if (right == JoinTable.NONE) {
+          row++;
+        } else {
+          lefts[count] = row;
+          rights[count++] = right;
+        }
+      }
       return count;
     }
 

@@ -3,6 +3,7 @@ package winnow.query.exec;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import winnow.base.row.Batch;
 import winnow.base.row.Column;
 import winnow.base.row.Effort;
@@ -101,6 +102,22 @@ final class JoinTable {
       found[row] = first[Math.max(0, found[row])] | (found[row] >> 31);
     }
     return found;
+  }
+
+  /** How many different keys its rows have. */
+  int keys() {
+    return keyCount == 0 ? 1 : keys.size();
+  }
+
+  /** For each row, the first that has its key. One that can match nothing is its own. */
+  long[] firstOfEachRow() {
+    long[] firstOf = LongStream.range(0, next.length).toArray();
+    for (int head : first) {
+      for (int row = head; row != NONE; row = next[row]) {
+        firstOf[row] = head;
+      }
+    }
+    return firstOf;
   }
 
   /** The next right row with the same key, or NONE. */

@@ -48,7 +48,7 @@ public final class Planner {
       bound = new QueryBinder(statement).bind(query, Scope.EMPTY);
     }
     List<Expr> outputs = Expr.map(bound.outputs(), Typing::typed);
-    Rel rel = PushDown.rewrite(bound.rel(), statement.variables(), schemas.tableRows());
+    Rel rel = PushDown.rewrite(bound.rel(), outputs, statement.variables(), schemas.tableRows());
     Plan plan = Lowering.plan(rel, outputs);
     if (!statement.readsCatalog()) {
       Typing.checkArrays(plan);

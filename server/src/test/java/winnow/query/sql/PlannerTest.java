@@ -71,6 +71,35 @@ class PlannerTest {
   }
 
   @Test
+  void anOuterConditionOrLimitGoesBeforeASubquery() {
+    String last =
+        "(select amount from trades t where t.account = a.account and t.amount < a.desk order by time limit 1)";
+    assertThat(steps("select l.* from accounts a, lateral " + last + " l where desk = 7"))
+        .filteredOn(step -> step.startsWith("Scan accounts"))
+        .isNotEmpty()
+        .allMatch(step -> step.endsWith("(desk = 7)"));
+    assertThat(steps("select " + last + " from accounts a order by desk limit 2"))
+        .containsSequence("Limit 2::bigint", "Sort by desk", "Scan accounts (account, desk)");
+  }
+
+  @Test
+  void anAsOfSubqueryIsAJoinOnEachRowsSpan() {
+    assertThat(
+            steps(
+                "select l.* from trades a, lateral (select amount from trades b where b.account = a.account and b.time <= a.time order by time desc limit 1) l"))
+        .filteredOn(step -> step.startsWith("Window"))
+        .containsExactly("Window lag(time, 1, NULL) partition by account order by time desc");
+  }
+
+  @Test
+  void aCrossJoinInASubqueryIsOrderedWithTheJoinsAroundIt() {
+    assertThat(
+            steps(
+                "with pairs as (select a.desk, b.account from accounts a, accounts b) select count(*) from pairs p, trades t where t.amount = p.desk and t.account = p.account"))
+        .noneMatch(step -> step.startsWith("Loop"));
+  }
+
+  @Test
   void hiddenColumnsShowOnlyInRawAndExcludedRows() {
     assertThat(columns("select * from accounts where _seq > 0")).containsExactly("account", "desk");
     assertThat(columns("select * from raw.accounts")).endsWith("desk", "_seq", "_excluded");

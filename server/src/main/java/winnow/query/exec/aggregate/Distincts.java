@@ -41,6 +41,9 @@ public final class Distincts {
             .collect(
                 Collectors.groupingBy(
                     call -> kindOf(call, anyOrder), LinkedHashMap::new, Collectors.toList()));
+    if (kinds.size() == 2 && kinds.containsKey(List.of()) && TwoLevels.suits(aggregate)) {
+      return TwoLevels.plan(aggregate);
+    }
     Plan input = kinds.size() == 1 ? aggregate.input() : rereadable.apply(aggregate.input());
     int keys = aggregate.keys().size();
     List<Plan> branches = new ArrayList<>();

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.row.Kind;
 import winnow.base.row.Type;
 import winnow.query.exec.Typing;
+import winnow.query.plan.Datum;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Expr.Ref;
 import winnow.query.plan.WindowCall;
@@ -68,6 +69,15 @@ public final class Exprs {
             call(">", number, skipped),
             call(">", most, bigint(0)),
             call("<=", call("-", rank, skipped), most)));
+  }
+
+  /** The value of a LIMIT that is written as a whole number; otherwise negative. */
+  static long count(@Nullable Expr limit) {
+    Expr written = limit instanceof Expr.Cast cast ? cast.operand() : limit;
+    return written instanceof Expr.Literal(Datum.Word(long count), Type type)
+            && type.kind().isInteger()
+        ? count
+        : -1;
   }
 
   /** Whether the expression calls this function. */

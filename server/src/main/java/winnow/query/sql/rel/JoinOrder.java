@@ -7,7 +7,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import winnow.base.row.Table;
-import winnow.query.plan.Datum;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 import winnow.query.plan.Plan.JoinKind;
@@ -66,8 +65,8 @@ final class JoinOrder {
       case Rel.Filter filter -> filtered(filter);
       case Rel.Aggregate aggregate ->
           aggregate.keys().isEmpty() ? 1 : rows(aggregate.input()) / ROWS_PER_GROUP;
-      case Rel.Limit limit when limit.count() instanceof Expr.Literal(Datum.Word(long count), _) ->
-          Math.min((double) count, rows(limit.input()));
+      case Rel.Limit limit when Exprs.count(limit.count()) >= 0 ->
+          Math.min((double) Exprs.count(limit.count()), rows(limit.input()));
       case Rel.Join join ->
           join.kind().yieldsRight()
               ? Math.max(rows(join.left()), rows(join.right()))

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import winnow.base.row.Table;
@@ -27,10 +28,11 @@ public final class PushDown {
   }
 
   /** Conditions go down before subqueries become joins too, so that fewer rows ask for them. */
-  public static Rel rewrite(Rel rel, RelVariables variables, ToLongFunction<Table> tableRows) {
+  public static Rel rewrite(
+      Rel rel, List<Expr> outputs, RelVariables variables, ToLongFunction<Table> tableRows) {
     Rel pushed = pass(rel, variables, tableRows);
     return Unnesting.isNeededFor(pushed)
-        ? pass(Unnesting.rewrite(pushed, variables), variables, tableRows)
+        ? pass(Unnesting.rewrite(pushed, outputs, variables), variables, tableRows)
         : pushed;
   }
 
@@ -61,6 +63,7 @@ public final class PushDown {
             List<Expr> steady = remove(rest, term -> !Typing.isVolatile(term));
             yield push(filter.input(), Rel.concat(steady, conditions));
           }
+          case Rel.Limit limit -> limit(limit);
           case Rel.Sort sort -> into(sort, remove(rest, _ -> true));
           case Rel.Fence fence -> into(fence, remove(rest, Exprs::revealsNothing));
           case Rel.Extend extend ->
@@ -92,6 +95,12 @@ public final class PushDown {
           default -> into(rel, List.of());
         };
     return Rel.filter(pushed, rest);
+  }
+
+  /** Conditions go first, since a subquery can wait only once none stands above it. */
+  private Rel limit(Rel.Limit written) {
+    Rel.Limit limit = (Rel.Limit) into(written, List.of());
+    return Objects.requireNonNullElse(EarlyLimit.of(limit), limit);
   }
 
   private Rel into(Rel rel, List<Expr> conditions) {
@@ -188,23 +197,12 @@ public final class PushDown {
   }
 
   private Rel innerJoins(Rel.Join join, List<Expr> conditions) {
-    List<Rel> inputs = new ArrayList<>();
-    List<Expr> terms = new ArrayList<>();
-    flatten(join, inputs, terms);
-    terms.addAll(conditions);
+    FlatJoin flat = new FlatJoin(join, conditions, variables);
+    List<Rel> inputs = flat.inputs();
+    List<Expr> terms = flat.terms();
     List<Expr> unsteady = remove(terms, Typing::isVolatile);
     terms.addAll(Conditions.implied(terms));
     inputs.replaceAll(input -> push(input, removeWithin(terms, input)));
-    return Rel.filter(joinOrder.join(inputs, terms), unsteady);
-  }
-
-  private static void flatten(Rel rel, List<Rel> inputs, List<Expr> terms) {
-    if (rel instanceof Rel.Join join && join.kind() == JoinKind.INNER && !join.isDependent()) {
-      flatten(join.left(), inputs, terms);
-      flatten(join.right(), inputs, terms);
-      terms.addAll(Conditions.terms(join.condition()));
-    } else {
-      inputs.add(rel);
-    }
+    return flat.restore(Rel.filter(joinOrder.join(inputs, terms), unsteady));
   }
 }

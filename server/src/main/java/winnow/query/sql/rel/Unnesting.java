@@ -6,6 +6,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import winnow.base.row.Type;
 import winnow.query.plan.AggregateCall;
 import winnow.query.plan.Expr;
@@ -38,9 +40,14 @@ final class Unnesting {
 
   private final RelVariables variables;
   private final BitSet outer;
+
+  /** The variables that nothing in the statement reads, and that need not be kept. */
+  private final BitSet unread;
+
   private Rel left;
 
-  private Unnesting(RelVariables variables, Rel left, BitSet outer) {
+  private Unnesting(RelVariables variables, Rel left, BitSet outer, BitSet unread) {
+    this.unread = unread;
     this.variables = variables;
     this.left = left;
     this.outer = outer;
@@ -68,18 +75,34 @@ final class Unnesting {
   }
 
   /** The same rows without a dependent join. The innermost go first. */
-  static Rel rewrite(Rel rel, RelVariables variables) {
-    Rel below = rel.map(input -> rewrite(input, variables), expr -> expr);
+  static Rel rewrite(Rel rel, List<Expr> outputs, RelVariables variables) {
+    BitSet unread = new BitSet();
+    unread.set(0, variables.next());
+    unread.andNot(Exprs.reads(outputs));
+    clearReads(rel, unread);
+    return rewrite(rel, variables, unread);
+  }
+
+  private static void clearReads(Rel rel, BitSet variables) {
+    variables.andNot(Exprs.reads(rel.exprs()));
+    rel.inputs().forEach(input -> clearReads(input, variables));
+  }
+
+  private static Rel rewrite(Rel rel, RelVariables variables, BitSet unread) {
+    Rel below = rel.map(input -> rewrite(input, variables, unread), expr -> expr);
     return below instanceof Rel.Join join && join.isDependent()
-        ? unnest(variables, join.kind(), join.left(), join.right(), join.condition())
+        ? unnest(join, variables, unread)
         : below;
   }
 
-  private static Rel unnest(
-      RelVariables variables, JoinKind kind, Rel left, Rel right, Expr condition) {
+  private static Rel unnest(Rel.Join join, RelVariables variables, BitSet unread) {
+    JoinKind kind = join.kind();
+    Rel left = join.left();
+    Rel right = join.right();
+    Expr condition = join.condition();
     BitSet outer = right.free();
     outer.and(left.yielded());
-    Unnesting unnesting = new Unnesting(variables, left, outer);
+    Unnesting unnesting = new Unnesting(variables, left, outer, unread);
     if (kind == JoinKind.INNER && right instanceof Rel.Aggregate total && total.keys().isEmpty()) {
       Lifted groups = unnesting.group(total);
       return Rel.filter(unnesting.padded(unnesting.left, groups), condition.conjuncts());
@@ -113,7 +136,7 @@ final class Unnesting {
       case Rel.Aggregate aggregate ->
           aggregate.keys().isEmpty() ? total(aggregate) : group(aggregate);
       case Rel.Window window -> window(window);
-      case Rel.Limit limit -> lift(numbered(limit));
+      case Rel.Limit limit -> lift(limited(limit));
       case Rel.Join join -> liftJoin(join);
       case Rel.Union union -> union(union);
       case Rel.Scan _, Rel.Source _, Rel.Shared _, Rel.Recursion _, Rel.Fence _ ->
@@ -160,7 +183,13 @@ final class Unnesting {
 
   /** Each distinct combination of the outer variables' values. */
   private Keyed domain() {
-    left = variables.rereadable(left);
+    left =
+        variables.rereadable(
+            left,
+            left.outputs().stream()
+                .<Expr>map(ref -> ref)
+                .filter(ref -> !Exprs.readsAny(ref, unread))
+                .toList());
     Rel source = left;
     while (true) {
       Rel first = source.inputs().isEmpty() ? source : source.inputs().getFirst();
@@ -195,7 +224,8 @@ final class Unnesting {
     return new Keyed(joined, domain.keys(), domain.conditions(), domain.standIns());
   }
 
-  private Lifted group(Rel.Aggregate aggregate) {
+  private Lifted group(Rel.Aggregate written) {
+    Rel.Aggregate aggregate = overNearest(written);
     Keyed input = keyedInput(aggregate);
     Rel.Aggregate local = (Rel.Aggregate) aggregate.map(_ -> input.rel(), input::local);
     List<Def<Expr>> keys = new ArrayList<>(local.keys());
@@ -238,6 +268,46 @@ final class Unnesting {
         new Rel.Window(input.rel(), partition, local.order(), local.calls()), input.conditions());
   }
 
+  private Rel limited(Rel.Limit limit) {
+    long count = Exprs.count(limit.count());
+    if (count > 0
+        && count < Integer.MAX_VALUE
+        && limit.offset() == null
+        && limit.input() instanceof Rel.Sort sort) {
+      return Objects.requireNonNullElseGet(
+          nearest(sort.input(), sort.keys(), count), () -> numbered(limit));
+    }
+    return numbered(limit);
+  }
+
+  /** The greatest or least value up to a bound needs only the row that is nearest to it. */
+  private Rel.Aggregate overNearest(Rel.Aggregate aggregate) {
+    AggregateCall call =
+        aggregate.calls().size() == 1 && aggregate.keys().isEmpty()
+            ? aggregate.calls().getFirst().value()
+            : null;
+    if (call == null
+        || !Set.of("max", "min").contains(call.function())
+        || !call.filter().equals(Expr.Literal.TRUE)) {
+      return aggregate;
+    }
+    Rel rows =
+        nearest(
+            aggregate.input(),
+            List.of(new SortKey(call.arguments().getFirst(), call.function().equals("max"), false)),
+            1);
+    return rows == null ? aggregate : new Rel.Aggregate(rows, List.of(), aggregate.calls());
+  }
+
+  private @Nullable Rel nearest(Rel input, List<SortKey> order, long count) {
+    Nearest nearest = Nearest.of(input, order, outer);
+    if (nearest == null) {
+      return null;
+    }
+    Keyed domain = domain();
+    return nearest.first(count, domain.rel(), domain::local, variables);
+  }
+
   /** A limit as a filter on row numbers, which can be taken for each outer row apart. */
   private Rel numbered(Rel.Limit limit) {
     Def<WindowCall> number = new Def<>(variables.fresh(Type.INT8), Exprs.rowNumber());
@@ -251,7 +321,7 @@ final class Unnesting {
     Lifted first = lift(join.left());
     Lifted second = lift(join.right());
     if (join.kind() == JoinKind.INNER) {
-      Rel pairs = new Rel.Join(JoinKind.INNER, first.rel(), second.rel(), Expr.Literal.TRUE);
+      Rel pairs = new Rel.Join(JoinKind.INNER, first.rel(), second.rel(), alike(first, second));
       return filter(
           new Lifted(pairs, Rel.concat(first.conditions(), second.conditions())), join.condition());
     }
@@ -267,6 +337,31 @@ final class Unnesting {
     return new Lifted(
         new Rel.Join(join.kind(), keyed.rel(), second.rel(), keyed.local(condition)),
         keyed.conditions());
+  }
+
+  /**
+   * Two sides that each equal the same outer value equal one another, which keeps their pairs few.
+   */
+  private Expr alike(Lifted first, Lifted second) {
+    List<Expr> terms = new ArrayList<>();
+    for (Equality one : ties(first)) {
+      for (Equality other : ties(second)) {
+        if (one.right().equals(other.right()) && one.left().type().equals(other.left().type())) {
+          terms.add(
+              new Equality(one.left(), other.left(), one.nullsMatch() && other.nullsMatch())
+                  .condition());
+        }
+      }
+    }
+    return Expr.and(terms);
+  }
+
+  private List<Equality> ties(Lifted side) {
+    BitSet inner = side.rel().yielded();
+    return side.conditions().stream()
+        .map(term -> Equality.between(term, inner, outer))
+        .filter(tie -> tie != null && tie.left() instanceof Ref)
+        .toList();
   }
 
   private Lifted union(Rel.Union union) {
