@@ -53,7 +53,8 @@ final class GroupOffsets implements ConsumerRebalanceListener, AutoCloseable {
   /** Notes that all before these positions is acknowledged. */
   void advance(Map<Integer, Position> positions) {
     stored.putAll(positions);
-    consumer.commitAsync(commits(), null);
+    // One that fails, as during a rebalance, is made good by the next.
+    consumer.commitAsync(commits(), (_, _) -> {});
   }
 
   private Map<TopicPartition, OffsetAndMetadata> commits() {

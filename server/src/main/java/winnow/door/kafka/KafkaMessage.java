@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  */
 record KafkaMessage(
     int partition, long offset, long timeMillis, byte @Nullable [] value, String problem) {
-  private static final long OVERHEAD_BYTES = 256;
+  private static final long OVERHEAD_BYTES = 72;
 
   long sizeBytes() {
     return OVERHEAD_BYTES + (value == null ? 0 : value.length);
