@@ -52,4 +52,4 @@ extents, and a restore that forges a ledger and rebuilds the key index. A winner
 of the raw rows. So a backup is `raw.TABLE` in `_seq` order, through ordinary SQL with a reader's rights, and
 a restore is a feed. It is incremental because a range below the watermark never changes, and it restores
 into a cluster of any size. The price: `_seq` is numbered anew, and one connection sets the speed, about half
-a million rows a second above, which is too slow for a first backup of 40 billion rows.
+a million rows a second above, which is too slow for a first backup of 40 billion rows. Since 0.4.0 a restore [keeps the numbers](restore-keeps-numbers.md).

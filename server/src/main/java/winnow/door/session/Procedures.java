@@ -1,5 +1,6 @@
 package winnow.door.session;
 
+import winnow.cluster.ledger.AgreedTime;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.ZoneOffset;
@@ -180,7 +181,7 @@ final class Procedures {
   /** Settles the watermark of every time up to now. */
   private void tick() {
     WinnowException.await(
-        node.ledger().propose(new TimelineCommand.Tick(node.host().wallMillis())));
+        node.ledger().propose(new TimelineCommand.Tick(WinnowException.await(AgreedTime.ask(node.host(), node.ledger().state().cluster())))));
   }
 
   private long place(
