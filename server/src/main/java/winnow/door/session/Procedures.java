@@ -1,6 +1,5 @@
 package winnow.door.session;
 
-import winnow.cluster.ledger.AgreedTime;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.ZoneOffset;
@@ -25,6 +24,7 @@ import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.base.value.Identifiers;
 import winnow.base.wire.Envelope;
+import winnow.cluster.ledger.AgreedTime;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.RestorationCommand;
@@ -181,7 +181,11 @@ final class Procedures {
   /** Settles the watermark of every time up to now. */
   private void tick() {
     WinnowException.await(
-        node.ledger().propose(new TimelineCommand.Tick(WinnowException.await(AgreedTime.ask(node.host(), node.ledger().state().cluster())))));
+        node.ledger()
+            .propose(
+                new TimelineCommand.Tick(
+                    WinnowException.await(
+                        AgreedTime.ask(node.host(), node.ledger().state().cluster())))));
   }
 
   private long place(
