@@ -207,6 +207,13 @@ public final class Rig implements AutoCloseable {
 
   /** Waits until the cluster says that it could again lose its largest minority. */
   void awaitRepair() throws SQLException {
+    // The others may count a node as up while it is still starting, and cannot vote yet.
+    for (int node : members) {
+      List<String> own = List.of(endpoints.hosts().get(node));
+      try (Client client = new Client(new Endpoints(own, "winnow", "", "winnow", ""), 0, 5)) {
+        client.number("SELECT watermark()");
+      }
+    }
     try (Client client = operator()) {
       // The sys tables show what one node knows. This brings it up to date first.
       client.number("SELECT watermark()");
