@@ -36,6 +36,9 @@ two catalogs in the state. Instead a read that sees the change waits for that wa
 | A made-up `as_of` can fall between two parts | The round's bounds are a stamp, and the number is lowered to its start | Lowering every number to a round's start: a stamp for each cut, and numbers that worked would change their meaning. |
 | Stamps grow for ever | Pages on the voters' disks | A hidden table, whose rows would move the watermark of an idle cluster. A file on every node. |
 
+A stamp first carried the leader's clock. Stamps never fall, so one jump ahead would have stopped them until that time. They now carry the
+median of the voters' clocks. Refusing the doubtful times instead would have let a jump back spoil answers that had been given.
+
 The promise check found one wrong guess: a table that was made along with its rows was empty at earlier watermarks, which is half
 of its transaction. It is refused there now.
 

@@ -36,7 +36,7 @@ final class OpenExtent implements Replication.Listener {
   private final long id;
   private final List<Integer> holders;
   private final long doubts;
-  private final Runnable onFailure;
+  private final Runnable onChange;
   private final Replication replication;
   private final Deque<Placed> unnumbered = new ArrayDeque<>();
   private long firstRowMillis;
@@ -58,13 +58,13 @@ final class OpenExtent implements Replication.Listener {
       long id,
       List<Integer> holders,
       long doubts,
-      Runnable onFailure) {
+      Runnable onChange) {
     this.context = context;
     this.table = table;
     this.id = id;
     this.holders = holders;
     this.doubts = doubts;
-    this.onFailure = onFailure;
+    this.onChange = onChange;
     this.replication = new Replication(context, holders, this);
   }
 
@@ -89,6 +89,11 @@ final class OpenExtent implements Replication.Listener {
   /** Whether its oldest rows lack only their numbers. */
   boolean awaitsNumbers() {
     return !closing && !isIdle() && unnumbered.getFirst().endRow <= durableRows;
+  }
+
+  /** Whether some rows are not yet on all its holders. */
+  boolean isAppending() {
+    return durableRows < rows;
   }
 
   boolean hasRefused() {
@@ -216,6 +221,9 @@ final class OpenExtent implements Replication.Listener {
     durableRows = length;
     report();
     context.joints().pump();
+    if (!isAppending()) {
+      context.loop().execute(onChange);
+    }
   }
 
   /** Tells the ledger of durable pieces that it has not heard of, up to the first joint one. */
@@ -245,7 +253,7 @@ final class OpenExtent implements Replication.Listener {
     context.host().meters().counter("winnow.ingest.failovers").increment();
     context.holders().shun(holder);
     close();
-    context.loop().execute(onFailure);
+    context.loop().execute(onChange);
   }
 
   private void proposeClose() {

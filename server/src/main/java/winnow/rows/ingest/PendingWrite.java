@@ -25,6 +25,7 @@ final class PendingWrite {
   private @Nullable WinnowException refusal;
   private int openParts;
   private long endSeq;
+  private boolean impatient;
   private boolean reported;
   private boolean unobserved;
 
@@ -52,6 +53,15 @@ final class PendingWrite {
 
   long arrivalMillis() {
     return arrivalMillis;
+  }
+
+  /** Whether its feed's rate is set by the time to each answer. */
+  boolean isImpatient() {
+    return impatient;
+  }
+
+  void setImpatient(boolean isImpatient) {
+    impatient = isImpatient;
   }
 
   boolean isWhole() {

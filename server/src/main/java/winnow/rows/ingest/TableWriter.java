@@ -34,6 +34,7 @@ final class TableWriter {
   private @Nullable OpenExtent next;
   private boolean opening;
   private boolean lingering;
+  private boolean impatient;
   private boolean mayHaveRefused;
   private long gatheredCost;
   private long sentMillis;
@@ -72,6 +73,7 @@ final class TableWriter {
     }
     gathered.add(part);
     gatheredCost += part.cost();
+    impatient |= part.write().isImpatient();
   }
 
   /** Notes the parts that a state has numbered, and takes back those that it never will. */
@@ -202,13 +204,17 @@ final class TableWriter {
     return (before != null && !before.isClosing()) || ahead.hasGoodHolders();
   }
 
-  /** Small statements wait a moment for company, but only while earlier ones are under way. */
+  /**
+   * Small statements wait a moment for company, but only while earlier ones are unnumbered. An
+   * impatient one waits only while they are being synced.
+   */
   private void seal(OpenExtent extent) {
     if (gathered.isEmpty()) {
       return;
     }
     long wait = sentMillis + lingerMillis() - now();
-    if (wait > 0 && !extent.isIdle() && gatheredCost < PROMPT_COST) {
+    boolean underWay = impatient ? extent.isAppending() : !extent.isIdle();
+    if (wait > 0 && underWay && gatheredCost < PROMPT_COST) {
       if (!lingering) {
         lingering = true;
         context.loop().after(wait, this::endLinger);
@@ -219,6 +225,7 @@ final class TableWriter {
       unsent.add(StatementPiece.take(gathered, context.limits().rows()));
     }
     gatheredCost = 0;
+    impatient = false;
     sentMillis = now();
   }
 

@@ -1,5 +1,7 @@
 package winnow.rows.ingest;
 
+import java.util.List;
+import java.util.ArrayList;
 import io.micrometer.core.instrument.Counter;
 import java.util.HashSet;
 import java.util.Objects;
@@ -35,6 +37,9 @@ public final class Writer implements Ingest {
   private final TreeMap<Long, TableWriter> busy = new TreeMap<>();
 
   private final Set<Long> sweeping = new HashSet<>();
+  private final Trickle trickle = new Trickle();
+  private final List<PendingWrite> held = new ArrayList<>();
+  private Loop.Timer beat = () -> {};
   private boolean excusedLastCheck;
   private boolean checking;
   private boolean pumping;
@@ -94,7 +99,39 @@ public final class Writer implements Ingest {
               SqlState.UNAVAILABLE, "too many rows are waiting on this node", "Try again."));
       return;
     }
+    long feed = write.feed();
+    var _ = write.acknowledgement().thenRun(() -> trickle.answered(feed, context.host().nowMillis()));
+    write.setImpatient(trickle.isImpatient(feed, write.cost(), context.host().nowMillis()));
+    if (trickle.canWait(feed, write.cost(), context.host().nowMillis())) {
+      holdForBeat(write);
+      return;
+    }
+    // The rows that were held travel with it, which also keeps each feed's order.
+    releaseHeld();
     context.admission().offer(write);
+    pumpSoon();
+  }
+
+  private void holdForBeat(PendingWrite write) {
+    if (held.isEmpty()) {
+      long sinceBeat = Math.floorMod(context.host().wallMillis(), Trickle.BEAT_MILLIS);
+      beat = context.loop().after(Trickle.BEAT_MILLIS - sinceBeat, () -> {
+        releaseHeld();
+        pump();
+      });
+    }
+    held.add(write);
+  }
+
+  private void releaseHeld() {
+    if (!held.isEmpty()) {
+      beat.cancel();
+      held.forEach(context.admission()::offer);
+      held.clear();
+    }
+  }
+
+  private void pumpSoon() {
     // Behind the statements that have already arrived, so that they travel together.
     if (!pumping) {
       pumping = true;
@@ -178,6 +215,7 @@ public final class Writer implements Ingest {
 
   /** Closes the open extents that nobody will write: this node's strays, and a silent writer's. */
   private void sweep() {
+    trickle.tick(context.host().nowMillis());
     Ledger ledger = context.ledger();
     LedgerState state = ledger.state();
     for (Extent extent : state.extents().unfrozen().values()) {
