@@ -5,9 +5,9 @@ import java.util.Map;
 
 /**
  * Tells which writes can wait for company. An append and a round cost the same for one row as for
- * hundreds, so when a node takes many tiny writes and little else, those of feeds that pause
- * anyway leave on a beat. It is in the time of day, so that all nodes' appends share a round. A
- * feed that sends again as soon as it is answered is never held, since that would set its rate.
+ * hundreds, so when a node takes many tiny writes and little else, those of feeds that pause anyway
+ * leave on a beat. It is in the time of day, so that all nodes' appends share a round. A feed that
+ * sends again as soon as it is answered is never held, since that would set its rate.
  */
 final class Trickle {
   static final long BEAT_MILLIS = 32;
@@ -36,7 +36,10 @@ final class Trickle {
   /** Whether a write is small, and its feed was waiting for nothing but its last answer. */
   boolean isImpatient(long feedId, long writeCost, long nowMillis) {
     Feed feed = feeds.get(feedId);
-    return writeCost < SMALL_COST && feed != null && feed.answered && nowMillis - feed.activeMillis <= AT_ONCE_MILLIS;
+    return writeCost < SMALL_COST
+        && feed != null
+        && feed.answered
+        && nowMillis - feed.activeMillis <= AT_ONCE_MILLIS;
   }
 
   /** Notes a write, and says whether it can wait for the beat. */

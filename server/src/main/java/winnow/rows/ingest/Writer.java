@@ -1,9 +1,9 @@
 package winnow.rows.ingest;
 
-import java.util.List;
-import java.util.ArrayList;
 import io.micrometer.core.instrument.Counter;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -100,7 +100,8 @@ public final class Writer implements Ingest {
       return;
     }
     long feed = write.feed();
-    var _ = write.acknowledgement().thenRun(() -> trickle.answered(feed, context.host().nowMillis()));
+    var _ =
+        write.acknowledgement().thenRun(() -> trickle.answered(feed, context.host().nowMillis()));
     write.setImpatient(trickle.isImpatient(feed, write.cost(), context.host().nowMillis()));
     if (trickle.canWait(feed, write.cost(), context.host().nowMillis())) {
       holdForBeat(write);
@@ -115,10 +116,15 @@ public final class Writer implements Ingest {
   private void holdForBeat(PendingWrite write) {
     if (held.isEmpty()) {
       long sinceBeat = Math.floorMod(context.host().wallMillis(), Trickle.BEAT_MILLIS);
-      beat = context.loop().after(Trickle.BEAT_MILLIS - sinceBeat, () -> {
-        releaseHeld();
-        pump();
-      });
+      beat =
+          context
+              .loop()
+              .after(
+                  Trickle.BEAT_MILLIS - sinceBeat,
+                  () -> {
+                    releaseHeld();
+                    pump();
+                  });
     }
     held.add(write);
   }

@@ -1,5 +1,6 @@
 package winnow.door.session;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.ssl.SslContext;
@@ -22,6 +23,7 @@ import winnow.base.host.Host;
 import winnow.base.host.LocalDisk;
 import winnow.base.host.Machine;
 import winnow.base.host.Settings;
+import winnow.base.net.NettyNetwork;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.Column;
@@ -82,6 +84,8 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
   /** Writes are acknowledged when this is. */
   public volatile CompletableFuture<?> answers = CompletableFuture.completedFuture(null);
 
+  private final NettyNetwork network =
+      new NettyNetwork("127.0.0.1:0", null, new SimpleMeterRegistry());
   private final Machine machine;
   private final Replica replica;
   private final Door door;
@@ -91,7 +95,7 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
     machine =
         new Machine(
             new LocalDisk(folder),
-            null,
+            network,
             new Settings(settings),
             new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
             Throwable::printStackTrace);
@@ -239,5 +243,6 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
   public void close() {
     door.close();
     machine.close();
+    network.close();
   }
 }
