@@ -75,7 +75,7 @@ final class HashJoin {
                 return nothing
                     ? Batches.of(List.of())
                     : Streams.closing(
-                        new JoinPass(plan, table, compiler, null, true).run(left),
+                        new JoinPass(plan, table, compiler, null, true).run(left, scratch),
                         () -> {
                           if (kept) {
                             tables.giveBack(plan, table);
@@ -161,7 +161,7 @@ final class HashJoin {
                       compiler,
                       matchedLeft,
                       ended.get())
-                  .run(lefts.read());
+                  .run(lefts.read(), scratch);
             }),
         lefts::close);
   }
