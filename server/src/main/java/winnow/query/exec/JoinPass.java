@@ -59,20 +59,14 @@ final class JoinPass {
   /** The left batches start with their keys. An index of the right rows may take some memory. */
   Batches run(Batches left, Scratch scratch) {
     JoinIndexer indexer = new JoinIndexer(plan, table, compiler, scratch);
-    return Streams.closing(run(left, indexer), indexer::close);
-  }
-
-  Batches run(Batches left) {
-    return run(left, (JoinIndexer) null);
-  }
-
-  private Batches run(Batches left, @Nullable JoinIndexer indexer) {
-    return Streams.concat(
-        2,
-        step ->
-            step == 0
-                ? Streams.flatMap(left, keyed -> new Probe(keyed, indexer))
-                : unmatchedRight());
+    return Streams.closing(
+        Streams.concat(
+            2,
+            step ->
+                step == 0
+                    ? Streams.flatMap(left, keyed -> new Probe(keyed, indexer))
+                    : unmatchedRight()),
+        indexer::close);
   }
 
   private Batches unmatchedRight() {
@@ -95,10 +89,10 @@ final class JoinPass {
     private int row;
     private boolean finished;
 
-    Probe(Batch keyed, @Nullable JoinIndexer indexer) {
+    Probe(Batch keyed, JoinIndexer indexer) {
       this.left = Vectors.columns(keyed, plan.keys().size(), keyed.columns().size());
       this.cursors = table.find(keyed);
-      this.indexed = indexer == null ? null : indexer.find(left, cursors);
+      this.indexed = indexer.find(left, cursors);
       this.pairsAtOnce = Vectors.rowsPerBatch(Vectors.widestRow(left) + table.widestRow());
       this.matched = new boolean[left.rows()];
     }
