@@ -79,7 +79,7 @@ final class Run {
           IntStream.of(local)
               .filter(other -> other != feed && workload.tableOf(other) == workload.tableOf(feed))
               .toArray();
-      Client own = client(feed, traffic.timeoutSeconds);
+      Client own = client(workload.sourceOf(feed), traffic.timeoutSeconds);
       feeds.put(feed, new Feed(workload, feed, others, acknowledged, own, figures));
     }
   }

@@ -43,6 +43,12 @@ final class WorkloadOptions {
   @Option(names = "--pad", description = "Widens each row by a text column of this many bytes.")
   int padBytes;
 
+  @Option(
+      names = "--connection-share",
+      description =
+          "A feed with more than this share of the rows sends over several connections to its node.")
+  double connectionShare = 1;
+
   Shape shape() {
     return shape(0);
   }
@@ -50,6 +56,7 @@ final class WorkloadOptions {
   /** {@code plannedRows} is what a timed run expects to send, or 0. */
   Shape shape(long plannedRows) {
     long size = rows != null ? rows : plannedRows > 0 ? plannedRows : USUAL_ROWS;
-    return new Shape(seed, size, keys, feeds, skew, hogShare, resendEvery, tables, padBytes);
+    return new Shape(seed, size, keys, feeds, skew, hogShare, resendEvery, tables, padBytes)
+        .split(connectionShare);
   }
 }

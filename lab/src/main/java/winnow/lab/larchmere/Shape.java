@@ -9,6 +9,8 @@ import java.util.Locale;
  * @param hogShare when above 0, the share of all rows that the first feed sends
  * @param resendEvery one row in this many repeats a key; 0 for none
  * @param padBytes when above 0, each row has a further text column of this length
+ * @param sources how many of the feeds the Zipf law is over. The others are further connections of
+ *     those that send more than {@code mostShare} of the rows, to the same node.
  */
 public record Shape(
     long seed,
@@ -19,8 +21,11 @@ public record Shape(
     double hogShare,
     int resendEvery,
     int tables,
-    int padBytes) {
+    int padBytes,
+    int sources,
+    double mostShare) {
   private static final long LEAST_ROWS_PER_DAY = 5_000_000;
+  private static final double LEAST_CONNECTION_SHARE = 0.0001;
   private static final int DAYS = 80;
 
   /** The forms of {@code trade_id}. */
@@ -40,6 +45,51 @@ public record Shape(
     }
   }
 
+  /** With one connection for each feed. */
+  public Shape(
+      long seed,
+      long rows,
+      Keys keys,
+      int feeds,
+      double skew,
+      double hogShare,
+      int resendEvery,
+      int tables,
+      int padBytes) {
+    this(seed, rows, keys, feeds, skew, hogShare, resendEvery, tables, padBytes, feeds, 1);
+  }
+
+  /** The same rows from each node, with no connection carrying more than this share of all. */
+  public Shape split(double share) {
+    if (!(share >= LEAST_CONNECTION_SHARE && share <= 1)) {
+      throw new IllegalArgumentException("--connection-share takes 0.0001 to 1");
+    }
+    int connections = Workload.sourceOfEachFeed(sourceShares(), share).length;
+    return new Shape(
+        seed,
+        rows,
+        keys,
+        connections,
+        skew,
+        hogShare,
+        resendEvery,
+        tables,
+        padBytes,
+        sources,
+        share);
+  }
+
+  double[] sourceShares() {
+    double[] shares = Zipf.shares(sources, skew);
+    if (hogShare > 0 && sources > 1) {
+      double scale = (1 - hogShare) / (1 - shares[0]);
+      for (int feed = 0; feed < shares.length; feed++) {
+        shares[feed] = feed == 0 ? hogShare : shares[feed] * scale;
+      }
+    }
+    return shares;
+  }
+
   /** Larchmere as it is specified. */
   public static Shape standard(long seed, long rows, Keys keys) {
     return new Shape(seed, rows, keys, 200, 1, 0, 200, 1, 0);
@@ -50,13 +100,24 @@ public record Shape(
   }
 
   public String describe() {
-    return "trades from %d feeds, %,d to a day, with %s keys and seed %d"
-        .formatted(feeds, rowsPerDay(), keys.name().toLowerCase(Locale.ROOT), seed);
+    return "trades from %d feeds over %d connections, %,d to a day, with %s keys and seed %d"
+        .formatted(sources, feeds, rowsPerDay(), keys.name().toLowerCase(Locale.ROOT), seed);
   }
 
   public String toText() {
-    return "%d %d %s %d %s %s %d %d %d"
-        .formatted(seed, rows, keys, feeds, skew, hogShare, resendEvery, tables, padBytes);
+    return "%d %d %s %d %s %s %d %d %d %d %s"
+        .formatted(
+            seed,
+            rows,
+            keys,
+            feeds,
+            skew,
+            hogShare,
+            resendEvery,
+            tables,
+            padBytes,
+            sources,
+            mostShare);
   }
 
   public static Shape fromText(String text) {
@@ -70,6 +131,8 @@ public record Shape(
         Double.parseDouble(words[5]),
         Integer.parseInt(words[6]),
         Integer.parseInt(words[7]),
-        Integer.parseInt(words[8]));
+        Integer.parseInt(words[8]),
+        Integer.parseInt(words[9]),
+        Double.parseDouble(words[10]));
   }
 }

@@ -21,18 +21,18 @@ public final class Workload {
   private final Shape shape;
   private final long salt;
   private final double[] shares;
+  private final int[] sources;
   private final long[] winnersPerDay;
 
   public Workload(Shape shape) {
     this.shape = shape;
     salt = mix(shape.seed());
-    shares = Zipf.shares(shape.feeds(), shape.skew());
-    if (shape.hogShare() > 0 && shape.feeds() > 1) {
-      double scale = (1 - shape.hogShare()) / (1 - shares[0]);
-      for (int feed = 0; feed < shares.length; feed++) {
-        shares[feed] = feed == 0 ? shape.hogShare() : shares[feed] * scale;
-      }
-    }
+    double[] whole = shape.sourceShares();
+    sources = sourceOfEachFeed(whole, shape.mostShare());
+    shares =
+        IntStream.of(sources)
+            .mapToDouble(source -> whole[source] / Math.ceil(whole[source] / shape.mostShare()))
+            .toArray();
     winnersPerDay =
         IntStream.range(0, shape.feeds())
             .mapToLong(
@@ -49,6 +49,19 @@ public final class Workload {
 
   public Shape shape() {
     return shape;
+  }
+
+  static int[] sourceOfEachFeed(double[] shares, double mostShare) {
+    return IntStream.range(0, shares.length)
+        .flatMap(
+            source ->
+                IntStream.range(0, (int) Math.ceil(shares[source] / mostShare)).map(_ -> source))
+        .toArray();
+  }
+
+  /** Connections with one source go to one node. */
+  public int sourceOf(int feed) {
+    return sources[feed];
   }
 
   public double share(int feed) {

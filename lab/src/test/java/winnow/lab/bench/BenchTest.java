@@ -59,7 +59,7 @@ class BenchTest {
     }
     String options =
         "--history=3k --rate=5k --seconds=2 --flood=1 --batch=200 --feeds=10 --readers=4 --active=4"
-            + " --think=50 --parts=2 --part=";
+            + " --think=50 --connection-share=0.2 --parts=2 --part=";
     try (ExecutorService pool = Executors.newFixedThreadPool(2)) {
       Future<Integer> first = pool.submit(() -> bench(options + 0));
       Future<Integer> second = pool.submit(() -> bench(options + 1));
