@@ -461,3 +461,56 @@ one host or three, and 2 to 12 for a command that had got in. So a command that 
 - A cut at the driver's own `SET application_name`, with no other host left, gives an I/O error that is not excused. That errs on the strict side, and could fail a sound run.
 
 In both commits, any failure after 60 s from a command's start counts as retryable. `docs/promises.md` now says so.
+
+## The check of 0.4.0
+
+The checker wrote none of the server's code. Every run is listed, and none was repeated. All had `--rate 3000`, and shared 22 cores with builds
+and other clusters, so the table gives the machine's load average. "Spared" is a copy of the build in which `Seating.SPARING_MEMBERS` is 36, because
+100 nodes did not fit beside the other work.
+
+### The new checks, on code that had the faults
+
+| Run | Check | On 76dbbf0 |
+|---|---|---|
+| 61 | `fork` | `THE_CLUSTER_RECOVERS`, `THE_TABLE_CAN_BE_READ`: the ledger had lost committed entries |
+| 62 | `refound` | `WATERMARKS_NEVER_FALL`, `A_MINORITY_REFUSES` and two more: a second cluster answered at watermark 0 |
+| 63 | `inbound` | `A_MAJORITY_SERVES`: nothing was written for 30 s |
+| 64 | `full_election`, where every write fails | Passed, so the fault was too weak |
+| 66 | The same, where only writes that need a new block fail | `THE_CLUSTER_RECOVERS`: no leader 100 s after the space was freed |
+| 65 | `--transactions` | `TRANSACTIONS_SHOW_WHOLE`, 212 times in 15 s |
+| 67 | Three old faults on 40 nodes | Passed |
+
+A real full disk still takes writes to Raft's preallocated log, which the first form of `full_election` did not. `--moments` had no earlier code
+to fail on, so only doctored histories showed that it can, until runs 74 and 75.
+
+Two rules changed. An `as_of` may now be lowered to the start of a round, so the rule that it is reported unchanged became three: it is never raised,
+it never passes below a watermark that a live read had, and it always gives the same. And a table that takes a used name may spend one number.
+
+### Runs
+
+| Run | Commit | Nodes | Seed and options | Faults | Rows | Reads | Load | Result |
+|---|---|---|---|---|---|---|---|---|
+| 68 | deaeeff | 5 | 10851301, `--catalog --files --ids long` | The 26 older | 3.7 M | 63,264 | 10 to 440 | Passed |
+| 69 | deaeeff | 42 | 777057748 | The 26 older | 4.5 M | 118,407 | 10 to 440 | Passed |
+| 70 | 91c4ded | 5 | 36569896, `--catalog --transactions --moments` | All 30 | 7.2 M | 90,536 | 150 to 740 | **Broken** (L) |
+| 71 | 86b4e79 | 42, spared | 827547382, `--transactions --moments` | All 30 | 6.1 M | 58,156 | 150 to 570 | Passed |
+| 72 | 539a78b | 5 | 881710858, `--catalog --transactions --moments --files --ids long` | 20, then stopped | 4.5 M | 41,637 | 170 to 910 | **Broken** (L, M, N, O) |
+| 73 | 539a78b | 40, spared | 131130104, `--catalog --transactions --moments --ids hex --victims minority` | 12 random | 3.7 M | 23,983 | 170 to 910 | **Broken** (P, Q) |
+| 74 | 9ec687d | 5 | 332220704, `--catalog --transactions --moments --files` | 11 | 2.0 M | 34,798 | 40 to 740 | **Broken** (P, R) |
+| 75 | 9ec687d | 40, spared | 120487624, as 73, at the leader | 7: `reset` and `shrink` twice | 1.0 M | 18,092 | 130 to 740 | **Broken** (P, Q, R, S) |
+
+No run lost a row, returned a key twice or gave a wrong answer at its watermark. Runs 70 and 71 had a flaw of the checker's own: after a failed
+transaction it went on with the closed connection, and counted those rows as in doubt, which made the check of gaps weaker.
+
+### Findings
+
+| | What happened | State |
+|---|---|---|
+| L | A replacement of a table failed with `42P01` when its node was paused or slow for 5 s, since its staged table had been swept. | Fixed in 778ea0e |
+| M | A restored voter was still starting when `sys.coverage` said settled. Two more nodes were killed, and the watermark stood for 19 s. | f215237 shows whether a voter is current. The check now also waits until every node answers a read. |
+| N | After one restart, copies of key ranges were moved again and again for three minutes. With `judge.replaceAfterMillis=3000`, copies that were only slow were probably replaced. | Open. The default is 30 s. |
+| O | `winnow verify` ran out of query memory on nodes of 600 MB, with 4.5 million long keys: one page wanted 63 MB. | Open |
+| P | A voter whose term was not yet on its healthy disk took that for a failure, and restarted Raft in the middle of an election. One paused leader became an outage of 51 s. | Open |
+| Q | After `reset` on 40 overloaded nodes the watermark stood for 22 and 41 s, and in run 73 gained only 1,000 rows in 80 s. In run 75 the new leader marked over 20 live nodes down. The same fault took 8 s once the load had fallen. | Open. P explains a part. |
+| R | `as_of` a time gave a watermark that live reads did not have until over a second later. An entry is stamped when it is proposed, and commits were slow. | Open |
+| S | A replacement that raced with one whose COMMIT had timed out got `42P07`, where the manual promises `40001`. | Open |
