@@ -35,7 +35,7 @@ import winnow.base.wire.Codec;
  */
 final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
   static final long TICK_MILLIS = 250;
-  private static final int PING_AT_TICK = 2;
+  private static final long PING_MILLIS = 500;
   private static final long SUSPECT_MILLIS = 1000;
   static final int CLOSE_AT_TICK = 16;
   private static final int IDLE_TICKS = 240;
@@ -76,7 +76,8 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
   private int silentTicks;
 
   private boolean givenUp;
-  private boolean suspected;
+  private boolean pinged;
+ private boolean suspected;
 
   /** Whether one call that times out in silence is evidence enough against the peer. */
   private boolean hasty;
@@ -191,8 +192,7 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
     hasty = !patience.isLargeCluster() && !patience.isLate();
     if (owesAnswer || !calls.isEmpty()) {
       long silentMillis = ++silentTicks * TICK_MILLIS;
-      if (silentTicks == PING_AT_TICK) {
-        ping();
+      if (!pinged && silentMillis >= patience.millis(PING_MILLIS)) { pinged = true; ping();
       } else if (silentMillis >= patience.millis(CLOSE_AT_TICK * TICK_MILLIS)) {
         givenUp = true;
         channel.close();
@@ -218,7 +218,8 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
     ByteBuf in = arrival.body();
     owesAnswer = false;
     silentTicks = 0;
-    suspected = false;
+    pinged = false;
+ suspected = false;
     if (frame.kind() != Frame.Kind.FAILURE) {
       watcher.heard();
     }

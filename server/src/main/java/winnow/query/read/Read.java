@@ -78,6 +78,7 @@ public final class Read implements AutoCloseable {
   private final ReadPlan plan;
   private final Fragment fragment;
   private final Tiling tiling;
+ private final Buffers buffers;
 
   /** Made on the caller's thread, since a large table's would hold up other reads. */
   private final Map<Integer, List<Need>> firstPlacement;
@@ -108,6 +109,7 @@ public final class Read implements AutoCloseable {
     this.plan = plan;
     this.fragment = fragment;
     this.tiling = new Tiling(plan);
+ this.buffers = plan.firstSeq() > 0 ? shared.tailBuffers() : shared.reportBuffers();
     this.firstPlacement =
         ReadPlacement.place(
             plan.parts().stream().map(Need::new).toList(),
@@ -160,7 +162,7 @@ public final class Read implements AutoCloseable {
       } else if (pages.isEmpty()) {
         waiting.complete(Optional.empty());
       } else {
-        shared.buffers().hold(-pages.getFirst().sizeBytes());
+        buffers.hold(-pages.getFirst().sizeBytes());
         waiting.complete(Optional.of(pages.removeFirst().batches()));
       }
     }
@@ -177,7 +179,7 @@ public final class Read implements AutoCloseable {
     return (consumer != null || pulls > 1)
         && awaited.size() + pages.size() < MAX_ATTEMPTS_AT_ONCE
         && pages.size() <= 1
-        && (shared.buffers().hasRoom() || (consumer != null && fragment.aggregates()));
+        && (buffers.hasRoom() || (consumer != null && fragment.aggregates()));
   }
 
   private void place(List<Need> needs) {
@@ -287,10 +289,10 @@ public final class Read implements AutoCloseable {
     if (pieces.isEmpty()) {
       return;
     }
-    int usualBytes = attempt.turn == 0 ? shared.sizes().expectedBytes(fragment) : Integer.MAX_VALUE;
+    int usualBytes = attempt.turn == 0 || plan.firstSeq() > 0 ? shared.sizes().expectedBytes(fragment) : Integer.MAX_VALUE;
     int pageBytes =
         Math.min(
-            shared.buffers().pageBytes(attempt.turn, fragment.aggregates()),
+            buffers.pageBytes(attempt.turn, fragment.aggregates()),
             PageSizes.allowedBytes(usualBytes));
     ScanRequest request =
         new ScanRequest(
@@ -307,9 +309,15 @@ public final class Read implements AutoCloseable {
         usualBytes < PageSizes.SMALL_BYTES
             ? 0
             : Math.min(usualBytes, Buffers.expectedBytes(request));
-    shared
-        .buffers()
-        .expect(expected, fragment.aggregates(), () -> call(attempt, request, expected));
+    Runnable ask = () -> buffers.expect(expected, fragment.aggregates(), () -> call(attempt, request, expected));
+    if (request.isLookup() || request.isTail()) {
+      ask.run();
+    } else {
+      shared.pacer().admit(() -> {
+        ask.run();
+        return awaited.contains(attempt) ? Math.max(1, attempt.relayed.size()) : 0;
+      });
+    }
   }
 
   private void call(Attempt attempt, ScanRequest request, int expectedBytes) {
@@ -502,7 +510,7 @@ public final class Read implements AutoCloseable {
     progress =
         new Progress(progress.scanned.plus(page.stats()), progress.pages + 1, progress.retries);
     if (!page.batches().isEmpty()) {
-      shared.buffers().hold(page.sizeBytes());
+      buffers.hold(page.sizeBytes());
       pages.addLast(page);
     }
   }
@@ -519,10 +527,10 @@ public final class Read implements AutoCloseable {
   /** Returns what was still asked of it alone. */
   private List<Need> stopAwaiting(Attempt attempt) {
     awaited.remove(attempt);
-    shared.buffers().forget(attempt.expectedBytes);
+    buffers.forget(attempt.expectedBytes);
     attempt.expectedBytes = 0;
-    if (shared.buffers().hasQueue()) {
-      loop.execute(shared.buffers()::admitQueued);
+    if (buffers.hasQueue()) {
+      loop.execute(buffers::admitQueued);
     }
     if (attempt.timer != null) {
       attempt.timer.cancel();
@@ -541,7 +549,7 @@ public final class Read implements AutoCloseable {
     }
     unanswered.clear();
     List.copyOf(awaited).forEach(this::stopAwaiting);
-    pages.forEach(page -> shared.buffers().hold(-page.sizeBytes()));
+    pages.forEach(page -> buffers.hold(-page.sizeBytes()));
     pages.clear();
     advance();
   }

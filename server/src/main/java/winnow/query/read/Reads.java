@@ -21,7 +21,10 @@ import winnow.rows.store.Store;
 /** A node's part in reading: it coordinates its own reads, and serves pages to anyone's. */
 public final class Reads {
 
-  private static final int DIRECT_NODES = 24;
+  /** Reads of the newest rows have this part of the memory for pages, and queue behind no report. */
+ private static final int TAIL_SHARE = 4;
+
+ private static final int DIRECT_NODES = 24;
   private static final int SMALL_ROWS = 1 << 17;
 
   /** What all of a node's reads use. Those of more than {@code directNodes} go through relays. */
@@ -29,8 +32,7 @@ public final class Reads {
       Host host,
       Ledger ledger,
       Loop loop,
-      Buffers buffers,
-      PageSizes sizes,
+      Buffers reportBuffers, Buffers tailBuffers, ReportPacer pacer, PageSizes sizes,
       Probes probes,
       Routes routes,
       Counter retries,
@@ -54,7 +56,7 @@ public final class Reads {
     Loop loop = host.loop("read");
     RowFetch rowFetch = Holder.start(host, ledger, store, workspace, loop);
     Offers.serve(host, ledger.self());
-    Buffers buffers = new Buffers(HeapShare.READ_PAGES.of(host));
+    long pageBytes = HeapShare.READ_PAGES.of(host);
     int directNodes = host.settings().getInt("read.directNodes", DIRECT_NODES);
     int smallRows = host.settings().getInt("read.smallRows", SMALL_ROWS);
     Counter retries = host.meters().counter("winnow.read.retries");
@@ -63,8 +65,7 @@ public final class Reads {
             host,
             ledger,
             loop,
-            buffers,
-            new PageSizes(),
+            new Buffers(pageBytes - pageBytes / TAIL_SHARE), new Buffers(pageBytes / TAIL_SHARE), new ReportPacer(loop, host.patience()), new PageSizes(),
             new Probes(host, loop),
             new Routes(host, ledger),
             retries,
