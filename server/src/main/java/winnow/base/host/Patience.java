@@ -17,6 +17,13 @@ public final class Patience {
   private static final long MAX_LATENESS_MILLIS = 2000;
   private static final int REMEMBERED_SECONDS = 20;
 
+  /** Rounds that take this long show that the cluster has more to do than it can. */
+  private static final long STRAINED_ROUND_MILLIS = 800;
+
+  private static final long STRAIN_LASTS_MILLIS = 3000;
+
+  private record Strain(long roundMillis, long untilMillis) {}
+
   private record Tick(long atMillis, long awakeMillis, long pauseMillis) {}
 
   private final LongSupplier clock;
@@ -27,7 +34,8 @@ public final class Patience {
 
   private volatile Tick last;
   private volatile long latenessMillis;
-  private volatile boolean large;
+  private volatile Strain strain = new Strain(0, Long.MIN_VALUE);
+ private volatile boolean large;
   private long second;
   private int slot;
 
@@ -54,6 +62,20 @@ public final class Patience {
   /** Whether this node has lately been short of processor time even for its most urgent thread. */
   public boolean isLate() {
     return latenessMillis >= TICK_MILLIS;
+  }
+
+  /** Notes how long a round took from its numbering to its verdicts. */
+  public void noteRound(long millis) {
+    if (millis >= STRAINED_ROUND_MILLIS) {
+      strain = new Strain(millis, clock.getAsLong() + STRAIN_LASTS_MILLIS);
+    }
+  }
+
+  /** How far a large cluster is behind with its feeds, or this node with its own work. Else 0. */
+  public long strainMillis() {
+    Strain now = strain;
+    long roundMillis = clock.getAsLong() < now.untilMillis ? Math.min(now.roundMillis, MAX_LATENESS_MILLIS) : 0;
+    return large ? Math.max(roundMillis, isLate() ? LATENESS_FACTOR * latenessMillis : 0) : 0;
   }
 
   public RetryBudget retries() {

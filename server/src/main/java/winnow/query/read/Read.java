@@ -349,11 +349,11 @@ public final class Read implements AutoCloseable {
 
   /** The attempt's node and, on the overlay, some others that hold all of its rows. */
   private List<Integer> takers(Attempt attempt) {
-    // A node that is late itself takes it that all are, and that refusals would only add work.
+    // Under strain all holders are busy, and refusals would only add work.
     if (attempt.takers.size() == 1
         && !attempt.needs.isEmpty()
         && !shared.routes().isDirect()
-        && !shared.host().patience().isLate()) {
+        && shared.host().patience().strainMillis() == 0) {
       List<Integer> holders = attempt.needs.getFirst().holders;
       Stream<Integer> others =
           Homes.startingAt(holders.indexOf(attempt.node), holders).stream()
@@ -402,12 +402,12 @@ public final class Read implements AutoCloseable {
     }
   }
 
-  /** A large cluster probes only stragglers, and none while this node is itself short of time. */
+  /** A large cluster probes only stragglers, and none while it is strained. */
   private boolean isWorthProbing(Attempt attempt) {
     Patience patience = shared.host().patience();
     return !patience.isLargeCluster()
         || (mostHaveAnswered()
-            && !patience.isLate()
+            && patience.strainMillis() == 0
             && patience.retries().hasAny()
             && shared.routes().seemsUp(attempt.node));
   }

@@ -6,8 +6,7 @@ import winnow.base.host.Loop;
 import winnow.base.host.Patience;
 
 /**
- * Admits a coordinator's scans behind the feeds. While a node of a large cluster is short of
- * processor time it asks one holder at a time, the more seldom the later it is. Ranking the scans'
+ * Admits a coordinator's scans behind the feeds. While a large cluster is strained it asks one holder at a time, the more seldom the longer rounds take. Ranking the scans'
  * threads is not enough, since carrying and merging their pages costs more than making them. For
  * the reads' loop.
  */
@@ -31,10 +30,11 @@ final class ReportPacer {
   private void release() {
     while (!resting && !waiting.isEmpty()) {
       int holders = waiting.remove().getAsInt();
-      if (holders > 0 && patience.isLargeCluster() && patience.isLate()) {
+      long restMillis = holders * patience.strainMillis();
+ if (restMillis > 0) {
         resting = true;
         loop.after(
-            holders * patience.millis(0),
+            restMillis,
             () -> {
               resting = false;
               release();

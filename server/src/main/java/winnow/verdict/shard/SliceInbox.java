@@ -142,7 +142,8 @@ final class SliceInbox {
   /** The longest that a round has lately taken from being seen to being covered. */
   private volatile long roundMillis;
 
-  private long lastRefusedRound = -1;
+  private long lastRoundMillis;
+ private long lastRefusedRound = -1;
   private long watermark;
   private long bytes;
   private long ownRangesVersion = -1;
@@ -161,7 +162,11 @@ final class SliceInbox {
   void observe(LedgerState state) {
     Arrivals awaited = rounds.get(watermark);
     if (awaited != null && state.watermark() > watermark) {
-      roundMillis = Math.max(roundMillis * 3 / 4, context.now() - awaited.seenMillis);
+      long tookMillis = context.now() - awaited.seenMillis;
+      // One slow round may be a fault's, so it takes two to show strain.
+      context.host().patience().noteRound(Math.min(tookMillis, lastRoundMillis));
+      lastRoundMillis = tookMillis;
+      roundMillis = Math.max(roundMillis * 3 / 4, tookMillis);
     }
     for (Round round : state.order().uncovered()) {
       if (round.number() >= nextRound) {
