@@ -35,7 +35,7 @@ public final class Patience {
   private volatile Tick last;
   private volatile long latenessMillis;
   private volatile Strain strain = new Strain(0, Long.MIN_VALUE);
- private volatile boolean large;
+  private volatile boolean large;
   private long second;
   private int slot;
 
@@ -74,7 +74,8 @@ public final class Patience {
   /** How far a large cluster is behind with its feeds, or this node with its own work. Else 0. */
   public long strainMillis() {
     Strain now = strain;
-    long roundMillis = clock.getAsLong() < now.untilMillis ? Math.min(now.roundMillis, MAX_LATENESS_MILLIS) : 0;
+    long roundMillis =
+        clock.getAsLong() < now.untilMillis ? Math.min(now.roundMillis, MAX_LATENESS_MILLIS) : 0;
     return large ? Math.max(roundMillis, isLate() ? LATENESS_FACTOR * latenessMillis : 0) : 0;
   }
 

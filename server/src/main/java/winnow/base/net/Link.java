@@ -77,7 +77,7 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
 
   private boolean givenUp;
   private boolean pinged;
- private boolean suspected;
+  private boolean suspected;
 
   /** Whether one call that times out in silence is evidence enough against the peer. */
   private boolean hasty;
@@ -192,7 +192,9 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
     hasty = !patience.isLargeCluster() && !patience.isLate();
     if (owesAnswer || !calls.isEmpty()) {
       long silentMillis = ++silentTicks * TICK_MILLIS;
-      if (!pinged && silentMillis >= patience.millis(PING_MILLIS)) { pinged = true; ping();
+      if (!pinged && silentMillis >= patience.millis(PING_MILLIS)) {
+        pinged = true;
+        ping();
       } else if (silentMillis >= patience.millis(CLOSE_AT_TICK * TICK_MILLIS)) {
         givenUp = true;
         channel.close();
@@ -219,7 +221,7 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
     owesAnswer = false;
     silentTicks = 0;
     pinged = false;
- suspected = false;
+    suspected = false;
     if (frame.kind() != Frame.Kind.FAILURE) {
       watcher.heard();
     }

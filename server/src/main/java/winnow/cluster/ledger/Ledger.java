@@ -35,6 +35,11 @@ public interface Ledger {
     return replica().state();
   }
 
+  /** False on a voter that has restarted and has yet to show that its log is current. */
+  default boolean isCurrent() {
+    return true;
+  }
+
   default boolean leads() {
     return leader() == self();
   }

@@ -307,6 +307,11 @@ public final class RaftLedger implements Ledger, AutoCloseable {
   }
 
   @Override
+  public boolean isCurrent() {
+    return core.voter().isCurrentOrNoVoter();
+  }
+
+  @Override
   public Replica replica() {
     return core.replica();
   }

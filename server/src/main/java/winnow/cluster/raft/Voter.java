@@ -123,7 +123,7 @@ final class Voter {
         });
   }
 
-  private boolean isCurrentOrNoVoter() {
+  boolean isCurrentOrNoVoter() {
     return !votes(roster.cluster().member(self)) || (server != null && trust == Trust.CURRENT);
   }
 

@@ -78,7 +78,7 @@ public final class Read implements AutoCloseable {
   private final ReadPlan plan;
   private final Fragment fragment;
   private final Tiling tiling;
- private final Buffers buffers;
+  private final Buffers buffers;
 
   /** Made on the caller's thread, since a large table's would hold up other reads. */
   private final Map<Integer, List<Need>> firstPlacement;
@@ -109,7 +109,7 @@ public final class Read implements AutoCloseable {
     this.plan = plan;
     this.fragment = fragment;
     this.tiling = new Tiling(plan);
- this.buffers = plan.firstSeq() > 0 ? shared.tailBuffers() : shared.reportBuffers();
+    this.buffers = plan.firstSeq() > 0 ? shared.tailBuffers() : shared.reportBuffers();
     this.firstPlacement =
         ReadPlacement.place(
             plan.parts().stream().map(Need::new).toList(),
@@ -289,7 +289,10 @@ public final class Read implements AutoCloseable {
     if (pieces.isEmpty()) {
       return;
     }
-    int usualBytes = attempt.turn == 0 || plan.firstSeq() > 0 ? shared.sizes().expectedBytes(fragment) : Integer.MAX_VALUE;
+    int usualBytes =
+        attempt.turn == 0 || plan.firstSeq() > 0
+            ? shared.sizes().expectedBytes(fragment)
+            : Integer.MAX_VALUE;
     int pageBytes =
         Math.min(
             buffers.pageBytes(attempt.turn, fragment.aggregates()),
@@ -309,14 +312,19 @@ public final class Read implements AutoCloseable {
         usualBytes < PageSizes.SMALL_BYTES
             ? 0
             : Math.min(usualBytes, Buffers.expectedBytes(request));
-    Runnable ask = () -> buffers.expect(expected, fragment.aggregates(), () -> call(attempt, request, expected));
+    Runnable ask =
+        () ->
+            buffers.expect(expected, fragment.aggregates(), () -> call(attempt, request, expected));
     if (request.isLookup() || request.isTail()) {
       ask.run();
     } else {
-      shared.pacer().admit(() -> {
-        ask.run();
-        return awaited.contains(attempt) ? Math.max(1, attempt.relayed.size()) : 0;
-      });
+      shared
+          .pacer()
+          .admit(
+              () -> {
+                ask.run();
+                return awaited.contains(attempt) ? Math.max(1, attempt.relayed.size()) : 0;
+              });
     }
   }
 

@@ -21,10 +21,12 @@ import winnow.rows.store.Store;
 /** A node's part in reading: it coordinates its own reads, and serves pages to anyone's. */
 public final class Reads {
 
-  /** Reads of the newest rows have this part of the memory for pages, and queue behind no report. */
- private static final int TAIL_SHARE = 4;
+  /**
+   * Reads of the newest rows have this part of the memory for pages, and queue behind no report.
+   */
+  private static final int TAIL_SHARE = 4;
 
- private static final int DIRECT_NODES = 24;
+  private static final int DIRECT_NODES = 24;
   private static final int SMALL_ROWS = 1 << 17;
 
   /** What all of a node's reads use. Those of more than {@code directNodes} go through relays. */
@@ -32,7 +34,10 @@ public final class Reads {
       Host host,
       Ledger ledger,
       Loop loop,
-      Buffers reportBuffers, Buffers tailBuffers, ReportPacer pacer, PageSizes sizes,
+      Buffers reportBuffers,
+      Buffers tailBuffers,
+      ReportPacer pacer,
+      PageSizes sizes,
       Probes probes,
       Routes routes,
       Counter retries,
@@ -65,7 +70,10 @@ public final class Reads {
             host,
             ledger,
             loop,
-            new Buffers(pageBytes - pageBytes / TAIL_SHARE), new Buffers(pageBytes / TAIL_SHARE), new ReportPacer(loop, host.patience()), new PageSizes(),
+            new Buffers(pageBytes - pageBytes / TAIL_SHARE),
+            new Buffers(pageBytes / TAIL_SHARE),
+            new ReportPacer(loop, host.patience()),
+            new PageSizes(),
             new Probes(host, loop),
             new Routes(host, ledger),
             retries,

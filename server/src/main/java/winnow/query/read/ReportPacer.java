@@ -6,9 +6,9 @@ import winnow.base.host.Loop;
 import winnow.base.host.Patience;
 
 /**
- * Admits a coordinator's scans behind the feeds. While a large cluster is strained it asks one holder at a time, the more seldom the longer rounds take. Ranking the scans'
- * threads is not enough, since carrying and merging their pages costs more than making them. For
- * the reads' loop.
+ * Admits a coordinator's scans behind the feeds. While a large cluster is strained it asks one
+ * holder at a time, the more seldom the longer rounds take. Ranking the scans' threads is not
+ * enough, since carrying and merging their pages costs more than making them. For the reads' loop.
  */
 final class ReportPacer {
   private final Loop loop;
@@ -31,7 +31,7 @@ final class ReportPacer {
     while (!resting && !waiting.isEmpty()) {
       int holders = waiting.remove().getAsInt();
       long restMillis = holders * patience.strainMillis();
- if (restMillis > 0) {
+      if (restMillis > 0) {
         resting = true;
         loop.after(
             restMillis,

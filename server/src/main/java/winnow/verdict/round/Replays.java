@@ -82,7 +82,9 @@ public final class Replays {
   private long weigh(long feed, int rows, long endSeq, Rest whenNumbered) {
     long now = host.nowMillis();
     LedgerState state = ledger.state();
-    boolean late = now - whenNumbered.judgedMillis >= host.patience().millis(LATE_MILLIS) + 2 * host.patience().strainMillis();
+    boolean late =
+        now - whenNumbered.judgedMillis
+            >= host.patience().millis(LATE_MILLIS) + 2 * host.patience().strainMillis();
     long lost = late ? lost(ledger, rows, endSeq).orElse(0) : 0;
     if (lost * ROWS_PER_LOSER < rows) {
       rests.remove(feed);

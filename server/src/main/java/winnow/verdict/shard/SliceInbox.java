@@ -143,7 +143,7 @@ final class SliceInbox {
   private volatile long roundMillis;
 
   private long lastRoundMillis;
- private long lastRefusedRound = -1;
+  private long lastRefusedRound = -1;
   private long watermark;
   private long bytes;
   private long ownRangesVersion = -1;
