@@ -83,6 +83,20 @@ class LargeClusterTest {
     assertThat(run.dials().size() - dialed).isLessThan(3 * 120);
   }
 
+  @Test
+  void oneLossAfterAnotherDoesNotLengthenTheWaitForTheNext() {
+    ScaleRun run = new ScaleRun(6, NODES, Map.of());
+    run.warmUp();
+    run.world.wires().setMischief(0.02);
+    run.world.runFor(30_000);
+    assertThat(run.standstillMillis).isLessThan(12_000);
+    run.world.wires().setMischief(0);
+    run.world.runFor(10_000);
+    run.standstillMillis = 0;
+    run.world.runFor(2_000);
+    assertThat(run.standstillMillis).isLessThan(1_000);
+  }
+
   private static void pauseAnyButTheLeader(ScaleRun run) {
     run.world.nodes().get(1 + run.world.random().nextInt(NODES - 1)).pause(1_500);
   }

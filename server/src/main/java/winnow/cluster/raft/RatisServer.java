@@ -59,6 +59,7 @@ final class RatisServer {
   private final LinkRpc rpc;
   private final RaftServer server;
   private final RaftServer.Division division;
+  private long unrecordedTerm = -1;
   private final RaftCalls calls;
   private final ClientId client = ClientId.randomId();
   private volatile @Nullable Configuration configuration;
@@ -136,10 +137,12 @@ final class RatisServer {
    * that never stands again, even once its disk has room. On the voter's loop only.
    */
   void checkTermIsRecorded() {
-    // Ratis raises and records a term under this lock.
+    // A candidate raises and records its term under this lock. A follower may record one later.
     synchronized (division) {
       try {
-        if (folder.ratisTerm().orElse(-1) < term()) {
+        long before = unrecordedTerm;
+        unrecordedTerm = division.getInfo().isCandidate() && folder.ratisTerm().orElse(-1) < term() ? term() : -1;
+        if (unrecordedTerm >= 0 && unrecordedTerm == before) {
           machine.fail(new IOException("Raft could not record term " + term()));
         }
       } catch (UncheckedIOException unreadable) {

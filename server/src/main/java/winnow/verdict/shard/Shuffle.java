@@ -26,7 +26,7 @@ import winnow.verdict.shard.Messages.Consignment;
 final class Shuffle {
   private static final Logger LOG = LoggerFactory.getLogger(Shuffle.class);
 
-  private static final int MAX_DOUBLINGS = 3;
+  
 
   private final ShardContext context;
   private final KeySplitter splitter;
@@ -114,10 +114,10 @@ final class Shuffle {
     return slices;
   }
 
-  /** Each wait is twice the last, so a round that is merely slow is seldom sent twice. */
+  /** The wait allows for how long rounds have lately taken, so a slow one is seldom sent twice. */
   private void sendAgainIfOverdue(Round round, int attempt) {
     loop.after(
-        shards.overdueMillis() << Math.min(attempt - 1, MAX_DOUBLINGS),
+        shards.overdueMillis() * Math.min(attempt, 2),
         () -> {
           LedgerState state = context.ledger().state();
           if (round.firstSeq() >= state.watermark()) {

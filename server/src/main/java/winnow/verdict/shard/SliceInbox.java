@@ -23,6 +23,12 @@ import winnow.verdict.shard.Messages.Part;
  */
 final class SliceInbox {
   private static final long KEEP_COVERED_MILLIS = 5000;
+  /**
+   * Flow control keeps rounds to about this, so a longer one waited for something that was lost.
+   * Learning from it would double the wait after each loss.
+   */
+  private static final long MAX_ROUND_MILLIS = 1500;
+
   private static final int KEEP_COVERED_ROUNDS = 4096;
 
   /** One round's keys so far. Slices are named by their position in the round. */
@@ -166,7 +172,7 @@ final class SliceInbox {
       // One slow round may be a fault's, so it takes two to show strain.
       context.host().patience().noteRound(Math.min(tookMillis, lastRoundMillis));
       lastRoundMillis = tookMillis;
-      roundMillis = Math.max(roundMillis * 3 / 4, tookMillis);
+      roundMillis = Math.max(roundMillis * 3 / 4, Math.min(tookMillis, MAX_ROUND_MILLIS));
     }
     for (Round round : state.order().uncovered()) {
       if (round.number() >= nextRound) {
