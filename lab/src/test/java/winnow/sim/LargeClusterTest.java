@@ -21,9 +21,8 @@ class LargeClusterTest {
         .noneMatch(kind -> kind.matches("winnow.(verdict.shard|query|cluster.ledger.Overlay).*"));
 
     assertThat(run.failedReads)
-        .isZero(); // The first group's writers take a third of the rows, so it would hold over
-    // three times the
-    // mean.
+        .isZero();
+    // The first group's writers take a third of the rows, or over three times the mean.
     assertThat(run.fullestOverMean()).isLessThan(2.4);
     assertThat(run.holderSets()).isLessThanOrEqualTo(NODES / 5);
   }

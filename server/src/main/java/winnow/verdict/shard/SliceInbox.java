@@ -149,6 +149,7 @@ final class SliceInbox {
   private volatile long roundMillis;
 
   private long lastRoundMillis;
+ private long earlierRoundMillis;
   private long lastRefusedRound = -1;
   private long watermark;
   private long bytes;
@@ -169,8 +170,9 @@ final class SliceInbox {
     Arrivals awaited = rounds.get(watermark);
     if (awaited != null && state.watermark() > watermark) {
       long tookMillis = context.now() - awaited.seenMillis;
-      // One slow round may be a fault's, so it takes two to show strain.
-      context.host().patience().noteRound(Math.min(tookMillis, lastRoundMillis));
+      // A fault holds up both open rounds, so it takes three slow ones to show strain.
+      context.host().patience().noteRound(Math.min(tookMillis, Math.min(lastRoundMillis, earlierRoundMillis)));
+      earlierRoundMillis = lastRoundMillis;
       lastRoundMillis = tookMillis;
       roundMillis = Math.max(roundMillis * 3 / 4, Math.min(tookMillis, MAX_ROUND_MILLIS));
     }
