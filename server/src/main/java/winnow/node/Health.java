@@ -69,7 +69,11 @@ final class Health {
     return lookout.look();
   }
 
-  long watermarkAgeMillis() {
+  Outlook lookAtVoters() {
+ return lookout.lookAtVoters();
+}
+
+ long watermarkAgeMillis() {
     return lag.millis();
   }
 
@@ -113,10 +117,11 @@ final class Health {
   }
 
   /** How many more nodes could be destroyed without losing a row or a ledger entry. */
-  int mayLose(LedgerState state) {
+  int mayLose(Outlook outlook) {
+ LedgerState state = outlook.state();
     Cluster cluster = state.cluster();
     long votersDown = cluster.voters().stream().filter(id -> !cluster.isUp(id)).count();
-    return Math.clamp(cluster.tolerance() - votersDown, 0, redundancy(state).tolerance());
+    return Math.clamp(cluster.tolerance() - votersDown - outlook.unreadyVoters(), 0, redundancy(state).tolerance());
   }
 
   /** Whether voters and key shards are up where they belong, so that F nodes may fail. */
@@ -124,7 +129,7 @@ final class Health {
     LedgerState state = outlook.state();
     Cluster cluster = state.cluster();
     return outlook.serves()
-        && cluster.hasItsVoters()
+        && outlook.unreadyVoters() == 0 && cluster.hasItsVoters()
         && cluster.voters().stream().allMatch(cluster::isUp)
         && state.keyMap().ranges().stream()
             .flatMap(r -> r.copies().stream())

@@ -64,7 +64,7 @@ final class SysTables {
                 n ->
                     LocalNames.of(
                         n.member, requireNonNull(ledger.state().cluster().member(ledger.self())))),
-        new Listing<Outlook>("coverage", _ -> List.of(health.look()))
+        new Listing<Outlook>("coverage", _ -> List.of(health.lookAtVoters()))
             .number("watermark", o -> o.state().watermark())
             .number("numbered", o -> o.state().order().numbered())
             .number("age_ms", _ -> health.watermarkAgeMillis())
@@ -73,7 +73,7 @@ final class SysTables {
             .number("ledger_index", o -> o.state().index())
             .number("cluster_id", o -> o.state().cluster().id())
             .number("tolerance", o -> o.state().cluster().tolerance())
-            .number("may_lose", o -> health.mayLose(o.state()))
+            .number("may_lose", health::mayLose)
             .number("repairing", o -> o.serves() ? health.redundancy(o.state()).repairing() : 0)
             .number("copies", o -> o.state().cluster().copies())
             .number("missing_copies", o -> health.missingCopies(o.state()))

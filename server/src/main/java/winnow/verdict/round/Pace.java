@@ -14,7 +14,7 @@ import winnow.cluster.ledger.Round;
  *     rounds when it is short of processor time, and not queue them.
  */
 public record Pace(long leastMillis, long mostMillis, boolean large) {
-  public static final int LARGEST_SMALL_CLUSTER = 16;
+  private static final int LARGEST_SMALL_CLUSTER = 16;
 
   private static final int SHORTEST_MILLIS = 2;
   private static final int LONGEST_MILLIS = 200;
