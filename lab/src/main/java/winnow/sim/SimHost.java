@@ -89,7 +89,8 @@ public final class SimHost implements Host {
 
   @Override
   public long memoryBytes() {
-    return settings().getLong("sim.memoryBytes", 32 << 20);
+    return Long.parseLong(
+        settings().values().getOrDefault("sim.memoryBytes", String.valueOf(32 << 20)));
   }
 
   @Override

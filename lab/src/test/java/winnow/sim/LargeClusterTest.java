@@ -20,8 +20,7 @@ class LargeClusterTest {
         .contains("winnow.cluster.ledger.LinkKeeper$Knock")
         .noneMatch(kind -> kind.matches("winnow.(verdict.shard|query|cluster.ledger.Overlay).*"));
 
-    assertThat(run.failedReads)
-        .isZero();
+    assertThat(run.failedReads).isZero();
     // The first group's writers take a third of the rows, or over three times the mean.
     assertThat(run.fullestOverMean()).isLessThan(2.4);
     assertThat(run.holderSets()).isLessThanOrEqualTo(NODES / 5);

@@ -70,10 +70,10 @@ final class Health {
   }
 
   Outlook lookAtVoters() {
- return lookout.lookAtVoters();
-}
+    return lookout.lookAtVoters();
+  }
 
- long watermarkAgeMillis() {
+  long watermarkAgeMillis() {
     return lag.millis();
   }
 
@@ -118,10 +118,13 @@ final class Health {
 
   /** How many more nodes could be destroyed without losing a row or a ledger entry. */
   int mayLose(Outlook outlook) {
- LedgerState state = outlook.state();
+    LedgerState state = outlook.state();
     Cluster cluster = state.cluster();
     long votersDown = cluster.voters().stream().filter(id -> !cluster.isUp(id)).count();
-    return Math.clamp(cluster.tolerance() - votersDown - outlook.unreadyVoters(), 0, redundancy(state).tolerance());
+    return Math.clamp(
+        cluster.tolerance() - votersDown - outlook.unreadyVoters(),
+        0,
+        redundancy(state).tolerance());
   }
 
   /** Whether voters and key shards are up where they belong, so that F nodes may fail. */
@@ -129,7 +132,8 @@ final class Health {
     LedgerState state = outlook.state();
     Cluster cluster = state.cluster();
     return outlook.serves()
-        && outlook.unreadyVoters() == 0 && cluster.hasItsVoters()
+        && outlook.unreadyVoters() == 0
+        && cluster.hasItsVoters()
         && cluster.voters().stream().allMatch(cluster::isUp)
         && state.keyMap().ranges().stream()
             .flatMap(r -> r.copies().stream())

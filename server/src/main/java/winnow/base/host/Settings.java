@@ -2,7 +2,7 @@ package winnow.base.host;
 
 import java.util.Map;
 
-/** Values given with {@code --set name=value}. Each part reads its own, with its own default. */
+/** Values given with {@code --set name=value}. */
 public record Settings(Map<String, String> values) {
   public static final Settings DEFAULTS = new Settings(Map.of());
 
@@ -10,12 +10,20 @@ public record Settings(Map<String, String> values) {
     values = Map.copyOf(values);
   }
 
-  public long getLong(String name, long fallback) {
-    String value = values.get(name);
+  public long getLong(Setting setting) {
+    return getLong(setting, setting.usual().orElseThrow());
+  }
+
+  public long getLong(Setting setting, long fallback) {
+    String value = values.get(setting.key());
     return value == null ? fallback : Long.parseLong(value);
   }
 
-  public int getInt(String name, int fallback) {
-    return Math.toIntExact(getLong(name, fallback));
+  public int getInt(Setting setting) {
+    return Math.toIntExact(getLong(setting));
+  }
+
+  public int getInt(Setting setting, int fallback) {
+    return Math.toIntExact(getLong(setting, fallback));
   }
 }

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import winnow.base.host.Host;
 import winnow.base.host.Network;
+import winnow.base.host.Setting;
 import winnow.base.host.Settings;
 
 /**
@@ -31,7 +32,7 @@ public final class Routes {
 
   /** The most members that do without the overlay. */
   public static int directMembers(Settings settings) {
-    return settings.getInt("judge.directNodes", SMALL_MEMBERS);
+    return settings.getInt(Setting.JUDGE_DIRECT_NODES, SMALL_MEMBERS);
   }
 
   /** Whether the cluster is so small that every node links to every other. */

@@ -11,6 +11,7 @@ import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
 import org.apache.ratis.server.RaftServerConfigKeys.Snapshot;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
+import winnow.base.host.Setting;
 import winnow.base.host.Settings;
 
 /** Where and why Ratis runs differently from its defaults. */
@@ -24,7 +25,7 @@ final class RatisOptions {
    * fallback, and {@link Ballots} keeps them from deposing a leader that is still trusted.
    */
   static long silenceMillis(Settings settings) {
-    return settings.getLong("ledger.election_ms", 500);
+    return settings.getLong(Setting.LEDGER_ELECTION_MS);
   }
 
   static RaftProperties of(Settings settings, RaftFolder folder, boolean alone) {
@@ -32,7 +33,7 @@ final class RatisOptions {
     RaftConfigKeys.Rpc.setType(options, new LinkRpcType());
     RaftServerConfigKeys.setStorageDir(options, List.of(folder.path(RaftFolder.ROOT).toFile()));
     elections(options, silenceMillis(settings) * 3 / 2, alone);
-    log(options, settings.getLong("ledger.snapshot_entries", 2_000));
+    log(options, settings.getLong(Setting.LEDGER_SNAPSHOT_ENTRIES));
     RaftServerConfigKeys.setStagingCatchupGap(options, 100);
     RaftServerConfigKeys.setStagingTimeout(options, millis(6 * silenceMillis(settings)));
     LeaderElection.setMemberMajorityAdd(options, true);

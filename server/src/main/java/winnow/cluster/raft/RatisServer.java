@@ -141,7 +141,10 @@ final class RatisServer {
     synchronized (division) {
       try {
         long before = unrecordedTerm;
-        unrecordedTerm = division.getInfo().isCandidate() && folder.ratisTerm().orElse(-1) < term() ? term() : -1;
+        unrecordedTerm =
+            division.getInfo().isCandidate() && folder.ratisTerm().orElse(-1) < term()
+                ? term()
+                : -1;
         if (unrecordedTerm >= 0 && unrecordedTerm == before) {
           machine.fail(new IOException("Raft could not record term " + term()));
         }

@@ -10,6 +10,7 @@ import org.slf4j.LoggerFactory;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Request;
+import winnow.base.host.Setting;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.LedgerState;
@@ -58,7 +59,7 @@ final class Steward {
   }
 
   static long awayMillis(Host host) {
-    return host.settings().getLong("ledger.voter_away_ms", 10_000);
+    return host.settings().getLong(Setting.LEDGER_VOTER_AWAY_MS);
   }
 
   Reign reign() {

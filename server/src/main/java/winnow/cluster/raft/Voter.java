@@ -12,6 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
+import winnow.base.host.Setting;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
@@ -90,7 +91,7 @@ final class Voter {
   }
 
   static boolean acceptsDamage(Host host) {
-    return host.settings().getLong("ledger.accept_damage", 0) != 0;
+    return host.settings().getLong(Setting.LEDGER_ACCEPT_DAMAGE) != 0;
   }
 
   /** See {@link Surveyor#expect}. Call it before {@link #start}. */

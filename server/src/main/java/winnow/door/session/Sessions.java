@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
+import winnow.base.host.Setting;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Ledger;
@@ -51,7 +52,7 @@ public final class Sessions {
     stamps = new Stamps(host, ledger);
     memory =
         ClientMemory.of(
-            host.settings().getLong("client.memory", HeapShare.CLIENT_ROWS.of(host)),
+            host.settings().getLong(Setting.CLIENT_MEMORY, HeapShare.CLIENT_ROWS.of(host)),
             HeapShare.STATEMENTS.of(host));
     backends = new Backends(host, ledger);
     timers =

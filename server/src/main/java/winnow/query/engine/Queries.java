@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
+import winnow.base.host.Setting;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.Effort;
@@ -107,7 +108,7 @@ public final class Queries implements QueryEngine {
       Host host, Ledger ledger, Store store, KeyLookup keys, List<SystemTable> systemTables) {
     Workspace workspace = new Workspace(host, new Stamps(host, ledger));
     long cacheBytes =
-        host.settings().getLong("query.cacheBytes", HeapShare.AGGREGATE_CACHE.of(host));
+        host.settings().getLong(Setting.QUERY_CACHE_BYTES, HeapShare.AGGREGATE_CACHE.of(host));
     Reads reads = Reads.start(host, ledger, store, workspace);
     Shared shared =
         new Shared(

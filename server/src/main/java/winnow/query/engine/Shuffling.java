@@ -8,6 +8,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
+import winnow.base.host.Setting;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.query.exchange.Exchanges;
@@ -51,7 +52,7 @@ final class Shuffling {
 
   Shuffling(Host host, Exchanges exchanges) {
     this.exchanges = exchanges;
-    this.minRows = host.settings().getLong("exchange.minRows", 1 << 18);
+    this.minRows = host.settings().getLong(Setting.EXCHANGE_MIN_ROWS);
   }
 
   private static Cache<Plan, Boolean> shapes() {

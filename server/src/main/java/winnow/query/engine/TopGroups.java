@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import winnow.base.host.Setting;
 import winnow.base.host.Settings;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
@@ -52,7 +53,7 @@ final class TopGroups {
     private final long fewGroups;
 
     Hints(Settings settings) {
-      fewGroups = settings.getLong("query.fewGroups", 1 << 19);
+      fewGroups = settings.getLong(Setting.QUERY_FEW_GROUPS);
     }
   }
 

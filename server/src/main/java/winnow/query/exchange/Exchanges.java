@@ -2,6 +2,7 @@ package winnow.query.exchange;
 
 import io.micrometer.core.instrument.Counter;
 import winnow.base.host.Host;
+import winnow.base.host.Setting;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.query.exec.Execution;
@@ -36,7 +37,7 @@ public final class Exchanges {
         Math.max(
             1,
             host.settings()
-                .getInt("exchange.threads", Math.min(host.cores() / 2, MAX_DEFAULT_THREADS)));
+                .getInt(Setting.EXCHANGE_THREADS, Math.min(host.cores() / 2, MAX_DEFAULT_THREADS)));
     new Worker(host, ledger, reads, workspace, threads).serve();
     return new Exchanges(
         new Shared(host, ledger, threads, host.meters().counter("winnow.exchange.retries")));

@@ -8,6 +8,7 @@ import winnow.base.host.Disk;
 import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
 import winnow.base.host.MemoryPool;
+import winnow.base.host.Setting;
 import winnow.base.host.Settings;
 import winnow.cluster.ledger.Stamp;
 import winnow.cluster.ledger.Stamps;
@@ -48,13 +49,12 @@ public final class Workspace {
       long heapBytes,
       int cores,
       LongSupplier clock) {
-    shareBytes = settings.getLong("exec.memoryBytes", HeapShare.QUERIES.of(heapBytes));
+    shareBytes = settings.getLong(Setting.EXEC_MEMORY_BYTES, HeapShare.QUERIES.of(heapBytes));
     MemoryPool pool =
         new MemoryPool(
-            settings.getLong("exec.memoryBytes", Math.max(shareBytes, LARGEST_ROW_BYTES)));
-    SpillFolder folder =
-        new SpillFolder(disk, settings.getLong("exec.keepFreeDiskBytes", 2L << 30));
-    long spillBytes = settings.getLong("exec.spillBytes", shareBytes * 3 / 4);
+            settings.getLong(Setting.EXEC_MEMORY_BYTES, Math.max(shareBytes, LARGEST_ROW_BYTES)));
+    SpillFolder folder = new SpillFolder(disk, settings.getLong(Setting.EXEC_KEEP_FREE_DISK_BYTES));
+    long spillBytes = settings.getLong(Setting.EXEC_SPILL_BYTES, shareBytes * 3 / 4);
     this.commons = new Commons(pool, shareBytes, folder, spillBytes, cores, clock);
     meters.gauge("winnow.exec.waiting", commons, Commons::waitingQueries);
     meters.gauge("winnow.exec.memory.bytes", pool, MemoryPool::usedBytes);

@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
+import winnow.base.host.Setting;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.Routes;
 import winnow.query.exec.Workspace;
@@ -49,7 +50,7 @@ final class Holder {
             .build();
     int threads =
         host.settings()
-            .getInt("read.threads", Math.clamp(host.cores() / 2, 1, MAX_DEFAULT_THREADS));
+            .getInt(Setting.READ_THREADS, Math.clamp(host.cores() / 2, 1, MAX_DEFAULT_THREADS));
     scans = new Scheduler(host, "scan", Math.max(1, threads));
     lookups = new Scheduler(host, "lookup", Math.max(1, threads / 2));
     tails = new Scheduler(host, "tail", Math.max(1, threads / 2));

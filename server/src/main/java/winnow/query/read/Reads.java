@@ -9,6 +9,7 @@ import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Network;
+import winnow.base.host.Setting;
 import winnow.base.row.Batch;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
@@ -25,9 +26,6 @@ public final class Reads {
    * Reads of the newest rows have this part of the memory for pages, and queue behind no report.
    */
   private static final int TAIL_SHARE = 4;
-
-  private static final int DIRECT_NODES = 24;
-  private static final int SMALL_ROWS = 1 << 17;
 
   /** What all of a node's reads use. Those of more than {@code directNodes} go through relays. */
   record Shared(
@@ -62,8 +60,8 @@ public final class Reads {
     RowFetch rowFetch = Holder.start(host, ledger, store, workspace, loop);
     Offers.serve(host, ledger.self());
     long pageBytes = HeapShare.READ_PAGES.of(host);
-    int directNodes = host.settings().getInt("read.directNodes", DIRECT_NODES);
-    int smallRows = host.settings().getInt("read.smallRows", SMALL_ROWS);
+    int directNodes = host.settings().getInt(Setting.READ_DIRECT_NODES);
+    int smallRows = host.settings().getInt(Setting.READ_SMALL_ROWS);
     Counter retries = host.meters().counter("winnow.read.retries");
     return new Reads(
         new Shared(

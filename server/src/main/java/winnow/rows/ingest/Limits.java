@@ -1,5 +1,6 @@
 package winnow.rows.ingest;
 
+import winnow.base.host.Setting;
 import winnow.base.host.Settings;
 
 /**
@@ -41,13 +42,13 @@ record Limits(
 
   static Limits of(Settings settings) {
     return new Limits(
-        Math.clamp(settings.getLong("extent.rows", 1 << 20), 1, MAX_ROWS),
-        settings.getLong("extent.bytes", 256 << 20),
-        settings.getInt("extent.rounds", 32_768),
-        settings.getLong("extent.ageMillis", 3_600_000),
-        settings.getLong("extent.ageMillis", 7 * 24 * 3_600_000),
-        settings.getLong("ingest.lingerMillis", 8),
-        settings.getLong("ingest.slowMillis", 400),
-        settings.getLong("ingest.timeoutMillis", 8_000));
+        Math.clamp(settings.getLong(Setting.EXTENT_ROWS), 1, MAX_ROWS),
+        settings.getLong(Setting.EXTENT_BYTES),
+        settings.getInt(Setting.EXTENT_ROUNDS),
+        settings.getLong(Setting.EXTENT_AGE_MILLIS),
+        settings.getLong(Setting.EXTENT_AGE_MILLIS, 7 * 24 * 3_600_000),
+        settings.getLong(Setting.INGEST_LINGER_MILLIS),
+        settings.getLong(Setting.INGEST_SLOW_MILLIS),
+        settings.getLong(Setting.INGEST_TIMEOUT_MILLIS));
   }
 }

@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
 import winnow.base.host.Callbacks;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
+import winnow.base.host.Setting;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Extent;
@@ -87,10 +88,10 @@ public final class Repair {
     this.loop = host.loop("repair");
     this.janitor = new Janitor(host, ledger.self(), store);
     this.mender = new Mender(host, ledger, store, loop, janitor);
-    this.repairRate = new Throttle(host.settings().getLong("repair.bytesPerSecond", 128 << 20));
-    this.balanceRate = new Throttle(host.settings().getLong("balance.bytesPerSecond", 32 << 20));
-    this.balanceRows = host.settings().getLong("balance.leastRows", 8 << 20);
-    this.downMillis = host.settings().getLong("repair.downMillis", 60_000);
+    this.repairRate = new Throttle(host.settings().getLong(Setting.REPAIR_BYTES_PER_SECOND));
+    this.balanceRate = new Throttle(host.settings().getLong(Setting.BALANCE_BYTES_PER_SECOND));
+    this.balanceRows = host.settings().getLong(Setting.BALANCE_LEAST_ROWS);
+    this.downMillis = host.settings().getLong(Setting.REPAIR_DOWN_MILLIS);
     this.placement = new HolderPlacement(ledger.state().cluster());
     this.planner = plannerFor(ledger.state().cluster(), new Balance(ledger.state(), balanceRows));
   }

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
+import winnow.base.host.Setting;
 import winnow.cluster.ledger.Holding;
 import winnow.cluster.ledger.Ledger;
 import winnow.rows.store.FileId;
@@ -30,8 +31,8 @@ final class Scrubber {
     this.ledger = ledger;
     this.shelf = shelf;
     this.loop = host.loop("scrub");
-    this.bytesPerSecond = Math.max(1, host.settings().getLong("scrub.bytesPerSecond", 32 << 20));
-    this.pauseMillis = host.settings().getLong("scrub.pauseMillis", 20_000);
+    this.bytesPerSecond = Math.max(1, host.settings().getLong(Setting.SCRUB_BYTES_PER_SECOND));
+    this.pauseMillis = host.settings().getLong(Setting.SCRUB_PAUSE_MILLIS);
   }
 
   static void start(Host host, Ledger ledger, Shelf shelf) {

@@ -7,6 +7,7 @@ import org.slf4j.LoggerFactory;
 import winnow.base.host.Callbacks;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
+import winnow.base.host.Setting;
 import winnow.base.host.Shortage;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -47,7 +48,7 @@ public final class DiskHealth {
     this.ledger = ledger;
     this.loop = host.loop("disk-health");
     long share = Math.clamp(host.disk().freeBytes() / 8, LEAST_RESERVE, MOST_RESERVE);
-    this.reserveBytes = host.settings().getLong("store.reserveBytes", share);
+    this.reserveBytes = host.settings().getLong(Setting.STORE_RESERVE_BYTES, share);
   }
 
   static DiskHealth start(Host host, Ledger ledger) {

@@ -2,6 +2,7 @@ package winnow.rows.store;
 
 import org.roaringbitmap.RoaringBitmap;
 import winnow.base.host.Host;
+import winnow.base.host.Setting;
 import winnow.base.row.SeqMap;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -32,7 +33,7 @@ public final class LocalStore implements Store {
 
   private LocalStore(Host host, Ledger ledger) {
     this.ledger = ledger;
-    this.shelf = new Shelf(host.disk(), host.settings().getInt("store.openSegments", 2_048));
+    this.shelf = new Shelf(host.disk(), host.settings().getInt(Setting.STORE_OPEN_SEGMENTS));
     this.health = DiskHealth.start(host, ledger);
     this.transfers = Transfers.start(host, shelf, health);
     Appender.start(host, shelf, health);

@@ -1,6 +1,7 @@
 package winnow.verdict.round;
 
 import java.util.concurrent.CompletableFuture;
+import winnow.base.host.Setting;
 import winnow.base.host.Settings;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Ledger;
@@ -26,7 +27,7 @@ public final class Backlog {
 
   public Backlog(Settings settings, Ledger ledger) {
     this.ledger = ledger;
-    this.keysPerNode = settings.getLong("order.backlogKeys", 50_000);
+    this.keysPerNode = settings.getLong(Setting.ORDER_BACKLOG_KEYS);
     this.limit =
         new Limit(ledger.state().cluster(), rowsFor(ledger.state().cluster(), keysPerNode));
   }

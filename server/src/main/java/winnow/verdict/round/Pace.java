@@ -1,6 +1,7 @@
 package winnow.verdict.round;
 
 import java.util.List;
+import winnow.base.host.Setting;
 import winnow.base.host.Settings;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Round;
@@ -29,7 +30,7 @@ public record Pace(long leastMillis, long mostMillis, boolean large) {
 
   static Pace of(Cluster cluster, Settings settings) {
     int nodes = cluster.active().size();
-    long leastMillis = settings.getLong("order.paceMillis", millis(cluster));
+    long leastMillis = settings.getLong(Setting.ORDER_PACE_MILLIS, millis(cluster));
     return new Pace(
         leastMillis,
         Math.max(leastMillis, Math.clamp(2L * nodes, LOADED_MILLIS, LONGEST_MILLIS)),

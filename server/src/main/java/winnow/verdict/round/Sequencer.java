@@ -12,6 +12,7 @@ import org.slf4j.LoggerFactory;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Request;
+import winnow.base.host.Setting;
 import winnow.cluster.ledger.AgreedTime;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.Cluster;
@@ -77,7 +78,7 @@ public final class Sequencer {
     this.time = new AgreedTime(host, ledger, loop);
     this.state = ledger.state();
     this.pace = Pace.of(state.cluster(), host.settings());
-    this.window = new Window(host.settings().getLong("order.windowRows", 200_000));
+    this.window = new Window(host.settings().getLong(Setting.ORDER_WINDOW_ROWS));
   }
 
   /** Starts this node's sequencer, which acts while it leads, and returns the way to the leader. */

@@ -26,8 +26,6 @@ import winnow.verdict.shard.Messages.Consignment;
 final class Shuffle {
   private static final Logger LOG = LoggerFactory.getLogger(Shuffle.class);
 
-  
-
   private final ShardContext context;
   private final KeySplitter splitter;
   private final Router router;

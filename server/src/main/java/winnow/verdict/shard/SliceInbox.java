@@ -23,6 +23,7 @@ import winnow.verdict.shard.Messages.Part;
  */
 final class SliceInbox {
   private static final long KEEP_COVERED_MILLIS = 5000;
+
   /**
    * Flow control keeps rounds to about this, so a longer one waited for something that was lost.
    * Learning from it would double the wait after each loss.
@@ -149,7 +150,7 @@ final class SliceInbox {
   private volatile long roundMillis;
 
   private long lastRoundMillis;
- private long earlierRoundMillis;
+  private long earlierRoundMillis;
   private long lastRefusedRound = -1;
   private long watermark;
   private long bytes;
@@ -171,7 +172,10 @@ final class SliceInbox {
     if (awaited != null && state.watermark() > watermark) {
       long tookMillis = context.now() - awaited.seenMillis;
       // A fault holds up both open rounds, so it takes three slow ones to show strain.
-      context.host().patience().noteRound(Math.min(tookMillis, Math.min(lastRoundMillis, earlierRoundMillis)));
+      context
+          .host()
+          .patience()
+          .noteRound(Math.min(tookMillis, Math.min(lastRoundMillis, earlierRoundMillis)));
       earlierRoundMillis = lastRoundMillis;
       lastRoundMillis = tookMillis;
       roundMillis = Math.max(roundMillis * 3 / 4, Math.min(tookMillis, MAX_ROUND_MILLIS));

@@ -2,6 +2,7 @@ package winnow.verdict.shard;
 
 import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
+import winnow.base.host.Setting;
 import winnow.base.host.Settings;
 
 /** The settings of judging, which docs/judging.md describes. */
@@ -32,15 +33,15 @@ record Tuning(
   static Tuning of(Host host) {
     Settings settings = host.settings();
     return new Tuning(
-        settings.getLong("index.memoryBytes", HeapShare.KEY_INDEX.of(host)),
-        settings.getInt("index.fingerprintBits", Long.SIZE),
-        settings.getLong("index.checkpointMillis", 5000),
-        settings.getLong("index.scrubMillis", 10_000),
-        settings.getLong("judge.inboxBytes", HeapShare.KEY_INBOX.of(host)),
-        settings.getLong("judge.overdueMillis", 150),
-        settings.getLong("judge.replaceAfterMillis", 30_000),
-        settings.getLong("judge.splitBytes", 32L << 30),
-        settings.getInt("judge.threads", Math.min(MAX_THREADS, host.cores())));
+        settings.getLong(Setting.INDEX_MEMORY_BYTES, HeapShare.KEY_INDEX.of(host)),
+        settings.getInt(Setting.INDEX_FINGERPRINT_BITS),
+        settings.getLong(Setting.INDEX_CHECKPOINT_MILLIS),
+        settings.getLong(Setting.INDEX_SCRUB_MILLIS),
+        settings.getLong(Setting.JUDGE_INBOX_BYTES, HeapShare.KEY_INBOX.of(host)),
+        settings.getLong(Setting.JUDGE_OVERDUE_MILLIS),
+        settings.getLong(Setting.JUDGE_REPLACE_AFTER_MILLIS),
+        settings.getLong(Setting.JUDGE_SPLIT_BYTES),
+        settings.getInt(Setting.JUDGE_THREADS, Math.min(MAX_THREADS, host.cores())));
   }
 
   /** How many bytes of keys a copy that is catching up asks for at once. */

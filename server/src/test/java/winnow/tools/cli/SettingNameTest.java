@@ -12,16 +12,19 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
+import winnow.base.host.Setting;
 
 class SettingNameTest {
-  private static final Pattern READ = Pattern.compile("\\.get(?:Long|Int)\\(\\s*\"(\\w+\\.\\w+)\"");
+  private static final Pattern READ = Pattern.compile("\\.get(?:Long|Int)\\(\\s*Setting\\.(\\w+)");
 
   @Test
   void theKnownNamesAreThoseThatTheSourceReads() throws IOException {
     Set<String> read = new TreeSet<>();
     try (Stream<Path> files = Files.walk(Path.of("src/main/java"))) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
-        READ.matcher(Files.readString(file)).results().forEach(name -> read.add(name.group(1)));
+        READ.matcher(Files.readString(file))
+            .results()
+            .forEach(name -> read.add(Setting.valueOf(name.group(1)).key()));
       }
     }
     assertThat(SettingName.KNOWN).containsExactlyInAnyOrderElementsOf(read);

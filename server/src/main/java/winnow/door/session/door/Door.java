@@ -25,6 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
+import winnow.base.host.Setting;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 
@@ -81,14 +82,14 @@ public final class Door implements AutoCloseable {
     }
     this.protocol = protocol;
     long affordable = Math.min(MAX_CONNECTIONS, host.memoryBytes() / HEAP_PER_CONNECTION);
-    maxConnections = host.settings().getInt("client.max_connections", (int) affordable);
-    loginMillis = host.settings().getLong("client.login_millis", 20_000);
-    stallMillis = host.settings().getLong("client.stall_millis", 600_000);
+    maxConnections = host.settings().getInt(Setting.CLIENT_MAX_CONNECTIONS, (int) affordable);
+    loginMillis = host.settings().getLong(Setting.CLIENT_LOGIN_MILLIS);
+    stallMillis = host.settings().getLong(Setting.CLIENT_STALL_MILLIS);
     inputBudget = host.memoryBytes() / 50;
     // What they hold is reserved as their queries', and must leave room for those that run.
     pausedReaders =
         new PausedReaders(
-            host.settings().getLong("client.unread_bytes", HeapShare.QUERIES.of(host) / 2));
+            host.settings().getLong(Setting.CLIENT_UNREAD_BYTES, HeapShare.QUERIES.of(host) / 2));
     threads =
         new MultiThreadIoEventLoopGroup(
             ioThreads, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());

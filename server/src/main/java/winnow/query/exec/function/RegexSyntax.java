@@ -131,8 +131,9 @@ final class RegexSyntax {
         out.append(unit);
         return at;
       } else if (regex.startsWith("[.", at) || regex.startsWith("[=", at)) {
- throw FunctionErrors.unsupported("a collating element or an equivalence class in a regular expression");
- } else if (regex.startsWith("[:", at) && regex.indexOf(":]", at + 2) > 0) {
+        throw FunctionErrors.unsupported(
+            "a collating element or an equivalence class in a regular expression");
+      } else if (regex.startsWith("[:", at) && regex.indexOf(":]", at + 2) > 0) {
         String name = regex.substring(at + 2, regex.indexOf(":]", at + 2));
         out.append("\\p{")
             .append(

@@ -1,0 +1,77 @@
+package winnow.base.host;
+
+import java.util.OptionalLong;
+
+/**
+ * Every name that {@code --set} takes, with its default. One without a default here follows the
+ * machine or the cluster's size, and its reader works that out. The docs say what each means.
+ */
+public enum Setting {
+  BALANCE_BYTES_PER_SECOND("balance.bytesPerSecond", 32 << 20),
+  BALANCE_LEAST_ROWS("balance.leastRows", 8 << 20),
+  CLIENT_LOGIN_MILLIS("client.login_millis", 20_000),
+  CLIENT_MAX_CONNECTIONS("client.max_connections"),
+  CLIENT_MEMORY("client.memory"),
+  CLIENT_STALL_MILLIS("client.stall_millis", 600_000),
+  CLIENT_UNREAD_BYTES("client.unread_bytes"),
+  EXCHANGE_MIN_ROWS("exchange.minRows", 1 << 18),
+  EXCHANGE_THREADS("exchange.threads"),
+  EXEC_KEEP_FREE_DISK_BYTES("exec.keepFreeDiskBytes", 2L << 30),
+  EXEC_MEMORY_BYTES("exec.memoryBytes"),
+  EXEC_SPILL_BYTES("exec.spillBytes"),
+  EXTENT_AGE_MILLIS("extent.ageMillis", 3_600_000),
+  EXTENT_BYTES("extent.bytes", 256 << 20),
+  EXTENT_ROUNDS("extent.rounds", 32_768),
+  EXTENT_ROWS("extent.rows", 1 << 20),
+  INDEX_CHECKPOINT_MILLIS("index.checkpointMillis", 5000),
+  INDEX_FINGERPRINT_BITS("index.fingerprintBits", Long.SIZE),
+  INDEX_MEMORY_BYTES("index.memoryBytes"),
+  INDEX_SCRUB_MILLIS("index.scrubMillis", 10_000),
+  INGEST_LINGER_MILLIS("ingest.lingerMillis", 8),
+  INGEST_SLOW_MILLIS("ingest.slowMillis", 400),
+  INGEST_TIMEOUT_MILLIS("ingest.timeoutMillis", 8_000),
+  JUDGE_DIRECT_NODES("judge.directNodes"),
+  JUDGE_INBOX_BYTES("judge.inboxBytes"),
+  JUDGE_OVERDUE_MILLIS("judge.overdueMillis", 150),
+  JUDGE_REPLACE_AFTER_MILLIS("judge.replaceAfterMillis", 30_000),
+  JUDGE_SPLIT_BYTES("judge.splitBytes", 32L << 30),
+  JUDGE_THREADS("judge.threads"),
+  LEDGER_ACCEPT_DAMAGE("ledger.accept_damage", 0),
+  LEDGER_ELECTION_MS("ledger.election_ms", 500),
+  LEDGER_SNAPSHOT_ENTRIES("ledger.snapshot_entries", 2_000),
+  LEDGER_VOTER_AWAY_MS("ledger.voter_away_ms", 10_000),
+  ORDER_BACKLOG_KEYS("order.backlogKeys", 50_000),
+  ORDER_PACE_MILLIS("order.paceMillis"),
+  ORDER_WINDOW_ROWS("order.windowRows", 200_000),
+  QUERY_CACHE_BYTES("query.cacheBytes"),
+  QUERY_FEW_GROUPS("query.fewGroups", 1 << 19),
+  READ_DIRECT_NODES("read.directNodes", 24),
+  READ_SMALL_ROWS("read.smallRows", 1 << 17),
+  READ_THREADS("read.threads"),
+  REPAIR_BYTES_PER_SECOND("repair.bytesPerSecond", 128 << 20),
+  REPAIR_DOWN_MILLIS("repair.downMillis", 60_000),
+  SCRUB_BYTES_PER_SECOND("scrub.bytesPerSecond", 32 << 20),
+  SCRUB_PAUSE_MILLIS("scrub.pauseMillis", 20_000),
+  STORE_OPEN_SEGMENTS("store.openSegments", 2_048),
+  STORE_RESERVE_BYTES("store.reserveBytes");
+
+  private final String key;
+  private final long usual;
+
+  Setting(String key) {
+    this(key, -1);
+  }
+
+  Setting(String key, long usual) {
+    this.key = key;
+    this.usual = usual;
+  }
+
+  public String key() {
+    return key;
+  }
+
+  OptionalLong usual() {
+    return usual < 0 ? OptionalLong.empty() : OptionalLong.of(usual);
+  }
+}
