@@ -32,12 +32,14 @@ public final class Rehearsal {
   private static final Session.Login LOGIN = new Session.Login("winnow", false);
   private static final Duration QUIET = Duration.ofSeconds(1);
 
-  /** The quick compiler is done long before the optimising one, which small nodes do not run. */
-  private static final Duration BUDGET =
-      Duration.ofSeconds(System.getProperty("java.vm.info").contains("emulated-client") ? 4 : 15);
+  private static final boolean OPTIMISES =
+      !System.getProperty("java.vm.info").contains("emulated-client");
 
-  /** Bounds the scratch folder, at about 40 MB. */
-  private static final long MAX_KEYS = 400_000;
+  /** The quick compiler is done long before the optimising one, which small nodes do not run. */
+  private static final Duration BUDGET = Duration.ofSeconds(OPTIMISES ? 40 : 4);
+
+  /** Bounds the scratch folder, at about 100 MB. */
+  private static final long MAX_KEYS = 1_000_000;
 
   private final Host host;
   private final Path folder;
@@ -98,8 +100,12 @@ public final class Rehearsal {
         Session session = cluster.start().open(LOGIN, Map.of(), _ -> {})) {
       var _ = ended.thenRun(session::cancel);
       Drill drill = new Drill(session);
+      CipherDrill ciphers = new CipherDrill();
       while (!ended.isDone()) {
         drill.step();
+        if (OPTIMISES) {
+          ciphers.step();
+        }
         if (drill.keys() >= MAX_KEYS || processorTime().compareTo(until) >= 0) {
           ended.complete("its budget was spent");
         }
