@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import winnow.base.row.Batch;
+import winnow.base.row.LongColumn;
+import winnow.cluster.ledger.Seats;
 
 /** Clusters that are large enough for the grid and for groups of holders. Every read is checked. */
 class LargeClusterTest {
@@ -93,6 +97,33 @@ class LargeClusterTest {
     run.standstillMillis = 0;
     run.world.runFor(2_000);
     assertThat(run.standstillMillis).isLessThan(1_000);
+  }
+
+  @Test
+  void aLargeAppendLeavesItsWriterOnceAndOutlastsAPausedHolder() {
+    ScaleRun run = new ScaleRun(7, NODES, Map.of());
+    SimNode writer = run.world.nodes().get(20);
+    long bytesBefore = writer.host().network().bytes();
+    int rows = 50_000;
+    assertThat(run.world.await(writeLarge(run, writer, rows))).isEqualTo(rows);
+    // Its own copy counts twice, as sent and as received. Sending to each holder would make six.
+    assertThat(writer.host().network().bytes() - bytesBefore).isBetween(8L * rows, 4 * 8L * rows);
+
+    Seats seats = run.state().cluster().seats();
+    List<Integer> group = seats.groups().get(seats.groupOf(writer.id()));
+    run.world.nodes().stream()
+        .filter(node -> node != writer && group.contains(node.id()))
+        .findFirst()
+        .orElseThrow()
+        .pause(20_000);
+    long startMillis = run.world.nowMillis();
+    assertThat(run.world.await(writeLarge(run, writer, rows))).isEqualTo(2L * rows);
+    assertThat(run.world.nowMillis() - startMillis).isLessThan(15_000);
+  }
+
+  private static CompletableFuture<Long> writeLarge(ScaleRun run, SimNode writer, int rows) {
+    Batch keys = Batch.of(LongColumn.of(run.world.random().longs(rows).toArray()));
+    return run.servicesOf(writer).ingest().write(0, run.table(), keys);
   }
 
   private static void pauseAnyButTheLeader(ScaleRun run) {

@@ -252,7 +252,7 @@ class ReadTest {
 
   @Test
   void anAggregateOfFewRowsPassesLargeOnesThatQueueForMemory() {
-    Buffers buffers = new Buffers(8 << 20);
+    Buffers buffers = new Buffers(8 << 20, 2 << 20);
     List<Integer> sent = new ArrayList<>();
     for (int bytes : new int[] {2 << 20, 2 << 20, 2 << 20, 2 << 20, 2 << 20, 50_000}) {
       buffers.expect(bytes, true, () -> sent.add(bytes));

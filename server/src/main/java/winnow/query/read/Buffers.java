@@ -16,11 +16,13 @@ final class Buffers {
   private static final int PAGES_IN_BUDGET = 8;
 
   private final long budgetBytes;
+  private final int rowPageBytes;
   private final ArrayDeque<Runnable> queued = new ArrayDeque<>();
   private long heldBytes;
   private long expectedBytes;
 
-  Buffers(long budgetBytes) {
+  Buffers(long budgetBytes, long rowPageBytes) {
+    this.rowPageBytes = Math.clamp(rowPageBytes, FIRST_PAGE_BYTES, MAX_ROW_PAGE_BYTES);
     this.budgetBytes = budgetBytes;
   }
 
@@ -88,7 +90,7 @@ final class Buffers {
     int wanted =
         aggregates
             ? MAX_GROUP_PAGE_BYTES
-            : Math.min(MAX_ROW_PAGE_BYTES, FIRST_PAGE_BYTES << (2 * Math.min(turn, 3)));
+            : Math.min(rowPageBytes, FIRST_PAGE_BYTES << (2 * Math.min(turn, 3)));
     long free = budgetBytes - heldBytes - expectedBytes / 2;
     return Math.clamp(free / PAGES_IN_BUDGET, FIRST_PAGE_BYTES, wanted);
   }

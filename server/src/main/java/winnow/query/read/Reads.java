@@ -27,6 +27,9 @@ public final class Reads {
    */
   private static final int TAIL_SHARE = 4;
 
+  /** A page of rows must find room beside operators that have taken all that they may. */
+  private static final int ROW_PAGES_IN_WORKSPACE = 64;
+
   /** What all of a node's reads use. Those of more than {@code directNodes} go through relays. */
   record Shared(
       Host host,
@@ -59,6 +62,7 @@ public final class Reads {
     Loop loop = host.loop("read");
     RowFetch rowFetch = Holder.start(host, ledger, store, workspace, loop);
     Offers.serve(host, ledger.self());
+    long rowPageBytes = workspace.memoryBytes() / ROW_PAGES_IN_WORKSPACE;
     long pageBytes = HeapShare.READ_PAGES.of(host);
     int directNodes = host.settings().getInt(Setting.READ_DIRECT_NODES);
     int smallRows = host.settings().getInt(Setting.READ_SMALL_ROWS);
@@ -68,8 +72,8 @@ public final class Reads {
             host,
             ledger,
             loop,
-            new Buffers(pageBytes - pageBytes / TAIL_SHARE),
-            new Buffers(pageBytes / TAIL_SHARE),
+            new Buffers(pageBytes - pageBytes / TAIL_SHARE, rowPageBytes),
+            new Buffers(pageBytes / TAIL_SHARE, rowPageBytes),
             new ReportPacer(loop, host.patience()),
             new PageSizes(),
             new Probes(host, loop),

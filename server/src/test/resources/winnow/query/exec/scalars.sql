@@ -104,6 +104,8 @@ SELECT extract(year FROM date '2024-02-03'), extract(epoch FROM date '2024-02-03
   --> numeric,numeric,numeric,numeric,numeric,numeric,numeric,numeric,numeric,numeric,numeric,numeric (2024|1706918400|1706922123.500000|3.500000|3500.000|0|53|2020|366|20|-1|null)
 SELECT extract(epoch FROM interval '1 year 1 mon 1 day 1.5 s'), extract(hour FROM interval '100 hours'), extract(month FROM interval '14 months'), date_part('second',timestamp '2024-02-03 01:02:03.5'), date_part('hour',date '2024-02-03'), date_part('epoch',timestamptz '2024-02-03 01:02:03.25Z')
   --> numeric,numeric,numeric,float8,float8,float8 (34236001.500000|100|2|3.5|0|1706922123.25)
+SELECT 'a' ~ '[[.a.]]'
+  --> error 0A000
 SELECT extract(hour FROM date '2024-01-01')
   --> error 0A000
 SELECT date_trunc('fortnight',timestamp '2024-01-01')

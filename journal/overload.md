@@ -1,0 +1,77 @@
+# Overload in a large cluster
+
+## The problem
+
+0.3.0 collapsed on 600 one-core machines, with no fault injected: Raft went through 76 terms in a dozen minutes, and a voter held
+1,065 links. The same machines held 1.5 M rows/s at 0.14 cores a node with even feeds and no readers, so capacity was not the limit.
+Each earlier failure had been met with one more throttle or a longer timeout.
+
+## What was wrong
+
+Found by reading the code, and then by the runs below. The first five were not traced on 0.3.0 itself.
+
+| Cause | Remedy |
+|---|---|
+| The founder was the leader, a holder, a shard, and the writer of the heaviest feed. One thread served all its links. | `Seating` spares voters and relays, and the founder gives up its vote. The ledger, the rows and the queries have a link thread each. |
+| A node that missed its relay for 450 ms dialed a random voter on every beat. The leader pinged everyone who was late. | A node turns to its own column. The leader pings two members a beat, those with broken links first. |
+| Every retry, probe and hedge could dial any node. | `Overlay` carries them over open links. Three √N structures became one. |
+| Any timeout made a suspect, and a suspected leader was replaced after 150 ms. | `Patience`, and `isBroken` apart from `suspects`. |
+| 3,000 shard copies each asked holders for what was late. | The next holder sends the slice again, once for all. |
+| The window was at least 200,000 keys a node: 6 M rows on 150 nodes, or 20 s of their work. | `Window` holds what was judged in 1.5 s. |
+| A write that had waited 8 s for its number failed, and was sent again. | It waits while the ledger numbers others. |
+| **The poll stalled** because its coordinator expected 2 MB from each holder for any GROUP BY over many rows, and queued it behind reports. The later it was, the more rows it had. | `PageSizes`, and memory and threads of their own for reads of the newest rows. |
+| All readers ended in the queue of the slowest holder. | `Offers`, and one node for each group. |
+| Reports took half of the processor under overload, most of it to carry and merge pages. | `ReportPacer`. |
+
+## On one machine
+
+`winnow bench overload`: 150 nodes of 256m, cold, 3,000 readers, 5 M rows/s offered for 70 s. Other work shared the machine, so the
+nodes had 14 to 22 cores. Each line is one run and adds to the one before. That order is the only evidence of what each change gains by itself.
+
+| Change | Elections | Longest standstill | Rows/s | Notes |
+|---|---|---|---|---|
+| 0.3.0, at 1.5 M rows/s on 24 cores | 7 | 9.6 s | 178,000 | |
+| The overlay for keys and reports, patience in links, the window | 6 | 19 s | 57,000 | Ratis's own timers still deposed leaders. 15 M rows were sent again. |
+| Reads on the overlay; ranks of 6 and 10; slower beats | 4 | 82 s | 32,000 | **Worse.** The link thread kept its rank and did the queries' work. 48 M rows were sent again. |
+| Ratis's timers off; spared nodes; a bulk thread; offers; ranks of 3 and 6 | 0 | 7.3 s | about 65,000 | Stopped early. The poll stood for 90 s. |
+| Page sizes; writes wait their turn; the rehearsal; chains; tail threads | 0 | 9.8 s | about 150,000 | Stopped early. Half of the rows were resends, after the feeds' own 30 s timeout. |
+| Probes only for stragglers; reports ranked 11 | 0 | 4.3 s while rows flowed | 133,000 | 43 s at the end, while the poll hung. |
+| Small pages skip the queue; waiting for pages does not count as computing | 0 | 11 s | about 200,000 | Stopped early. The poll still hung. |
+| Memory of their own for tails; pacing when the node's timers are late | 0 | 3.2 s | about 240,000 | Stopped early. The poll flowed. The pacing never began: ranks keep the timers punctual. |
+| Pacing when rounds are slow | 0 | 3.0 s | about 1,050,000 | Stopped early, since 5 M was no longer ten times that. |
+| The same, 20 M rows/s offered | 0 | 4.2 s | 780,000 | No node marked down, no row sent again. |
+
+After the last of those, the same nodes did not hold 780,000 rows/s paced (37% in time), so their best held rate is lower than their
+rate under overload. In that paced step the watermark stood for 7.7 s near its end, which is not explained. The run's final check
+of the reports was refused for memory (`53200`), so only its 711 look-ups and running totals were checked.
+
+## On 100 one-core machines
+
+| Code | Load | Result |
+|---|---|---|
+| Ranks of 6 and 10, no sparing | 1.5 M rows/s | One election. On saturated machines the lowered threads starved: acknowledgements took 60 s. |
+| Ranks of 3 and 6, sparing, offers, the rehearsal | 750,000, skew 1.3 | No election, standstill 1.2 s. The poll was up to 37 s late. The heaviest writer sent 30 MB/s and was saturated. |
+| The same, traced | 600,000 | The poll waited 1.5 to 2 s a turn on the heaviest feed's holders, behind R2 and R3. |
+| Tail threads, chains | 750,000, skew 1.35 | The poll at most 2.5 s late. The heaviest feed got only about 90,000 rows/s through its one connection. |
+
+On the idle cluster, one connection that awaits each COPY carried 203,000 to 239,000 rows/s: making, sending, parsing, copying and
+numbering follow each other. The workload's heaviest feed needs 255,000, so the runs on 600 machines split feeds of over 2.5% of the
+rows over several connections to the same node. That is easier than one connection, and each node's load is the same. What chains gain
+by themselves was not separated from that limit; by arithmetic they cut the writer's bytes out to a fifth.
+
+## On 600 one-core machines
+
+SIXHUNDRED
+
+## Wrong guesses
+
+- **Choosing the less busy of two corners.** A probe then took the other way than the scan, and vouched for a node whose way was paused. A node is now always reached the same way until that fails.
+- **Learning the overdue time from any round.** After lost parcels each wait was twice the last: the promise check saw stalls of 18 to 57 s. It now learns at most 1.5 s.
+- **Two slow rounds as the sign of strain.** One fault holds up both open rounds, and reads then took 3 to 7 s in the simulator. It takes three.
+- **Dropping the probes' own patience** in favour of the retry budget broke a test of it, and did not help. It is back.
+
+## Not done
+
+- Flow control is not one mechanism. `Backlog`, `Replays`, `SlowStart` and `CopyProgress` still guard against cold keys, and there are no credits: a writer appends before it knows that its rows will be numbered soon.
+- The simulator's slow cores were never run against 0.3.0's design, and its Raft is a model, so it cannot show elections. On 120 nodes, a slowness of 8 gave a standstill of 0.7 s. At 25 it was 7.7 s, before writers stopped failing over slow holders.
+- A paced report rests for its whole turn even if the strain has ended.
