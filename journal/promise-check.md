@@ -464,7 +464,7 @@ In both commits, any failure after 60 s from a command's start counts as retryab
 
 ## The check of 0.4.0
 
-The checker wrote none of the server's code. Every run is listed, and none was repeated. All had `--rate 3000`, and shared 22 cores with builds
+The checker wrote none of the server's code. Every run is listed, and none was repeated. All but one had `--rate 3000`, and shared 22 cores with builds
 and other clusters, so the table gives the machine's load average. "Spared" is a copy of the build in which `Seating.SPARING_MEMBERS` is 36, because
 100 nodes did not fit beside the other work.
 
@@ -476,7 +476,7 @@ and other clusters, so the table gives the machine's load average. "Spared" is a
 | 62 | `refound` | `WATERMARKS_NEVER_FALL`, `A_MINORITY_REFUSES` and two more: a second cluster answered at watermark 0 |
 | 63 | `inbound` | `A_MAJORITY_SERVES`: nothing was written for 30 s |
 | 64 | `full_election`, where every write fails | Passed, so the fault was too weak |
-| 66 | The same, where only writes that need a new block fail | `THE_CLUSTER_RECOVERS`: no leader 100 s after the space was freed |
+| 66 | The same, where only writes that need a new block fail | `THE_CLUSTER_RECOVERS`: no leader 90 s after the space was freed |
 | 65 | `--transactions` | `TRANSACTIONS_SHOW_WHOLE`, 212 times in 15 s |
 | 67 | Three old faults on 40 nodes | Passed |
 
@@ -498,8 +498,11 @@ it never passes below a watermark that a live read had, and it always gives the 
 | 73 | 539a78b | 40, spared | 131130104, `--catalog --transactions --moments --ids hex --victims minority` | 12 random | 3.7 M | 23,983 | 170 to 910 | **Broken** (P, Q) |
 | 74 | 9ec687d | 5 | 332220704, `--catalog --transactions --moments --files` | 11 | 2.0 M | 34,798 | 40 to 740 | **Broken** (P, R) |
 | 75 | 9ec687d | 40, spared | 120487624, as 73, at the leader | 7: `reset` and `shrink` twice | 1.0 M | 18,092 | 130 to 740 | **Broken** (P, Q, R, S) |
+| 76 | 10257fe | 5 | 857967336, `--files --ids long --rate 60000` | 7 kills and pauses | 4.2 M | 30,494 | 20 to 30 | Passed, so O did not recur |
+| 77 | 895efb4 | 5 | 451463398, `--catalog --transactions --moments --files --ids long` | 24, then stopped | 3.8 M | 86,592 | 3 to 180 | **Broken** (S, T) |
+| 78 | 895efb4 | 40, spared | 666894693, `--transactions --moments` | 27, then stopped in `fork` | | 77,714 | 3 to 180 | **Broken** (U); its rows and reads were not judged |
 
-No run lost a row, returned a key twice or gave a wrong answer at its watermark. Runs 70 and 71 had a flaw of the checker's own: after a failed
+No run that was judged lost a row, returned a key twice or gave a wrong answer at its watermark. Runs 70 and 71 had a flaw of the checker's own: after a failed
 transaction it went on with the closed connection, and counted those rows as in doubt, which made the check of gaps weaker.
 
 ### Findings
@@ -510,7 +513,14 @@ transaction it went on with the closed connection, and counted those rows as in 
 | M | A restored voter was still starting when `sys.coverage` said settled. Two more nodes were killed, and the watermark stood for 19 s. | f215237 shows whether a voter is current. The check now also waits until every node answers a read. |
 | N | After one restart, copies of key ranges were moved again and again for three minutes. With `judge.replaceAfterMillis=3000`, copies that were only slow were probably replaced. | Open. The default is 30 s. |
 | O | `winnow verify` ran out of query memory on nodes of 600 MB, with 4.5 million long keys: one page wanted 63 MB. | Open |
-| P | A voter whose term was not yet on its healthy disk took that for a failure, and restarted Raft in the middle of an election. One paused leader became an outage of 51 s. | Open |
-| Q | After `reset` on 40 overloaded nodes the watermark stood for 22 and 41 s, and in run 73 gained only 1,000 rows in 80 s. In run 75 the new leader marked over 20 live nodes down. The same fault took 8 s once the load had fallen. | Open. P explains a part. |
+| P | A voter whose term was not yet on its healthy disk took that for a failure, and restarted Raft in the middle of an election. One paused leader became an outage of 51 s. | Fixed in 1e343f3 |
+| Q | After `reset` on 40 overloaded nodes the watermark stood for 22 and 41 s, and in run 73 gained only 1,000 rows in 80 s. In run 75 the new leader marked over 20 live nodes down. The same fault took 8 s once the load had fallen. | 1e343f3 mends two causes. In run 78 it took 6.6 s. |
 | R | `as_of` a time gave a watermark that live reads did not have until over a second later. An entry is stamped when it is proposed, and commits were slow. | Open |
-| S | A replacement that raced with one whose COMMIT had timed out got `42P07`, where the manual promises `40001`. | Open |
+| S | A replacement that raced with one whose COMMIT had timed out got `42P07`, where the manual promises `40001`. | Open; three times in run 77 |
+| T | After a power loss of all, one node could not start: its SQL port was taken, and what answered there spoke no PostgreSQL. | Probably a test suite that ran beside it, which draws random ports |
+| U | After `fork`, one voter was never started, and the others rightly waited for it. Its old process id had gone to a thread of another node, so the check took it for running. | The check's own fault, and fixed |
+
+### Planted bugs
+
+All six are caught by their tests, and the four that have a run by `winnow promises`. The restored voter got past `stale_vote` once, at a load average
+above 500, and was caught when the machine was quiet.

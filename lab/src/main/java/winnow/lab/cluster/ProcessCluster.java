@@ -139,18 +139,20 @@ public final class ProcessCluster implements AutoCloseable {
   public Optional<ProcessHandle> process(int node) {
     try {
       String pid = Files.readString(dir.resolve("node-" + node + ".pid")).strip();
-      return ProcessHandle.of(Long.parseLong(pid)).filter(this::isNode);
+      return ProcessHandle.of(Long.parseLong(pid)).filter(process -> isNode(process, node));
     } catch (IOException | NumberFormatException notStarted) {
       return Optional.empty();
     }
   }
 
-  private boolean isNode(ProcessHandle process) {
+  /** A dead node's id may have gone to a thread of another node. */
+  private boolean isNode(ProcessHandle process, int node) {
     try {
       // The JDK cuts a long command line short, and takes an unreaped process for a live one.
-      return Files.readString(Path.of("/proc/" + process.pid(), "cmdline")).contains(dir + "/");
+      return Files.readString(Path.of("/proc/" + process.pid(), "cmdline"))
+          .contains(folder(node) + "\0");
     } catch (IOException noProcFolder) {
-      return process.info().commandLine().orElse("").contains(dir + "/");
+      return process.info().commandLine().orElse("").contains(folder(node) + " ");
     }
   }
 
