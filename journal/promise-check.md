@@ -501,6 +501,8 @@ it never passes below a watermark that a live read had, and it always gives the 
 | 76 | 10257fe | 5 | 857967336, `--files --ids long --rate 60000` | 7 kills and pauses | 4.2 M | 30,494 | 20 to 30 | Passed, so O did not recur |
 | 77 | 895efb4 | 5 | 451463398, `--catalog --transactions --moments --files --ids long` | 24, then stopped | 3.8 M | 86,592 | 3 to 180 | **Broken** (S, T) |
 | 78 | 895efb4 | 40, spared | 666894693, `--transactions --moments` | 27, then stopped in `fork` | | 77,714 | 3 to 180 | **Broken** (U); its rows and reads were not judged |
+| 79 | 895efb4 | 5 | 837213650, `--moments --aim leader` | The 4 new ones and `power_loss_all`, which run 77 had not finished | 0.3 M | 10,146 | 15 to 60 | Passed |
+| 80 | 236d8a5 | 3 | 291071660, to try the fix of U | One `kill` | | | | Passed |
 
 No run that was judged lost a row, returned a key twice or gave a wrong answer at its watermark. Runs 70 and 71 had a flaw of the checker's own: after a failed
 transaction it went on with the closed connection, and counted those rows as in doubt, which made the check of gaps weaker.
