@@ -105,6 +105,21 @@ class WholeWritesTest {
     assertThat(refusal(rejected)).isEqualTo(SqlState.DUPLICATE_TABLE);
   }
 
+    @Test
+  void replacingATableThatAnotherHasReplacedMeanwhileIsAConflict() {
+    SimNode node = start(1, 3);
+    var create = new CatalogCommand.CreateTable("latest", FIELDS, List.of(0));
+    world.consensus().commit(create);
+    var dropOfTheOldOne = new CatalogCommand.DropTable(Long.MAX_VALUE);
+    List<Step> steps =
+        List.of(new Step(dropOfTheOldOne, SqlState.UNDEFINED_TABLE), new Step(create, null));
+
+    var replacement = write(node, whole(new CatalogCommit(steps, List.of())));
+    world.runFor(1_000);
+
+    assertThat(refusal(replacement)).isEqualTo(CatalogCommit.CONFLICT);
+  }
+
   @Test
   void rowsWhoseRightIsRevokedOnTheWayAreLeftOutOfTheirBlock() {
     SimNode node = start(1, 3);
