@@ -50,6 +50,13 @@ public final class Routes {
     return node == ledger.self() || seemsUp(ledger.state().cluster(), host.network(), node);
   }
 
+    /** The nodes to which this one may hand a message for that one. None if it goes straight. */
+  public List<Integer> hopsTo(int node) {
+    return node == ledger.self() || isDirect() || isNeighbour(node)
+        ? List.of()
+        : waysTo(node, Network.NOBODY);
+  }
+
   /** Negative for a node that is in no column. */
   public int columnOf(int node) {
     return seating().columnOf(node);

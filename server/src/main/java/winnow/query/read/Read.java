@@ -59,7 +59,11 @@ public final class Read implements AutoCloseable {
     /** Those who may be doing the work, by {@link Offers}. */
     List<Integer> takers;
 
+        /** Those who may have been asked to pass it on. */
+    List<Integer> hops = List.of();
+
     long sentMillis;
+
     long hedgeMillis;
     int expectedBytes;
     Loop.@Nullable Timer timer;
@@ -334,7 +338,9 @@ public final class Read implements AutoCloseable {
       stopAwaiting(attempt);
       return;
     }
-    unanswered.add(attempt);
+        unanswered.add(attempt);
+    attempt.hops = shared.routes().hopsTo(attempt.node);
+
     attempt.sentMillis = shared.host().nowMillis();
     attempt.hedgeMillis = request.isLookup() ? HEDGE_LOOKUP_MILLIS : HEDGE_SCAN_MILLIS;
     attempt.timer = loop.after(Probes.PAUSE_MILLIS, () -> watch(attempt));
@@ -400,7 +406,11 @@ public final class Read implements AutoCloseable {
     if (!awaited.contains(attempt)) {
       return;
     }
-    if (isWorthProbing(attempt)) {
+        if (mostHaveAnswered() && !attempt.hops.stream().allMatch(shared.routes()::seemsUp)) {
+      // A probe would go round the silent node, where the request may be stuck.
+      probed(attempt, false);
+    } else if (isWorthProbing(attempt)) {
+
       shared
           .probes()
           .answers(attempt.node, waited)
