@@ -61,7 +61,31 @@ by themselves was not separated from that limit; by arithmetic they cut the writ
 
 ## On 600 one-core machines
 
-SIXHUNDRED
+Three zones, TLS, 5 copies, three load machines, both runs from empty folders with no ramp. `docs/sizing.md` has the command, and
+the first run's figures. Joining took 37 and 58 s; in the first, no node was marked down on the way.
+
+| Run | Readable within 5 s of due | Late rows | Standstill | Elections without a fault |
+|---|---|---|---|---|
+| 15 s of rehearsal, load 35 s after settling | **99.43%: not held** | All in the first half minute | 1.1 s | 0 |
+| 40 s of rehearsal, with the cipher; load 60 s after settling | Not held before any fault: about 94% after 50 s | The same, and about twice as many | 1.0 s | 0 |
+
+The three load machines' late rows stood about 3 : 2 : 2, as their shares of the heaviest feed's connections did, so it is probably
+that feed alone. Its node had 6 to 12% idle: 35% went to the node, 15 to 18% to the host, and the rest to the network's tunnel. With
+so little to spare, a few seconds lost at the start take half a minute to make up. **The longer rehearsal did not help that feed.** It
+is kept because the worst wait from acknowledged to readable in the first minute fell from 2.5 s to 1.2 to 1.8 s, in one run each.
+Next to try: take the relay's work off a node with a heavy feed, and trace that node's first seconds.
+
+In the first run some reports took up to 85 s. The likely cause is that cold rounds set off the pacing, whose rests outlast the strain.
+
+The second run then had two faults at full rate:
+
+| Fault | Result |
+|---|---|
+| The leader killed | The watermark stood for 1.2 s, and no row was late. |
+| One zone cut off for 60 s | **Not held.** No further election, and all 200 nodes came back. The watermark gained 96 M rows in the 70 s from the cut, of 105 M offered. The poll had no news for 83 s, and the observer saw a standstill of 23 s, but both were connected to nodes of that zone, so neither figure is the cluster's. Acknowledgements took up to 59 s, and some feed was still 45 s behind two minutes later. |
+
+Its 23,858 checked answers were right. Both runs were stopped in their last checks; the second was then counting the resends that
+differ, which had taken over 100 s. Unpaced even feeds were not tried.
 
 ## Wrong guesses
 
@@ -69,6 +93,10 @@ SIXHUNDRED
 - **Learning the overdue time from any round.** After lost parcels each wait was twice the last: the promise check saw stalls of 18 to 57 s. It now learns at most 1.5 s.
 - **Two slow rounds as the sign of strain.** One fault holds up both open rounds, and reads then took 3 to 7 s in the simulator. It takes three.
 - **Dropping the probes' own patience** in favour of the retry budget broke a test of it, and did not help. It is back.
+- **A report that took 945 ms behind a paused corner.** Not the cause: the probes' stretched timeout, a holder behind on the ledger, or
+  a failed way that probing both corners would find. The request had gone to the corner just before it came under suspicion. From then
+  on the routes left that corner out, so every probe went round it and vouched for the holder. An attempt now remembers its corners, and
+  is asked of another holder when one of them falls silent.
 
 ## Not done
 

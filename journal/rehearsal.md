@@ -28,3 +28,5 @@ Every node then took 20 COPYs of 500 rows, each followed by a report and a look-
 So it costs more processor time than it saves, and pays only by spending it while nobody waits. A node of 1 GB also held 130 to 180 MB
 more afterwards, which is heap that real load would have touched anyway. The small nodes got through 19,000 rows, just short of
 the first segment, so the rehearsal now freezes at 8,000.
+
+The budget was later raised to 40 s, and the cipher of TLS added. [overload.md](overload.md#on-600-one-core-machines) has what that gave.

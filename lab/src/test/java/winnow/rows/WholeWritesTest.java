@@ -105,7 +105,7 @@ class WholeWritesTest {
     assertThat(refusal(rejected)).isEqualTo(SqlState.DUPLICATE_TABLE);
   }
 
-    @Test
+  @Test
   void replacingATableThatAnotherHasReplacedMeanwhileIsAConflict() {
     SimNode node = start(1, 3);
     var create = new CatalogCommand.CreateTable("latest", FIELDS, List.of(0));

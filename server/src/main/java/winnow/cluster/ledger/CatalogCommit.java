@@ -60,18 +60,17 @@ public record CatalogCommit(List<Step> steps, List<Table> written) implements Co
 
   /** The state with the steps taken. Throws what the ledger would reject them with. */
   public LedgerState change(LedgerState state) {
-        LedgerState next = state;
+    LedgerState next = state;
     boolean missedADrop = false;
     for (Step step : steps) {
       try {
         next = Restoration.apply(step.command(), next);
       } catch (WinnowException rejected) {
-                if (!rejected.state().equals(step.tolerated())) {
+        if (!rejected.state().equals(step.tolerated())) {
           // What the transaction dropped has been replaced, so the name that it freed is in use.
           throw missedADrop ? conflict(rejected.getMessage()) : rejected;
         }
         missedADrop |= rejected.state().equals(SqlState.UNDEFINED_TABLE);
-
       }
     }
     for (Table table : written) {

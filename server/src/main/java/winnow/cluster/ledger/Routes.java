@@ -50,7 +50,7 @@ public final class Routes {
     return node == ledger.self() || seemsUp(ledger.state().cluster(), host.network(), node);
   }
 
-    /** The nodes to which this one may hand a message for that one. None if it goes straight. */
+  /** The nodes to which this one may hand a message for that one. None if it goes straight. */
   public List<Integer> hopsTo(int node) {
     return node == ledger.self() || isDirect() || isNeighbour(node)
         ? List.of()

@@ -59,7 +59,7 @@ public final class Read implements AutoCloseable {
     /** Those who may be doing the work, by {@link Offers}. */
     List<Integer> takers;
 
-        /** Those who may have been asked to pass it on. */
+    /** Those who may have been asked to pass it on. */
     List<Integer> hops = List.of();
 
     long sentMillis;
@@ -338,7 +338,7 @@ public final class Read implements AutoCloseable {
       stopAwaiting(attempt);
       return;
     }
-        unanswered.add(attempt);
+    unanswered.add(attempt);
     attempt.hops = shared.routes().hopsTo(attempt.node);
 
     attempt.sentMillis = shared.host().nowMillis();
@@ -406,7 +406,7 @@ public final class Read implements AutoCloseable {
     if (!awaited.contains(attempt)) {
       return;
     }
-        if (mostHaveAnswered() && !attempt.hops.stream().allMatch(shared.routes()::seemsUp)) {
+    if (mostHaveAnswered() && !attempt.hops.stream().allMatch(shared.routes()::seemsUp)) {
       // A probe would go round the silent node, where the request may be stuck.
       probed(attempt, false);
     } else if (isWorthProbing(attempt)) {
