@@ -464,7 +464,7 @@ In both commits, any failure after 60 s from a command's start counts as retryab
 
 ## The check of 0.4.0
 
-The checker wrote none of the server's code. Every run is listed, and none was repeated. All but one had `--rate 3000`, and shared 22 cores with builds
+The checker wrote none of the server's code. Every run is listed, and none was repeated on the same code. All but one had `--rate 3000`, and shared 22 cores with builds
 and other clusters, so the table gives the machine's load average. "Spared" is a copy of the build in which `Seating.SPARING_MEMBERS` is 36, because
 100 nodes did not fit beside the other work.
 
@@ -503,12 +503,14 @@ it never passes below a watermark that a live read had, and it always gives the 
 | 78 | 895efb4 | 40, spared | 666894693, `--transactions --moments` | 27, then stopped in `fork` | | 77,714 | 3 to 180 | **Broken** (U); its rows and reads were not judged |
 | 79 | 895efb4 | 5 | 837213650, `--moments --aim leader` | The 4 new ones and `power_loss_all`, which run 77 had not finished | 0.3 M | 10,146 | 15 to 60 | Passed |
 | 80 | 236d8a5 | 3 | 291071660, to try the fix of U | One `kill` | | | | Passed |
-| 81 | c33e7b9 | 5 | 451463398, the options of run 77 | All | 4.6 M | 106,885 | above 100 | Passed |
-| 82 | c33e7b9 | 40 | 666894693, the options of run 78, sparing from 36 members | All but `rolling_restart` | 5.2 M | 77,504 | above 100 | Passed |
-| 83 | 8aa6243 | 40 | 59320146, as run 82, run by the author of the last change to reads | `pause`, `kill`, `isolate`, `partial`, `lag`, `deaf` | 1.2 M | 15,932 | above 100 | Passed |
+| 81 | c33e7b9 | 5 | As run 77, with its seed | All 30 | 4.6 M | 106,885 | 2 to 220 | Passed |
+| 82 | c33e7b9 | 40, spared | As run 78, with its seed | All 29 asked for | 5.2 M | 77,504 | 2 to 220 | Passed |
+| 83 | 8aa6243 | 40 | 59320146, 40 nodes with sparing from 36 members, run by the author of the last change to reads | `pause`, `kill`, `isolate`, `partial`, `lag`, `deaf` | 1.2 M | 15,932 | above 100 | Passed |
 
 No run that was judged lost a row, returned a key twice or gave a wrong answer at its watermark. Runs 70 and 71 had a flaw of the checker's own: after a failed
 transaction it went on with the closed connection, and counted those rows as in doubt, which made the check of gaps weaker.
+
+Runs 81 and 82 repeat 77 and 78 after the fixes of S and U. They lack 2986976, which asks another holder when a read's request may be stuck on a silent node.
 
 ### Findings
 
@@ -521,7 +523,7 @@ transaction it went on with the closed connection, and counted those rows as in 
 | P | A voter whose term was not yet on its healthy disk took that for a failure, and restarted Raft in the middle of an election. One paused leader became an outage of 51 s. | Fixed in 1e343f3 |
 | Q | After `reset` on 40 overloaded nodes the watermark stood for 22 and 41 s, and in run 73 gained only 1,000 rows in 80 s. In run 75 the new leader marked over 20 live nodes down. The same fault took 8 s once the load had fallen. | 1e343f3 mends two causes. In run 78 it took 6.6 s. |
 | R | `as_of` a time gave a watermark that live reads did not have until over a second later. An entry is stamped when it is proposed, and commits were slow. | Open |
-| S | A replacement that raced with one whose COMMIT had timed out got `42P07`, where the manual promises `40001`. | Three times in run 77. Fixed in c33e7b9 |
+| S | A replacement that raced with one whose COMMIT had timed out got `42P07`, where the manual promises `40001`. | Three times in run 77. Fixed in c33e7b9, and not seen in runs 81 and 82. |
 | T | After a power loss of all, one node could not start: its SQL port was taken, and what answered there spoke no PostgreSQL. | Probably a test suite that ran beside it, which draws random ports |
 | U | After `fork`, one voter was never started, and the others rightly waited for it. Its old process id had gone to a thread of another node, so the check took it for running. | The check's own fault, and fixed |
 
