@@ -121,6 +121,23 @@ class WholeWritesTest {
   }
 
   @Test
+  void anyOtherRejectionAfterAMissedDropKeepsItsOwnError() {
+    SimNode node = start(1, 3);
+    world.consensus().commit(new CatalogCommand.CreateTable("other", FIELDS, List.of(0)));
+    world.runFor(1_000);
+    long other = node.ledger().state().catalog().tables().get("other").id();
+    List<Step> steps =
+        List.of(
+            new Step(new CatalogCommand.DropTable(Long.MAX_VALUE), SqlState.UNDEFINED_TABLE),
+            new Step(new CatalogCommand.AddColumn(other, FIELDS.getFirst()), null));
+
+    var rejected = write(node, whole(new CatalogCommit(steps, List.of())));
+    world.runFor(1_000);
+
+    assertThat(refusal(rejected)).isEqualTo(SqlState.DUPLICATE_COLUMN);
+  }
+
+  @Test
   void rowsWhoseRightIsRevokedOnTheWayAreLeftOutOfTheirBlock() {
     SimNode node = start(1, 3);
     var revoked = write(node, new RowWrite(1, List.of(part(0, 3)), false, null, UNLESS_REVOKED));

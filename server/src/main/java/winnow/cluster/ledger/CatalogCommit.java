@@ -68,7 +68,8 @@ public record CatalogCommit(List<Step> steps, List<Table> written) implements Co
       } catch (WinnowException rejected) {
         if (!rejected.state().equals(step.tolerated())) {
           // What the transaction dropped has been replaced, so the name that it freed is in use.
-          throw missedADrop ? conflict(rejected.getMessage()) : rejected;
+          boolean replaced = missedADrop && rejected.state().equals(SqlState.DUPLICATE_TABLE);
+          throw replaced ? conflict(rejected.getMessage()) : rejected;
         }
         missedADrop |= rejected.state().equals(SqlState.UNDEFINED_TABLE);
       }
