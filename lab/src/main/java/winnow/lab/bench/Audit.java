@@ -1,38 +1,75 @@
 package winnow.lab.bench;
 
 import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
 import java.util.stream.LongStream;
 import winnow.lab.cluster.Client;
+import winnow.lab.cluster.Crew;
 import winnow.lab.larchmere.Report;
 import winnow.lab.larchmere.Workload;
 
-/** The checks at the end of a run. */
-record Audit(Client client, Workload workload, Figures figures) {
+/** The checks at the end of a run. Each prints its result as soon as it has it. */
+record Audit(Client client, Workload workload, Figures figures, Sent sent) {
+  /** {@code _differs} finds the winner of each loser, so a large table is checked in part. */
+  private static final long MOST_DIFFERING = 30_000;
+
   /**
+   * What all parts sent.
+   *
    * @param winners of each feed
-   * @param totals of all parts: the rows sent, the differing ones, and those sent again
+   * @param differing of each feed, and last those of replays
+   * @param again in statements that were cut off, and so may have been stored twice
    */
-  void check(Questions questions, long[] winners, long[] totals) throws SQLException {
-    Tables.recordWinners(client, winners);
-    client.retrying(connection -> questions.aggregate(connection, "trades", Report.R1, 0));
-    questions.checkAnswers(client);
-    long all = LongStream.of(winners).sum();
-    figures.check("winners", countAll("", ""), all);
-    checkWithin("excluded rows", countAll("excluded.", ""), totals[0] - all, totals[2]);
-    checkWithin("differing rows", countAll("excluded.", " WHERE _differs"), totals[1], totals[2]);
+  record Sent(long[] winners, long[] differing, long rows, long again) {}
+
+  /** Each part checks its own readers' answers, and the first the whole table too. */
+  void check(Questions questions, boolean firstPart) throws SQLException {
+    Tables.recordWinners(client, sent.winners());
+    if (firstPart) {
+      client.retrying(connection -> questions.aggregate(connection, "trades", Report.R1, 0));
+    }
+    try (Crew crew = new Crew();
+        Client counter = client.beside(1)) {
+      crew.await(
+          List.of(
+              crew.start("answers", () -> questions.checkAnswers(client)),
+              crew.start(
+                  "counts",
+                  () -> {
+                    if (firstPart) {
+                      checkCounts(counter);
+                    }
+                  })));
+    }
   }
 
-  /** A statement that was cut off and sent again may have been stored twice. */
-  private void checkWithin(String what, long count, long least, long sentAgain) {
-    figures.check(what, count, Math.clamp(count, least, least + sentAgain));
+  private void checkCounts(Client counter) throws SQLException {
+    long all = LongStream.of(sent.winners()).sum();
+    checkCount(counter, "winners", "%s", all, 0);
+    checkCount(counter, "excluded rows", "excluded.%s", sent.rows() - all, sent.again());
+    long[] differing = sent.differing();
+    int from = differing.length - 2;
+    long sample = differing[from] + differing[from + 1];
+    while (from > 0 && sample < MOST_DIFFERING + differing[differing.length - 1]) {
+      sample += differing[--from];
+    }
+    String what = sample == Arrays.stream(differing).sum() ? "" : " from feed " + from + " on";
+    String rows = "excluded.%s WHERE feed_id >= " + from + " AND _differs";
+    checkCount(counter, "differing rows" + what, rows, sample, sent.again());
   }
 
-  private long countAll(String schema, String condition) throws SQLException {
+  private void checkCount(Client counter, String what, String rows, long least, long spare)
+      throws SQLException {
+    long start = System.nanoTime();
     long count = 0;
     for (int table = 0; table < workload.shape().tables(); table++) {
-      String sql = "SELECT count(*) FROM " + schema + Workload.tableName(table) + condition;
-      count += client.number(sql);
+      count += counter.number("SELECT count(*) FROM " + rows.formatted(Workload.tableName(table)));
     }
-    return count;
+    figures.check(what, count, Math.clamp(count, least, least + spare));
+    Figures.checked(
+        start,
+        "%,d %s; the generator has %,d%s"
+            .formatted(count, what, least, spare == 0 ? "" : " to %,d".formatted(least + spare)));
   }
 }

@@ -39,10 +39,10 @@ public final class Bench implements Callable<Integer> {
     return Target.run(
         cluster,
         target -> {
-          Run run = new Run(target, workload.shape(traffic.plannedRows()), traffic);
-          Outcome outcome = run.stream();
+          Run run = new Run(target, traffic.shapeOf(workload), traffic);
+          run.stream();
           boolean right = run.figures().printVerdict();
-          outcome.printVerdict(true);
+          run.outcomes().forEach(Outcome::printSummary);
           return right;
         });
   }

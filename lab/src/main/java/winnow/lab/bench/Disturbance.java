@@ -2,8 +2,6 @@ package winnow.lab.bench;
 
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.SplittableRandom;
-import java.util.function.IntToLongFunction;
 import org.postgresql.copy.CopyIn;
 import winnow.lab.cluster.Client;
 import winnow.lab.cluster.ProcessCluster;
@@ -19,11 +17,14 @@ enum Disturbance {
   NONE,
   KILL,
   KILL_LEADER,
-  /** Ten seconds' rows fall due in one second. This one is a matter of {@link Pace}. */
+  /** Rows fall due ten times as fast. This one is a matter of {@link Pace}. */
   BURST,
-  /** A further feed resends the oldest keys as fast as it can. */
+  /** Further connections resend the table's first rows, a few with other values. */
   REPLAY,
-  /** The same, but in no order, so that each key lies in another part of the key index. */
+  /**
+   * One connection resends old keys in no order, so that each key lies in another part of the key
+   * index.
+   */
   SCATTER,
   /** The same, in one COPY. */
   SCATTER_COPY,
@@ -36,33 +37,56 @@ enum Disturbance {
   private static final int STATEMENT_ROWS = 50_000;
   private static final int GIANT_TIMEOUT_SECONDS = 3600;
 
-  /** Returns how many further duplicates it sent to {@code trades}. */
-  long apply(
-      Target target, Workload workload, long rows, IntToLongFunction acknowledged, Figures figures)
+  /**
+   * @param rows 0 for the usual number
+   * @param at the part of the phase that has passed
+   */
+  record Strike(Disturbance kind, long rows, double at) {
+    static final Strike NONE = new Strike(Disturbance.NONE, 0, Phase.PEAK);
+    private static final long USUAL_ROWS = 5_000_000;
+
+    /** The rows that fall due in a burst, if this is one. */
+    long burstRows(long rate) {
+      return kind != BURST ? 0 : rows > 0 ? rows : rate * Pace.OpenLoop.BURST_FACTOR;
+    }
+
+    /** Every load machine has its share of a replay. The first makes any other disturbance. */
+    void apply(Target target, Workload workload, Replay replay, boolean firstPart, Figures figures)
+        throws SQLException {
+      if (firstPart || kind == REPLAY) {
+        kind.apply(target, workload, rows > 0 ? rows : USUAL_ROWS, replay, figures);
+      }
+    }
+  }
+
+  private void apply(Target target, Workload workload, long rows, Replay replay, Figures figures)
       throws SQLException {
     long start = System.nanoTime();
-    try (Client client = new Client(target.endpoints(), 0, GIANT_TIMEOUT_SECONDS)) {
-      switch (this) {
-        case NONE, BURST -> {
-          return 0;
-        }
-        case KILL, KILL_LEADER -> {
-          kill(target);
-          return 0;
-        }
-        case REPLAY, SCATTER, SCATTER_COPY, HOT_KEY ->
-            resend(client, workload, rows, acknowledged, figures);
-        case GIANT_COPY -> {
+    long before = replay.sent.sum();
+    switch (this) {
+      case NONE, BURST -> {
+        return;
+      }
+      case KILL, KILL_LEADER -> {
+        kill(target);
+        return;
+      }
+      case REPLAY -> replay.oldest(rows);
+      case SCATTER, SCATTER_COPY -> replay.scattered(rows, this == SCATTER_COPY);
+      case HOT_KEY -> replay.oneKey(rows);
+      case GIANT_COPY -> {
+        try (Client client = new Client(target.endpoints(), 0, GIANT_TIMEOUT_SECONDS)) {
           client.execute(workload.createTable(GIANT_TABLE));
           long stored = client.once(connection -> copy(connection, workload, rows));
           figures.check("the giant COPY's winners", stored, rows);
         }
       }
     }
+    long sent = this == GIANT_COPY ? rows : replay.sent.sum() - before;
     double seconds = (System.nanoTime() - start) / 1e9;
     System.out.printf(
-        "%s: %,d rows in %.1f s, %,.0f a second%n", this, rows, seconds, rows / seconds);
-    return this == GIANT_COPY ? 0 : rows;
+        "%s: %,d rows from this machine in %.1f s, %,.0f a second%n",
+        this, sent, seconds, sent / seconds);
   }
 
   private void kill(Target target) throws SQLException {
@@ -74,39 +98,6 @@ enum Disturbance {
     int victim = this == KILL_LEADER ? leader : (leader + 1) % cluster.nodes();
     System.out.printf("Killing node %d%s%n", victim, victim == leader ? ", the leader" : "");
     cluster.kill(victim);
-  }
-
-  private void resend(
-      Client client, Workload workload, long rows, IntToLongFunction acknowledged, Figures figures)
-      throws SQLException {
-    Trade trade = new Trade();
-    Bytes encoded = new Bytes();
-    SplittableRandom random = new SplittableRandom(rows);
-    int feed = 0;
-    long ordinal = 0;
-    long statementRows = this == SCATTER_COPY ? rows : STATEMENT_ROWS;
-    for (long sent = 0; sent < rows; sent += statementRows) {
-      long count = Math.min(statementRows, rows - sent);
-      encoded.truncate(0);
-      for (int i = 0; i < count; i++) {
-        // Trying again makes every row as likely, since the first feed is the largest.
-        for (boolean old = this == REPLAY || this == HOT_KEY; !old; ) {
-          feed = random.nextInt(workload.shape().feeds());
-          ordinal = random.nextLong(1 + acknowledged.applyAsLong(0) / 2);
-          old = workload.tableOf(feed) == 0 && ordinal <= acknowledged.applyAsLong(feed) / 2;
-        }
-        // The older half of each feed in turn, and round again if that is too few.
-        while (workload.tableOf(feed) != 0 || ordinal >= (acknowledged.applyAsLong(feed) + 1) / 2) {
-          feed = (feed + 1) % workload.shape().feeds();
-          ordinal = 0;
-        }
-        Way.CSV.encode(workload, workload.winner(feed, ordinal, trade), encoded);
-        ordinal += this == REPLAY ? 1 : 0;
-      }
-      long failures = client.failures();
-      client.retrying(connection -> Way.CSV.send(connection, "trades", encoded));
-      figures.rowsSentAgain.add((client.failures() - failures) * count);
-    }
   }
 
   private static long copy(Connection connection, Workload workload, long rows)

@@ -14,7 +14,7 @@ import winnow.lab.larchmere.Spelling;
 import winnow.lab.larchmere.Way;
 import winnow.lab.larchmere.Workload;
 
-/** One feed: a statement at a time, sent again through the next node until it is acknowledged. */
+/** One feed: a statement at a time, sent again through another node until it is acknowledged. */
 final class Feed {
   /** Statements up to this size must become readable all at once. */
   private static final int ATOMIC_BYTES = 1 << 20;
@@ -90,7 +90,18 @@ final class Feed {
     return rows;
   }
 
-  void connect() throws SQLException {
+  String host() {
+    return client.host();
+  }
+
+  /** When the oldest row that is sent but not seen was due, or else {@code now}. */
+  long oldestUnseenNanos(long now) {
+    Sent oldest = unseen.peek();
+    return oldest == null ? now : oldest.firstDueNanos;
+  }
+
+  void connect(int node) throws SQLException {
+    client.moveTo(node);
     client.retrying(connection -> connection);
   }
 

@@ -57,6 +57,11 @@ final class Figures {
     return count == 0;
   }
 
+  /** Says that one of the last checks is over. */
+  static void checked(long startNanos, String what) {
+    System.out.printf("  %s (%.1f s)%n", what, (System.nanoTime() - startNanos) / 1e9);
+  }
+
   /** Starts a line of figures. */
   static PrintStream label(String name) {
     return System.out.printf("%-26s", name);

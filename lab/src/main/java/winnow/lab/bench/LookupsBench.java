@@ -1,6 +1,7 @@
 package winnow.lab.bench;
 
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,7 +42,7 @@ final class LookupsBench implements Callable<Integer> {
     traffic.thinkMillis = thinkMillis;
     Waits measured = new Waits();
     try (Crew crew = new Crew();
-        Readers readers = new Readers(target.endpoints(), traffic, crew)) {
+        Readers readers = new Readers(new Lookout(target.endpoints(), Set::of), traffic, crew)) {
       figures.recording = List.of();
       readers.activate(true, () -> true, loaded.questions(), figures);
       Pause.millis(seconds * 1000L);

@@ -62,6 +62,15 @@ record Outcome(
     Figures.label("achieved rate").printf("%.0f rows/s over %.0f s%n", rowsPerSecond, seconds);
   }
 
+  /** One line, for the end of a run. */
+  void printSummary() {
+    if (plan.isPaced()) {
+      printVerdict(true);
+    } else {
+      Figures.label(plan.name()).printf("%.0f rows/s over %.0f s%n", rowsPerSecond, seconds);
+    }
+  }
+
   /** Only a phase that every part has finished can hold a rate. */
   void printVerdict(boolean finished) {
     if (!plan.isPaced()) {

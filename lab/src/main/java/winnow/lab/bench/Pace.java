@@ -20,14 +20,16 @@ interface Pace {
   int awaitRows(int feed, long row, long endRow) throws InterruptedException;
 
   /** When a row that is being sent now was due, on {@link System#nanoTime}'s scale. */
-  long dueNanos(int feed, long row);
+  default long dueNanos(int feed, long row) {
+    return System.nanoTime();
+  }
 
   /** The feed has no more rows at this pace, so nobody should wait for it. */
   default void end(int feed) {}
 
   /** Rows fall due at a fixed rate whatever the cluster does, but for one tenfold burst. */
   record OpenLoop(
-      Workload workload,
+      double[] shares,
       TrafficOptions traffic,
       long rate,
       Span span,
@@ -58,11 +60,19 @@ interface Pace {
     @Override
     public long dueNanos(int feed, long row) {
       // Feeds fall due at different offsets; equal feeds would otherwise all send at one instant.
-      double offset = (double) feed / workload.shape().feeds();
-      double position = (row - span.firstRows()[feed] + offset) / workload.share(feed);
+      double offset = (double) feed / shares.length;
+      double position = (row - span.firstRows()[feed] + offset) / shares[feed];
       double inBurst = Math.clamp(position - burstFrom, 0, burstRows);
       return span.startNanos()
           + (long) ((position - inBurst + inBurst / BURST_FACTOR) / rate * 1e9);
+    }
+  }
+
+  /** Each feed sends as fast as it is acknowledged, and waits for no other. */
+  record Free(int batchRows, Span span) implements Pace {
+    @Override
+    public int awaitRows(int feed, long row, long endRow) {
+      return span.leftNanos() < 0 ? 0 : (int) Math.min(batchRows, endRow - row);
     }
   }
 
@@ -91,7 +101,7 @@ interface Pace {
       this.rows = rows;
       this.stepRows = batchRows / workload.share(0);
       this.feeds = feeds;
-      this.steps = new int[workload.shape().feeds()];
+      this.steps = new int[workload.usualFeeds()];
     }
 
     @Override
@@ -120,11 +130,6 @@ interface Pace {
 
     private CountDownLatch latch(int step) {
       return unfinished.computeIfAbsent(step, _ -> new CountDownLatch(feeds));
-    }
-
-    @Override
-    public long dueNanos(int feed, long row) {
-      return System.nanoTime();
     }
   }
 }

@@ -1,7 +1,9 @@
 package winnow.lab.bench;
 
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import winnow.lab.larchmere.Workload;
 
@@ -9,19 +11,28 @@ import winnow.lab.larchmere.Workload;
 final class Phase {
   static final double LAST_QUARTER = 0.75;
 
-  /** A disturbance strikes at this part of the phase. */
+  /** A disturbance strikes at this part of the phase, unless the plan says otherwise. */
   static final double PEAK = 0.78;
 
   private static final long PROMISE_NANOS = Waits.PROMISE_MILLIS * 1_000_000;
+  private static final long WORTH_NAMING_NANOS = 1_000_000_000;
+  private static final int FEEDS_NAMED = 3;
   private static final long NEVER = Long.MAX_VALUE / 4;
 
   /**
    * @param rate rows a second; 0 for as fast as they are acknowledged
    * @param seconds 0 to go on until the table has {@code endPosition} rows
+   * @param even whether all feeds send alike, each to a node of its own, and not in the usual mix
    */
-  record Plan(String name, long rate, int seconds, long endPosition, Disturbance disturbance) {
+  record Plan(
+      String name,
+      long rate,
+      int seconds,
+      long endPosition,
+      boolean even,
+      Disturbance.Strike strike) {
     static Plan timed(String name, long rate, int seconds) {
-      return new Plan(name, rate, seconds, 0, Disturbance.NONE);
+      return new Plan(name, rate, seconds, 0, false, Disturbance.Strike.NONE);
     }
 
     boolean isPaced() {
@@ -38,7 +49,10 @@ final class Phase {
   private final long[] firstRows;
   private final long[] endRows;
 
-  /** {@code firstRows} has the rows that each feed has sent, on any load machine. */
+  /**
+   * {@code feeds} are those that send from here. {@code firstRows} has the rows that each feed has
+   * sent, on any load machine.
+   */
   Phase(
       Plan plan,
       Workload workload,
@@ -54,22 +68,34 @@ final class Phase {
     long lengthNanos = plan.seconds() * 1_000_000_000L + (plan.isPaced() ? PROMISE_NANOS : 0);
     long deadline = startNanos + (plan.seconds() == 0 ? NEVER : lengthNanos);
     Pace.Span span = new Pace.Span(firstRows, startNanos, deadline);
-    double burstRows =
-        plan.disturbance() == Disturbance.BURST ? plan.rate() * Pace.OpenLoop.BURST_FACTOR : 0;
-    pace =
-        plan.isPaced()
-            ? new Pace.OpenLoop(workload, traffic, plan.rate(), span, rows * PEAK, burstRows)
-            : new Pace.Unpaced(
-                workload, traffic.batchRows, span, plan.seconds() == 0 ? rows : 0, feeds.size());
+    if (plan.isPaced()) {
+      double[] shares =
+          IntStream.range(0, plan.even() ? endRows.length : workload.usualFeeds())
+              .mapToDouble(feed -> plan.even() ? 1.0 / endRows.length : workload.share(feed))
+              .toArray();
+      long usualRows = plan.seconds() == 0 ? rows : plan.rate() * plan.seconds();
+      double burstFrom = usualRows * plan.strike().at();
+      long burstRows = plan.strike().burstRows(plan.rate());
+      pace = new Pace.OpenLoop(shares, traffic, plan.rate(), span, burstFrom, burstRows);
+    } else if (plan.even()) {
+      pace = new Pace.Free(traffic.evenBatchRows, span);
+    } else {
+      long known = plan.seconds() == 0 ? rows : 0;
+      pace = new Pace.Unpaced(workload, traffic.batchRows, span, known, feeds.size());
+    }
   }
 
   private long endRow(Workload workload, int feed) {
     if (plan.seconds() == 0) {
       return Math.max(firstRows[feed], workload.rowsBefore(feed, plan.endPosition()));
     }
-    return plan.isPaced()
-        ? firstRows[feed] + workload.rowsBefore(feed, plan.rate() * plan.seconds())
-        : NEVER / firstRows.length;
+    if (!plan.isPaced()) {
+      return NEVER / firstRows.length;
+    }
+    long burstRows = plan.strike().burstRows(plan.rate());
+    long rows = plan.rate() * plan.seconds() + burstRows - burstRows / Pace.OpenLoop.BURST_FACTOR;
+    return firstRows[feed]
+        + (plan.even() ? workload.evenRows(feed, rows) : workload.usualRows(feed, rows));
   }
 
   long endRow(int feed) {
@@ -95,6 +121,30 @@ final class Phase {
 
   private long lastQuarterRow(int feed) {
     return firstRows[feed] + (long) ((endRows[feed] - firstRows[feed]) * LAST_QUARTER);
+  }
+
+  /** Names the feeds whose oldest unseen row has been due, or under way, for longest. */
+  String latestFeeds() {
+    record Lag(Feed feed, long nanos) {}
+    long now = System.nanoTime();
+    return feeds.stream()
+        .filter(feed -> feed.seenRows() < endRows[feed.id()])
+        .map(
+            feed ->
+                new Lag(
+                    feed,
+                    now
+                        - (plan.isPaced()
+                            ? pace.dueNanos(feed.id(), feed.seenRows())
+                            : feed.oldestUnseenNanos(now))))
+        .filter(lag -> lag.nanos() > WORTH_NAMING_NANOS)
+        .sorted(Comparator.comparingLong(Lag::nanos).reversed())
+        .limit(FEEDS_NAMED)
+        .map(
+            lag ->
+                "; feed %d on %s is %.1f s behind"
+                    .formatted(lag.feed().id(), lag.feed().host(), lag.nanos() / 1e9))
+        .collect(Collectors.joining());
   }
 
   /** Counts the rows that are late although no reader has seen them yet. */

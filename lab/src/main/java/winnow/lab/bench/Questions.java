@@ -33,7 +33,7 @@ import winnow.lab.larchmere.Workload;
  * and checked after the run, when that takes no processor time from the cluster.
  */
 final class Questions {
-  private static final int CHECKING_THREADS = 4;
+  private static final int CHECKING_THREADS = 6;
   private static final int WATERMARKS_AT_ONCE = 16;
 
   private record Answer(Report report, int argument, long watermark, Digest digest) {}
@@ -45,6 +45,7 @@ final class Questions {
   private final int part;
   private final int[] feeds;
   private final Queue<Answer> answers = new ConcurrentLinkedQueue<>();
+  private Tail.Cut base;
 
   Questions(
       Workload workload, IntToLongFunction readableWinners, Figures figures, int parts, int part) {
@@ -57,19 +58,27 @@ final class Questions {
         IntStream.range(0, workload.shape().feeds())
             .filter(f -> workload.tableOf(f) == 0)
             .toArray();
+    base = new Tail.Cut(0, new long[workload.shape().feeds()]);
+  }
+
+  /** No question is asked before this, so the checks need not count the history again. */
+  void beginAt(Tail.Cut cut) {
+    base = cut;
   }
 
   /** Any readable winner, each as likely as another. The first feed must have one. */
   Trade anyWinner(RandomGenerator random) {
-    while (true) {
-      double rest = random.nextDouble();
-      for (int feed : feeds) {
-        rest -= workload.share(feed);
-        long winners = rest < 0 ? readableWinners.applyAsLong(feed) : 0;
-        if (winners > 0) {
-          return workload.winner(feed, random.nextLong(winners), new Trade());
-        }
+    long all = 0;
+    for (int feed : feeds) {
+      all += readableWinners.applyAsLong(feed);
+    }
+    long rest = random.nextLong(all);
+    for (int place = 0; ; place++) {
+      long winners = readableWinners.applyAsLong(feeds[place]);
+      if (rest < winners) {
+        return workload.winner(feeds[place], rest, new Trade());
       }
+      rest -= winners;
     }
   }
 
@@ -77,10 +86,10 @@ final class Questions {
   int anyArgument(Report report, RandomGenerator random) {
     if (report.isForOneDay()) {
       long winners = readableWinners.applyAsLong(0);
-      long day = random.nextLong(winners) / workload.winnersPerDay(0);
+      int day = random.nextInt(workload.dayOf(0, Math.max(0, winners - 2)) + 1);
       // The load machines share out the days, so that each has only its own to check.
-      long own = day - day % parts + part;
-      return (int) (own * workload.winnersPerDay(0) + 1 < winners ? own : day);
+      int own = day - day % parts + part;
+      return workload.firstOf(0, own) + 1 < winners ? own : day;
     }
     if (report == Report.R1) {
       return 0;
@@ -151,9 +160,10 @@ final class Questions {
 
   /** Checks every kept answer. The cluster is asked only where each watermark cuts each feed. */
   void checkAnswers(Client client) {
+    long start = System.nanoTime();
     long[] watermarks = answers.stream().mapToLong(Answer::watermark).distinct().sorted().toArray();
     Map<Long, long[]> cuts = new HashMap<>();
-    long[] cut = new long[workload.shape().feeds()];
+    long[] cut = base.winners();
     SortedMap<Long, long[]> growth = growthUpTo(client, watermarks);
     for (long watermark : watermarks) {
       long[] before = cut;
@@ -161,6 +171,8 @@ final class Questions {
       cut = IntStream.range(0, cut.length).mapToLong(f -> before[f] + gained[f]).toArray();
       cuts.put(watermark, cut);
     }
+    Figures.checked(start, "found where %,d watermarks cut the feeds".formatted(watermarks.length));
+    start = System.nanoTime();
     List<Answer> kept = List.copyOf(answers);
     List<Oracle.Question> questions = new ArrayList<>();
     for (Answer answer : kept) {
@@ -174,6 +186,7 @@ final class Questions {
           answer.report().title() + " for " + answer.argument() + " at " + answer.watermark();
       figures.check(what, answer.digest(), Objects.requireNonNull(expected.get(questions.get(i))));
     }
+    Figures.checked(start, "compared %,d reports with the generator's".formatted(kept.size()));
   }
 
   /** For each watermark, how many winners each feed gained since the one before. */
@@ -205,11 +218,11 @@ final class Questions {
     return growth;
   }
 
-  private static String growthQuery(long[] watermarks, int from, int to) {
+  private String growthQuery(long[] watermarks, int from, int to) {
     return "SELECT up_to, feed_id, count(*) FROM (SELECT %s AS up_to, feed_id FROM trades"
             .formatted(firstAbove(watermarks, from, to))
         + " WHERE _seq >= %d AND _seq < %d) AS cut GROUP BY up_to, feed_id"
-            .formatted(from == 0 ? 0 : watermarks[from - 1], watermarks[to - 1]);
+            .formatted(from == 0 ? base.watermark() : watermarks[from - 1], watermarks[to - 1]);
   }
 
   /** A binary search in SQL for the first watermark that covers the row. */

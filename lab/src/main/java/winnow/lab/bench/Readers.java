@@ -11,7 +11,6 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import winnow.lab.cluster.Client;
 import winnow.lab.cluster.Crew;
-import winnow.lab.cluster.Endpoints;
 import winnow.lab.larchmere.Report;
 
 /** The connected readers, some of which run reports. */
@@ -26,12 +25,12 @@ final class Readers implements AutoCloseable {
   private final CountDownLatch stopped = new CountDownLatch(1);
 
   /** Returns when this load machine's share of them is connected. */
-  Readers(Endpoints endpoints, TrafficOptions traffic, Crew crew) {
+  Readers(Lookout lookout, TrafficOptions traffic, Crew crew) {
     this.traffic = traffic;
     this.crew = crew;
     clients =
         share(traffic.readers)
-            .mapToObj(reader -> new Client(endpoints, reader, ANSWER_TIMEOUT_SECONDS))
+            .mapToObj(reader -> lookout.client(reader, ANSWER_TIMEOUT_SECONDS))
             .toList();
     crew.await(
         IntStream.range(0, CONNECTING_THREADS)

@@ -1,12 +1,14 @@
 package winnow.lab.bench;
 
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
@@ -46,7 +48,10 @@ final class Run {
   private final Map<Integer, Feed> feeds = new TreeMap<>();
   private final AtomicLongArray acknowledged;
   private final AtomicLongArray readable;
-  private final AtomicLong furtherDuplicates = new AtomicLong();
+  private final List<Outcome> outcomes = new CopyOnWriteArrayList<>();
+  private final List<Tail> tails = new ArrayList<>();
+  private final Lookout lookout;
+  private final Replay replay;
   private final Client client;
   private final Parts parts;
   private final Questions questions;
@@ -62,6 +67,7 @@ final class Run {
     }
     this.target = target;
     this.traffic = traffic;
+    lookout = new Lookout(target.endpoints(), steadiness::down);
     client = client(traffic.part, AUDIT_TIMEOUT_SECONDS);
     parts = new Parts(client(traffic.part, traffic.timeoutSeconds), traffic.parts, traffic.part);
     workload = new Workload(Tables.create(client, wanted, traffic.parts, traffic.part));
@@ -82,10 +88,11 @@ final class Run {
       Client own = client(workload.sourceOf(feed), traffic.timeoutSeconds);
       feeds.put(feed, new Feed(workload, feed, others, acknowledged, own, figures));
     }
+    replay = new Replay(workload, local, acknowledged::get, lookout, figures);
   }
 
   private Client client(int node, int timeoutSeconds) {
-    return new Client(target.endpoints(), node, timeoutSeconds);
+    return lookout.client(node, timeoutSeconds);
   }
 
   Figures figures() {
@@ -103,18 +110,27 @@ final class Run {
 
   /** Plays the phases that the options ask for, and returns the main one's outcome. */
   Outcome stream() throws SQLException {
-    List<Outcome> outcomes = new ArrayList<>();
+    Phase.Plan main = traffic.mainPhase(workload.shape().rows());
     play(
         () -> {
           if (traffic.history > 0) {
-            send(new Phase.Plan("History", 0, 0, traffic.history, Disturbance.NONE), false);
+            send(traffic.historyPhase(), false);
+            questions.beginAt(tails.getFirst().seen());
           }
-          outcomes.add(send(traffic.mainPhase(workload.shape().rows()), true));
+          send(main, true);
           if (traffic.floodSeconds > 0) {
             send(Phase.Plan.timed("Flood", 0, traffic.floodSeconds), true);
           }
+          for (Phase.Plan step : traffic.steps) {
+            send(step, true);
+          }
         });
-    return outcomes.getFirst();
+    return outcomes.get(traffic.history > 0 ? 1 : 0);
+  }
+
+  /** Of the phases that are over. */
+  List<Outcome> outcomes() {
+    return outcomes;
   }
 
   /** Connects, plays the script, and checks the answers. If it is cut short, prints what it has. */
@@ -122,13 +138,15 @@ final class Run {
     System.out.println("Streaming " + workload.shape().describe());
     Thread whenStopped = new Thread(this::printSoFar);
     Runtime.getRuntime().addShutdownHook(whenStopped);
-    try (client) {
-      long[] winners;
+    try (Crew toTheEnd = new Crew();
+        client) {
+      toTheEnd.start("lookout", lookout::follow);
+      Audit.Sent sent;
       try (crew;
-          Readers readers = new Readers(target.endpoints(), traffic, crew)) {
+          Readers readers = new Readers(lookout, traffic, crew)) {
         connect(readers);
         script.play();
-        winners = parts.sum(ofEachFeed(FeedRows::winners));
+        sent = sentByAll();
       } finally {
         feeds.values().forEach(Feed::close);
         loads.close();
@@ -136,12 +154,7 @@ final class Run {
       }
       monitor.printGrowth();
       System.out.println("Checking the answers against the generator's");
-      long[] totals =
-          parts.sum(
-              sent(FeedRows::rows) + furtherDuplicates.get(),
-              sent(FeedRows::differing),
-              figures.rowsSentAgain.sum());
-      new Audit(client, workload, figures).check(questions, winners, totals);
+      new Audit(client, workload, figures, sent).check(questions, traffic.part == 0);
     } catch (SQLException | RuntimeException failure) {
       printSoFar();
       throw failure;
@@ -151,20 +164,43 @@ final class Run {
     }
   }
 
+  private Audit.Sent sentByAll() throws SQLException {
+    long[] differing = Arrays.copyOf(ofEachFeed(FeedRows::differing), readable.length() + 1);
+    differing[readable.length()] = replay.differing.sum();
+    long[] rows = parts.sum(sent(FeedRows::rows) + replay.sent.sum(), figures.rowsSentAgain.sum());
+    return new Audit.Sent(
+        parts.sum(ofEachFeed(FeedRows::winners)), parts.sum(differing), rows[0], rows[1]);
+  }
+
+  /** Connects the feeds that send in a phase to their own nodes, and returns them. */
+  private List<Feed> connectFeeds(boolean even) {
+    List<Feed> sending =
+        feeds.values().stream().filter(feed -> even || workload.share(feed.id()) > 0).toList();
+    List<CompletableFuture<?>> jobs = new ArrayList<>();
+    for (Feed feed : sending) {
+      int node = even ? feed.id() : workload.sourceOf(feed.id());
+      jobs.add(crew.start("connect", () -> feed.connect(lookout.thisOrAnother(node))));
+    }
+    crew.await(jobs);
+    return sending;
+  }
+
   private void connect(Readers readers) {
-    crew.await(feeds.values().stream().map(feed -> crew.start("connect", feed::connect)).toList());
     if (traffic.part == 0) {
       loads.connect(crew);
     }
     // The last nodes are the least likely to be voters, which should not pay for being watched.
-    Client watcher = client(-1 - traffic.part, WATCH_TIMEOUT_SECONDS);
+    Client watcher =
+        lookout.client(-1 - traffic.part, WATCH_TIMEOUT_SECONDS, () -> Steadiness.PATIENCE_NANOS);
     steadiness.sample(watcher);
     background("steadiness", watcher, () -> steadiness.follow(watcher));
     // Many tables share one budget of polls, up to a point.
     long pollMillis = (long) traffic.pollMillis * Math.min(10, workload.shape().tables());
     for (int table = 0; table < workload.shape().tables(); table++) {
       Tail tail = new Tail(table, feeds, readable, steadiness);
-      Client own = client(-1 - traffic.parts - traffic.part - table, traffic.timeoutSeconds);
+      tails.add(tail);
+      int node = -1 - traffic.parts - traffic.part - table;
+      Client own = lookout.client(node, AUDIT_TIMEOUT_SECONDS, tail::patienceNanos);
       background("tail", own, () -> tail.follow(own, pollMillis));
     }
     crew.start("monitor", () -> monitor.follow(this::remark));
@@ -193,18 +229,19 @@ final class Run {
 
   /** Begins a phase with the other parts, and prints its figures once its rows are readable. */
   Outcome send(Phase.Plan plan, boolean withReaders) throws SQLException {
+    List<Feed> sending = connectFeeds(plan.even());
     long[] firstRows = parts.sum(ofEachFeed(FeedRows::rows));
     long lateNanos = parts.meet("ready").lateNanos();
-    Phase phase = new Phase(plan, workload, traffic, feeds.values(), firstRows);
+    Phase phase = new Phase(plan, workload, traffic, sending, firstRows);
     Underway now = new Underway(phase, monitor.sample(), lateNanos);
     underway = now;
     steadiness.begin();
     figures.recording = List.of(phase.whole);
     readersAsk = withReaders;
-    System.out.printf("%n%s begins%n", plan.name());
+    System.out.printf("%n%s begins at %s%n", plan.name(), Instant.now());
 
     List<CompletableFuture<?>> jobs = new ArrayList<>();
-    feeds.values().forEach(f -> jobs.add(crew.start("feed", () -> f.send(traffic.way, phase))));
+    sending.forEach(f -> jobs.add(crew.start("feed", () -> f.send(traffic.way, phase))));
     CompletableFuture<?> sent = CompletableFuture.allOf(jobs.toArray(CompletableFuture[]::new));
     CompletableFuture<?> aside = crew.start("peak", () -> attendPeak(phase, sent));
     await(() -> phase.progress() >= Phase.LAST_QUARTER || sent.isDone());
@@ -222,6 +259,7 @@ final class Run {
 
     Outcome outcome = outcome(now, end).withOtherParts(parts);
     underway = null;
+    outcomes.add(outcome);
     System.out.printf("%n%s, rows %,d to %,d:%n", plan.name(), now.start().rows(), end.rows());
     monitor.printCosts(now.start(), lastQuarter, end);
     loads.print();
@@ -245,25 +283,22 @@ final class Run {
         steadiness.counts());
   }
 
-  /** The first part reads the nodes' meters, and makes the disturbance. */
+  /** Makes the disturbance. The first part reads the nodes' meters too. */
   private void attendPeak(Phase phase, CompletableFuture<?> sent) {
+    Disturbance.Strike strike = phase.plan.strike();
+    Crew.Job disturb =
+        () -> {
+          await(() -> phase.progress() >= strike.at() || sent.isDone());
+          strike.apply(target, workload, replay, traffic.part == 0, figures);
+        };
+    CompletableFuture<?> disturbed = crew.start("disturbance", disturb);
     if (traffic.part == 0) {
-      Crew.Job disturb =
-          () -> {
-            await(() -> phase.progress() >= Phase.PEAK || sent.isDone());
-            furtherDuplicates.addAndGet(
-                phase
-                    .plan
-                    .disturbance()
-                    .apply(target, workload, traffic.disturbanceRows, acknowledged::get, figures));
-          };
-      CompletableFuture<?> disturbed = crew.start("disturbance", disturb);
       await(() -> phase.progress() >= Phase.LAST_QUARTER || sent.isDone());
       loads.begin(crew);
       await(() -> phase.progress() >= NEARLY_OVER || sent.isDone());
       loads.end(crew);
-      crew.await(List.of(disturbed));
     }
+    crew.await(List.of(disturbed));
   }
 
   private void await(BooleanSupplier condition) {
@@ -294,11 +329,12 @@ final class Run {
     Phase phase = now.phase();
     phase.countOverdue();
     Waits waits = phase.whole;
-    return "%sacknowledged to readable at most %.0f ms; %s"
+    return "%sacknowledged to readable at most %.0f ms; %s%s"
         .formatted(
             phase.plan.isPaced() ? "%.3f%% in time; ".formatted(waits.percentInTime()) : "",
             waits.acknowledgedToReadable.millisAt(100),
-            steadiness.counts());
+            steadiness.counts(),
+            phase.latestFeeds());
   }
 
   private void printSoFar() {
@@ -311,6 +347,7 @@ final class Run {
       outcome.printWaits();
       outcome.printVerdict(false);
     }
+    outcomes.forEach(Outcome::printSummary);
     System.out.println("Only look-ups and the feeds' running totals were checked to the end.");
     figures.printVerdict();
   }

@@ -17,6 +17,7 @@ import winnow.lab.cluster.Sql;
  */
 final class Steadiness {
   private static final int SAMPLE_MILLIS = 250;
+  static final long PATIENCE_NANOS = 2_000_000_000;
   private static final String TERM = "winnow.ledger.term";
   private static final String MARKED_DOWN = "winnow.nodes.marked.down";
 
@@ -88,12 +89,26 @@ final class Steadiness {
         unanswered);
   }
 
-  /** Samples until it is interrupted. */
+  /** The SQL addresses of the nodes that are marked down. */
+  synchronized Set<String> down() {
+    return last.down();
+  }
+
+  /** Samples until it is interrupted. A node without news may be the one that is cut off. */
   void follow(Client client) {
+    long arrivedNanos = System.nanoTime();
     while (!Thread.currentThread().isInterrupted()) {
       Pause.millis(SAMPLE_MILLIS);
+      if (isStillSince(arrivedNanos)) {
+        client.moveOn();
+        arrivedNanos = System.nanoTime();
+      }
       sample(client);
     }
+  }
+
+  private synchronized boolean isStillSince(long nanos) {
+    return expectsMovement && System.nanoTime() - Math.max(nanos, movedNanos) > PATIENCE_NANOS;
   }
 
   void sample(Client client) {
@@ -121,11 +136,11 @@ final class Steadiness {
     List<String> rows =
         Sql.rows(
             connection,
-            "SELECT id, CASE WHEN up THEN 'leads' ELSE 'down' END FROM sys.nodes"
+            "SELECT \"sql\", CASE WHEN up THEN 'leads' ELSE 'down' END FROM sys.nodes"
                 + " WHERE leader OR NOT up");
     for (String row : rows) {
       if (row.endsWith("down")) {
-        down.add(row);
+        down.add(row.substring(0, row.indexOf('|')));
       } else {
         leader = row;
       }

@@ -18,12 +18,17 @@ import winnow.lab.larchmere.Workload;
  * when such an answer has shown it, so the measured wait includes the poll and the query.
  */
 final class Tail {
+  /** The winners of each feed under a watermark. */
+  record Cut(long watermark, long[] winners) {}
+
   private record Growth(int feed, long winners, long cents, long watermark) {}
 
   private final int table;
   private final Map<Integer, Feed> localFeeds;
   private final AtomicLongArray readableWinners;
   private final Steadiness steadiness;
+  private volatile long patienceNanos = Steadiness.PATIENCE_NANOS;
+  private volatile Cut seen;
 
   Tail(
       int table,
@@ -34,6 +39,17 @@ final class Tail {
     this.localFeeds = localFeeds;
     this.readableWinners = readableWinners;
     this.steadiness = steadiness;
+    seen = new Cut(0, new long[readableWinners.length()]);
+  }
+
+  /** After this long a poll goes to another node. It grows, so that a slow poll ends somewhere. */
+  long patienceNanos() {
+    return patienceNanos;
+  }
+
+  /** What the last poll showed. */
+  Cut seen() {
+    return seen;
   }
 
   /** Follows the feeds of every load machine, until it is interrupted. */
@@ -43,13 +59,15 @@ final class Tail {
     while (!Thread.currentThread().isInterrupted()) {
       long from = watermark;
       long asked = System.nanoTime();
-      List<Growth> news = client.insisting(connection -> since(connection, from));
+      List<Growth> news = client.insisting(connection -> timed(connection, from));
       long now = System.nanoTime();
+      long[] winners = seen.winners().clone();
       for (Growth growth : news) {
         watermark = growth.watermark();
         cents[growth.feed()] += growth.cents();
-        readableWinners.addAndGet(growth.feed(), growth.winners());
+        winners[growth.feed()] = readableWinners.addAndGet(growth.feed(), growth.winners());
       }
+      seen = new Cut(watermark, winners);
       steadiness.saw(watermark);
       // Feeds without news too: a statement of nothing but resends adds no winner.
       localFeeds.forEach(
@@ -59,6 +77,16 @@ final class Tail {
             }
           });
       Pause.until(asked + pollMillis * 1_000_000);
+    }
+  }
+
+  private List<Growth> timed(Connection connection, long watermark) throws SQLException {
+    long start = System.nanoTime();
+    try {
+      return since(connection, watermark);
+    } finally {
+      long wanted = Math.max(Steadiness.PATIENCE_NANOS, 2 * (System.nanoTime() - start));
+      patienceNanos = Math.max(wanted, patienceNanos - patienceNanos / 8);
     }
   }
 

@@ -1,7 +1,10 @@
 package winnow.lab.bench;
 
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Option;
 import winnow.lab.cluster.Count;
+import winnow.lab.larchmere.Shape;
 import winnow.lab.larchmere.Way;
 
 /** How a benchmark sends its rows, and what else goes on meanwhile. */
@@ -24,6 +27,27 @@ final class TrafficOptions {
       converter = Count.class,
       description = "Sends this many of the rows first, unpaced and without readers.")
   long history;
+
+  @Option(
+      names = "--even-history",
+      description = "The history comes from all feeds alike, each as fast as it can.")
+  boolean evenHistory;
+
+  @Option(
+      names = "--then",
+      converter = Step.class,
+      description =
+          "A further phase, such as rate=0,seconds=60,even or"
+              + " rate=1.5M,seconds=120,disturb=replay,rows=50M,at=10. May be repeated.")
+  List<Phase.Plan> steps = new ArrayList<>();
+
+  @Option(
+      names = "--even-feeds",
+      description = "Adds feeds up to this number, which send in even phases only.")
+  int evenFeeds;
+
+  @Option(names = "--even-batch", description = "The rows in a statement of an unpaced even phase.")
+  int evenBatchRows = 50_000;
 
   @Option(names = "--way", description = "csv, text or binary (COPY), insert, or prepared.")
   Way way = Way.CSV;
@@ -59,8 +83,8 @@ final class TrafficOptions {
   @Option(
       names = "--disturb-rows",
       converter = Count.class,
-      description = "The rows of a replay, scatter, scatter_copy, hot_key or giant_copy.")
-  long disturbanceRows = 5_000_000;
+      description = "The disturbance's rows: 5M if not given, or ten seconds' worth in a burst.")
+  long disturbanceRows;
 
   @Option(names = "--parts", description = "How many load machines share the run, with --url.")
   int parts = 1;
@@ -68,9 +92,14 @@ final class TrafficOptions {
   @Option(names = "--part", description = "Which of them this is, from 0.")
   int part;
 
-  /** The least that a timed run with a rate will send; otherwise 0. */
-  long plannedRows() {
-    return seconds == 0 || rate == 0 ? 0 : history + rate * (seconds + floodSeconds);
+  /** A timed run with a rate takes the table's size from the least that it will send. */
+  Shape shapeOf(WorkloadOptions workload) {
+    long planned = seconds == 0 || rate == 0 ? 0 : history + rate * (seconds + floodSeconds);
+    return workload.shape(planned, evenHistory ? history : 0, evenFeeds);
+  }
+
+  Phase.Plan historyPhase() {
+    return new Phase.Plan("History", 0, 0, history, evenHistory, Disturbance.Strike.NONE);
   }
 
   Phase.Plan mainPhase(long tableRows) {
@@ -78,7 +107,8 @@ final class TrafficOptions {
       throw new IllegalArgumentException("--history must be under --rows");
     }
     String name = rate == 0 ? "The unpaced phase" : "The paced phase";
-    return new Phase.Plan(name, rate, seconds, tableRows, disturbance);
+    Disturbance.Strike strike = new Disturbance.Strike(disturbance, disturbanceRows, Phase.PEAK);
+    return new Phase.Plan(name, rate, seconds, tableRows, false, strike);
   }
 
   /** As fast as possible, with no readers. */

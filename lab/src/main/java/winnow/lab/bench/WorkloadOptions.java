@@ -50,13 +50,13 @@ final class WorkloadOptions {
   double connectionShare = 1;
 
   Shape shape() {
-    return shape(0);
+    return shape(0, 0, 0);
   }
 
   /** {@code plannedRows} is what a timed run expects to send, or 0. */
-  Shape shape(long plannedRows) {
+  Shape shape(long plannedRows, long evenRows, int evenFeeds) {
     long size = rows != null ? rows : plannedRows > 0 ? plannedRows : USUAL_ROWS;
     return new Shape(seed, size, keys, feeds, skew, hogShare, resendEvery, tables, padBytes)
-        .split(connectionShare);
+        .spread(connectionShare, evenRows, evenFeeds);
   }
 }

@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One thread's connection, which moves to the next node after a failure. */
@@ -18,11 +19,22 @@ public final class Client implements AutoCloseable {
 
   private final Endpoints endpoints;
   private final int answerTimeoutSeconds;
-  private int node;
+  private final IntUnaryOperator nextNode;
+  private final Tether tether = new Tether();
+  private volatile int node;
+  private volatile long calledNanos;
+  private volatile boolean calling;
   private long failures;
   private @Nullable Connection connection;
 
   public Client(Endpoints endpoints, int firstNode, int answerTimeoutSeconds) {
+    this(endpoints, firstNode, answerTimeoutSeconds, failed -> (failed + 1) % endpoints.size());
+  }
+
+  /** {@code nextNode} says where to go from a node that has failed. */
+  public Client(
+      Endpoints endpoints, int firstNode, int answerTimeoutSeconds, IntUnaryOperator nextNode) {
+    this.nextNode = nextNode;
     this.endpoints = endpoints;
     this.node = Math.floorMod(firstNode, endpoints.size());
     this.answerTimeoutSeconds = answerTimeoutSeconds;
@@ -39,7 +51,7 @@ public final class Client implements AutoCloseable {
 
   /** A client for another thread, which starts this many nodes further on. */
   public Client beside(int nodes) {
-    return new Client(endpoints, node + nodes, answerTimeoutSeconds);
+    return new Client(endpoints, node + nodes, answerTimeoutSeconds, nextNode);
   }
 
   /** The node that the next call goes to. */
@@ -51,17 +63,37 @@ public final class Client implements AutoCloseable {
     return failures;
   }
 
+  /** How long the attempt in hand has taken, or 0. Any thread may ask. */
+  public long waitedNanos() {
+    return calling ? System.nanoTime() - calledNanos : 0;
+  }
+
+  /** Makes the attempt in hand fail as if its connection were lost. Any thread may call it. */
+  public void interrupt() {
+    tether.cut();
+  }
+
   /** Makes one attempt. */
   public <T> T once(Call<T> call) throws SQLException {
     try {
-      if (connection == null) {
-        connection = endpoints.connect(node, answerTimeoutSeconds);
-      }
-      return call.on(connection);
+      return attempt(call);
     } catch (SQLException failure) {
       failures++;
       moveOn();
       throw failure;
+    }
+  }
+
+  private <T> T attempt(Call<T> call) throws SQLException {
+    calledNanos = System.nanoTime();
+    calling = true;
+    try {
+      if (connection == null) {
+        connection = tether.connect(endpoints, node, answerTimeoutSeconds);
+      }
+      return call.on(connection);
+    } finally {
+      calling = false;
     }
   }
 
@@ -107,7 +139,19 @@ public final class Client implements AutoCloseable {
 
   public void moveOn() {
     close();
-    node = (node + 1) % endpoints.size();
+    node = nextNode.applyAsInt(node);
+  }
+
+  public void moveTo(int other) {
+    if (other != node) {
+      close();
+      node = other;
+    }
+  }
+
+  /** The address of {@link #node}. */
+  public String host() {
+    return endpoints.hosts().get(node);
   }
 
   @Override
@@ -115,6 +159,7 @@ public final class Client implements AutoCloseable {
     Connection old = connection;
     connection = null;
     if (old != null) {
+      tether.cut();
       abandon(old);
     }
   }

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
  */
 public record Endpoints(
     List<String> hosts, String user, String password, String database, String options) {
+  public static final int DRIVERS_PORT = 5432;
   private static final Pattern URL =
       Pattern.compile("postgres(?:ql)?://(?:([^:@/]+)(?::([^@]*))?@)?([^/?]+)/?([^?]*)\\??(.*)");
   private static final int CONNECT_TIMEOUT_SECONDS = 5;
@@ -46,6 +47,11 @@ public record Endpoints(
     List<String> hosts =
         IntStream.range(0, nodes).mapToObj(i -> "127.0.0.1:" + (firstPort + i)).toList();
     return new Endpoints(hosts, "winnow", "", "winnow", "");
+  }
+
+  Endpoints withOption(String option) {
+    return new Endpoints(
+        hosts, user, password, database, options.isEmpty() ? option : options + "&" + option);
   }
 
   public int size() {

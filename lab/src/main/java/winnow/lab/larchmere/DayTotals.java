@@ -9,6 +9,17 @@ import java.util.PriorityQueue;
 
 /** The running groups of one business day. */
 final class DayTotals {
+  /**
+   * A day of 500 million rows has 100 million pairs of account and symbol. Past this many rows only
+   * the 300,000 most common are netted: another has about 5 trades by then, and would need the
+   * largest possible amount over a dozen times to reach the top 100. Were one to do so, a right
+   * answer would be called wrong.
+   */
+  static final long ROWS_WITH_ALL_PAIRS = 16_000_000;
+
+  private static final int RAREST_PAIR = 30_000;
+  private static final int LEAST_SLOTS = 1 << 16;
+
   private final Workload workload;
   private final int day;
   private final long[] taken;
@@ -21,12 +32,14 @@ final class DayTotals {
   private long[] netQuantity;
   private long[] netCents;
   private int pairCount;
+  private long rows;
+  private int rarest = Integer.MAX_VALUE;
 
   DayTotals(Workload workload, int day, boolean netting) {
     this.workload = workload;
     this.day = day;
     taken = new long[workload.shape().feeds()];
-    pairs = new int[netting ? 1 << 16 : 0];
+    pairs = new int[netting ? LEAST_SLOTS : 0];
     netQuantity = new long[pairs.length];
     netCents = new long[pairs.length];
   }
@@ -39,15 +52,24 @@ final class DayTotals {
   }
 
   void advanceTo(long[] cut) {
+    long[] wanted = new long[taken.length];
+    for (int feed = 0; feed < taken.length; feed++) {
+      wanted[feed] =
+          Math.min(cut[feed], workload.firstOf(feed, day + 1)) - workload.firstOf(feed, day);
+      if (taken[feed] < wanted[feed]) {
+        answers.clear();
+        rows += wanted[feed] - taken[feed];
+      }
+    }
+    if (rows > ROWS_WITH_ALL_PAIRS && rarest > RAREST_PAIR && pairs.length > 0) {
+      rarest = RAREST_PAIR;
+      rebuild(16 * LEAST_SLOTS);
+    }
     Trade trade = new Trade();
     for (int feed = 0; feed < taken.length; feed++) {
-      long first = day * workload.winnersPerDay(feed);
-      long wanted = Math.min(cut[feed] - first, workload.winnersPerDay(feed));
-      if (taken[feed] < wanted) {
-        answers.clear();
-      }
-      for (; taken[feed] < wanted; taken[feed]++) {
-        if (workload.winner(feed, first + taken[feed], trade).day == day) {
+      long first = workload.firstOf(feed, day);
+      for (; taken[feed] < wanted[feed]; taken[feed]++) {
+        if (workload.terms(feed, first + taken[feed], day, trade).day == day) {
           add(bySymbol, trade.symbol, trade);
           net(trade);
         }
@@ -56,12 +78,12 @@ final class DayTotals {
   }
 
   private void net(Trade trade) {
-    if (pairs.length > 0) {
+    if (pairs.length > 0 && Workload.rarity(trade.account, trade.symbol) <= rarest) {
       int sign = trade.buy ? 1 : -1;
       int pair = 1 + trade.account * Workload.SYMBOLS + trade.symbol;
       net(pair, (long) sign * trade.quantity, sign * trade.cents);
       if (pairCount > pairs.length / 4 * 3) {
-        grow();
+        rebuild(2 * pairs.length);
       }
     }
   }
@@ -69,7 +91,7 @@ final class DayTotals {
   private void net(int pair, long quantity, long cents) {
     int slot = (int) (((Workload.mix(pair) >>> 32) * pairs.length) >>> 32);
     while (pairs[slot] != 0 && pairs[slot] != pair) {
-      slot = (slot + 1) % pairs.length;
+      slot = (slot + 1) & (pairs.length - 1);
     }
     pairCount += pairs[slot] == 0 ? 1 : 0;
     pairs[slot] = pair;
@@ -77,16 +99,18 @@ final class DayTotals {
     netCents[slot] += cents;
   }
 
-  private void grow() {
+  private void rebuild(int slots) {
     int[] oldPairs = pairs;
     long[] quantity = netQuantity;
     long[] cents = netCents;
-    pairs = new int[2 * oldPairs.length];
+    pairs = new int[slots];
     netQuantity = new long[pairs.length];
     netCents = new long[pairs.length];
     pairCount = 0;
     for (int slot = 0; slot < oldPairs.length; slot++) {
-      if (oldPairs[slot] != 0) {
+      int pair = oldPairs[slot] - 1;
+      if (pair >= 0
+          && Workload.rarity(pair / Workload.SYMBOLS, pair % Workload.SYMBOLS) <= rarest) {
         net(oldPairs[slot], quantity[slot], cents[slot]);
       }
     }

@@ -53,7 +53,11 @@ public final class Oracle {
     Map<Question, Digest> answers = new ConcurrentHashMap<>();
     sweepHistory(workload, overHistory, answers);
     Runtime runtime = Runtime.getRuntime();
-    long fitting = runtime.maxMemory() / 2 / workload.shape().rowsPerDay() / BYTES_PER_ROW_OF_DAY;
+    long fitting =
+        runtime.maxMemory()
+            / 2
+            / Math.min(workload.shape().rowsPerDay(), DayTotals.ROWS_WITH_ALL_PAIRS)
+            / BYTES_PER_ROW_OF_DAY;
     int daysAtOnce = Math.clamp(fitting, 1, runtime.availableProcessors());
     try (ForkJoinPool pool = new ForkJoinPool(daysAtOnce)) {
       pool.submit(
@@ -93,7 +97,7 @@ public final class Oracle {
       Report report = questions.get(i).report();
       long count = sums.get(3 * i);
       String quantity = report == Report.R1 ? "" : "|" + (count == 0 ? "" : sums.get(3 * i + 1));
-      String amount = count == 0 ? "" : Spelling.money(sums.get(3 * i + 2));
+      String amount = count == 0 ? "" : Spelling.unsignedMoney(sums.get(3 * i + 2));
       answers.put(questions.get(i), Digest.of(report, List.of(count + quantity + "|" + amount)));
     }
   }
@@ -110,12 +114,12 @@ public final class Oracle {
       Question question = questions.get(i);
       long end = Math.min(question.cut()[feed], piece.from() + PIECE_ROWS);
       for (; ordinal < end; ordinal++) {
-        workload.winner(feed, ordinal, trade);
+        workload.terms(feed, ordinal, 0, trade);
         DayTotals.add(totals, trade.account, trade);
         DayTotals.add(totals, allAccounts, trade);
       }
       int account = question.report() == Report.R1 ? allAccounts : question.argument();
-      for (int sum = 0; sum < 3; sum++) {
+      for (int sum = 0; sum < 3 && ordinal > piece.from(); sum++) {
         sums.addAndGet(3 * i + sum, totals[3 * account + sum]);
       }
     }

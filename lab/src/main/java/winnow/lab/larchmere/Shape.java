@@ -10,7 +10,9 @@ import java.util.Locale;
  * @param resendEvery one row in this many repeats a key; 0 for none
  * @param padBytes when above 0, each row has a further text column of this length
  * @param sources how many of the feeds the Zipf law is over. The others are further connections of
- *     those that send more than {@code mostShare} of the rows, to the same node.
+ *     those that send more than {@code mostShare} of the rows, to the same node. Any beyond those
+ *     send only when all feeds send alike.
+ * @param evenRows this many of the table's first rows come from all feeds alike
  */
 public record Shape(
     long seed,
@@ -23,7 +25,8 @@ public record Shape(
     int tables,
     int padBytes,
     int sources,
-    double mostShare) {
+    double mostShare,
+    long evenRows) {
   private static final long LEAST_ROWS_PER_DAY = 5_000_000;
   private static final double LEAST_CONNECTION_SHARE = 0.0001;
   private static final int DAYS = 80;
@@ -56,27 +59,31 @@ public record Shape(
       int resendEvery,
       int tables,
       int padBytes) {
-    this(seed, rows, keys, feeds, skew, hogShare, resendEvery, tables, padBytes, feeds, 1);
+    this(seed, rows, keys, feeds, skew, hogShare, resendEvery, tables, padBytes, feeds, 1, 0);
   }
 
-  /** The same rows from each node, with no connection carrying more than this share of all. */
-  public Shape split(double share) {
+  /**
+   * The same rows from each node, with no connection carrying more than {@code share} of all. They
+   * follow {@code history} even rows, and there are at least {@code leastFeeds} feeds.
+   */
+  public Shape spread(double share, long history, int leastFeeds) {
     if (!(share >= LEAST_CONNECTION_SHARE && share <= 1)) {
       throw new IllegalArgumentException("--connection-share takes 0.0001 to 1");
     }
-    int connections = Workload.sourceOfEachFeed(sourceShares(), share).length;
+    int all = Math.max(leastFeeds, Workload.sourceOfEachFeed(sourceShares(), share).length);
     return new Shape(
         seed,
         rows,
         keys,
-        connections,
+        all,
         skew,
         hogShare,
         resendEvery,
         tables,
         padBytes,
         sources,
-        share);
+        share,
+        history);
   }
 
   double[] sourceShares() {
@@ -105,7 +112,7 @@ public record Shape(
   }
 
   public String toText() {
-    return "%d %d %s %d %s %s %d %d %d %d %s"
+    return "%d %d %s %d %s %s %d %d %d %d %s %d"
         .formatted(
             seed,
             rows,
@@ -117,7 +124,8 @@ public record Shape(
             tables,
             padBytes,
             sources,
-            mostShare);
+            mostShare,
+            evenRows);
   }
 
   public static Shape fromText(String text) {
@@ -133,6 +141,7 @@ public record Shape(
         Integer.parseInt(words[7]),
         Integer.parseInt(words[8]),
         Integer.parseInt(words[9]),
-        Double.parseDouble(words[10]));
+        Double.parseDouble(words[10]),
+        Long.parseLong(words[11]));
   }
 }

@@ -43,9 +43,8 @@ public final class Spelling {
     int feed = trade.keyFeed;
     long ordinal = trade.keyOrdinal;
     if (keys != Shape.Keys.RANDOM) {
-      long day = ordinal / workload.winnersPerDay(feed);
-      int counter = (int) (ordinal - day * workload.winnersPerDay(feed));
-      out.int32(letters(feed)).put('-').put(COMPACT_DATES[(int) day + Workload.MAX_LATE_DAYS]);
+      int counter = trade.keyCounter;
+      out.int32(letters(feed)).put('-').put(COMPACT_DATES[trade.keyDay + Workload.MAX_LATE_DAYS]);
       out.put('-').digits(0, 2).digits(counter / 10_000, 4).digits(counter % 10_000, 4);
     }
     if (keys == Shape.Keys.LONG) {
@@ -103,6 +102,11 @@ public final class Spelling {
 
   public static String money(long cents) {
     return BigDecimal.valueOf(cents, 2).toPlainString();
+  }
+
+  /** For a sum of amounts, which passes 2^63 cents at about 40 billion rows. */
+  static String unsignedMoney(long cents) {
+    return new BigDecimal(Long.toUnsignedString(cents)).movePointLeft(2).toPlainString();
   }
 
   public static LocalDateTime midnight(int day) {

@@ -6,6 +6,8 @@ public final class Trade {
   int keyFeed;
 
   long keyOrdinal;
+  int keyDay;
+  int keyCounter;
   int feed;
 
   /** Days since {@link Spelling#FIRST_DAY}; negative for a late row. */

@@ -23,6 +23,8 @@ public final class Workload {
   private final double[] shares;
   private final int[] sources;
   private final long[] winnersPerDay;
+  private final int evenDays;
+  private final long evenWinnersPerDay;
 
   public Workload(Shape shape) {
     this.shape = shape;
@@ -33,10 +35,15 @@ public final class Workload {
         IntStream.of(sources)
             .mapToDouble(source -> whole[source] / Math.ceil(whole[source] / shape.mostShare()))
             .toArray();
+    evenDays = (int) Math.ceilDiv(shape.evenRows(), shape.rowsPerDay());
+    evenWinnersPerDay = Math.max(1, winnersAmong(0, shape.rowsPerDay() / shape.feeds()));
     winnersPerDay =
         IntStream.range(0, shape.feeds())
             .mapToLong(
-                feed -> Math.max(1, winnersAmong(feed, rowsBefore(feed, shape.rowsPerDay()))))
+                feed ->
+                    feed < shares.length
+                        ? Math.max(1, winnersAmong(feed, usualRows(feed, shape.rowsPerDay())))
+                        : evenWinnersPerDay)
             .toArray();
   }
 
@@ -61,11 +68,17 @@ public final class Workload {
 
   /** Connections with one source go to one node. */
   public int sourceOf(int feed) {
-    return sources[feed];
+    return feed < sources.length ? sources[feed] : feed;
   }
 
+  /** Its part of the usual mix, which is 0 for a feed that sends only when all send alike. */
   public double share(int feed) {
-    return shares[feed];
+    return feed < shares.length ? shares[feed] : 0;
+  }
+
+  /** The feeds with a share come first, and there are this many. */
+  public int usualFeeds() {
+    return shares.length;
   }
 
   public int tableOf(int feed) {
@@ -86,12 +99,23 @@ public final class Workload {
 
   /** How many of the run's first {@code position} rows are this feed's. */
   public long rowsBefore(int feed, long position) {
+    long even = Math.min(position, shape.evenRows());
+    return evenRows(feed, even) + usualRows(feed, position - even);
+  }
+
+  /** How many of these rows are this feed's, when all send alike. */
+  public long evenRows(int feed, long rows) {
+    return (rows + feed) / shape.feeds();
+  }
+
+  /** How many of these rows are this feed's, in the usual mix. */
+  public long usualRows(int feed, long rows) {
     if (feed > 0) {
-      return (long) (position * shares[feed]);
+      return (long) (rows * share(feed));
     }
-    long rest = position;
+    long rest = rows;
     for (int other = 1; other < shares.length; other++) {
-      rest -= rowsBefore(other, position);
+      rest -= usualRows(other, rows);
     }
     return rest;
   }
@@ -125,6 +149,19 @@ public final class Workload {
     return winnersPerDay[feed];
   }
 
+  /** The business day of a feed's winner, unless that is a late row. */
+  public int dayOf(int feed, long ordinal) {
+    long afterEven = ordinal - evenDays * evenWinnersPerDay;
+    return (int)
+        (afterEven < 0 ? ordinal / evenWinnersPerDay : evenDays + afterEven / winnersPerDay[feed]);
+  }
+
+  /** The ordinal of a feed's first winner on that day. */
+  public long firstOf(int feed, int day) {
+    int even = Math.min(day, evenDays);
+    return even * evenWinnersPerDay + (day - even) * winnersPerDay[feed];
+  }
+
   /** Independent random bits for each stream; for one stream, different for every row. */
   long bits(int feed, long ordinal, int stream) {
     return mix((((long) feed << 40 | ordinal) ^ salt) * GOLDEN + stream * 0xD1B54A32D192ED03L);
@@ -132,14 +169,22 @@ public final class Workload {
 
   /** Fills in a winner. */
   public Trade winner(int feed, long ordinal, Trade trade) {
-    long terms = bits(feed, ordinal, 0);
-    long perDay = winnersPerDay[feed];
+    int day = dayOf(feed, ordinal);
+    long perDay = day < evenDays ? evenWinnersPerDay : winnersPerDay[feed];
     trade.keyFeed = feed;
     trade.keyOrdinal = ordinal;
+    trade.keyDay = day;
+    trade.keyCounter = (int) (ordinal - firstOf(feed, day));
     trade.feed = feed;
-    trade.day = (int) (ordinal / perDay);
     trade.millisOfDay =
-        OPENING_MILLIS + (int) ((double) (ordinal - trade.day * perDay) / perDay * TRADING_MILLIS);
+        OPENING_MILLIS + (int) ((double) trade.keyCounter / perDay * TRADING_MILLIS);
+    return terms(feed, ordinal, day, trade);
+  }
+
+  /** Fills in only what reports add up or group by, which is quicker. */
+  Trade terms(int feed, long ordinal, int day, Trade trade) {
+    long terms = bits(feed, ordinal, 0);
+    trade.day = day;
     if ((int) (terms >>> 40) % LATE_EVERY == 0) {
       trade.day = -MIN_LATE_DAYS - (int) ((mix(terms) >>> 1) % (MAX_LATE_DAYS - MIN_LATE_DAYS));
     }
@@ -153,11 +198,16 @@ public final class Workload {
   }
 
   /** Turns a winner into another feed's conflicting report of the same trade. */
-  static void contradict(Trade trade, int feed) {
+  public static void contradict(Trade trade, int feed) {
     trade.feed = feed;
     trade.quantity += 7;
     trade.day += (int) (trade.keyOrdinal & 1);
     priced(trade);
+  }
+
+  /** About how many times as often the most common pair of account and symbol trades. */
+  static int rarity(int account, int symbol) {
+    return ACCOUNT.rank(account) * SYMBOL.rank(symbol);
   }
 
   private static Trade priced(Trade trade) {

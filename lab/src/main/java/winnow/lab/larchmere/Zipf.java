@@ -11,11 +11,16 @@ final class Zipf {
   /** For each id: the chance of keeping it in the high half, and its alias in the low half. */
   private final long[] cells;
 
+  private final char[] ranks;
+
   Zipf(int ids) {
+    ranks = new char[ids];
     double[] shares = shares(ids, 1);
     double[] weight = new double[ids];
     for (int rank = 0; rank < ids; rank++) {
-      weight[(int) ((rank + 1) * SCATTER % ids)] = shares[rank] * ids;
+      int id = (int) ((rank + 1) * SCATTER % ids);
+      weight[id] = shares[rank] * ids;
+      ranks[id] = (char) (rank + 1);
     }
     ArrayDeque<Integer> light = new ArrayDeque<>();
     ArrayDeque<Integer> heavy = new ArrayDeque<>();
@@ -39,6 +44,11 @@ final class Zipf {
         IntStream.range(0, ranks).mapToDouble(r -> Math.pow(r + 1, -exponent)).toArray();
     double total = Arrays.stream(weights).sum();
     return Arrays.stream(weights).map(weight -> weight / total).toArray();
+  }
+
+  /** 1 for the most popular id. */
+  int rank(int id) {
+    return ranks[id];
   }
 
   int draw(long randomBits) {

@@ -3,13 +3,19 @@ package winnow.lab.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -18,6 +24,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import picocli.CommandLine;
+import winnow.lab.cluster.Client;
+import winnow.lab.cluster.Crew;
+import winnow.lab.cluster.Endpoints;
+import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.cluster.Sql;
 import winnow.lab.larchmere.Shape;
@@ -52,13 +62,15 @@ class BenchTest {
   }
 
   @Test
-  void twoPartsShareATimedRunAndItsFlood() throws Exception {
+  void twoPartsShareEveryKindOfPhase() throws Exception {
     try (Connection connection = cluster.connect(0)) {
       Sql.execute(connection, "DROP TABLE IF EXISTS trades");
       Sql.execute(connection, "DROP TABLE IF EXISTS bench_shape");
     }
     String options =
         "--history=3k --rate=5k --seconds=2 --flood=1 --batch=200 --feeds=10 --readers=4 --active=4"
+            + " --even-history --even-feeds=16 --even-batch=100 --then=seconds=1,even"
+            + " --then=rate=5k,seconds=1,disturb=replay,rows=40k,at=0"
             + " --think=50 --connection-share=0.2 --parts=2 --part=";
     try (ExecutorService pool = Executors.newFixedThreadPool(2)) {
       Future<Integer> first = pool.submit(() -> bench(options + 0));
@@ -66,7 +78,9 @@ class BenchTest {
       assertThat(List.of(first.get(), second.get())).containsOnly(0);
     }
     try (Connection connection = cluster.connect(0)) {
-      assertThat(Sql.number(connection, "SELECT count(*) FROM raw.trades")).isGreaterThan(13_000);
+      assertThat(Sql.number(connection, "SELECT count(*) FROM raw.trades")).isGreaterThan(58_000);
+      assertThat(Sql.number(connection, "SELECT count(*) FROM excluded.trades WHERE feed_id = 16"))
+          .isPositive();
     }
   }
 
@@ -85,6 +99,29 @@ class BenchTest {
     assertThat(outcome.whole().overdueRows + outcome.whole().dueToReadable.count())
         .isEqualTo(10_000_000);
     assertThat(outcome.whole().percentInTime()).isLessThan(10);
+  }
+
+  @Test
+  void aClientLeavesASilentNodeOnlyOnceItIsMarkedDown() throws Exception {
+    try (ServerSocket silent = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
+        Crew crew = new Crew()) {
+      String host = "127.0.0.1:" + silent.getLocalPort();
+      Set<String> down = ConcurrentHashMap.newKeySet();
+      String live = cluster.endpoints().hosts().getFirst();
+      Lookout lookout =
+          new Lookout(
+              Endpoints.parse("postgresql://" + host + "," + live + "/?sslmode=disable"),
+              () -> down);
+      crew.start("lookout", lookout::follow);
+      try (Client client = lookout.client(0, 170)) {
+        CompletableFuture<?> answered = crew.start("ask", () -> client.number("SELECT 1"));
+        Pause.millis(1500);
+        assertThat(answered).isNotDone();
+        down.add(host);
+        answered.get(20, TimeUnit.SECONDS);
+        assertThat(client.host()).isEqualTo(live);
+      }
+    }
   }
 
   @Test
