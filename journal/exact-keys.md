@@ -20,7 +20,13 @@ offsets. That is what such a column means.
 **JSON.** Jackson decodes overlong and surrogate byte sequences, so `C1 81` became `A`. A strict decoder in front of it fails a
 whole buffer early and loses the line, so `Utf8Stream` hands on everything before the fault first.
 
-**Leading zeros.** `007` and `7` are one number, and COPY takes both. In a file they may be two identifiers. Refusing all leading
-zeros would stop fixed-width files, and refusing them only in a table that the load made would let the second try through. Two
-spellings of a number differ in length and the longer is padded, so `load` refuses a key column in which a padded value is
-longer than any other value. It cannot see that across separate loads.
+**Leading zeros.** `007` and `7` are one number, and COPY takes both, as PostgreSQL does. In a file they may be two identifiers.
+
+| Option for `winnow load` | Against it |
+|---|---|
+| Refuse a key column in which a padded value is longer than another value (built first) | It saw only one load. A file of `7` and a later one of `007` merged. |
+| Refuse padding only in a table that a load made | The catalog would have to remember it, and a table made from the printed proposal would slip through. |
+| Make every guessed key text | `WHERE id = 7` and joins with numbers would fail, and existing tables stay exposed. |
+| Refuse each padded key by itself (chosen) | Fixed-width files need `--keys-are-numbers`. |
+
+A plus sign (telephone numbers) and an exponent (`12E3` as a code) are treated alike.

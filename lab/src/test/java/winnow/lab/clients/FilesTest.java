@@ -184,6 +184,10 @@ class FilesTest {
             "--key");
     assertThat(run("load orders " + file + " --key order_no"))
         .endsWith("1 rows sent: 1 new, 0 duplicate\n");
+    Path later = write("Order No,Code\n001,a\n".getBytes(UTF_8));
+    assertThat(run("load orders " + later)).contains("line 2", "\"001\"", "No rows were stored");
+    assertThat(run("load orders " + later + " --keys-are-numbers"))
+        .endsWith("1 rows sent: 0 new, 1 duplicate\n");
   }
 
   @Test

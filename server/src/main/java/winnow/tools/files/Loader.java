@@ -8,10 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
@@ -42,8 +40,6 @@ public final class Loader {
 
   /** Whether the table's types were guessed by this load. */
   private boolean made;
-
-  private final Map<String, Spellings> spellings = new HashMap<>();
 
   public Loader(Client client, Reading reading, Progress progress, PrintWriter out) {
     this.client = client;
@@ -151,13 +147,7 @@ public final class Loader {
 
   private void send(Path file, Table table, Records records, List<Line> first)
       throws IOException, SQLException {
-    RowEncoder encoder =
-        new RowEncoder(
-            table,
-            records,
-            first,
-            reading,
-            (name, key) -> spellings.computeIfAbsent(name, _ -> new Spellings(key, made)));
+    RowEncoder encoder = new RowEncoder(table, records, first, reading, made);
     Sender sender = new Sender(client, Schema.target(table, encoder.fields()), encoder);
     try (ReadAhead<List<Rows>> more =
         new ReadAhead<>(() -> take(() -> records.next(encoder), ROWS_AT_ONCE))) {

@@ -95,6 +95,11 @@ public final class Reading {
   boolean round;
 
   @Option(
+      names = "--keys-are-numbers",
+      description = "In a key column of numbers, 007, +7 and 7e0 are the key 7.")
+  boolean keysAreNumbers;
+
+  @Option(
       names = "--date-order",
       paramLabel = "dmy|mdy",
       description = "Settles dates such as 01/02/2026.")

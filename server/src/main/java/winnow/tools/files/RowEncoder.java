@@ -2,7 +2,6 @@ package winnow.tools.files;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Field;
@@ -27,19 +26,14 @@ final class RowEncoder {
   private final Reading reading;
   private final Numbers numbers;
 
-  /** {@code spellings} has the watcher of a column, given its name and whether it is in the key. */
-  RowEncoder(
-      Table table,
-      Records records,
-      List<Line> first,
-      Reading reading,
-      BiFunction<String, Boolean, Spellings> spellings) {
+  /** The types are {@code guessed} if this load made the table from a file that gives none. */
+  RowEncoder(Table table, Records records, List<Line> first, Reading reading, boolean guessed) {
     this.reading = reading;
     this.numbers = new Numbers(reading, records.hintsAtDecimalComma());
     List<String> names =
         records.names().isEmpty() ? byPosition(table, first.getFirst()) : records.names();
     for (int cell = 0; cell < names.size(); cell++) {
-      match(table, names, cell, spellings);
+      match(table, names, cell, guessed);
     }
     for (Field field : table.fields()) {
       if (field.notNull() && !fields().contains(field)) {
@@ -75,8 +69,7 @@ final class RowEncoder {
     return names;
   }
 
-  private void match(
-      Table table, List<String> names, int cell, BiFunction<String, Boolean, Spellings> spellings) {
+  private void match(Table table, List<String> names, int cell, boolean guessed) {
     String name = names.get(cell);
     int column = Headers.column(table, name);
     if (column >= 0) {
@@ -90,7 +83,7 @@ final class RowEncoder {
         }
       }
       boolean key = table.key().contains(column);
-      sources.add(new Source(cell, field, key, spellings.apply(field.name(), key)));
+      sources.add(new Source(cell, field, key, Spellings.of(field.type(), key, guessed, reading)));
     } else if (!reading.skipUnknownColumns) {
       if (!name.isBlank()) {
         throw Problems.of(
@@ -180,8 +173,10 @@ final class RowEncoder {
     if (kind.isTime()) {
       value = Dates.clean(value, kind, reading);
     } else if (kind.isNumber()) {
-      source.spellings().require(cell);
       value = numbers.clean(value, given, field.type(), source.key());
+      if (!Numbers.isNumber(given) || source.spellings() == Spellings.GUESSED_KEY) {
+        source.spellings().require(cell);
+      }
     }
     byte[] bytes = Texts.utf8(value);
     escape(bytes, 0, bytes.length, out);

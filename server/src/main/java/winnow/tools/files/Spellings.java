@@ -1,29 +1,39 @@
 package winnow.tools.files;
 
+import winnow.base.row.Type;
+
 /**
- * Watches how the files of a load write one column's numbers, since 007 and 7 may be different
- * identifiers that a number's column would make the same. Safe from any thread.
+ * The ways of writing a number that a column takes, since 007 and 7 may be different identifiers
+ * that a number's column would make the same. Each value is judged by itself, because its twin may
+ * come in another load.
  */
-final class Spellings {
-  private final boolean key;
-  private final boolean guessed;
+enum Spellings {
+  ANY,
 
-  /** Two spellings of one number differ in length, and the longer has leading zeros. */
-  private volatile int fewestDigits = Integer.MAX_VALUE;
+  /** In a key of whole numbers: no leading zero, plus sign or exponent. */
+  WHOLE_KEY,
 
-  private volatile int mostPaddedDigits;
+  /** In a key of other numbers: no leading zero or plus sign. */
+  KEY,
 
-  /** A column is {@code guessed} if only the first rows of a file made it a number's. */
-  Spellings(boolean key, boolean guessed) {
-    this.key = key;
-    this.guessed = guessed;
+  /** Only the first rows of a file made it a number's column: no leading zero. */
+  GUESSED,
+
+  /** The same for a key: only as it will be shown. */
+  GUESSED_KEY;
+
+  static Spellings of(Type type, boolean key, boolean guessed, Reading reading) {
+    if (guessed) {
+      return key ? GUESSED_KEY : GUESSED;
+    }
+    return !key || reading.keysAreNumbers ? ANY : type.kind().isInteger() ? WHOLE_KEY : KEY;
   }
 
   void require(String value) {
-    if (accepts(value.strip()) && !(key && guessed && !value.matches(TableProposal.WHOLE))) {
+    if (this == GUESSED_KEY ? value.matches(TableProposal.WHOLE) : accepts(value.strip())) {
       return;
     }
-    throw guessed
+    throw this == GUESSED || this == GUESSED_KEY
         ? Problems.of(
             "\""
                 + value
@@ -32,38 +42,26 @@ final class Spellings {
         : Problems.of(
             "\""
                 + value
-                + "\" is among keys with and without leading zeros, so different keys could become one",
-            "Use a text column, or write all keys alike.");
+                + "\" is a key with leading zeros, a plus sign or an exponent, so different keys could become one",
+            "Use a text column. If 007 and 7 are the same key, say --keys-are-numbers.");
   }
 
-  /** Notes a number without blanks around it, unless it may be confused with another. */
+  /** For a number without blanks around it. */
   boolean accepts(CharSequence value) {
-    if (!key && !guessed) {
+    if (this == ANY || value.isEmpty()) {
       return true;
     }
-    int first = !value.isEmpty() && (value.charAt(0) == '-' || value.charAt(0) == '+') ? 1 : 0;
-    int digits = 0;
-    for (int at = first; at < value.length() && value.charAt(at) != '.'; at++) {
-      digits++;
-    }
-    boolean padded =
-        digits > 1 && value.charAt(first) == '0' && Character.isDigit(value.charAt(first + 1));
-    if (guessed) {
-      return !padded;
-    }
-    return digits == 0
-        || (digits >= fewestDigits && (!padded || digits <= mostPaddedDigits))
-        || note(digits, padded);
-  }
-
-  private synchronized boolean note(int digits, boolean padded) {
-    int fewest = Math.min(fewestDigits, digits);
-    int most = Math.max(mostPaddedDigits, padded ? digits : 0);
-    if (most > fewest) {
+    int first = "-+\u2212".indexOf(value.charAt(0)) >= 0 ? 1 : 0;
+    if (first + 1 < value.length()
+        && value.charAt(first) == '0'
+        && Character.isDigit(value.charAt(first + 1))) {
       return false;
     }
-    fewestDigits = fewest;
-    mostPaddedDigits = most;
-    return true;
+    for (int at = 1; this == WHOLE_KEY && at < value.length(); at++) {
+      if (value.charAt(at) == 'e' || value.charAt(at) == 'E') {
+        return false;
+      }
+    }
+    return this == GUESSED || value.charAt(0) != '+';
   }
 }

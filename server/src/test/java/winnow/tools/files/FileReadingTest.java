@@ -62,7 +62,11 @@ class FileReadingTest {
         form(NOTES, TABS + "1\ta\\nb\t\\N\n2\t\t2", "--quoting=backslash", "1|a\\nb|\\N\n2||2"),
         form(NOTES, "1|a|1|\n2|b|2|\n", "", "1|a|1\n2|b|2"),
         form(NOTES, "k;v;n\n1;a;1;\n", "", "1|a|1"),
-        form(NOTES, "k,v,n\n009,a,1\n010,b,1\n1000,c,1", "", "009|a|1\n010|b|1\n1000|c|1"),
+        form(
+            NOTES,
+            "k,v,n\n009,a,1\n010,b,1\n1000,c,1",
+            "--keys-are-numbers",
+            "009|a|1\n010|b|1\n1000|c|1"),
         form(NOTES, "[[1, \"a\", 1.5],\n[2, null, 2]]", "", "1|a|1.5\n2|\\N|2"),
         form(NOTES, "[\"n\", \"k\"]\n[1.5, 1]\n", "", "1.5|1"),
         form(
@@ -104,6 +108,11 @@ class FileReadingTest {
         form(NOTES, TABS + "1\t\"a \\\"b\\\"\"\t1", "", "line 2: text follows the closing quote.*"),
         form(NOTES, "k,v,n\n1,a\0b,1", "", "line 2: a zero byte.*"),
         form(NOTES, "k,v,n\n5,a,1\n05,b,1", "", "line 3, column k: .*leading zeros.*"),
+        form(NOTES, "k,v,n\n005,a,1\n006,b,1", "", "line 2, column k: .*leading zeros.*"),
+        form(NOTES, "k,v,n\n+44,a,1", "", "line 2, column k: .*plus sign.*"),
+        form(NOTES, "k,v,n\n12E3,a,1", "", "line 2, column k: .*exponent.*"),
+        form(NOTES, "{\"k\": \"-05\"}", "", "line 1, column k: .*leading zeros.*"),
+        form(table(Type.numeric(9, 1)), "k\n01.5", "", "line 2, column k: .*leading zeros.*"),
         form(NOTES, "k,v,n\n4.503599627370497e+18,a,1", "", ".*floating-point.*"),
         form(NOTES, "{\"k\": 9007199254740992.0}", "", ".*floating-point.*"),
         form(NOTES, "{\"k\": 1, \"n\": \"12,500\"}", "", ".*decimal mark or a thousands separator"),
@@ -135,9 +144,8 @@ class FileReadingTest {
     assertThat(proposed("k,v\n3.1,3.1\n3.10,3.10")).contains("k text", "v numeric(18,2)");
     assertThat(proposed("k\n2027-02-03 04:05:06.0000001")).contains("k text");
     assertThat(proposed("{\"k\": 1, \"K\": 2}")).contains("k bigint", "\"K\" bigint", "KEY (k)");
-    assertThatThrownBy(() -> new Spellings(false, true).require("042")).hasMessageContaining("042");
-    assertThatThrownBy(() -> new Spellings(true, true).require("42.0"))
-        .hasMessageContaining("42.0");
+    assertThatThrownBy(() -> Spellings.GUESSED.require("042")).hasMessageContaining("042");
+    assertThatThrownBy(() -> Spellings.GUESSED_KEY.require("42.0")).hasMessageContaining("42.0");
   }
 
   @Test
@@ -272,8 +280,7 @@ class FileReadingTest {
         .parseArgs(option.isEmpty() ? new String[0] : new String[] {option});
     try (Records records = TextFile.records(file, reading, table)) {
       List<Line> lines = lines(records);
-      RowEncoder encoder =
-          new RowEncoder(table, records, lines, reading, (_, key) -> new Spellings(key, false));
+      RowEncoder encoder = new RowEncoder(table, records, lines, reading, false);
       ByteSink out = new ByteSink(0);
       lines.forEach(line -> encoder.write(line, out));
       return out.toString().replace('\t', '|');

@@ -105,8 +105,7 @@ class PlainLinesTest {
   private List<String> read(Path file, Reading reading, boolean plain) throws IOException {
     List<String> seen = new ArrayList<>();
     try (Records records = TextFile.records(file, reading, TABLE)) {
-      RowEncoder encoder =
-          new RowEncoder(TABLE, records, List.of(), reading, (_, key) -> new Spellings(key, false));
+      RowEncoder encoder = new RowEncoder(TABLE, records, List.of(), reading, false);
       while (true) {
         try {
           Rows rows = plain ? records.next(encoder) : records.next();
