@@ -1,27 +1,20 @@
 package winnow.lab.kafka;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.rows;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -130,10 +123,10 @@ class KafkaTest {
 
     assertThatThrownBy(() -> execute(db, "DROP TABLE notes"))
         .hasMessageContaining("DROP SUBSCRIPTION");
-    assertThat(ledgerFilesWith(Broker.PASSWORD)).isEmpty();
-    await(() -> files("kafka-keys").size(), 3);
+    assertThat(files().ofLedgerWith(Broker.PASSWORD)).isEmpty();
+    await(() -> files().in("kafka-keys").size(), 3);
     execute(db, "DROP SUBSCRIPTION lines; DROP TABLE notes");
-    await(() -> files("kafka-keys"), List.of());
+    await(() -> files().in("kafka-keys"), List.of());
   }
 
   @Test
@@ -313,33 +306,8 @@ class KafkaTest {
     broker.flush();
   }
 
-  private static List<Path> files(String folder) throws IOException {
-    List<Path> found = new ArrayList<>();
-    for (int node = 0; node < cluster.nodes(); node++) {
-      if (Files.exists(cluster.folder(node).resolve(folder))) {
-        try (Stream<Path> all = Files.walk(cluster.folder(node).resolve(folder))) {
-          found.addAll(all.filter(Files::isRegularFile).toList());
-        }
-      }
-    }
-    return found;
-  }
-
-  /** Also in base 64, at each of its three alignments. */
-  private static List<Path> ledgerFilesWith(String secret) throws IOException {
-    List<String> forms = new ArrayList<>(List.of(secret));
-    for (int skip = 0; skip < 3; skip++) {
-      forms.add(
-          Base64.getEncoder().encodeToString(secret.substring(skip, skip + 9).getBytes(UTF_8)));
-    }
-    List<Path> found = new ArrayList<>();
-    assertThat(files("ledger")).isNotEmpty();
-    for (Path file : files("ledger")) {
-      if (forms.stream().anyMatch(Files.readString(file, ISO_8859_1)::contains)) {
-        found.add(file);
-      }
-    }
-    return found;
+  private static NodeFiles files() {
+    return new NodeFiles(cluster.dir(), cluster.nodes());
   }
 
   private static void sendTrades(int from, int to) {
@@ -354,7 +322,7 @@ class KafkaTest {
     await(() -> rows(connection, sql), List.of(expected));
   }
 
-  private static <T> void await(Callable<T> actual, T expected) throws Exception {
+  static <T> void await(Callable<T> actual, T expected) throws Exception {
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     while (!expected.equals(actual.call()) && System.nanoTime() < deadline) {
       Thread.sleep(200);

@@ -16,6 +16,7 @@ public sealed interface CatalogCommand extends Command
         CatalogCommand.DropTable,
         CatalogCommand.AddColumn,
         CatalogCommand.SetProperty,
+        CatalogCommand.ReplaceProperty,
         RelationCommand,
         StagingCommand {
   /** The table's id is this entry's index. */
@@ -57,6 +58,20 @@ public sealed interface CatalogCommand extends Command
     @Override
     public LedgerState apply(LedgerState state) {
       return state.with(state.catalog().withProperty(name, value));
+    }
+  }
+
+  /**
+   * Sets a property if its value still begins as the new one does. So the entry says nothing of the
+   * rest of the old value, which may be a secret.
+   */
+  record ReplaceProperty(String name, int sharedChars, String value) implements CatalogCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      String old = state.catalog().properties().get(name);
+      return old != null && old.regionMatches(0, value, 0, sharedChars)
+          ? state.with(state.catalog().withProperty(name, value))
+          : state;
     }
   }
 

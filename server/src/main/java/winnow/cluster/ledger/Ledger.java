@@ -40,6 +40,12 @@ public interface Ledger {
     return true;
   }
 
+  /**
+   * Once no property whose name has this prefix is a secret any more, this node drops the logs and
+   * snapshots in which one was. Call it once. A ledger without files has nothing to do.
+   */
+  default void expunge(String prefix, Predicate<String> isSecret) {}
+
   default boolean leads() {
     return leader() == self();
   }

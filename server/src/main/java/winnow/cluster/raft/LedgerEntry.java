@@ -23,12 +23,16 @@ record LedgerEntry(long term, long index, byte[] bytes) {
     return FORMAT.seal(new Content(reign, proposal));
   }
 
+  static Content open(byte[] bytes) {
+    return FORMAT.open(bytes);
+  }
+
   /** Null if it changes nothing, as when its reign had ended by the time it reached the log. */
   @Nullable Content content() {
     if (bytes.length == 0) {
       return null;
     }
-    Content content = FORMAT.open(bytes);
+    Content content = open(bytes);
     return content.reign().term() == term ? content : null;
   }
 }

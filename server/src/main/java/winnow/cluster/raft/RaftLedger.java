@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -324,6 +325,11 @@ public final class RaftLedger implements Ledger, AutoCloseable {
   @Override
   public CompletableFuture<Long> propose(Command command) {
     return unlessUnfit(() -> core.propose(command));
+  }
+
+  @Override
+  public void expunge(String prefix, Predicate<String> isSecret) {
+    core.voter().expunge(new Secrecy(prefix, isSecret));
   }
 
   /** A retired voter that nobody can replace goes on voting, but serves no client. */

@@ -184,6 +184,11 @@ final class RatisServer {
     return division.getRaftLog().getLastCommittedIndex();
   }
 
+  LogEnd appliedEnd() {
+    TermIndex applied = machine.getLastAppliedTermIndex();
+    return applied == null ? LogEnd.EMPTY : new LogEnd(applied.getTerm(), applied.getIndex());
+  }
+
   LogEnd end() {
     TermIndex last = division.getRaftLog().getLastEntryTermIndex();
     LogEnd snapshot = machine.snapshots().latestEnd();

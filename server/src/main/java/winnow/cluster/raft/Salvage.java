@@ -21,7 +21,7 @@ import winnow.cluster.raft.Standing.Trust;
  * <p>Reading writes nothing, so a voter whose disk is full can still tell the others what it has.
  */
 final class Salvage {
-  private record Segment(String file, long first, long last) {
+  record Segment(String file, long first, long last) {
     boolean isOpen() {
       return last == Long.MAX_VALUE;
     }
@@ -73,6 +73,22 @@ final class Salvage {
     folder.syncTree(RaftFolder.ROOT);
   }
 
+  /**
+   * Writes a snapshot and deletes the older ones, so that the next {@link #mend} drops the log up
+   * to it. It does nothing unless the files are whole, and their voters were settled by then.
+   *
+   * @param image as of the committed entry {@code applied}, or of a later one
+   */
+  void supersede(LogEnd applied, Image image) {
+    if (losses.isEmpty() && configuration != null && configuration.getIndex() <= applied.index()) {
+      Snapshots snapshots = new Snapshots(folder);
+      snapshots.write(applied, new Snapshots.Content(configuration.toByteArray(), image));
+      snapshots.list().stream()
+          .filter(old -> old.index() < applied.index())
+          .forEach(old -> disk.delete(Snapshots.file(old)));
+    }
+  }
+
   private void plan() {
     OptionalLong recorded = folder.term();
     if (recorded.isEmpty()) {
@@ -110,7 +126,7 @@ final class Salvage {
   }
 
   private void salvageLog() {
-    List<Segment> segments = segments();
+    List<Segment> segments = segments(folder);
     boolean cut = false;
     for (int i = 0; i < segments.size(); i++) {
       Segment segment = segments.get(i);
@@ -174,7 +190,7 @@ final class Salvage {
     }
   }
 
-  private List<Segment> segments() {
+  static List<Segment> segments(RaftFolder folder) {
     return folder.logFiles().stream()
         .map(SEGMENT::matcher)
         .filter(Matcher::matches)

@@ -61,6 +61,7 @@ final class Voter {
   private volatile long run;
   private volatile @Nullable LeaderWatch watch;
   private @Nullable RatisServer stopped;
+  private @Nullable Expunger expunger;
 
   /** The files as they were last read, while Ratis does not run. */
   private @Nullable Salvage files;
@@ -122,6 +123,10 @@ final class Voter {
           }
           loop.every(CHECK_MILLIS, this::check);
         });
+  }
+
+  void expunge(Secrecy secrecy) {
+    loop.execute(() -> expunger = new Expunger(secrecy, folder, sink, loop, chores));
   }
 
   boolean isCurrentOrNoVoter() {
@@ -301,6 +306,26 @@ final class Voter {
     }
     if (!votes && host.nowMillis() - calledAtMillis > Steward.awayMillis(host) && folder.exists()) {
       confirmUnwanted();
+    }
+    if (expunger != null && running != null && server == running && trust == Trust.CURRENT) {
+      expunger.advance(running, (applied, image) -> startOverFrom(running, applied, image));
+    }
+  }
+
+  /** Ratis keeps thousands of entries before a snapshot, and only a start drops them all. */
+  private void startOverFrom(RatisServer running, LogEnd applied, Image image) {
+    if (server != running) {
+      return;
+    }
+    LOG.info("Raft restarts on this node, to drop files that hold a secret in clear");
+    stop();
+    try {
+      if (running.hasLeftItsFiles()) {
+        Salvage.read(folder).supersede(applied, image);
+      }
+      wake();
+    } catch (UncheckedIOException failure) {
+      rest(failure.toString());
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
@@ -34,7 +35,8 @@ import winnow.door.session.Subscription;
 /**
  * Keeps Kafka's passwords out of the ledger, whose log and snapshots outlive a subscription. The
  * ledger gets a password encrypted under a key of its own. The key is a file on every node, which
- * each deletes when the subscription is dropped.
+ * each deletes when the subscription is dropped. Releases up to 0.3.0 stored passwords in clear:
+ * the leader seals those, and every voter then drops the files that have them.
  */
 final class PasswordKeys {
   private static final String FOLDER = "kafka-keys";
@@ -45,6 +47,10 @@ final class PasswordKeys {
   private static final int KEY_BYTES = 32;
   private static final long CALL_MILLIS = 3_000;
   private static final long TEND_MILLIS = 1_000;
+
+  /** For work that waits for other nodes, which a loop may not. */
+  static final Executor OWN_THREAD =
+      task -> Thread.ofPlatform().name("kafka-check").daemon().start(task);
 
   record Keep(String name, byte[] key) implements Request<Boolean> {}
 
@@ -70,6 +76,7 @@ final class PasswordKeys {
     host.network().serve(Keep.class, loop, (_, keep) -> done(write(keep.name, keep.key)));
     host.network().serve(Fetch.class, loop, (_, fetch) -> done(read(fetch.name)));
     loop.every(TEND_MILLIS, this::tend);
+    ledger.expunge(Subscription.PREFIX, text -> isInClear(Subscription.fromProperty(text)));
   }
 
   /** Returns once the key is on F + 1 disks. */
@@ -127,6 +134,15 @@ final class PasswordKeys {
                 .thenApplyAsync(key -> write(name, key), loop));
       }
     }
+    if (ledger.leads()) {
+      Subscription.all(ledger.state().catalog()).stream()
+          .filter(PasswordKeys::isInClear)
+          .forEach(
+              old ->
+                  work.add(
+                      CompletableFuture.supplyAsync(() -> seal(old), OWN_THREAD)
+                          .thenCompose(made -> ledger.propose(made.storeOptions()))));
+    }
     if (!wanted.containsAll(settled)) {
       // A node that has just started may not know of the newest subscriptions.
       work.add(ledger.read().thenAcceptAsync(now -> forgetAllBut(wanted(now.catalog())), loop));
@@ -140,6 +156,10 @@ final class PasswordKeys {
           tending = false;
           LoggerFactory.getLogger(PasswordKeys.class).debug("Keys: {}", failure.getMessage());
         });
+  }
+
+  private static boolean isInClear(Subscription subscription) {
+    return !subscription.option(PLAIN, "").isEmpty();
   }
 
   private void forgetAllBut(Set<String> wanted) {

@@ -7,7 +7,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
@@ -49,14 +48,13 @@ public final class Subscribers {
 
   public void start(Sessions sessions) {
     keys.start();
-    Executor ownThread = task -> Thread.ofPlatform().name("kafka-check").daemon().start(task);
     host.network()
         .serve(
             Subscription.Admit.class,
             Runnable::run,
             (_, admit) ->
-                TopicCheck.of(admit.subscription(), pool, ownThread)
-                    .thenApplyAsync(keys::seal, ownThread));
+                TopicCheck.of(admit.subscription(), pool, PasswordKeys.OWN_THREAD)
+                    .thenApplyAsync(keys::seal, PasswordKeys.OWN_THREAD));
     ledger.subscribe(host.loop("subscriptions"), state -> follow(state, sessions));
   }
 

@@ -1,5 +1,6 @@
 package winnow.door.session;
 
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
@@ -12,6 +13,7 @@ import winnow.base.row.WinnowException;
 import winnow.base.value.Identifiers;
 import winnow.base.wire.Envelope;
 import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.CatalogCommand.ReplaceProperty;
 import winnow.cluster.ledger.CatalogCommand.SetProperty;
 import winnow.door.copy.CopyOptions;
 import winnow.door.copy.Target;
@@ -36,7 +38,7 @@ public record Subscription(
     List<String> columns,
     String zone,
     Map<String, String> options) {
-  private static final String PREFIX = "kafka/";
+  public static final String PREFIX = "kafka/";
   private static final long ADMIT_MILLIS = 30_000;
   private static final Envelope<Subscription> FORMAT =
       new Envelope<>("subscription", 1, Subscription.class);
@@ -119,12 +121,30 @@ public record Subscription(
 
   public static List<Subscription> all(Catalog catalog) {
     return catalog.properties().subMap(PREFIX, PREFIX + Character.MAX_VALUE).values().stream()
-        .map(text -> FORMAT.open(Base64.getDecoder().decode(text)))
+        .map(Subscription::fromProperty)
         .toList();
   }
 
+  public static Subscription fromProperty(String text) {
+    return FORMAT.open(Base64.getDecoder().decode(text));
+  }
+
   SetProperty store() {
-    return new SetProperty(PREFIX + name, Base64.getEncoder().encodeToString(FORMAT.seal(this)));
+    return new SetProperty(PREFIX + name, text());
+  }
+
+  /** Stores these options, unless the subscription has been dropped or made again meanwhile. */
+  public ReplaceProperty storeOptions() {
+    Subscription bare =
+        new Subscription(name, group, brokers, topic, table, columns, zone, Map.of());
+    String text = text();
+    // Less one character, which may have some bits of the number of options.
+    int shared = Arrays.mismatch(text.toCharArray(), bare.text().toCharArray()) - 1;
+    return new ReplaceProperty(PREFIX + name, shared, text);
+  }
+
+  private String text() {
+    return Base64.getEncoder().encodeToString(FORMAT.seal(this));
   }
 
   static SetProperty remove(String name) {
