@@ -68,3 +68,22 @@ Read from the source of Ratis 3.3.0, after an election on full disks had kept a 
 Checking the files at a restart also rewrote some, so a voter with a full disk could not answer the others. It now reads first, and mends only
 when Ratis is about to start. With three nodes on one full file system and the leader killed, service resumed 1.6 s after space was freed,
 and at once after a restart of all. Both runs had an emptied record.
+
+## Copies from before the voters changed
+
+A change of voters is on F + 1 of the old ones, with the old F. Once F has risen, that many may come back older within the rule: three voters
+become five, one of the three is down meanwhile, and the other two are restored. All three answer, their logs agree, and they served the old
+history. The founding record held only the founder back, and the other two elected a leader without it.
+
+| Option | Result |
+|---|---|
+| Wait for every known member, not only voters | The newer voters are not known, and a cold start of 600 nodes would wait for all. |
+| Listen for newer nodes for a while | A timeout again. |
+| Record the newer voters' addresses outside the folder | Misses a rise of F among nodes that the copy knows already. |
+| **Record the index and members of the change outside the folder** | The voter starts out knowing of a committed entry that no old log has. That is a case that the survey already had, and answers already pass it on. Chosen. |
+
+The logs of a majority of the old voters must be at hand, and a majority took part in the change, so one of those that answer has the record.
+It is written when the change is applied, so a voter that dies in those few milliseconds lacks it. An unknown `--join` address is now passed on too.
+
+No rule can cover a restore of whole machines. Such a set is bit for bit a small cluster after a power loss, which has to restart unattended, and while
+it is cut off from the newer nodes it sees the same. The alarm is what remains for that.

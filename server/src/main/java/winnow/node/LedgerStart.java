@@ -1,6 +1,7 @@
 package winnow.node;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ import winnow.base.net.Secrets;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.raft.RaftLedger;
+import winnow.cluster.raft.VoterRecord;
 import winnow.node.rehearsal.Rehearsal;
 
 /**
@@ -29,6 +31,8 @@ final class LedgerStart {
         blank
             ? config.seedLinks()
             : Stream.concat(config.seedLinks().stream(), record.others().stream()).toList();
+    VoterRecord voters = new VoterRecord(voterRecord(config));
+    voters.remind(host.disk());
     RaftLedger ledger =
         RaftLedger.start(
             host,
@@ -36,6 +40,7 @@ final class LedgerStart {
             config.place(),
             seeds,
             blank ? founding(config, record, network) : null);
+    voters.follow(host, ledger);
     if (config.secrets() != null) {
       config.secrets().dropFoundingToken();
     }
@@ -44,6 +49,18 @@ final class LedgerStart {
     }
     Rehearsal.whenDue(host, ledger, config.folder());
     return ledger;
+  }
+
+  /** Several nodes may share a secrets folder. */
+  private static Path voterRecord(NodeConfig config) {
+    Path folder = config.folder().toAbsolutePath().normalize();
+    Secrets secrets = config.secrets();
+    return secrets == null
+        ? folder.resolveSibling(folder.getFileName() + ".voters")
+        : secrets
+            .folder()
+            .toAbsolutePath()
+            .resolve("voters-" + config.place().link().replaceAll("\\W", "-"));
   }
 
   private static RaftLedger.@Nullable Founding founding(

@@ -63,6 +63,10 @@ final class Survey {
     return others;
   }
 
+  boolean hasAnswered(int member) {
+    return answers.containsKey(member);
+  }
+
   /** Those who might hold the newest entries, and have not answered. */
   NavigableSet<Integer> absent() {
     NavigableSet<Integer> absent = new TreeSet<>(awaited);

@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Message;
+import winnow.base.host.Request;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Member;
@@ -31,6 +32,9 @@ final class Surveyor {
    * inherit it, since the absent may have been back in between.
    */
   record GivenUp(List<String> names) implements Message {}
+
+  /** Asks for the link addresses of the nodes that a voter waits for without knowing them. */
+  record AskStrangers() implements Request<List<String>> {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Surveyor.class);
   private static final long POLL_MILLIS = 100;
@@ -66,6 +70,8 @@ final class Surveyor {
             Absentees.GiveUp.class,
             loop,
             (_, order) -> CompletableFuture.completedFuture(obey(order.names())));
+    host.network()
+        .serve(AskStrangers.class, loop, (_, _) -> CompletableFuture.completedFuture(strangers()));
     host.network().listen(GivenUp.class, loop, (_, word) -> giveUp(word.names()));
   }
 
@@ -114,7 +120,7 @@ final class Surveyor {
     conclude(polled);
     if (survey == polled) {
       polled.others().forEach(member -> ask(polled, member));
-      polled.absent().forEach(member -> roster.addressOf(member).ifPresent(this::probe));
+      silent(polled).forEach(member -> roster.addressOf(member).ifPresent(this::probe));
       strangers().forEach(this::probe);
       loop.after(POLL_MILLIS, () -> poll(polled));
     }
@@ -122,8 +128,18 @@ final class Surveyor {
 
   private void ask(Survey polled, int member) {
     if (asking.add(member)) {
+      long timeoutMillis = host.patience().millis(ASK_MILLIS);
+      // One voter's evidence of newer nodes holds for all, or the rest would go on without it.
       host.network()
-          .call(member, new LogClaim.Ask(), host.patience().millis(ASK_MILLIS))
+          .call(member, new AskStrangers(), timeoutMillis)
+          .thenComposeAsync(
+              links -> {
+                if (survey == polled) {
+                  unheardSeeds.addAll(links);
+                }
+                return host.network().call(member, new LogClaim.Ask(), timeoutMillis);
+              },
+              loop)
           .whenComplete((claim, _) -> loop.execute(() -> answered(polled, member, claim)));
     }
   }
@@ -171,9 +187,7 @@ final class Surveyor {
       polled.await(roster.others());
     }
     roster.replaced().forEach(polled::giveUpOn);
-    polled.absent().stream()
-        .filter(id -> givenUp.contains(id.toString()))
-        .forEach(polled::giveUpOn);
+    silent(polled).stream().filter(id -> givenUp.contains(id.toString())).forEach(polled::giveUpOn);
     Optional<Floor> floor = polled.floor(knownCommitted(), !strangers().isEmpty());
     if (floor.isPresent()) {
       survey = null;
@@ -203,7 +217,7 @@ final class Surveyor {
       return Absentees.NONE;
     }
     List<Absentee> absent = new ArrayList<>();
-    for (int id : survey.absent()) {
+    for (int id : survey.hasEnoughLogs(knownCommitted()) ? survey.absent() : silent(survey)) {
       absent.add(new Absentee(Integer.toString(id), "node " + id + " (" + sqlAddress(id) + ")"));
     }
     for (String link : strangers()) {
@@ -214,6 +228,13 @@ final class Surveyor {
         host.nowMillis() - begunAtMillis,
         absent,
         survey.hasEnoughLogs(knownCommitted()));
+  }
+
+  /** Logs that are too old may not know the voters that have the newer ones. */
+  private Set<Integer> silent(Survey polled) {
+    Set<Integer> silent = polled.absent();
+    roster.cluster().voters().stream().filter(id -> !polled.hasAnswered(id)).forEach(silent::add);
+    return silent;
   }
 
   private String sqlAddress(int id) {

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.base.host.Settings;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -177,6 +179,45 @@ class OldDiskTest {
       others.forEach(TestNode::start);
 
       assertThat(version(founder)).isEqualTo(version);
+    }
+  }
+
+  /**
+   * Three voters become five, so F is 2. Two come back from copies, and the third is as if it had
+   * been down since. Their logs agree, and only one of them has a record or a seed that knows
+   * better.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void votersFromBeforeTheClusterGrewWaitForTheNewerOnes(boolean byRecord) throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      List<TestNode> first = List.copyOf(cluster.nodes);
+      List<TestNode> restored = first.subList(0, 2);
+      first.forEach(node -> await("a whole log", node::hasWholeLog));
+      first.forEach(TestNode::stop);
+      List<Path> copies = restored.stream().map(TestNode::backUp).toList();
+      cluster.keepsVoterRecords = byRecord;
+      Path slept = first.getLast().backUp();
+      first.forEach(TestNode::start);
+      List<TestNode> newer = List.of(cluster.add(""), cluster.add(""));
+      awaitState(first.getFirst(), state -> state.cluster().voters().size() == 5);
+      long version = write(first.getFirst(), 5);
+      cluster.nodes.forEach(TestNode::stop);
+      first.getLast().restore(slept);
+      restored.get(0).restore(copies.get(0));
+      restored.get(1).restore(copies.get(1));
+      Files.deleteIfExists(first.get(1).voterRecord());
+      Files.deleteIfExists(first.get(2).voterRecord());
+
+      first.getFirst().start(byRecord ? List.of() : List.of(newer.getFirst().link()), null);
+      first.subList(1, 3).forEach(TestNode::start);
+      await("a notable wait", () -> first.getFirst().giveUp().isNotable());
+      assertThat(first.get(1).giveUp().waitedMillis()).isPositive();
+      assertThat(first).noneMatch(TestNode::serves);
+      assertThat(first.getFirst().awaited())
+          .isEqualTo(byRecord ? List.of("4", "5") : List.of(newer.getFirst().link()));
+      newer.forEach(TestNode::start);
+      cluster.nodes.forEach(node -> assertThat(version(node)).isEqualTo(version));
     }
   }
 

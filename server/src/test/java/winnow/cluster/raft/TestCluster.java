@@ -29,6 +29,12 @@ final class TestCluster implements AutoCloseable {
   final List<TestNode> nodes = new CopyOnWriteArrayList<>();
   final List<Throwable> broken = new CopyOnWriteArrayList<>();
   volatile Settings settings;
+
+  /**
+   * Without them a restored node knows only its folder, as after a restore of its whole machine.
+   */
+  volatile boolean keepsVoterRecords;
+
   private final Path folder;
   private volatile BiPredicate<Integer, Message> muted = (_, _) -> false;
   private volatile BiPredicate<Integer, Integer> cut = (_, _) -> false;

@@ -108,7 +108,13 @@ final class TestNode {
             .start(
                 () -> {
                   try {
-                    started.complete(RaftLedger.start(host, folder, place, seeds, founding));
+                    VoterRecord record = new VoterRecord(voterRecord());
+                    record.remind(host.disk());
+                    RaftLedger running = RaftLedger.start(host, folder, place, seeds, founding);
+                    if (cluster.keepsVoterRecords) {
+                      record.follow(host, running);
+                    }
+                    started.complete(running);
                   } catch (RuntimeException failure) {
                     started.completeExceptionally(failure);
                   }
@@ -117,6 +123,10 @@ final class TestNode {
 
   void start() {
     start(List.of(), null);
+  }
+
+  Path voterRecord() {
+    return folder.resolveSibling(folder.getFileName() + ".voters");
   }
 
   static Member.Place place(String link, String zone) {
