@@ -28,6 +28,11 @@ class ExecutorTest {
   }
 
   @Test
+  void orderDecidesRoundingAndTiesAsInPostgres() throws IOException {
+    assertThat(differences(new Sandbox(folder, Map.of()), "orders.sql")).isEmpty();
+  }
+
+  @Test
   void operatorsGiveWhatPostgresGave() throws IOException {
     Sandbox sandbox = new Sandbox(folder, Map.of());
     assertThat(differences(sandbox, "relations.sql")).isEmpty();

@@ -75,7 +75,52 @@ public final class Calculator {
    */
   public void add(Batch batch, int[] rows, int @Nullable [] groups, int count) {
     for (int p = 0; p < parts.size(); p++) {
-      Part part = parts.get(p);
+      Taken taken = take(parts.get(p), batch, rows, groups, count);
+      if (taken.groups == null) {
+        accumulators.get(p).addToFirst(taken.inputs, taken.rows, taken.count);
+      } else {
+        accumulators.get(p).add(taken.inputs, taken.rows, taken.groups, taken.count);
+      }
+    }
+  }
+
+  /** Adds runs of one batch's rows. */
+  public interface Runs {
+    void add(int from, int to, int group);
+  }
+
+  /** Computes the calls' arguments once, for any number of runs. */
+  public Runs runsOf(Batch batch) {
+    int size = batch.rows();
+    int[] rows = new int[size];
+    int[] groups = new int[size];
+    List<Runs> ofParts = new ArrayList<>();
+    for (int p = 0; p < parts.size(); p++) {
+      Taken taken = take(parts.get(p), batch, Vectors.ascending(size), null, size);
+      int[] kept = Arrays.copyOf(taken.rows, taken.count);
+      int[] keptBefore = new int[size + 1];
+      for (int row : kept) {
+        keptBefore[row + 1] = 1;
+      }
+      for (int row = 0; row < size; row++) {
+        keptBefore[row + 1] += keptBefore[row];
+      }
+      Accumulator accumulator = accumulators.get(p);
+      ofParts.add(
+          (from, to, group) -> {
+            int count = keptBefore[to] - keptBefore[from];
+            System.arraycopy(kept, keptBefore[from], rows, 0, count);
+            Arrays.fill(groups, 0, count, group);
+            accumulator.add(taken.inputs, rows, groups, count);
+          });
+    }
+    return (from, to, group) -> ofParts.forEach(part -> part.add(from, to, group));
+  }
+
+  /** A part's inputs, and the rows that count for it. The arrays last until the next is taken. */
+  private record Taken(Column[] inputs, int[] rows, int @Nullable [] groups, int count) {}
+
+  private Taken take(Part part, Batch batch, int[] rows, int @Nullable [] groups, int count) {
       int[] own = rows;
       int[] ownGroups = groups;
       int left = count;
@@ -95,12 +140,7 @@ public final class Calculator {
         own = keptRows;
         ownGroups = groups == null ? null : keptGroups;
       }
-      if (ownGroups == null) {
-        accumulators.get(p).addToFirst(inputs, own, left);
-      } else {
-        accumulators.get(p).add(inputs, own, ownGroups, left);
-      }
-    }
+    return new Taken(inputs, own, ownGroups, left);
   }
 
   private Column evaluate(Expr expr, Batch batch, int[] rows, int count) {

@@ -21,7 +21,14 @@ final class Moments implements Accumulator {
   static final int SXY = 5;
   private static final int WIDTH = 6;
 
+  /** PostgreSQL divides for a variance, and multiplies by the inverse for a regression. */
+  private final boolean divides;
+
   private double[] moments = {};
+
+  Moments(boolean divides) {
+    this.divides = divides;
+  }
 
   static double[] decode(byte[] state) {
     double[] values = new double[WIDTH];
@@ -34,11 +41,11 @@ final class Moments implements Accumulator {
     moments = Arrays.copyOf(moments, Math.multiplyExact(capacity, WIDTH));
   }
 
-  /** The inputs are y, then x. */
+  /** The inputs are y, then x; or one that is both. */
   @Override
   public void add(Column[] inputs, int[] rows, int[] groups, int count) {
     long[] ys = Vectors.longs(inputs[0]);
-    long[] xs = Vectors.longs(inputs[1]);
+    long[] xs = Vectors.longs(inputs[inputs.length - 1]);
     for (int i = 0; i < count; i++) {
       int at = groups[i] * WIDTH;
       double x = Double.longBitsToDouble(xs[rows[i]]);
@@ -49,7 +56,7 @@ final class Moments implements Accumulator {
       double dx = x * n - moments[at + SX];
       double dy = y * n - moments[at + SY];
       double weight = n == 1 ? 0 : 1 / (n * (n - 1));
-      moments[at + SXX] += dx * dx * weight;
+      moments[at + SXX] += divides && n > 1 ? dx * dx / (n * (n - 1)) : dx * dx * weight;
       moments[at + SYY] += dy * dy * weight;
       moments[at + SXY] += dx * dy * weight;
     }

@@ -41,7 +41,7 @@ record Part(String kind, List<Expr> inputs, Expr filter) {
     }
     return switch (kind) {
       case "count" -> new Count();
-      case "moments" -> new Moments();
+      case "moments" -> new Moments(inputs.size() == 1);
       case "bit_and" -> new LongFold(LongFold.Step.AND, input());
       case "bit_xor" -> new LongFold(LongFold.Step.XOR, input());
       case "bit_or" -> new LongFold(LongFold.Step.OR, input());

@@ -127,7 +127,7 @@ record Recipe(List<Part> parts, Function<Compiler, Evaluator> finish) {
     boolean root = function.startsWith("stddev");
     if (argument.type().kind().isFloat()) {
       return byRow(
-          List.of(part.apply("moments", List.of(argument, argument))),
+          List.of(part.apply("moments", List.of(argument))),
           Type.FLOAT8,
           row -> {
             double[] moments = Moments.decode(row.bytes(0));

@@ -59,9 +59,11 @@ final class ValueFold implements Accumulator {
     }
   }
 
+  /** Of equal values, such as 1.0 and 1.00, PostgreSQL keeps the last; of chars, the first. */
   private boolean replaces(Column values, int row, Column before) {
     return step != Step.FIRST
-        && RowOrder.compare(type, values, row, before, 0) * (step == Step.MIN ? -1 : 1) > 0;
+        && RowOrder.compare(type, values, row, before, 0) * (step == Step.MIN ? -1 : 1)
+            >= (type.kind() == Kind.CHAR ? 1 : 0);
   }
 
   private static Interval interval(Column column, int row) {

@@ -11,6 +11,7 @@ import winnow.query.exec.vector.Vectors;
 /**
  * Adds up frames {@code [from[i], to[i])} of one batch, each into its own group. Small ones are
  * added row by row, growing ones from the one before, and any others from a tree of partial states.
+ * Earlier rows always come first, which decides between equal values in min and max.
  */
 final class BatchFrames {
   private static final int DIRECT_ROWS_PER_ROW = 16;
@@ -39,15 +40,16 @@ final class BatchFrames {
     int size = rows.rows();
     if (!calculator.hasBoundedState()
         || direct <= size
-        || ((growing > size || calculator.rounds())
-            && direct <= (long) DIRECT_ROWS_PER_ROW * size)) {
-      addRows(frame -> from[frame]);
+        || (growing > size && direct <= (long) DIRECT_ROWS_PER_ROW * size)) {
+      addRows(frame -> from[frame], 0);
     } else if (growing <= size) {
-      addRows(this::firstNew);
-      for (int frame = 1; frame < from.length; frame++) {
+      calculator.ensure(2 * from.length);
+      addRows(this::firstNew, from.length);
+      for (int frame = 0; frame < from.length; frame++) {
         if (extendsLast(frame)) {
           calculator.combine(frame, frame - 1);
         }
+        calculator.combine(frame, from.length + frame);
       }
     } else {
       fromTree();
@@ -62,14 +64,14 @@ final class BatchFrames {
     return extendsLast(frame) ? to[frame - 1] : from[frame];
   }
 
-  private void addRows(IntUnaryOperator firstRow) {
+  private void addRows(IntUnaryOperator firstRow, int firstGroup) {
     int[] picked = new int[Vectors.rowsPerBatch(Vectors.widestRow(rows))];
     int[] groups = new int[picked.length];
     int count = 0;
     for (int frame = 0; frame < from.length; frame++) {
       for (int row = firstRow.applyAsInt(frame); row < to[frame]; row++) {
         picked[count] = row;
-        groups[count++] = frame;
+        groups[count++] = firstGroup + frame;
         if (count == picked.length) {
           add(picked, groups, count);
           count = 0;

@@ -32,6 +32,7 @@ final class FramedAggregate implements Function<WindowLayout, Column> {
   private final int[] read;
   private final List<Type> types;
   private final List<AggregateCall> call;
+  private final RoundingFrames inOrder;
   private @Nullable Pages summed;
   private @Nullable StateTree tree;
   private int nextGroup;
@@ -44,6 +45,7 @@ final class FramedAggregate implements Function<WindowLayout, Column> {
     BitSet columns = window.filter().columns();
     window.arguments().forEach(argument -> columns.or(argument.columns()));
     this.read = columns.stream().toArray();
+    this.inOrder = new RoundingFrames(read);
     this.types = columns.stream().mapToObj(input::get).toList();
     List<Expr> refs = Expr.refs(types);
     this.call =
@@ -79,7 +81,11 @@ final class FramedAggregate implements Function<WindowLayout, Column> {
       for (Frames.Spans spans : pieces) {
         long[] from = LongColumn.of(spans.from()).gather(firstRows, count).values();
         long[] to = LongColumn.of(spans.to()).gather(firstRows, count).values();
-        add(layout.pages, from, to, totals, memory);
+        if (totals.rounds()) {
+          inOrder.add(layout.pages, from, to, spans == pieces.getFirst(), totals);
+        } else {
+          add(layout.pages, from, to, totals, memory);
+        }
       }
       return Vectors.view(totals.results(0, count).getFirst(), frameOf, frameOf.length);
     }
@@ -106,39 +112,44 @@ final class FramedAggregate implements Function<WindowLayout, Column> {
       }
       // The pages [skipped, high) lie wholly in every frame of the run.
       int skipped = !totals.hasBoundedState() ? high : sameStart ? low : Math.min(high, low + 1);
-      long gap = highStart - pages.firstOf(skipped);
-      int[] localFrom = new int[end - first];
-      int[] localTo = new int[end - first];
-      for (int i = 0; i < localFrom.length; i++) {
-        localFrom[i] = Math.toIntExact(from[first + i] - lowStart);
-        localTo[i] = Math.toIntExact(to[first + i] - lowStart - gap);
-      }
-      Calculator ends = new Calculator(call, compiler);
-      ends.ensure(localFrom.length);
-      new BatchFrames(rowsOf(pages, low, skipped, high, memory), localFrom, localTo, ends, memory)
-          .addUp();
+      long[] starts = Arrays.copyOfRange(from, first, end);
+      long[] ends = Arrays.copyOfRange(to, first, end);
       int[] groups = IntStream.range(first, end).toArray();
       if (skipped < high) {
+        if (low < skipped) {
+          merge(within(pages, low, low, starts, ends, memory), groups, totals);
+        }
         totals.merge(
             stateOf(pages, skipped, high), Vectors.zeros(groups.length), groups, groups.length);
       }
-      totals.merge(
-          new Batch(groups.length, ends.states(0, groups.length)),
-          Vectors.ascending(groups.length),
-          groups,
-          groups.length);
+      merge(within(pages, skipped < high ? high : low, high, starts, ends, memory), groups, totals);
       memory.require(totals.sizeBytes(), "a window's aggregate");
     }
   }
 
-  /** Pages {@code [low, skipped)}, and then page {@code high}. */
-  private Batch rowsOf(Pages pages, int low, int skipped, int high, Reservation memory) {
+  private static void merge(Batch states, int[] groups, Calculator totals) {
+    totals.merge(states, Vectors.ascending(groups.length), groups, groups.length);
+  }
+
+  /** The state of each frame's rows in pages {@code [low, high]}. */
+  private Batch within(Pages pages, int low, int high, long[] from, long[] to, Reservation memory) {
     HeldVectors rows = new HeldVectors(types);
-    for (int number = low; number <= skipped; number++) {
-      rows.add(pages.page(number < skipped ? number : high).rows().project(read));
+    for (int number = low; number <= high; number++) {
+      rows.add(pages.page(number).rows().project(read));
       memory.require(2 * rows.sizeBytes(), "a window's frame");
     }
-    return rows.take();
+    long start = pages.firstOf(low);
+    int size = rows.rows();
+    int[] localFrom = new int[from.length];
+    int[] localTo = new int[from.length];
+    for (int i = 0; i < from.length; i++) {
+      localFrom[i] = Math.clamp(from[i] - start, 0, size);
+      localTo[i] = Math.clamp(to[i] - start, 0, size);
+    }
+    Calculator states = new Calculator(call, compiler);
+    states.ensure(from.length);
+    new BatchFrames(rows.take(), localFrom, localTo, states, memory).addUp();
+    return new Batch(from.length, states.states(0, from.length));
   }
 
   /** The state of pages {@code [from, to)}, as one row. */

@@ -14,19 +14,25 @@ record StateTree(Calculator calculator, int firstGroup, int leaves) {
 
   /** Computes the inner nodes, once the leaves are filled. */
   void build() {
-    for (int node = 2 * leaves - 1; node > 1; node--) {
-      calculator.combine(firstGroup + node / 2, firstGroup + node);
+    for (int node = leaves - 1; node > 0; node--) {
+      calculator.combine(firstGroup + node, firstGroup + 2 * node);
+      calculator.combine(firstGroup + node, firstGroup + 2 * node + 1);
     }
   }
 
-  /** Merges leaves {@code [from, to)} into a group. */
+  /** Merges leaves {@code [from, to)} into a group, in their order. */
   void addTo(int group, int from, int to) {
-    for (int low = from + leaves, high = to + leaves; low < high; low /= 2, high /= 2) {
+    addNodes(group, from + leaves, to + leaves);
+  }
+
+  private void addNodes(int group, int low, int high) {
+    if (low < high) {
       if (low % 2 == 1) {
-        calculator.combine(group, firstGroup + low++);
+        calculator.combine(group, firstGroup + low);
       }
+      addNodes(group, (low + 1) / 2, high / 2);
       if (high % 2 == 1) {
-        calculator.combine(group, firstGroup + --high);
+        calculator.combine(group, firstGroup + high - 1);
       }
     }
   }
