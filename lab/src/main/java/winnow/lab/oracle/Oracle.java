@@ -104,7 +104,9 @@ final class Oracle {
       compareWritten(queries);
     }
     for (String sql : queries) {
-      setBoth("winnow.as_of = " + source.anySeq());
+      // A number inside a statement stands for a lower one.
+      Sql.execute(winnow, "SET winnow.as_of = " + source.anySeq());
+      setBoth("winnow.as_of = " + Sql.number(winnow, "SELECT watermark()"));
       compareWritten(List.of(sql));
     }
     setBoth("winnow.as_of = ''");

@@ -121,25 +121,25 @@ public final class Calculator {
   private record Taken(Column[] inputs, int[] rows, int @Nullable [] groups, int count) {}
 
   private Taken take(Part part, Batch batch, int[] rows, int @Nullable [] groups, int count) {
-      int[] own = rows;
-      int[] ownGroups = groups;
-      int left = count;
-      if (!part.filter().equals(Expr.Literal.TRUE)) {
-        Column truth = evaluate(part.filter(), batch, own, left);
-        left = keep(own, ownGroups, left, Vectors.longs(truth), Vectors.nulls(truth));
-        own = keptRows;
-        ownGroups = groups == null ? null : keptGroups;
-      }
-      Column[] inputs = new Column[part.inputs().size()];
-      for (int i = 0; i < inputs.length; i++) {
-        inputs[i] = evaluate(part.inputs().get(i), batch, own, left);
-      }
-      boolean[] nulls = inputs.length == 0 ? null : Vectors.nulls(inputs[0]);
-      if (nulls != null) {
-        left = keep(own, ownGroups, left, null, nulls);
-        own = keptRows;
-        ownGroups = groups == null ? null : keptGroups;
-      }
+    int[] own = rows;
+    int[] ownGroups = groups;
+    int left = count;
+    if (!part.filter().equals(Expr.Literal.TRUE)) {
+      Column truth = evaluate(part.filter(), batch, own, left);
+      left = keep(own, ownGroups, left, Vectors.longs(truth), Vectors.nulls(truth));
+      own = keptRows;
+      ownGroups = groups == null ? null : keptGroups;
+    }
+    Column[] inputs = new Column[part.inputs().size()];
+    for (int i = 0; i < inputs.length; i++) {
+      inputs[i] = evaluate(part.inputs().get(i), batch, own, left);
+    }
+    boolean[] nulls = inputs.length == 0 ? null : Vectors.nulls(inputs[0]);
+    if (nulls != null) {
+      left = keep(own, ownGroups, left, null, nulls);
+      own = keptRows;
+      ownGroups = groups == null ? null : keptGroups;
+    }
     return new Taken(inputs, own, ownGroups, left);
   }
 
