@@ -33,7 +33,8 @@ two catalogs in the state. Instead a read that sees the change waits for that wa
 | Problem | Choice | Rejected |
 |---|---|---|
 | In an idle cluster, the old table and the new one are read at the same watermark | Remaking a name writes one row to a hidden table, which it also drops | Refusing that watermark for the new table, which breaks backups and the usual recipe. A gap without a row, which every shard would have to learn. |
-| A made-up `as_of` can fall between two parts | The round's bounds are a stamp, and the number is lowered to its start | Lowering every number to a round's start: a stamp for each cut, and numbers that worked would change their meaning. |
+| A made-up `as_of` can fall inside a statement, or between two parts | The round's bounds are a stamp, and the number is lowered to its start. At first only rounds with joint reports had one, and plain statements could be split. Now every round with a slice of several rows has one: 11 bytes on each voter, less than one row. | Refusing every number that is not a watermark: it needs the same record, and breaks more programs. Statement bounds in the segments: a read for each `as_of`, and a new format. |
+| An entry's time is taken before its commit, which under faults took over a second | An entry tells when the leader first saw the last watermark. While that is untold, the clock stands. An idle leader adds one entry for it after 100 ms. | Moving a slow entry's stamp afterwards: it may have been merged, or have answered already. |
 | Stamps grow for ever | Pages on the voters' disks | A hidden table, whose rows would move the watermark of an idle cluster. A file on every node. |
 
 A stamp first carried the leader's clock. Stamps never fall, so one jump ahead would have stopped them until that time. They now carry the

@@ -57,8 +57,8 @@ class TimelineTest {
     Timeline timeline = Timeline.EMPTY;
     long[] wallMillis = {1_000, 2_000, 500, 3_000};
     for (int i = 0; i < wallMillis.length; i++) {
-      Order order = new Order(i + 1, i + 1, 0, 0, List.of(), Order.EMPTY.doubted());
-      timeline = timeline.afterCut(wallMillis[i], i, order, false);
+      timeline =
+          timeline.note(new Stamp(wallMillis[i], wallMillis[i], i, i + 1, i + 1, false), false);
     }
     byte[] snapshot = Codec.encode(LedgerState.class, LedgerState.EMPTY.with(timeline));
     LedgerState state = Codec.decode(LedgerState.class, snapshot);
@@ -67,6 +67,26 @@ class TimelineTest {
     assertThat(state.timeline().recent())
         .extracting(Stamp::lastMillis)
         .containsExactly(1_000L, 2_000L, 3_000L);
+  }
+
+  @Test
+  void aWatermarkHasTheTimeOfItsCommitHoweverLongThatTook() {
+    world.addNodes(1);
+    Timeline timeline = Timeline.EMPTY.afterStep(new Sight(0, 0, 1_000), order(0, 0), 10, true);
+    // The entry that covers these rows is made at 2 s, and committed at 7 s.
+    timeline = timeline.afterStep(new Sight(0, 0, 2_000), order(10, 0), 10, false);
+    // A reader's tick and a second entry are made meanwhile, and committed behind it.
+    LedgerState covered = LedgerState.EMPTY.with(order(10, 10)).with(timeline);
+    timeline = new TimelineCommand.Tick(4_000).apply(covered).timeline();
+    timeline = timeline.afterStep(new Sight(0, 0, 5_000), order(10, 10), 10, false);
+    timeline = timeline.afterStep(new Sight(10, 7_000, 9_000), order(10, 10), 10, false);
+
+    assertThat(reader().watermarkAt(timeline, 6_900)).isZero();
+    assertThat(reader().watermarkAt(timeline, 7_000)).isEqualTo(10);
+  }
+
+  private static Order order(long numbered, long watermark) {
+    return new Order(numbered, watermark, 0, 0, List.of(), Order.EMPTY.doubted());
   }
 
   private List<Stamp> imported() {

@@ -105,6 +105,19 @@ class TransactionsTest {
   }
 
   @Test
+  void noNumberSplitsAStatementAndEveryWatermarkKeepsItsMeaning() throws SQLException {
+    execute(writer, "CREATE TABLE threes (k int PRIMARY KEY)");
+    long first = number(writer, "SELECT watermark()");
+    for (int k = 0; k < 12; k += 3) {
+      execute(writer, "INSERT INTO threes VALUES (%d), (%d), (%d)".formatted(k, k + 1, k + 2));
+      assertThat(number(writer, "SELECT watermark()")).isEqualTo(first + k + 3);
+    }
+    for (int rows = 0; rows <= 12; rows++) {
+      assertThat(at(first + rows, "SELECT count(*) FROM threes")).isEqualTo(rows - rows % 3);
+    }
+  }
+
+  @Test
   void aFreshReadHasWhatAnotherNodeHasJustAcknowledged() throws SQLException {
     execute(writer, "CREATE TABLE latest (k int PRIMARY KEY)");
     try (Connection fresh = cluster.connect(2)) {

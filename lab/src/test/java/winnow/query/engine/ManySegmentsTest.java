@@ -26,10 +26,13 @@ class ManySegmentsTest {
       Sql.execute(sql, "INSERT INTO t VALUES (-1, NULL), (-2, NULL)");
       // Each has a winner on its own day, and a resend that claims the first day.
       for (int id = 0; id < SEGMENTS; id++) {
+        String winner = "INSERT INTO t VALUES (%d, date '2020-01-01' + %d)".formatted(id, id / 10);
+        if (id == 500) {
+          Sql.execute(sql, winner);
+          assertThat(Sql.number(sql, "SELECT watermark()")).isEqualTo(1003);
+        }
         Sql.execute(
-            sql,
-            "INSERT INTO t VALUES (%d, date '2020-01-01' + %d), (-1, '2020-01-01')"
-                .formatted(id, id / 10));
+            sql, (id == 500 ? "INSERT INTO t VALUES " : winner + ", ") + "(-1, '2020-01-01')");
       }
       Sql.execute(sql, "INSERT INTO t VALUES (5000, '2020-01-01'), (5001, 'infinity')");
       Sql.execute(sql, "INSERT INTO t VALUES (5002, '2020-01-01')");

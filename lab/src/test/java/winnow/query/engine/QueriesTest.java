@@ -250,7 +250,9 @@ class QueriesTest {
   void aCachedAggregateFollowsNewRowsAndStillAnswersEarlierWatermarks() throws SQLException {
     Sql.execute(sql, "CREATE TABLE grows (id bigint PRIMARY KEY)");
     String total = "SELECT sum(id) FROM grows";
-    copy("grows", "SELECT * FROM generate_series(1, 10000)");
+    copy("grows", "SELECT * FROM generate_series(1, 9999)");
+    assertThat(Sql.number(sql, "SELECT count(*) FROM grows")).isEqualTo(9_999);
+    Sql.execute(sql, "INSERT INTO grows VALUES (10000)");
     assertThat(Sql.number(sql, total)).isEqualTo(50_005_000);
     long before = Sql.number(sql, "SELECT watermark()");
     Sql.execute(sql, "ALTER TABLE grows ADD COLUMN note text");

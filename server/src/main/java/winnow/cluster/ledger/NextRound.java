@@ -4,9 +4,12 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.pcollections.PVector;
+import org.pcollections.TreePVector;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.OrderCommand.Joint;
 import winnow.cluster.ledger.OrderCommand.Length;
+import winnow.cluster.ledger.OrderCommand.Numbering;
 
 /** Numbers the rows of one entry. An extent that it names twice gets only its first length. */
 final class NextRound {
@@ -24,6 +27,18 @@ final class NextRound {
   /** Whether the round has rows of a {@link Joint}. */
   boolean isJoint() {
     return joint;
+  }
+
+  /** Whether a number among these rows could fall inside a statement or a transaction. */
+  boolean isDivisible() {
+    return joint || seq - state.order().numbered() > slices.size();
+  }
+
+  void add(Numbering numbering) {
+    if (numbering.vettedAt() >= state.barriers().fence()) {
+      numbering.joints().forEach(this::add);
+      numbering.lengths().forEach(this::add);
+    }
   }
 
   void add(Length length) {
@@ -63,21 +78,20 @@ final class NextRound {
         && state.extents().unfrozen().containsKey(length.extent());
   }
 
-  LedgerState finish() {
-    if (slices.isEmpty()) {
-      return state;
+  /** Adds the rows to the order's tail, and may make a round of that. */
+  LedgerState finish(boolean seal) {
+    Order order = state.order();
+    if (!slices.isEmpty()) {
+      PVector<Round.Slice> tail = TreePVector.from(order.tail());
+      for (Round.Slice slice : slices) {
+        Round.Slice last = tail.isEmpty() ? null : tail.getLast();
+        tail =
+            last != null && last.extent() == slice.extent()
+                ? tail.with(tail.size() - 1, last.upTo(slice.to()))
+                : tail.plus(slice);
+      }
+      order = order.withTail(tail, seq);
     }
-    Order old = state.order();
-    List<Round> uncovered = new ArrayList<>(old.uncovered());
-    uncovered.add(
-        new Round(old.nextRound(), old.numbered(), seq, List.copyOf(slices), state.keyMap()));
-    return state.with(
-        new Order(
-            seq,
-            old.watermark(),
-            old.excluded(),
-            old.nextRound() + 1,
-            List.copyOf(uncovered),
-            old.doubted()));
+    return state.with(seal ? order.seal(state.keyMap()) : order);
   }
 }

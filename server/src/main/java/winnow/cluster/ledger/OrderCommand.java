@@ -55,32 +55,48 @@ public sealed interface OrderCommand extends Command {
   record Coverage(long round, RoaringBitmap losers) {}
 
   /**
-   * The leader's paced entry: covers finished rounds, numbers the next, and stamps both with the
-   * leader's time of day.
+   * The leader's entry: it covers finished rounds, numbers rows onto the order's tail, and stamps
+   * the timeline.
+   *
+   * @param seal whether the tail then becomes a round
    */
+  record Step(List<Coverage> coverage, Numbering numbering, boolean seal, Sight sight)
+      implements OrderCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      NextRound round = new NextRound(cover(state, coverage));
+      round.add(numbering);
+      LedgerState next = round.finish(seal);
+      return next.with(
+          state
+              .timeline()
+              .afterStep(sight, state.order(), next.order().numbered(), round.isDivisible()));
+    }
+  }
+
+  /** A {@link Step} as early builds of 0.4.0 logged it, with the time of its making. */
   record Cut(List<Coverage> coverage, Numbering numbering, long wallMillis)
       implements OrderCommand {
     @Override
     public LedgerState apply(LedgerState state) {
       NextRound round = new NextRound(cover(state, coverage));
-      if (numbering.vettedAt() >= state.barriers().fence()) {
-        numbering.joints().forEach(round::add);
-        numbering.lengths().forEach(round::add);
-      }
-      LedgerState next = round.finish();
-      return next.with(
-          next.timeline()
-              .afterCut(wallMillis, state.order().numbered(), next.order(), round.isJoint()));
+      round.add(numbering);
+      LedgerState next = round.finish(true);
+      long firstSeq = state.order().numbered();
+      long endSeq = next.order().numbered();
+      Stamp stamp =
+          new Stamp(wallMillis, wallMillis, firstSeq, endSeq, next.watermark(), round.isJoint());
+      return next.with(next.timeline().note(stamp, false));
     }
   }
 
-  /** A {@link Cut} as the logs of releases up to 0.3.0 hold it. */
+  /** A {@link Step} as the logs of releases up to 0.3.0 hold it. */
   record Advance(List<Coverage> coverage, List<Length> lengths) implements OrderCommand {
     @Override
     public LedgerState apply(LedgerState state) {
       NextRound round = new NextRound(cover(state, coverage));
       lengths.forEach(round::add);
-      return round.finish();
+      return round.finish(true);
     }
   }
 
@@ -97,16 +113,7 @@ public sealed interface OrderCommand extends Command {
   record Doubt(long table, long seq) implements OrderCommand {
     @Override
     public LedgerState apply(LedgerState state) {
-      Order old = state.order();
-      long earliest = Math.min(seq, old.doubted().getOrDefault(table, seq));
-      return state.with(
-          new Order(
-              old.numbered(),
-              old.watermark(),
-              old.excluded(),
-              old.nextRound(),
-              old.uncovered(),
-              old.doubted().plus(table, earliest)));
+      return state.with(state.order().doubt(table, seq));
     }
   }
 
@@ -133,6 +140,7 @@ public sealed interface OrderCommand extends Command {
       }
       long start = slice.firstSeq() - round.firstSeq();
       if (extent.closed()
+          && slice.to() == extent.rows()
           && extent.isCovered(round.endSeq())
           && state.catalog().table(extent.table()) == null) {
         extents = extents.without(extent);
@@ -143,16 +151,6 @@ public sealed interface OrderCommand extends Command {
         extents = extents.with(extent.withLosers(RoaringBitmap.or(extent.losers(), added)));
       }
     }
-    Order old = state.order();
-    return state
-        .with(extents)
-        .with(
-            new Order(
-                old.numbered(),
-                round.endSeq(),
-                old.excluded() + losers.getCardinality(),
-                old.nextRound(),
-                List.copyOf(old.uncovered().subList(1, old.uncovered().size())),
-                old.doubted()));
+    return state.with(extents).with(state.order().coverFirst(losers.getCardinality()));
   }
 }

@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import winnow.base.host.Loop;
@@ -13,7 +14,7 @@ import winnow.base.row.WinnowException;
 
 /** One node's copy of the ledger's state, and those who wait for it to change. */
 public final class Replica {
-  private record Subscription(Loop loop, Consumer<LedgerState> subscriber) {}
+  private record Subscription(Executor loop, Consumer<LedgerState> subscriber) {}
 
   private record Waiter(Predicate<LedgerState> test, CompletableFuture<LedgerState> future) {}
 
@@ -50,9 +51,10 @@ public final class Replica {
 
   /**
    * Hands the current state and every later one to the subscriber, in order, on its loop. Entries
-   * are skipped only when the node catches up from a snapshot.
+   * are skipped only when the node catches up from a snapshot. A subscriber that only takes a note
+   * may run inline, under this object's lock.
    */
-  public synchronized void subscribe(Loop loop, Consumer<LedgerState> subscriber) {
+  public synchronized void subscribe(Executor loop, Consumer<LedgerState> subscriber) {
     subscriptions.add(new Subscription(loop, subscriber));
     LedgerState current = state;
     loop.execute(() -> subscriber.accept(current));

@@ -3,9 +3,9 @@ package winnow.cluster.ledger;
 import java.util.List;
 
 /**
- * The rows that one ledger entry numbered: {@code [firstSeq, endSeq)}, never none.
+ * The rows that are judged together: {@code [firstSeq, endSeq)}, never none.
  *
- * @param slices in sequence order, at most one for each extent
+ * @param slices in sequence order. An extent may have several.
  * @param keyMap the hash ranges by which this round is judged
  */
 public record Round(long number, long firstSeq, long endSeq, List<Slice> slices, KeyMap keyMap) {
@@ -13,6 +13,10 @@ public record Round(long number, long firstSeq, long endSeq, List<Slice> slices,
   public record Slice(long extent, long table, int from, int to, long firstSeq) {
     public int rows() {
       return to - from;
+    }
+
+    Slice upTo(int end) {
+      return new Slice(extent, table, from, end, firstSeq);
     }
   }
 

@@ -5,9 +5,9 @@ package winnow.cluster.ledger;
  * one stamp to the next, nothing in them falls.
  *
  * @param firstSeq with {@code endSeq}, the rows that they numbered, which may be none
- * @param watermark as the last of them left it
- * @param joint whether the rows are one round with {@link OrderCommand.Joint whole transactions},
- *     which no read may end inside
+ * @param watermark as live reads had it at {@code lastMillis}
+ * @param joint whether no read may end among the rows, since that could split a statement or a
+ *     transaction. They are then of one round.
  */
 public record Stamp(
     long firstMillis, long lastMillis, long firstSeq, long endSeq, long watermark, boolean joint) {

@@ -18,6 +18,7 @@ public final class Stamps {
   private static final int CACHED_PAGES = 48;
 
   private static final long LAG_MILLIS = 2_000;
+  private static final long RISE_MILLIS = 5_000;
 
   /** Where a test turns true. Null stands for the timeline's start or its end. */
   private record Turn(@Nullable Stamp before, @Nullable Stamp after) {}
@@ -63,10 +64,25 @@ public final class Stamps {
     return stamp != null && stamp.firstSeq() <= seq ? stamp : null;
   }
 
-  /** The number itself, unless it lies inside a round of whole transactions: then its start. */
+  /**
+   * The number itself, unless it could split a statement or a transaction: then one before that.
+   */
   public long outsideTransactions(Timeline timeline, long watermark) {
     Stamp stamp = ofRow(timeline, watermark);
     return stamp != null && stamp.joint() ? stamp.firstSeq() : watermark;
+  }
+
+  /** Moves the timeline's clock past a time that has come, so that its watermark is fixed. */
+  public void settle(long millis) {
+    while (ledger.state().timeline().clockMillis() <= millis) {
+      WinnowException.await(ledger.propose(new TimelineCommand.Tick(millis + 1)));
+      WinnowException.await(
+          ledger.await(
+              state ->
+                  state.timeline().clockMillis() > millis
+                      || !state.timeline().lacksRise(state.order()),
+              RISE_MILLIS));
+    }
   }
 
   /** The watermark at a time before the timeline's clock. The answer never changes. */

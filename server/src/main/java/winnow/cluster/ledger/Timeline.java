@@ -20,20 +20,58 @@ public record Timeline(long pages, List<Stamp> recent) {
     return recent.isEmpty() ? Long.MIN_VALUE : recent.getLast().lastMillis();
   }
 
-  Timeline afterCut(long wallMillis, long firstSeq, Order order, boolean joint) {
-    long millis = Math.max(wallMillis, clockMillis());
-    long endSeq = order.numbered();
+  /**
+   * Whether the watermark has risen, and no stamp says when. Until one does the clock stands, since
+   * the times that it passed would keep the old watermark for ever.
+   */
+  public boolean lacksRise(Order order) {
+    return !recent.isEmpty()
+        && recent.getLast().endSeq() == order.numbered()
+        && recent.getLast().watermark() < order.watermark();
+  }
+
+  /** Stamps the watermark that the leader saw, and the rows that its entry numbered. */
+  Timeline afterStep(Sight sight, Order before, long endSeq, boolean divisible) {
+    long firstSeq = before.numbered();
+    long watermark =
+        Math.max(sight.watermark(), recent.isEmpty() ? 0 : recent.getLast().watermark());
+    Timeline seen = this;
+    if (lacksRise(before) && watermark > recent.getLast().watermark()) {
+      long since = sight.sinceMillis();
+      seen = note(new Stamp(since, since, firstSeq, firstSeq, watermark, false), false);
+    }
+    long millis = seen.lacksRise(before) ? seen.clockMillis() : sight.nowMillis();
+    return seen.note(
+        new Stamp(millis, millis, firstSeq, endSeq, watermark, divisible),
+        !before.tail().isEmpty());
+  }
+
+  /**
+   * Adds a stamp of one moment, to the last if that is young. The end of every round is a
+   * watermark, so it never comes to lie inside a joint stamp.
+   *
+   * @param sameRound whether its rows belong to the round of the rows before them
+   */
+  Timeline note(Stamp next, boolean sameRound) {
+    long millis = Math.max(next.lastMillis(), clockMillis());
     Stamp last = recent.isEmpty() ? null : recent.getLast();
+    boolean hasRows = next.endSeq() > next.firstSeq();
     if (last == null
         || millis - last.firstMillis() >= GRAIN_MILLIS
-        || last.endSeq() != firstSeq
-        || joint
-        || (last.joint() && endSeq > firstSeq)) {
-      return plus(new Stamp(millis, millis, firstSeq, endSeq, order.watermark(), joint));
+        || last.endSeq() != next.firstSeq()
+        || (last.joint() ? hasRows && !sameRound : next.joint())) {
+      return plus(
+          new Stamp(
+              millis, millis, next.firstSeq(), next.endSeq(), next.watermark(), next.joint()));
     }
     Stamp grown =
         new Stamp(
-            last.firstMillis(), millis, last.firstSeq(), endSeq, order.watermark(), last.joint());
+            last.firstMillis(),
+            millis,
+            last.firstSeq(),
+            next.endSeq(),
+            next.watermark(),
+            last.joint());
     return new Timeline(pages, TreePVector.from(recent).with(recent.size() - 1, grown));
   }
 

@@ -8,7 +8,10 @@ import winnow.base.wire.StoredAs;
 /** Changes to the {@link Timeline}, besides the stamps of cuts. */
 @StoredAs("winnow.ledger.TimelineCommand")
 public sealed interface TimelineCommand extends Command {
-  /** Stamps a sequence that stands still, which settles the watermark of all earlier times. */
+  /**
+   * Stamps a sequence that stands still, which settles the watermark of all earlier times. It does
+   * nothing while the timeline {@link Timeline#lacksRise lacks a rise}.
+   */
   record Tick(long wallMillis) implements TimelineCommand {
     @Override
     public LedgerState apply(LedgerState state) {
@@ -16,6 +19,7 @@ public sealed interface TimelineCommand extends Command {
       long seq = state.order().numbered();
       Stamp still = new Stamp(wallMillis, wallMillis, seq, seq, state.watermark(), false);
       return wallMillis > state.timeline().clockMillis()
+              && !state.timeline().lacksRise(state.order())
           ? state.with(state.timeline().plus(still))
           : state;
     }

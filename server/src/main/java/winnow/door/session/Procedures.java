@@ -29,7 +29,6 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.RestorationCommand;
 import winnow.cluster.ledger.Timeline;
-import winnow.cluster.ledger.TimelineCommand;
 import winnow.door.copy.ByteSource;
 import winnow.door.copy.CopyWriter;
 import winnow.door.copy.SourceStream;
@@ -180,12 +179,9 @@ final class Procedures {
 
   /** Settles the watermark of every time up to now. */
   private void tick() {
-    WinnowException.await(
-        node.ledger()
-            .propose(
-                new TimelineCommand.Tick(
-                    WinnowException.await(
-                        AgreedTime.ask(node.host(), node.ledger().state().cluster())))));
+    node.stamps()
+        .settle(
+            WinnowException.await(AgreedTime.ask(node.host(), node.ledger().state().cluster())));
   }
 
   private long place(

@@ -11,7 +11,6 @@ import winnow.cluster.ledger.AgreedTime;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Remakes;
-import winnow.cluster.ledger.TimelineCommand;
 
 /**
  * The watermark that one run of a query reads at, and a linearizable state that covers it.
@@ -91,8 +90,7 @@ record ReadPoint(LedgerState state, long watermark, boolean chosen) {
             "Use an earlier time, or RESET winnow.as_of.");
       }
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(Math.max(0, aheadMillis + 1)));
-      WinnowException.await(
-          node.ledger().propose(new TimelineCommand.Tick(Math.max(millis + 1, now))));
+      node.stamps().settle(Math.max(millis, now));
     }
     return node.stamps().watermarkAt(node.ledger().state().timeline(), millis);
   }

@@ -13,7 +13,6 @@ import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Request;
 import winnow.base.host.Setting;
-import winnow.cluster.ledger.AgreedTime;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.KeyMap;
@@ -44,6 +43,9 @@ public final class Sequencer {
   private static final long PROPOSAL_PATIENCE_MILLIS = 500;
   private static final long RECHECK_MILLIS = 20;
 
+  /** How often the leader looks for work that no report will tell it of. */
+  private static final long IDLE_MILLIS = 100;
+
   private static final class Entry {
     final VerdictTally tally = new VerdictTally();
     final long sinceMillis;
@@ -57,7 +59,7 @@ public final class Sequencer {
   private final Host host;
   private final Ledger ledger;
   private final Loop loop;
-  private final AgreedTime time;
+  private final Sightings sightings;
   private final Window window;
   private final Intake intake = new Intake();
   private final CopyProgress progress = new CopyProgress();
@@ -75,7 +77,7 @@ public final class Sequencer {
     this.host = host;
     this.ledger = ledger;
     this.loop = loop;
-    this.time = new AgreedTime(host, ledger, loop);
+    this.sightings = new Sightings(host, ledger, loop);
     this.state = ledger.state();
     this.pace = Pace.of(state.cluster(), host.settings());
     this.window = new Window(host.settings().getLong(Setting.ORDER_WINDOW_ROWS));
@@ -90,7 +92,16 @@ public final class Sequencer {
     host.network()
         .serve(
             AskHoldup.class, loop, (_, _) -> CompletableFuture.completedFuture(sequencer.holdup()));
+    loop.after(IDLE_MILLIS, sequencer::lookAround);
     return new Reporter(host, ledger, loop);
+  }
+
+  private void lookAround() {
+    LedgerState latest = ledger.state();
+    if (ledger.leads() && latest.timeline().lacksRise(latest.order())) {
+      wakeAt(nextEntryMillis);
+    }
+    loop.after(IDLE_MILLIS * (ledger.leads() ? 1 : 4), this::lookAround);
   }
 
   private void take(List<Report> reports) {
@@ -218,7 +229,9 @@ public final class Sequencer {
     refresh();
     List<OrderCommand.Coverage> coverage = finishedRounds(now);
     OrderCommand.Numbering rows = intake.choose(state, allowance(coverage.size(), now));
-    if (coverage.isEmpty() && rows.isEmpty()) {
+    boolean stampDue =
+        state.timeline().lacksRise(state.order()) && now - proposedMillis >= IDLE_MILLIS;
+    if (coverage.isEmpty() && rows.isEmpty() && !stampDue) {
       if (!intake.isEmpty() || !state.order().uncovered().isEmpty()) {
         wakeAt(now + RECHECK_MILLIS);
       }
@@ -227,7 +240,7 @@ public final class Sequencer {
     List<Round> uncovered = state.order().uncovered();
     proposedMillis = now;
     nextEntryMillis = now + pace.millisAfter(uncovered);
-    proposal = ledger.propose(new OrderCommand.Cut(coverage, rows, time.millis()));
+    proposal = ledger.propose(new OrderCommand.Step(coverage, rows, true, sightings.now()));
     proposal.whenComplete((_, _) -> loop.execute(() -> wakeAt(nextEntryMillis)));
     wakeAt(now + patienceMillis);
   }
