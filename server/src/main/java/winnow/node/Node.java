@@ -25,6 +25,7 @@ import winnow.base.net.Secrets;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.Volumes;
 import winnow.cluster.raft.RaftLedger;
 import winnow.door.http.HttpServer;
 import winnow.door.kafka.Subscribers;
@@ -81,7 +82,8 @@ public final class Node {
     Lag lag = new Lag(host, ledger);
     Subscribers subscribers = new Subscribers(host, ledger);
     List<SystemTable> system =
-        new ArrayList<>(SysTables.all(ledger, new Health(host, ledger, lag)));
+        new ArrayList<>(
+            SysTables.all(ledger, new Health(host, ledger, lag), new Volumes(host, ledger)));
     system.add(
         new Listing<>("subscriptions", subscribers::statuses)
             .text("name", status -> status.subscription().name())

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import winnow.base.row.Field;
 import winnow.base.row.Table;
+import winnow.base.row.WinnowException;
 import winnow.base.value.Identifiers;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.Frozen;
@@ -22,6 +23,7 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.Segments;
+import winnow.cluster.ledger.Volumes;
 import winnow.door.session.Roles;
 import winnow.node.Lookout.Outlook;
 import winnow.query.engine.QueryEngine.SystemTable;
@@ -43,7 +45,7 @@ final class SysTables {
 
   private SysTables() {}
 
-  static List<SystemTable> all(Ledger ledger, Health health) {
+  static List<SystemTable> all(Ledger ledger, Health health, Volumes volumes) {
     return List.of(
         new Listing<>("nodes", _ -> nodes(health.look().state()))
             .number("id", n -> n.member.id())
@@ -93,7 +95,7 @@ final class SysTables {
             .number("winners", t -> t.covered() - t.excluded())
             .number("excluded", TableRow::excluded)
             .number("extents", TableRow::extents),
-        new Listing<>("extents", SysTables::extents)
+        new Listing<>("extents", state -> extents(state, volumes))
             .number("id", ExtentRow::id)
             .text("table_name", ExtentRow::table)
             .text("state", ExtentRow::state)
@@ -166,7 +168,7 @@ final class SysTables {
     var logsByTable = Multimaps.index(state.extents().unfrozen().values(), Extent::table);
     List<TableRow> rows = new ArrayList<>();
     for (Table table : state.catalog().tables().values()) {
-      Segments.Sums frozen = state.extents().frozenOf(table.id()).sums();
+      Segments.Sums frozen = state.extents().sumsOf(table.id());
       List<Extent> logs = logsByTable.get(table.id());
       rows.add(
           new TableRow(
@@ -181,11 +183,12 @@ final class SysTables {
     return rows;
   }
 
-  private static List<ExtentRow> extents(LedgerState state) {
+  private static List<ExtentRow> extents(LedgerState state, Volumes volumes) {
     var logsByTable = Multimaps.index(state.extents().unfrozen().values(), Extent::table);
     List<ExtentRow> rows = new ArrayList<>();
     for (Table table : state.catalog().tables().values()) {
-      for (Frozen f : state.extents().frozenOf(table.id()).values()) {
+      for (Frozen f :
+          WinnowException.await(volumes.overlapping(state, table.id(), 0, Long.MAX_VALUE))) {
         rows.add(new ExtentRow(f.id(), table.name(), "frozen", f.rows(), f.losers(), f.holders()));
       }
       for (Extent e : logsByTable.get(table.id())) {

@@ -32,6 +32,8 @@ public enum HeapShare {
   PLAN_CACHE(1),
   /** Aggregates of frozen segments. */
   AGGREGATE_CACHE(3),
+  /** Lists of archived segments. */
+  VOLUME_CACHE(1),
   /** Summaries of unfrozen extents. */
   LOG_SUMMARIES(1),
   /** Recent ledger entries, for nodes that have fallen behind. */

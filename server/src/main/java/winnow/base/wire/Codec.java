@@ -27,7 +27,7 @@ import winnow.base.row.WinnowException;
  * <p>So changing a stored record's components, or the name of a stored case or constant, changes
  * the format: raise the version of its {@link Envelope}. A type that is only ever stored behind a
  * presence byte may instead add toWire2() and fromWire2(...). That byte is then 2, and
- * fromWire(...) goes on reading what was stored behind a 1.
+ * fromWire(...) goes on reading what was stored behind a 1. A third form is added in the same way.
  */
 public final class Codec {
   private static final ClassValue<Integer> TAGS =

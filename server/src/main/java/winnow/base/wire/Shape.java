@@ -8,13 +8,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * How the values of one Java type, never null, are written and read.
  *
- * @param former reads the type's first form, if it has a second
+ * @param former reads the type's earlier forms, if it has any
  */
 record Shape(
     BiConsumer<ByteBuf, Object> writer, Function<ByteBuf, Object> reader, @Nullable Shape former) {
   private static final byte ABSENT = 0;
-  private static final byte FIRST_FORM = 1;
-  private static final byte SECOND_FORM = 2;
 
   Shape(BiConsumer<ByteBuf, Object> writer, Function<ByteBuf, Object> reader) {
     this(writer, reader, null);
@@ -33,7 +31,7 @@ record Shape(
   }
 
   void writeNullable(ByteBuf out, @Nullable Object value) {
-    out.writeByte(value == null ? ABSENT : former == null ? FIRST_FORM : SECOND_FORM);
+    out.writeByte(value == null ? ABSENT : form());
     if (value != null) {
       write(out, value);
     }
@@ -44,6 +42,15 @@ record Shape(
     if (presence == ABSENT) {
       return null;
     }
-    return presence == FIRST_FORM && former != null ? former.read(in) : read(in);
+    Shape shape = this;
+    while (shape.former != null && presence < shape.form()) {
+      shape = shape.former;
+    }
+    return shape.read(in);
+  }
+
+  /** Counted from 1. */
+  private int form() {
+    return former == null ? 1 : former.form() + 1;
   }
 }

@@ -65,10 +65,13 @@ final class Shapes {
     if (type.isEnum()) {
       return constants(type);
     }
-    Shape first = converted(type, "");
-    Shape second = converted(type, "2");
-    if (first != null) {
-      return second == null ? first : new Shape(second.writer(), second.reader(), first);
+    Shape newest = converted(type, "");
+    for (int form = 2; newest != null; form++) {
+      Shape next = converted(type, Integer.toString(form));
+      if (next == null) {
+        return newest;
+      }
+      newest = new Shape(next.writer(), next.reader(), newest);
     }
     if (type.isRecord()) {
       return record(type);

@@ -8,6 +8,7 @@ import winnow.base.wire.StoredAs;
  */
 public sealed interface Command
     permits MemberCommand,
+        ArchiveCommand,
         CatalogCommand,
         CatalogCommit,
         ExtentCommand,

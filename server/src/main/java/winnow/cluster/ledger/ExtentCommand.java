@@ -1,5 +1,8 @@
 package winnow.cluster.ledger;
 
+import static winnow.cluster.ledger.HolderRules.require;
+import static winnow.cluster.ledger.HolderRules.requireEnough;
+
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
 import winnow.base.row.SeqMap;
@@ -101,23 +104,6 @@ public sealed interface ExtentCommand extends Command {
         return state.with(extents.with(log.withHolders(to)));
       }
       throw new WinnowException(SqlState.WRONG_STATE, "extent " + extent + " has changed");
-    }
-  }
-
-  private static void requireEnough(LedgerState state, List<Integer> holders) {
-    long present =
-        holders.stream()
-            .distinct()
-            .map(state.cluster()::member)
-            .filter(member -> member != null && member.phase() != Member.Phase.RETIRED)
-            .count();
-    require(present == holders.size(), "a holder is not a member");
-    require(present > state.cluster().tolerance(), "too few holders");
-  }
-
-  private static void require(boolean condition, String reason) {
-    if (!condition) {
-      throw new WinnowException(SqlState.WRONG_STATE, reason);
     }
   }
 }

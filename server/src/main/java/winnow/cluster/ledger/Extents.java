@@ -14,15 +14,18 @@ import org.pcollections.PMap;
 import org.pcollections.TreePMap;
 
 /**
- * Where the rows are. An extent is either unfrozen or among its table's segments.
+ * Where the rows are. An extent is unfrozen, or among its table's newer segments, or in its
+ * archive.
  *
  * @param unfrozen by extent id
  * @param frozen by table id
- * @param sets follows from {@code frozen}, so that nobody has to walk it
+ * @param archives by table id
+ * @param sets follows from {@code frozen} and {@code archives}, so that nobody has to walk them
  */
 public record Extents(
     TreePMap<Long, Extent> unfrozen,
     TreePMap<Long, Segments> frozen,
+    TreePMap<Long, Archive> archives,
     PMap<List<Integer>, HolderSet> sets) {
   static final Extents EMPTY = new Extents(TreePMap.empty(), TreePMap.empty());
 
@@ -31,7 +34,7 @@ public record Extents(
     HashMap<List<Integer>, HolderSet> sets = new HashMap<>();
     TreeMap<Long, Segments> tables = new TreeMap<>();
     frozen.forEach((table, segments) -> tables.put(table, index(segments.values(), sets)));
-    this(unfrozen, TreePMap.from(tables), HashTreePMap.from(sets));
+    this(unfrozen, TreePMap.from(tables), TreePMap.empty(), HashTreePMap.from(sets));
   }
 
   static Extents fromWire(StoredExtents.First stored) {
@@ -42,13 +45,43 @@ public record Extents(
     return stored.read();
   }
 
-  StoredExtents.Second toWire2() {
-    return StoredExtents.Second.of(this);
+  static Extents fromWire3(StoredExtents.Third stored) {
+    Extents rest = stored.rest().read();
+    PMap<List<Integer>, HolderSet> sets = rest.sets;
+    for (Archive archive : stored.archives().values()) {
+      for (Lot lot : archive.lots().values()) {
+        sets = plus(sets, lot.holders(), lot.sums());
+      }
+    }
+    return new Extents(rest.unfrozen, rest.frozen, stored.archives(), sets);
   }
 
-  /** A table's segments. The same object is returned until they change. */
+  StoredExtents.Third toWire3() {
+    return new StoredExtents.Third(StoredExtents.Second.of(this), archives);
+  }
+
+  /**
+   * A table's newer segments only: {@link Volumes} finds all. The same object is returned until
+   * they change.
+   */
   public Segments frozenOf(long table) {
     return frozen.getOrDefault(table, Segments.EMPTY);
+  }
+
+  public Archive archiveOf(long table) {
+    return archives.getOrDefault(table, Archive.EMPTY);
+  }
+
+  /** Of all of a table's segments. */
+  public Segments.Sums sumsOf(long table) {
+    return frozenOf(table).sums().plus(archiveOf(table).sums());
+  }
+
+  /** Whether, if a table has such an extent at all, it is in the archive. */
+  public boolean mayHaveArchived(long table, long extent) {
+    return extent <= archiveOf(table).lastId()
+        && !unfrozen.containsKey(extent)
+        && !frozenOf(table).containsKey(extent);
   }
 
   /** Every set of holders that has a segment. */
@@ -57,21 +90,40 @@ public record Extents(
   }
 
   Extents with(Extent extent) {
-    return new Extents(unfrozen.plus(extent.id(), extent), frozen, sets);
+    return new Extents(unfrozen.plus(extent.id(), extent), frozen, archives, sets);
   }
 
   Extents with(long table, Frozen segment) {
     Frozen old = frozenOf(table).get(segment.id());
-    var others = old == null ? sets : less(sets, old);
-    HolderSet set = plus(others.get(segment.holders()), segment);
+    var others = old == null ? sets : plus(sets, old.holders(), Segments.Sums.of(old).negated());
+    var all = plus(others, segment.holders(), Segments.Sums.of(segment));
+    Frozen sharing = segment.withHolders(requireNonNull(all.get(segment.holders())).holders());
     return new Extents(
         unfrozen.minus(segment.id()),
-        frozen.plus(table, frozenOf(table).plus(segment.withHolders(set.holders()))),
-        others.plus(set.holders(), set));
+        frozen.plus(table, frozenOf(table).plus(sharing)),
+        archives,
+        all);
+  }
+
+  /** With an archive that has taken over the segments of these ascending ids. */
+  Extents archived(long table, List<Long> ids, Archive archive) {
+    return new Extents(
+        unfrozen,
+        frozen.plus(table, frozenOf(table).minus(ids)),
+        archives.plus(table, archive),
+        sets);
+  }
+
+  Extents moved(long table, Lot lot, List<Integer> holders) {
+    return new Extents(
+        unfrozen,
+        frozen,
+        archives.plus(table, archiveOf(table).with(lot.withHolders(holders))),
+        plus(plus(sets, lot.holders(), lot.sums().negated()), holders, lot.sums()));
   }
 
   Extents without(Extent extent) {
-    return new Extents(unfrozen.minus(extent.id()), frozen, sets);
+    return new Extents(unfrozen.minus(extent.id()), frozen, archives, sets);
   }
 
   /** Closes an extent. One that has no rows is forgotten. */
@@ -83,9 +135,12 @@ public record Extents(
   Extents drop(long table, long watermark) {
     PMap<List<Integer>, HolderSet> left = sets;
     for (Frozen segment : frozenOf(table).values()) {
-      left = less(left, segment);
+      left = plus(left, segment.holders(), Segments.Sums.of(segment).negated());
     }
-    Extents rest = new Extents(unfrozen, frozen.minus(table), left);
+    for (Lot lot : archiveOf(table).lots().values()) {
+      left = plus(left, lot.holders(), lot.sums().negated());
+    }
+    Extents rest = new Extents(unfrozen, frozen.minus(table), archives.minus(table), left);
     for (Extent extent : unfrozen.values()) {
       if (extent.table() == table) {
         rest = extent.isCovered(watermark) ? rest.without(extent) : rest.close(extent);
@@ -98,25 +153,25 @@ public record Extents(
   private static Segments index(Collection<Frozen> table, Map<List<Integer>, HolderSet> sets) {
     List<Frozen> segments = new ArrayList<>(table.size());
     for (Frozen segment : table) {
-      HolderSet set = sets.compute(segment.holders(), (_, old) -> plus(old, segment));
+      HolderSet set =
+          sets.compute(
+              segment.holders(),
+              (_, old) -> plus(old, segment.holders(), Segments.Sums.of(segment)));
       segments.add(segment.withHolders(set.holders()));
     }
     return Segments.of(segments);
   }
 
-  private static HolderSet plus(@Nullable HolderSet set, Frozen segment) {
-    Segments.Sums sums = Segments.Sums.of(segment);
+  private static HolderSet plus(
+      @Nullable HolderSet set, List<Integer> holders, Segments.Sums sums) {
     return set == null
-        ? new HolderSet(segment.holders(), sums)
+        ? new HolderSet(holders, sums)
         : new HolderSet(set.holders(), set.sums().plus(sums));
   }
 
-  private static PMap<List<Integer>, HolderSet> less(
-      PMap<List<Integer>, HolderSet> sets, Frozen segment) {
-    HolderSet set = requireNonNull(sets.get(segment.holders()));
-    Segments.Sums left = set.sums().plus(Segments.Sums.of(segment).negated());
-    return left.segments() == 0
-        ? sets.minus(set.holders())
-        : sets.plus(set.holders(), new HolderSet(set.holders(), left));
+  private static PMap<List<Integer>, HolderSet> plus(
+      PMap<List<Integer>, HolderSet> sets, List<Integer> holders, Segments.Sums sums) {
+    HolderSet set = plus(sets.get(holders), holders, sums);
+    return set.sums().segments() == 0 ? sets.minus(holders) : sets.plus(set.holders(), set);
   }
 }

@@ -1,23 +1,25 @@
 package winnow.cluster.ledger;
 
+import com.google.common.primitives.Ints;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What each holder of an extent must have, whichever its form.
+ * What each holder of an extent must have, whichever its form, or each holder of a lot.
  *
- * @param checksum the segment's, or 0 for a log
+ * @param checksum the segment's, a lot's digest, or 0 for a log
  */
 public record Holding(
     long table, long extent, Form form, int rows, long checksum, List<Integer> holders) {
   public enum Form {
     OPEN_LOG,
     CLOSED_LOG,
-    SEGMENT
+    SEGMENT,
+    LOT
   }
 
-  /** Null if the ledger has forgotten the extent, or has yet to open it. */
+  /** Null if the ledger has forgotten or archived the extent, or has yet to open it. */
   public static @Nullable Holding find(LedgerState state, long table, long extent) {
     Extent log = state.extents().unfrozen().get(extent);
     if (log != null) {
@@ -33,20 +35,50 @@ public record Holding(
         .extents()
         .frozen()
         .forEach((table, all) -> all.values().forEach(one -> action.accept(of(table, one))));
+    state
+        .extents()
+        .archives()
+        .forEach((table, all) -> all.lots().values().forEach(lot -> action.accept(of(table, lot))));
   }
 
   public boolean isSegment() {
     return form == Form.SEGMENT;
   }
 
+  /** Whether it is a segment or a lot of them. */
+  public boolean isFrozen() {
+    return form == Form.SEGMENT || form == Form.LOT;
+  }
+
+  /** The same extent or lot in another state, or null. */
+  public @Nullable Holding in(LedgerState state) {
+    if (form != Form.LOT) {
+      return find(state, table, extent);
+    }
+    Lot lot = state.extents().archiveOf(table).lots().get(extent);
+    return lot == null ? null : of(table, lot);
+  }
+
   /** The command that hands this to other holders, unless it has changed meanwhile. */
   public Command moveTo(List<Integer> others) {
-    return new ExtentCommand.Move(table, extent, isSegment(), holders, others);
+    return form == Form.LOT
+        ? new ArchiveCommand.MoveLot(table, extent, checksum, holders, others)
+        : new ExtentCommand.Move(table, extent, isSegment(), holders, others);
   }
 
   public static Holding of(Extent log) {
     Form form = log.closed() ? Form.CLOSED_LOG : Form.OPEN_LOG;
     return new Holding(log.table(), log.id(), form, log.rows(), 0, log.holders());
+  }
+
+  public static Holding of(long table, Lot lot) {
+    return new Holding(
+        table,
+        lot.id(),
+        Form.LOT,
+        Ints.saturatedCast(lot.sums().rows()),
+        lot.digest(),
+        lot.holders());
   }
 
   public static Holding of(long table, Frozen segment) {

@@ -1,5 +1,6 @@
 package winnow.cluster.ledger;
 
+import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import java.util.AbstractMap;
@@ -9,6 +10,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -17,9 +19,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One table's segments by extent id, in that order. It is an immutable tree, whose nodes sum up the
- * segments below them. Ids rise with time as sequence numbers do, so a search by number visits
- * little besides what it finds. Successive versions share nearly all their nodes.
+ * One table's segments that are not in its {@link Archive}, by extent id, in that order. It is an
+ * immutable tree, whose nodes sum up the segments below them. Ids rise with time as sequence
+ * numbers do, so a search by number visits little besides what it finds. Successive versions share
+ * nearly all their nodes.
  */
 public final class Segments extends AbstractMap<Long, Frozen> {
   static final Segments EMPTY = new Segments(Node.of(List.of(), List.of()));
@@ -34,7 +37,7 @@ public final class Segments extends AbstractMap<Long, Frozen> {
       return new Sums(1, segment.rows(), segment.losers());
     }
 
-    Sums plus(Sums other) {
+    public Sums plus(Sums other) {
       return new Sums(segments + other.segments, rows + other.rows, losers + other.losers);
     }
 
@@ -99,6 +102,19 @@ public final class Segments extends AbstractMap<Long, Frozen> {
       return cut(all).map(part -> of(part, List.of())).toList();
     }
 
+    Node minus(NavigableSet<Long> ids) {
+      if (ids.isEmpty()) {
+        return this;
+      }
+      List<Node> left = new ArrayList<>();
+      for (int i = 0; i < children.size(); i++) {
+        long end = i + 1 < children.size() ? children.get(i + 1).firstId : Long.MAX_VALUE;
+        left.add(children.get(i).minus(ids.subSet(children.get(i).firstId, true, end, false)));
+      }
+      left.removeIf(child -> child.sums.segments == 0);
+      return of(left, segments.stream().filter(one -> !ids.contains(one.id())).toList());
+    }
+
     void overlapping(long from, long to, Predicate<TimeSpan> wanted, Consumer<Frozen> action) {
       if (firstSeq < to && from < endSeq && wanted.test(times)) {
         children.forEach(child -> child.overlapping(from, to, wanted, action));
@@ -139,6 +155,12 @@ public final class Segments extends AbstractMap<Long, Frozen> {
   Segments plus(Frozen segment) {
     List<Node> top = root.plus(segment);
     return new Segments(top.size() == 1 ? top.getFirst() : Node.of(top, List.of()));
+  }
+
+  /** Without the segments of these ascending ids. */
+  Segments minus(List<Long> ids) {
+    Node left = root.minus(ImmutableSortedSet.copyOf(ids));
+    return left.sums.segments == 0 ? EMPTY : new Segments(left);
   }
 
   public Sums sums() {

@@ -95,6 +95,8 @@ final class StoredExtents {
     }
   }
 
+  record Third(Second rest, TreePMap<Long, Archive> archives) {}
+
   record Page(List<Step> steps, long[] checksums) {}
 
   /** A segment as it differs from the one before. A difference may wrap round, and wraps back. */

@@ -1,0 +1,77 @@
+package winnow.cluster.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Comparators;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import winnow.base.wire.StoredAs;
+
+/** How segments leave the ledger's state, and how they change holders afterwards. */
+@StoredAs("winnow.ledger.ArchiveCommand")
+public sealed interface ArchiveCommand extends Command {
+  /**
+   * Replaces some segments' entries by a volume, whose list must equal what the ledger has of them.
+   *
+   * @param number the table's next. So a list with an earlier number that lost is known to be
+   *     waste.
+   * @param ids ascending
+   * @param lots for each segment, one that has its holders, or its own id to begin one
+   * @param keepers the nodes on which the list is durable: over F of the first segment's holders
+   */
+  record AddVolume(
+      long table, int number, List<Long> ids, List<Long> lots, long checksum, List<Integer> keepers)
+      implements ArchiveCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      Extents extents = state.extents();
+      Archive archive = extents.archiveOf(table);
+      HolderRules.require(number == archive.volumes().size(), "another volume came first");
+      HolderRules.require(
+          !ids.isEmpty()
+              && ids.size() == lots.size()
+              && Comparators.isInStrictOrder(ids, Long::compare),
+          "the volume is malformed");
+      List<Frozen> segments = new ArrayList<>();
+      Map<Long, Lot> grown = new HashMap<>();
+      for (int i = 0; i < ids.size(); i++) {
+        Frozen segment = extents.frozenOf(table).get(ids.get(i));
+        HolderRules.require(segment != null, "a segment is gone");
+        segments.add(requireNonNull(segment));
+        long id = lots.get(i);
+        Lot lot =
+            id == segment.id()
+                ? new Lot(id, segment.holders(), Segments.Sums.ZERO, 0)
+                : grown.getOrDefault(id, archive.lots().get(id));
+        HolderRules.require(
+            lot != null && lot.holders().equals(segment.holders()), "a segment has moved");
+        grown.put(id, requireNonNull(lot).plus(segment));
+      }
+      HolderRules.require(
+          SegmentList.of(segments, lots).checksum() == checksum,
+          "the list differs from the ledger's");
+      HolderRules.require(
+          segments.getFirst().holders().containsAll(keepers), "a keeper is not a holder");
+      HolderRules.requireEnough(state, keepers);
+      Bounds bounds = segments.stream().map(Bounds::of).reduce(Bounds::plus).orElseThrow();
+      Volume volume = new Volume(table, number, lots.getFirst(), bounds, checksum);
+      return state.with(extents.archived(table, ids, archive.with(volume, grown)));
+    }
+  }
+
+  /** Changes a lot's holders, if they and its segments are as expected. */
+  record MoveLot(long table, long lot, long digest, List<Integer> from, List<Integer> to)
+      implements ArchiveCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      HolderRules.require(!to.isEmpty(), "a lot needs a holder");
+      Lot old = state.extents().archiveOf(table).lots().get(lot);
+      HolderRules.require(
+          old != null && old.digest() == digest && old.holders().equals(from),
+          "lot " + lot + " has changed");
+      return state.with(state.extents().moved(table, requireNonNull(old), to));
+    }
+  }
+}

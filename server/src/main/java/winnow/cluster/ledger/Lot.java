@@ -1,0 +1,30 @@
+package winnow.cluster.ledger;
+
+import com.google.common.hash.Hashing;
+import java.util.List;
+
+/**
+ * Archived segments of one table that have the same holders, and move only together. A segment
+ * stays in its lot for good, so no volume changes when nodes do.
+ *
+ * @param id that of its first segment
+ * @param digest the sum of its segments' {@link #digestOf digests}
+ */
+public record Lot(long id, List<Integer> holders, Segments.Sums sums, long digest) {
+  /** A holder adds these up over the names of its files, and so checks them without any list. */
+  public static long digestOf(long extent, long checksum) {
+    return Hashing.murmur3_128().newHasher().putLong(extent).putLong(checksum).hash().asLong();
+  }
+
+  Lot plus(Frozen segment) {
+    return new Lot(
+        id,
+        holders,
+        sums.plus(Segments.Sums.of(segment)),
+        digest + digestOf(segment.id(), segment.checksum()));
+  }
+
+  Lot withHolders(List<Integer> changed) {
+    return new Lot(id, changed, sums, digest);
+  }
+}

@@ -1,0 +1,93 @@
+package winnow.cluster.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.hash.Hashing;
+import java.nio.ByteBuffer;
+import java.util.AbstractList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * The content of a volume: what the ledger once kept of some segments, with their lots in place of
+ * their holders. Immutable, and searched as it is stored.
+ *
+ * @param words for each segment, in order of their ids: id, lot, checksum, rows and losers, first
+ *     and end sequence number, and the column, least and greatest of its times
+ */
+public record SegmentList(long[] words) {
+  private static final int WIDTH = 9;
+
+  public static SegmentList of(List<Frozen> segments, List<Long> lots) {
+    long[] words = new long[WIDTH * segments.size()];
+    for (int i = 0; i < segments.size(); i++) {
+      Frozen one = segments.get(i);
+      long[] entry = {
+        one.id(),
+        lots.get(i),
+        one.checksum(),
+        (long) one.rows() << Integer.SIZE | one.losers(),
+        one.firstSeq(),
+        one.endSeq(),
+        one.times().column(),
+        one.times().least(),
+        one.times().greatest()
+      };
+      System.arraycopy(entry, 0, words, WIDTH * i, WIDTH);
+    }
+    return new SegmentList(words);
+  }
+
+  public int size() {
+    return words.length / WIDTH;
+  }
+
+  public long id(int at) {
+    return words[WIDTH * at];
+  }
+
+  public long lot(int at) {
+    return words[WIDTH * at + 1];
+  }
+
+  /** The segment, with the holders that its lot has in this archive. */
+  public Frozen segment(int at, Archive archive) {
+    int i = WIDTH * at;
+    return new Frozen(
+        id(at),
+        requireNonNull(archive.lots().get(lot(at))).holders(),
+        (int) (words[i + 3] >>> Integer.SIZE),
+        (int) words[i + 3],
+        words[i + 4],
+        words[i + 5],
+        words[i + 2],
+        new TimeSpan((int) words[i + 6], words[i + 7], words[i + 8]));
+  }
+
+  /** The position of a segment, or a negative number. */
+  int indexOf(long id) {
+    return Collections.binarySearch(
+        new AbstractList<Long>() {
+          @Override
+          public Long get(int at) {
+            return id(at);
+          }
+
+          @Override
+          public int size() {
+            return SegmentList.this.size();
+          }
+        },
+        id);
+  }
+
+  public long checksum() {
+    ByteBuffer bytes = ByteBuffer.allocate(sizeBytes());
+    bytes.asLongBuffer().put(words);
+    return Hashing.farmHashFingerprint64().hashBytes(bytes.array()).asLong();
+  }
+
+  int sizeBytes() {
+    return Long.BYTES * words.length;
+  }
+}

@@ -1,0 +1,10 @@
+package winnow.cluster.ledger;
+
+/**
+ * What the ledger keeps of a {@link SegmentList}.
+ *
+ * @param number its position among its table's volumes
+ * @param lot whose holders keep the list, as they do the lot's segments
+ * @param checksum of the list
+ */
+public record Volume(long table, int number, long lot, Bounds bounds, long checksum) {}

@@ -1,0 +1,255 @@
+package winnow.cluster.ledger;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import winnow.base.host.HeapShare;
+import winnow.base.host.Host;
+import winnow.base.host.Request;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+
+/**
+ * Finds a table's segments as of a state, whether the state lists them or a volume does. Volumes
+ * are fetched from their holders, and the node remembers those used lately. A future is complete at
+ * once unless one has to be fetched. Safe from any thread.
+ */
+public final class Volumes {
+  /** Asks a holder for a volume's list. */
+  public record Ask(Volume volume) implements Request<SegmentList> {
+    @Override
+    public Lane lane() {
+      return Lane.BULK;
+    }
+  }
+
+  private static final long CALL_MILLIS = 1000;
+  private static final long PAUSE_MILLIS = 100;
+
+  /** As long as a read goes on without a holder for some rows. */
+  private static final long PATIENCE_MILLIS = 4000;
+
+  private static final int FETCHES_AT_ONCE = 8;
+
+  private record Memory(
+      Cache<Volume, SegmentList> lists, Map<Volume, CompletableFuture<SegmentList>> coming) {}
+
+  /** All parts of a node share one. */
+  private static final Cache<Replica, Memory> MEMORIES =
+      Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
+
+  private final Host host;
+  private final Ledger ledger;
+  private final Memory memory;
+
+  public Volumes(Host host, Ledger ledger) {
+    this.host = host;
+    this.ledger = ledger;
+    this.memory = MEMORIES.get(ledger.replica(), _ -> newMemory(host));
+  }
+
+  private static Memory newMemory(Host host) {
+    return new Memory(
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(HeapShare.VOLUME_CACHE.of(host))
+            .<Volume, SegmentList>weigher((_, list) -> list.sizeBytes())
+            .build(),
+        new ConcurrentHashMap<>());
+  }
+
+  /** Those that may have rows numbered in {@code [firstSeq, endSeq)}, in order of their ids. */
+  public CompletableFuture<List<Frozen>> overlapping(
+      LedgerState state, long table, long firstSeq, long endSeq) {
+    return overlapping(state, table, firstSeq, endSeq, _ -> true);
+  }
+
+  /**
+   * The same, less those whose times fail a test. What passes must pass with any wider span too.
+   */
+  public CompletableFuture<List<Frozen>> overlapping(
+      LedgerState state, long table, long firstSeq, long endSeq, Predicate<TimeSpan> wanted) {
+    List<Frozen> found = state.extents().frozenOf(table).overlapping(firstSeq, endSeq, wanted);
+    Archive archive = state.extents().archiveOf(table);
+    Predicate<Bounds> matches =
+        bounds -> bounds.overlaps(firstSeq, endSeq) && wanted.test(bounds.times());
+    return forEach(
+            archive.search(matches),
+            list -> {
+              for (int i = 0; i < list.size(); i++) {
+                Frozen segment = list.segment(i, archive);
+                if (matches.test(Bounds.of(segment))) {
+                  found.add(segment);
+                }
+              }
+            })
+        .thenApply(
+            _ -> {
+              found.sort(Comparator.comparingLong(Frozen::id));
+              return found;
+            });
+  }
+
+  /** The holders of those of these extents that the table has, in either form. */
+  public CompletableFuture<Map<Long, List<Integer>>> holders(
+      LedgerState state, long table, Collection<Long> extents) {
+    return segments(state, table, extents)
+        .thenApply(
+            segments -> {
+              Map<Long, List<Integer>> holders =
+                  new HashMap<>(Maps.transformValues(segments, Frozen::holders));
+              for (long id : extents) {
+                Extent log = state.extents().unfrozen().get(id);
+                if (log != null && log.table() == table) {
+                  holders.put(id, log.holders());
+                }
+              }
+              return holders;
+            });
+  }
+
+  /** Those of these extents that are segments of the table. */
+  public CompletableFuture<Map<Long, Frozen>> segments(
+      LedgerState state, long table, Collection<Long> extents) {
+    Map<Long, Frozen> found = new HashMap<>();
+    NavigableSet<Long> sought = new TreeSet<>();
+    for (long id : extents) {
+      Frozen segment = state.extents().frozenOf(table).get(id);
+      if (segment != null) {
+        found.put(id, segment);
+      } else if (state.extents().mayHaveArchived(table, id)) {
+        sought.add(id);
+      }
+    }
+    Archive archive = state.extents().archiveOf(table);
+    return forEach(
+            archive.search(
+                bounds ->
+                    bounds.spans(
+                        Objects.requireNonNullElse(sought.ceiling(bounds.firstId()), -1L))),
+            list -> {
+              for (long id : sought.subSet(list.id(0), true, list.id(list.size() - 1), true)) {
+                int at = list.indexOf(id);
+                if (at >= 0) {
+                  found.put(id, list.segment(at, archive));
+                }
+              }
+            })
+        .thenApply(_ -> found);
+  }
+
+  /** Fails with UNAVAILABLE if no holder has given a sound copy for some seconds. */
+  public CompletableFuture<SegmentList> read(Volume volume) {
+    SegmentList known = memory.lists.getIfPresent(volume);
+    if (known != null) {
+      return completedFuture(known);
+    }
+    CompletableFuture<SegmentList> fetched = new CompletableFuture<>();
+    CompletableFuture<SegmentList> earlier = memory.coming.putIfAbsent(volume, fetched);
+    if (earlier != null) {
+      return earlier.copy();
+    }
+    fetch(volume, host.nowMillis() + host.patience().millis(PATIENCE_MILLIS))
+        .whenComplete(
+            (list, failure) -> {
+              if (failure == null) {
+                memory.lists.put(volume, list);
+              }
+              memory.coming.remove(volume);
+              if (failure == null) {
+                fetched.complete(list);
+              } else {
+                fetched.completeExceptionally(WinnowException.of(failure));
+              }
+            });
+    return fetched.copy();
+  }
+
+  /** The action sees one list at a time, on any thread. */
+  private CompletableFuture<?> forEach(List<Volume> volumes, Consumer<SegmentList> action) {
+    CompletableFuture<?> done = completedFuture(true);
+    for (List<Volume> some : Lists.partition(volumes, FETCHES_AT_ONCE)) {
+      done =
+          done.thenCompose(
+              _ -> {
+                List<CompletableFuture<SegmentList>> lists = some.stream().map(this::read).toList();
+                return CompletableFuture.allOf(lists.toArray(CompletableFuture[]::new))
+                    .thenRun(() -> lists.forEach(list -> action.accept(list.resultNow())));
+              });
+    }
+    return done;
+  }
+
+  private CompletableFuture<SegmentList> fetch(Volume volume, long untilMillis) {
+    LedgerState state = ledger.state();
+    List<Integer> holders = holdersOf(state, volume);
+    if (holders.isEmpty()) {
+      return failedFuture(
+          new WinnowException(SqlState.UNDEFINED_TABLE, "the table has been dropped"));
+    }
+    CompletableFuture<SegmentList> list = failedFuture(unavailable(volume, holders));
+    for (int holder : inOrderOfAsking(state, holders)) {
+      list = list.exceptionallyCompose(_ -> ask(holder, volume));
+    }
+    return list.exceptionallyCompose(
+        _ ->
+            host.nowMillis() >= untilMillis
+                ? failedFuture(unavailable(volume, holders))
+                : ledger
+                    .await(later -> !holdersOf(later, volume).equals(holders), PAUSE_MILLIS)
+                    .handle((_, _) -> true)
+                    .thenCompose(_ -> fetch(volume, untilMillis)));
+  }
+
+  private List<Integer> inOrderOfAsking(LedgerState state, List<Integer> holders) {
+    int self = ledger.self();
+    List<Integer> order = new ArrayList<>(holders);
+    Collections.rotate(order, self);
+    order.removeIf(holder -> holder != self && !state.cluster().isUp(holder));
+    order.sort(
+        Comparator.comparing((Integer holder) -> holder != self)
+            .thenComparing(host.network()::suspects));
+    return order;
+  }
+
+  private CompletableFuture<SegmentList> ask(int holder, Volume volume) {
+    return host.network()
+        .call(holder, new Ask(volume), host.patience().millis(CALL_MILLIS))
+        .thenCompose(
+            list ->
+                list.checksum() == volume.checksum()
+                    ? completedFuture(list)
+                    : failedFuture(unavailable(volume, List.of(holder))));
+  }
+
+  private static List<Integer> holdersOf(LedgerState state, Volume volume) {
+    Lot lot = state.extents().archiveOf(volume.table()).lots().get(volume.lot());
+    return lot == null ? List.of() : lot.holders();
+  }
+
+  private static WinnowException unavailable(Volume volume, List<Integer> holders) {
+    return new WinnowException(
+        SqlState.UNAVAILABLE,
+        "none of the nodes %s that hold the list of extents %d to %d can read it"
+            .formatted(holders, volume.bounds().firstId(), volume.bounds().lastId()),
+        "Try again. winnow status shows which nodes are down.");
+  }
+}
