@@ -3,7 +3,7 @@ package winnow.base.host;
 /**
  * The one budget of a node's heap. Whatever grows with input is kept within one of these shares. No
  * part borrows from another, so a feed never waits for memory that a query holds. What the shares
- * leave is for the ledger's state, idle connections and the collector.
+ * leave is for the ledger's state and its cached volumes, idle connections and the collector.
  */
 public enum HeapShare {
   /** The filters and newest entries of all key shards. */
@@ -32,8 +32,6 @@ public enum HeapShare {
   PLAN_CACHE(1),
   /** Aggregates of frozen segments. */
   AGGREGATE_CACHE(3),
-  /** Lists of archived segments. */
-  VOLUME_CACHE(1),
   /** Summaries of unfrozen extents. */
   LOG_SUMMARIES(1),
   /** Recent ledger entries, for nodes that have fallen behind. */

@@ -21,7 +21,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
 import winnow.base.host.Request;
 import winnow.base.row.SqlState;
@@ -47,6 +46,9 @@ public final class Volumes {
   /** As long as a read goes on without a holder for some rows. */
   private static final long PATIENCE_MILLIS = 4000;
 
+  /** The cache takes one of these, out of what the heap's shares leave for the ledger's state. */
+  private static final int HEAP_PARTS = 128;
+
   private static final int FETCHES_AT_ONCE = 8;
 
   private record Memory(
@@ -70,7 +72,7 @@ public final class Volumes {
     return new Memory(
         Caffeine.newBuilder()
             .executor(Runnable::run)
-            .maximumWeight(HeapShare.VOLUME_CACHE.of(host))
+            .maximumWeight(host.memoryBytes() / HEAP_PARTS)
             .<Volume, SegmentList>weigher((_, list) -> list.sizeBytes())
             .build(),
         new ConcurrentHashMap<>());

@@ -1,15 +1,21 @@
 package winnow.rows.store;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.UncheckedIOException;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +35,12 @@ public final class Shelf {
   private final Disk disk;
   private final Spares spares;
   private final OpenSegments openSegments;
+  private final ShelfIndex segments = new ShelfIndex();
+  private final Set<Long> checkedTables = ConcurrentHashMap.newKeySet();
+
+  /** All logs, and the segments that were used lately. */
   private final Map<FileId, SharedFile> files = new ConcurrentHashMap<>();
+
   private final Set<FileId> damaged = ConcurrentHashMap.newKeySet();
   private final Queue<FileId> arrivals = new ConcurrentLinkedQueue<>();
   private final AtomicLong drafts = new AtomicLong();
@@ -40,29 +51,29 @@ public final class Shelf {
     this.spares = new Spares(disk);
     disk.list(Draft.FOLDER).forEach(name -> disk.delete(Draft.FOLDER + "/" + name));
     for (FileId id : onDisk()) {
-      files.put(id, new SharedFile(disk, openSegments, id, null));
-      arrivals.add(id);
+      add(id);
     }
     // The last process may have died between a rename and making it durable.
-    if (files.keySet().stream().anyMatch(FileId::segment)) {
+    if (segments.count() > 0) {
       disk.syncFolder(FileId.SEGMENTS);
     }
-    if (files.keySet().stream().anyMatch(id -> !id.segment())) {
+    if (!files.isEmpty()) {
       disk.syncFolder(FileId.LOGS);
     }
   }
 
   /** In order of extent. */
   public List<FileId> files() {
-    return files.keySet().stream().sorted().toList();
+    Stream<FileId> held = Stream.iterate(segments.after(null), Objects::nonNull, segments::after);
+    return Stream.concat(logs().stream(), held).sorted().toList();
   }
 
   public int count() {
-    return files.size();
+    return segments.count() + logs().size();
   }
 
   public boolean has(FileId id) {
-    return files.containsKey(id);
+    return id.segment() ? segments.contains(id) : files.containsKey(id);
   }
 
   /** Hands over the files that came since the last call, or at first all. It has one caller. */
@@ -72,6 +83,42 @@ public final class Shelf {
     }
   }
 
+  /**
+   * The segment of an extent whose checksum the state no longer has. Null unless the table's files
+   * have been {@link #noteChecked checked}, and there is just one.
+   */
+  public @Nullable FileId archived(long table, long extent) {
+    List<FileId> found = segments.of(table, extent);
+    return found.size() == 1 && checkedTables.contains(table) ? found.getFirst() : null;
+  }
+
+  /** Says that no file of an archived extent is left from a build that the ledger did not take. */
+  public void noteChecked(long table) {
+    checkedTables.add(table);
+  }
+
+  /** The files of one extent's segment: one, unless a build was not taken. */
+  public List<FileId> segmentsOf(long table, long extent) {
+    return segments.of(table, extent);
+  }
+
+  /** Visits a table's segments in order of extent, up to and including one. */
+  public void forEachSegment(long table, long lastExtent, Consumer<FileId> action) {
+    segments.forEach(table, lastExtent, action);
+  }
+
+  /**
+   * The segment after this one in some fixed order, the first after null, and null after the last.
+   */
+  public @Nullable FileId segmentAfter(@Nullable FileId file) {
+    return segments.after(file);
+  }
+
+  /** In order of extent. */
+  public List<FileId> logs() {
+    return files.keySet().stream().filter(id -> !id.segment()).sorted().toList();
+  }
+
   /** In order of extent. */
   public List<FileId> damagedFiles() {
     return damaged.stream().sorted().toList();
@@ -79,7 +126,7 @@ public final class Shelf {
 
   /** Whether the file is here, with at least this many rows, and not known to be damaged. */
   public boolean hasSound(FileId id, int rows) {
-    if (damaged.contains(id) || !files.containsKey(id)) {
+    if (damaged.contains(id) || !has(id)) {
       return false;
     }
     if (id.segment()) {
@@ -94,7 +141,7 @@ public final class Shelf {
 
   /** The file stays in use, for what it can still give, until a better one replaces it. */
   public void markDamaged(FileId id, String reason) {
-    if (files.containsKey(id) && damaged.add(id)) {
+    if (has(id) && damaged.add(id)) {
       LOG.warn("{} needs repair: {}", id.path(), reason);
     }
   }
@@ -102,7 +149,7 @@ public final class Shelf {
   /** Finds files that were removed behind the node's back. */
   public void findMissing() {
     List<FileId> expected = files();
-    Set<FileId> present = onDisk();
+    Set<FileId> present = new HashSet<>(onDisk());
     for (FileId id : expected) {
       if (!present.contains(id)) {
         markDamaged(id, "it is gone");
@@ -113,6 +160,12 @@ public final class Shelf {
   /** Closes segments that were not used lately, if too many are open. */
   public void closeIdleSegments() {
     openSegments.trim();
+    files.forEach(
+        (id, file) -> {
+          if (id.segment() && !file.isOpen() && files.remove(id, file)) {
+            file.retire();
+          }
+        });
   }
 
   public Draft draft() {
@@ -128,8 +181,7 @@ public final class Shelf {
     disk.syncFolder(id.folder());
     SharedFile old;
     synchronized (this) {
-      old = files.put(id, new SharedFile(disk, openSegments, id, null));
-      arrivals.add(id);
+      old = add(id);
       damaged.remove(id);
       if (!disk.exists(id.path())) {
         markDamaged(id, "it was deleted while it was installed");
@@ -144,13 +196,15 @@ public final class Shelf {
   public void delete(FileId id) {
     String discarded = Draft.FOLDER + "/" + drafts.incrementAndGet();
     synchronized (this) {
+      boolean had = id.segment() ? segments.remove(id) : files.containsKey(id);
       SharedFile old = files.remove(id);
       boolean sound = !damaged.remove(id);
-      if (old == null) {
-        return;
+      if (old != null) {
+        old.retire();
       }
-      old.retire();
-      if ((sound && !id.segment() && spares.offer(id, old)) || !disk.exists(id.path())) {
+      if (!had
+          || (sound && !id.segment() && spares.offer(id, requireNonNull(old)))
+          || !disk.exists(id.path())) {
         return;
       }
       disk.rename(id.path(), discarded);
@@ -200,7 +254,7 @@ public final class Shelf {
   SharedFile.@Nullable Lease tryLease(FileId id) {
     openSegments.makeRoom();
     // A file is retired only after it has left the map, so this ends.
-    for (SharedFile file = files.get(id); file != null; file = files.get(id)) {
+    for (SharedFile file = handleOf(id); file != null; file = handleOf(id)) {
       try {
         SharedFile.Lease lease = file.lease();
         if (lease != null) {
@@ -245,8 +299,31 @@ public final class Shelf {
     }
   }
 
-  private Set<FileId> onDisk() {
-    Set<FileId> found = new LinkedHashSet<>();
+  /** Returns the handle of the file that this one replaces, for the caller to retire. */
+  private @Nullable SharedFile add(FileId id) {
+    SharedFile old;
+    if (id.segment()) {
+      segments.add(id);
+      old = files.remove(id);
+    } else {
+      old = files.put(id, new SharedFile(disk, openSegments, id, null));
+    }
+    arrivals.add(id);
+    return old;
+  }
+
+  private @Nullable SharedFile handleOf(FileId id) {
+    return files.computeIfAbsent(
+        id,
+        _ ->
+            id.segment() && segments.contains(id)
+                ? new SharedFile(disk, openSegments, id, null)
+                : null);
+  }
+
+  /** In order of extent. */
+  private List<FileId> onDisk() {
+    List<FileId> found = new ArrayList<>();
     for (String folder : List.of(FileId.LOGS, FileId.SEGMENTS)) {
       for (String name : disk.list(folder)) {
         FileId id = FileId.parse(folder, name);
@@ -255,6 +332,7 @@ public final class Shelf {
         }
       }
     }
+    Collections.sort(found);
     return found;
   }
 }
