@@ -28,7 +28,7 @@ public record Pace(long leastMillis, long mostMillis, boolean large) {
     return Math.clamp(cluster.active().size() / 2, SHORTEST_MILLIS, LONGEST_MILLIS);
   }
 
-  static Pace of(Cluster cluster, Settings settings) {
+  public static Pace of(Cluster cluster, Settings settings) {
     int nodes = cluster.active().size();
     long leastMillis = settings.getLong(Setting.ORDER_PACE_MILLIS, millis(cluster));
     return new Pace(

@@ -12,15 +12,14 @@ import org.slf4j.LoggerFactory;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Request;
-import winnow.base.host.Setting;
 import winnow.cluster.ledger.Catalog;
-import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Order;
 import winnow.cluster.ledger.OrderCommand;
 import winnow.cluster.ledger.Round;
+import winnow.verdict.round.credit.Grants;
 
 /**
  * On the ledger's leader, turns reports into paced entries: the losers of finished rounds, and the
@@ -34,9 +33,6 @@ public final class Sequencer {
 
   /** In a large cluster, no rows are numbered while this many rounds await their verdicts. */
   private static final int OPEN_ROUNDS = 2;
-
-  /** In a small one, none are while a round has waited this long, since they would wait longer. */
-  private static final long STALL_MILLIS = 500;
 
   private static final long TIE_MILLIS = 2_000;
   private static final long COMPARE_MILLIS = 10_000;
@@ -60,13 +56,11 @@ public final class Sequencer {
   private final Ledger ledger;
   private final Loop loop;
   private final Sightings sightings;
-  private final Window window;
+  private final Grants grants;
   private final Intake intake = new Intake();
-  private final CopyProgress progress = new CopyProgress();
   private final TreeMap<Long, Entry> rounds = new TreeMap<>();
   private LedgerState state;
-  private @Nullable Cluster sized;
-  private Pace pace;
+  private @Nullable Order seen;
   private long nextEntryMillis;
   private @Nullable CompletableFuture<Long> proposal;
   private long proposedMillis;
@@ -79,8 +73,7 @@ public final class Sequencer {
     this.loop = loop;
     this.sightings = new Sightings(host, ledger, loop);
     this.state = ledger.state();
-    this.pace = Pace.of(state.cluster(), host.settings());
-    this.window = new Window(host.settings().getLong(Setting.ORDER_WINDOW_ROWS));
+    this.grants = new Grants(host, state);
   }
 
   /** Starts this node's sequencer, which acts while it leads, and returns the way to the leader. */
@@ -126,7 +119,7 @@ public final class Sequencer {
     }
     Round round = entry.round;
     if (round != null) {
-      progress.record(verdict, round.endSeq(), host.nowMillis());
+      grants.judged(verdict.node(), verdict.hashFrom(), round.endSeq());
       if (entry.tally.isAnswered(verdict.hashFrom()) && touchesDroppedTable(round)) {
         return;
       }
@@ -175,15 +168,12 @@ public final class Sequencer {
 
   private void refresh() {
     LedgerState latest = ledger.state();
-    if (sized != latest.cluster()) {
-      sized = latest.cluster();
-      pace = Pace.of(sized, host.settings());
-      window.resize(sized, pace);
-    } else if (latest.order() == state.order()) {
-      state = latest;
+    boolean same = latest.order() == seen;
+    state = latest;
+    seen = latest.order();
+    if (same) {
       return;
     }
-    state = latest;
     for (Round round : state.order().uncovered()) {
       entry(round.number()).round = round;
     }
@@ -239,7 +229,7 @@ public final class Sequencer {
     }
     List<Round> uncovered = state.order().uncovered();
     proposedMillis = now;
-    nextEntryMillis = now + pace.millisAfter(uncovered);
+    nextEntryMillis = now + grants.pace(state).millisAfter(uncovered);
     proposal = ledger.propose(new OrderCommand.Step(coverage, rows, true, sightings.now()));
     proposal.whenComplete((_, _) -> loop.execute(() -> wakeAt(nextEntryMillis)));
     wakeAt(now + patienceMillis);
@@ -263,22 +253,15 @@ public final class Sequencer {
 
   /** How many rows may be numbered in an entry that also covers this many rounds. */
   private long allowance(int covering, long now) {
-    Order order = state.order();
-    long watermark = order.numbered();
-    if (covering < order.uncovered().size()) {
-      Round oldest = order.uncovered().get(covering);
-      if (pace.large()
-          ? order.uncovered().size() - covering >= OPEN_ROUNDS
-          : now - entry(oldest.number()).sinceMillis > STALL_MILLIS + 2 * pace.leastMillis()) {
-        return 0;
-      }
-      watermark = oldest.firstSeq();
+    List<Round> uncovered = state.order().uncovered();
+    if (covering == uncovered.size()) {
+      return grants.rows(state, state.order().sealed(), 0);
     }
-    long windowRows = window.rows(watermark, now);
-    long second = progress.secondFastest(state, watermark - 4 * windowRows, now, pace.mostMillis());
-    long base = second < watermark ? Math.min(watermark, second + windowRows) : watermark;
-    // A round that filled the window would be shuffled, judged and covered with nothing behind it.
-    return Math.min(Math.ceilDiv(windowRows, 2), base + windowRows - order.numbered());
+    if (grants.pace(state).large() && uncovered.size() - covering >= OPEN_ROUNDS) {
+      return 0;
+    }
+    Round oldest = uncovered.get(covering);
+    return grants.rows(state, oldest.firstSeq(), now - entry(oldest.number()).sinceMillis);
   }
 
   private String holdup() {

@@ -1,4 +1,4 @@
-package winnow.verdict.round;
+package winnow.verdict.round.credit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,11 +8,11 @@ import winnow.base.host.Settings;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.raft.Clusters;
 
-class WindowTest {
+class CreditTest {
   private static final long KEYS_PER_NODE = 200_000;
 
   private final Cluster sixty = Clusters.inZones("a".repeat(60)).cluster();
-  private final long leastRows = Backlog.rowsFor(sixty, KEYS_PER_NODE);
+  private final long leastRows = KEYS_PER_NODE * 60 / sixty.copies();
 
   @Test
   void itWidensOnALargeClusterWhoseRoundsTakeOverAFifthOfASecond() {
@@ -24,14 +24,24 @@ class WindowTest {
     assertThat(rowsAfterTenSeconds(2000)).isEqualTo(leastRows / 20);
   }
 
+  @Test
+  void wholeMachinesStartWithMoreButNeverWithMoreThanTheyCouldJudgeCold() {
+    Terms terms = termsOn(64L << 30);
+    assertThat(terms.leastRows()).isEqualTo(leastRows / 5).isLessThan(terms.coldRows());
+  }
+
+  private Terms termsOn(long heapBytes) {
+    return Terms.of(sixty, new Settings(Map.of()), heapBytes);
+  }
+
   /** The shards judge one window's rows in this time, evenly. */
   private long rowsAfterTenSeconds(long millisPerWindow) {
-    Window window = new Window(KEYS_PER_NODE);
-    window.resize(sixty, Pace.of(sixty, new Settings(Map.of())));
+    Credit credit = new Credit();
+    Terms terms = termsOn(256 << 20);
     long watermark = 0;
     long rows = 0;
     for (long now = 0; now < 10_000; now += 10) {
-      rows = window.rows(watermark, now);
+      rows = credit.keys(watermark, now, terms.leastRows(), terms);
       watermark += rows * 10 / millisPerWindow;
     }
     return rows;

@@ -1,0 +1,204 @@
+package winnow.verdict.round.credit;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import winnow.base.host.Host;
+import winnow.base.host.Loop;
+import winnow.cluster.ledger.Extent;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Round;
+
+/** The {@link Account}s of one writer's feeds. It lives on the writer's loop. */
+public final class Accounts {
+  /** Smaller statements are free, since a whole pipeline of them is no burden. */
+  private static final int LEAST_ROWS = 64;
+
+  /** Keys count as cold if their verdicts took this long, and one in so many rows lost. */
+  private static final long LATE_MILLIS = 200;
+
+  private static final int ROWS_PER_LOSER = 4;
+
+  private static final long LEAST_PATIENCE_MILLIS = 10_000;
+  private static final long MOST_PATIENCE_MILLIS = 60_000;
+  private static final long FORGET_MILLIS = 600_000;
+  private static final int MOST_IDLE_ACCOUNTS = 10_000;
+  private static final long SWEEP_MILLIS = 1_000;
+
+  private record Numbered(Account account, int rows, long endSeq, long atMillis) {}
+
+  private record Repaid(Account account, long numberedMillis, boolean cold) {}
+
+  private final Host host;
+  private final Ledger ledger;
+  private final Loop loop;
+  private final Map<Long, Account> accounts = new ConcurrentHashMap<>();
+  private final PriorityQueue<Numbered> unjudged =
+      new PriorityQueue<>(Comparator.comparingLong(Numbered::endSeq));
+  private volatile Terms terms;
+
+  public Accounts(Host host, Ledger ledger, Loop loop) {
+    this.host = host;
+    this.ledger = ledger;
+    this.loop = loop;
+    terms = Terms.of(ledger.state().cluster(), host);
+    loop.every(SWEEP_MILLIS, this::sweep);
+  }
+
+  /**
+   * Has a statement appended once its feed has credit, which as a rule is at once. A feed's
+   * statements keep their order.
+   *
+   * @param numbered gives the end of its rows, and is completed on the loop
+   */
+  public void spend(long feed, int rows, CompletableFuture<Long> numbered, Runnable append) {
+    Account known = accounts.get(feed);
+    if (rows < LEAST_ROWS && (known == null || known.waiting.isEmpty())) {
+      append.run();
+      return;
+    }
+    Account account =
+        known == null ? new Account(terms(), winners(ledger.state()), host.nowMillis()) : known;
+    accounts.put(feed, account);
+    account.waiting.add(new Account.Waiting(rows, append));
+    numbered.whenComplete(
+        (endSeq, failure) -> {
+          if (failure == null) {
+            unjudged.add(new Numbered(account, rows, endSeq, host.nowMillis()));
+          } else {
+            loop.execute(() -> forgive(account, rows));
+          }
+        });
+    release(account);
+  }
+
+  /** The most rows for a piece of this feed's large transaction. Safe from any thread. */
+  public long pieceRows(long feed) {
+    Account account = accounts.get(feed);
+    return account == null ? terms().leastOldRows() : account.pieceRows();
+  }
+
+  /**
+   * Gives back the end of some numbered rows once they may be acknowledged. It never fails, and is
+   * safe from any thread.
+   */
+  public CompletableFuture<Long> whenPrompt(long endSeq) {
+    LedgerState state = ledger.state();
+    long needed = endOfRound(state, endSeq) - terms().coldRows();
+    if (needed <= state.watermark()) {
+      return CompletableFuture.completedFuture(endSeq);
+    }
+    return ledger
+        .await(later -> later.watermark() >= needed, patienceMillis(needed))
+        .handle((_, _) -> endSeq);
+  }
+
+  /** Repays the feeds whose rows this state covers. */
+  public void follow(LedgerState state) {
+    if (unjudged.isEmpty() || unjudged.element().endSeq > state.watermark()) {
+      return;
+    }
+    long now = host.nowMillis();
+    long lateMillis = host.patience().millis(LATE_MILLIS) + 2 * host.patience().strainMillis();
+    List<Extent> own = new ArrayList<>(state.extents().unfrozen().values());
+    own.removeIf(extent -> extent.writer() != ledger.self());
+    List<Repaid> repaid = new ArrayList<>();
+    while (!unjudged.isEmpty() && unjudged.element().endSeq <= state.watermark()) {
+      Numbered done = unjudged.remove();
+      OptionalLong lost = lost(own, done);
+      lost.ifPresentOrElse(
+          count -> done.account.repay(done.rows, count, terms(), now),
+          () -> done.account.refund(done.rows));
+      boolean cold =
+          now - done.atMillis >= lateMillis && lost.orElse(0) * ROWS_PER_LOSER >= done.rows;
+      repaid.add(new Repaid(done.account, done.atMillis, cold));
+    }
+    for (Repaid one : repaid) {
+      if (one.account.charge(one.numberedMillis, one.cold, winners(state), now)) {
+        host.meters().counter("winnow.order.replays.slowed").increment();
+        loop.after(one.account.restUntilMillis() - now + 1, () -> release(one.account));
+      }
+    }
+    repaid.forEach(one -> release(one.account));
+  }
+
+  private void release(Account account) {
+    while (!account.waiting.isEmpty() && account.hasCredit(host.nowMillis())) {
+      appendNext(account);
+    }
+  }
+
+  /** After a fault all that waits goes on, so that it meets the writer's own deadlines. */
+  private void forgive(Account account, int rows) {
+    account.refund(rows);
+    while (!account.waiting.isEmpty()) {
+      appendNext(account);
+    }
+  }
+
+  private static void appendNext(Account account) {
+    Account.Waiting next = account.waiting.remove();
+    account.spend(next.rows());
+    next.append().run();
+  }
+
+  private void sweep() {
+    long now = host.nowMillis();
+    follow(ledger.state());
+    while (!unjudged.isEmpty()
+        && now - unjudged.element().atMillis > patienceMillis(unjudged.element().endSeq)) {
+      Numbered overdue = unjudged.remove();
+      forgive(overdue.account, overdue.rows);
+    }
+    long idleMillis = accounts.size() > MOST_IDLE_ACCOUNTS ? SWEEP_MILLIS : FORGET_MILLIS;
+    accounts.values().removeIf(account -> account.isIdleSince(now - idleMillis));
+  }
+
+  /** A watermark that takes longer than cold shards would need is held up by a fault. */
+  private long patienceMillis(long watermark) {
+    long rows = watermark - ledger.state().watermark();
+    long coldMillis = Terms.COLD_MILLIS * rows / terms().coldRows();
+    return Math.clamp(coldMillis, LEAST_PATIENCE_MILLIS, MOST_PATIENCE_MILLIS);
+  }
+
+  private Terms terms() {
+    Terms current = terms.renew(ledger.state().cluster(), host);
+    if (current != terms) {
+      terms = current;
+    }
+    return current;
+  }
+
+  /** A round becomes readable whole. The leader lets no tail grow beyond what is prompt. */
+  private static long endOfRound(LedgerState state, long endSeq) {
+    for (Round round : state.order().uncovered().reversed()) {
+      if (round.firstSeq() < endSeq) {
+        return Math.max(endSeq, round.endSeq());
+      }
+    }
+    return endSeq;
+  }
+
+  /** How many of a write's rows lost. Empty once its extents are frozen or dropped. */
+  private static OptionalLong lost(List<Extent> own, Numbered write) {
+    long found = 0;
+    long lost = 0;
+    for (Extent extent : own) {
+      long from = extent.seqs().rowsBelow(write.endSeq - write.rows);
+      long to = extent.seqs().rowsBelow(write.endSeq);
+      found += to - from;
+      lost += from < to ? extent.losers().rangeCardinality(from, to) : 0;
+    }
+    return found == 0 ? OptionalLong.empty() : OptionalLong.of(lost);
+  }
+
+  private static long winners(LedgerState state) {
+    return state.watermark() - state.order().excluded();
+  }
+}
