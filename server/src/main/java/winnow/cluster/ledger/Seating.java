@@ -14,9 +14,10 @@ import winnow.base.host.Network;
 
 /**
  * Where each member stands in the overlay. The <em>workers</em> fill a square grid, and each links
- * only to its own row and column. From {@link #SPARING_MEMBERS} on, the voters and one relay for
- * each row are <em>spared</em>: they hold no new rows or keys and pass none on, so that the ledger
- * does not share the data's fate. A spared member is a guest of one row, and in no column.
+ * only to its own row and column. From {@link #SPARING_MEMBERS} on, the voters, the founder and one
+ * relay for each row are <em>spared</em>: they hold no new rows or keys and pass none on, so that
+ * the ledger does not share the data's fate. A spared member is a guest of one row, and in no
+ * column.
  *
  * <p>It follows from the members alone, so all nodes agree on it. Seats do not depend on who is up.
  */
@@ -76,14 +77,17 @@ public final class Seating {
     return copies * (int) Math.max(1, Math.round(Math.sqrt(members) / copies));
   }
 
-  /** The relays, which are the oldest members without a vote, and then the voters. */
+  /** The relays, which are the oldest members without a vote, then the voters and the founder. */
   private static List<Integer> spared(Cluster cluster, List<Member> members) {
     if (members.size() < SPARING_MEMBERS) {
       return List.of();
     }
+    int founder = cluster.members().firstKey();
     return Stream.concat(
-            members.stream().filter(m -> !m.voter()).limit(rows(cluster, members.size())),
-            members.stream().filter(Member::voter))
+            members.stream()
+                .filter(m -> !m.voter() && m.id() != founder)
+                .limit(rows(cluster, members.size())),
+            members.stream().filter(m -> m.voter() || m.id() == founder))
         .map(Member::id)
         .toList();
   }
@@ -117,7 +121,15 @@ public final class Seating {
 
   private boolean mayRelay(int node) {
     Member member = cluster.member(node);
-    return member != null && member.up() && !member.voter();
+    return member != null && member.up() && !member.voter() && !isFrontDoor(node);
+  }
+
+  /**
+   * The founder's address is the one that every client has been given, so it gets more than its
+   * share of feeds. Where nodes are spared, it neither votes nor relays.
+   */
+  public boolean isFrontDoor(int node) {
+    return size() >= SPARING_MEMBERS && node == cluster.members().firstKey();
   }
 
   public Cluster cluster() {

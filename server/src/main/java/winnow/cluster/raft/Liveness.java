@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import winnow.base.host.Patience;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Member;
@@ -25,6 +26,9 @@ final class Liveness {
     /** Whether a link to it has broken since it was last heard. */
     boolean gone;
 
+    /** Whether it has fallen silent together with its whole zone. */
+    boolean cutOff;
+
     /** What the last evidence says, which the ledger should show. */
     boolean up;
   }
@@ -38,6 +42,11 @@ final class Liveness {
 
   private static final long LARGE_SILENCE_MILLIS = 1000;
   private static final int LARGE_PINGS_A_BEAT = 2;
+
+  private static final long ZONE_SILENCE_MILLIS = 300;
+
+  /** Fewer might all be behind one relay, or slow by chance. */
+  private static final int LEAST_ZONE_MEMBERS = 12;
 
   private final int self;
   private final Patience patience;
@@ -58,6 +67,7 @@ final class Liveness {
       watch.heardAtMillis = nowMillis;
       watch.up = true;
       watch.gone = false;
+      watch.cutOff = false;
     }
   }
 
@@ -105,12 +115,38 @@ final class Liveness {
         watch.up = false;
       }
     }
+    if (large) {
+      noteSilentZones(cluster, nowMillis);
+    }
     List<Integer> chosen = large ? mostUrgent(silent) : silent;
     for (int member : chosen) {
       watchOf(member).pinging = true;
       watchOf(member).pingedAtMillis = nowMillis;
     }
     return chosen;
+  }
+
+  /**
+   * Overload does not keep to a zone's bounds. So when not one member of a zone is heard, not even
+   * its voters, which need no relay, the zone is cut off, and its members need no pings.
+   */
+  private void noteSilentZones(Cluster cluster, long nowMillis) {
+    long since = nowMillis - patience.millis(ZONE_SILENCE_MILLIS);
+    Map<String, List<Member>> zones =
+        cluster.members().values().stream()
+            .filter(member -> member.up() && watches.containsKey(member.id()))
+            .collect(Collectors.groupingBy(member -> member.place().zone()));
+    for (List<Member> zone : zones.values()) {
+      if (awakeSinceMillis <= since
+          && zone.size() >= LEAST_ZONE_MEMBERS
+          && zone.stream().anyMatch(Member::voter)
+          && zone.stream().allMatch(member -> watchOf(member.id()).heardAtMillis <= since)) {
+        for (Member member : zone) {
+          watchOf(member.id()).up = false;
+          watchOf(member.id()).cutOff = true;
+        }
+      }
+    }
   }
 
   private List<Integer> mostUrgent(List<Integer> silent) {
@@ -171,7 +207,7 @@ final class Liveness {
   }
 
   private static boolean isNewlyMissed(Watch watch, long nowMillis) {
-    return !watch.up && nowMillis - watch.heardAtMillis < SWAMPED_MILLIS;
+    return !watch.up && !watch.cutOff && nowMillis - watch.heardAtMillis < SWAMPED_MILLIS;
   }
 
   /** A ping that timed out while this node itself stood still proves nothing. */

@@ -75,16 +75,7 @@ record VoterPlan(Cluster cluster, int leader, Set<Integer> away, Set<Integer> si
   private boolean isFit(Member member) {
     return member.phase() == Member.Phase.ACTIVE
         && !away.contains(member.id())
-        && !isFrontDoor(member);
-  }
-
-  /**
-   * The founder's address is the one that every client has been given, so it gets more than its
-   * share of feeds. Where voters are spared other work, it gives up its vote.
-   */
-  private boolean isFrontDoor(Member member) {
-    return member.id() == cluster.members().firstKey()
-        && Seating.of(cluster).size() >= Seating.SPARING_MEMBERS;
+        && !Seating.of(cluster).isFrontDoor(member.id());
   }
 
   /** How many fit voters share a member's zone. */

@@ -29,17 +29,21 @@ final class ReportPacer {
 
   private void release() {
     while (!resting && !waiting.isEmpty()) {
-      int holders = waiting.remove().getAsInt();
-      long restMillis = holders * patience.strainMillis();
-      if (restMillis > 0) {
-        resting = true;
-        loop.after(
-            restMillis,
-            () -> {
-              resting = false;
-              release();
-            });
-      }
+      rest(waiting.remove().getAsInt());
+    }
+  }
+
+  /** One holder's share at a time, so that the rest ends when the strain does. */
+  private void rest(int holders) {
+    long strainMillis = patience.strainMillis();
+    resting = holders > 0 && strainMillis > 0;
+    if (resting) {
+      loop.after(
+          strainMillis,
+          () -> {
+            rest(holders - 1);
+            release();
+          });
     }
   }
 }

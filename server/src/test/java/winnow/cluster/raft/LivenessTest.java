@@ -10,6 +10,7 @@ import winnow.base.host.Patience;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.MemberCommand.SetTolerance;
 import winnow.cluster.ledger.MemberCommand.SetUp;
+import winnow.cluster.ledger.MemberCommand.SetVoters;
 
 class LivenessTest {
   private static final Voters VOTERS = Voters.of(List.of(1, 2, 3));
@@ -88,6 +89,37 @@ class LivenessTest {
     assertThat(beats(3, 2, 3)).containsExactly(77);
     liveness.pinged(77, false, now);
     assertThat(corrections()).containsExactly(new SetUp(77, false));
+  }
+
+  @Test
+  void aWholeZoneThatFallsSilentIsDownInUnderTwoSeconds() {
+    inThreeZones();
+    beats(10, 2);
+
+    assertThat(corrections()).hasSize(20).allMatch(down -> down.member() % 3 == 0 && !down.up());
+  }
+
+  @Test
+  void oneMemberThatIsHeardKeepsItsZoneUp() {
+    inThreeZones();
+    beats(20, 2, 57);
+
+    assertThat(corrections()).isEmpty();
+  }
+
+  @Test
+  void aLeaderThatStoodStillBlamesNoZone() {
+    inThreeZones();
+    beats(1, 2, 3);
+    now += 3000;
+    beats(2, 2);
+
+    assertThat(corrections()).isEmpty();
+  }
+
+  private void inThreeZones() {
+    patience.setLargeCluster(true);
+    cluster = Clusters.after(Clusters.inZones("abc".repeat(20)), new SetVoters(List.of(1, 2, 3)));
   }
 
   @Test

@@ -9,13 +9,32 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Member.Phase;
+import winnow.cluster.ledger.MemberCommand;
 import winnow.cluster.ledger.MemberCommand.SetPhase;
 import winnow.cluster.ledger.MemberCommand.SetTolerance;
 import winnow.cluster.ledger.MemberCommand.SetUp;
+import winnow.cluster.ledger.Seating;
 
 class VoterPlanTest {
   private static List<Integer> next(Cluster cluster, Set<Integer> away, Integer... voters) {
     return new VoterPlan(cluster, 1, away, Set.of()).next(List.of(voters));
+  }
+
+  @Test
+  void theFounderOfALargeClusterNeitherVotesNorRelaysNorHolds() {
+    Cluster cluster = Clusters.inZones("a".repeat(Seating.SPARING_MEMBERS)).cluster();
+    List<Integer> voters = List.of(1, 2, 3, 4, 5, 6, 7, 8, 9);
+
+    List<Integer> next = new VoterPlan(cluster, 2, Set.of(), Set.of()).next(voters);
+    Seating seating =
+        Seating.of(
+            Clusters.after(
+                Clusters.inZones("a".repeat(Seating.SPARING_MEMBERS)),
+                new MemberCommand.SetVoters(next)));
+
+    assertThat(next).hasSize(9).doesNotContain(1);
+    assertThat(seating.isSpared(1)).isTrue();
+    assertThat(cluster.members().keySet()).noneMatch(node -> seating.relayOf(node) == 1);
   }
 
   @Test
