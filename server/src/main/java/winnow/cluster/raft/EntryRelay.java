@@ -136,6 +136,12 @@ final class EntryRelay {
     if (upstream.parent() == self) {
       upstream.resign();
     }
+    // A new relay does not wait for its row to find it.
+    if (led != tree()) {
+      led = tree();
+      tree().charges(self).forEach(node -> child(node, history.index()));
+      flush();
+    }
     if (!isBeatDue()) {
       return;
     }
