@@ -1,17 +1,15 @@
 package winnow.lab.heavy;
 
-import java.sql.SQLException;
-
-import java.util.ArrayList;
+import com.google.common.base.Splitter;
 import java.sql.Connection;
-import winnow.lab.cluster.Endpoints;
+import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.Set;
+import java.util.regex.Pattern;
+import winnow.lab.cluster.Endpoints;
 import winnow.lab.cluster.Sql;
-
-import com.google.common.base.Splitter;
 
 /** Times queries at one watermark, and prints each line as soon as it is known. */
 final class Stopwatch implements AutoCloseable {
@@ -32,7 +30,8 @@ final class Stopwatch implements AutoCloseable {
   private final Pattern wanted;
   private int failures;
 
-  Stopwatch(Endpoints endpoints, int repeats, int timeoutSeconds, Pattern wanted) throws SQLException {
+  Stopwatch(Endpoints endpoints, int repeats, int timeoutSeconds, Pattern wanted)
+      throws SQLException {
     this.repeats = repeats;
     this.wanted = wanted;
     for (int node = 0; node < endpoints.size(); node++) {
@@ -70,11 +69,15 @@ final class Stopwatch implements AutoCloseable {
         answers.add(rows);
       }
       Spent after = spent();
-      System.out.printf(" s; the last took %7.2f CPU-s and %7.1f MB; ", (after.cpuMillis - before.cpuMillis) / 1e3, (after.bytes - before.bytes) / 1e6);
+      System.out.printf(
+          " s; the last took %7.2f CPU-s and %7.1f MB; ",
+          (after.cpuMillis - before.cpuMillis) / 1e3, (after.bytes - before.bytes) / 1e6);
       List<String> answer = answers.iterator().next();
       boolean right = answers.size() == 1 && check.passes(answer);
       failures += right ? 0 : 1;
-      System.out.println((right ? "right: " : "WRONG: ") + (answer.size() == 1 ? answer.getFirst() : answer.size() + " rows"));
+      System.out.println(
+          (right ? "right: " : "WRONG: ")
+              + (answer.size() == 1 ? answer.getFirst() : answer.size() + " rows"));
     } catch (SQLException failure) {
       failures++;
       System.out.println(" FAILED: " + failure.getMessage());

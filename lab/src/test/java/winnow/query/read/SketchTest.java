@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.base.row.Batch;
+import winnow.base.row.Batches;
 
 class SketchTest {
   @ParameterizedTest
@@ -20,7 +21,7 @@ class SketchTest {
       sketch.add(counters, i == 0 ? -1 : random.nextLong(), 1 + random.nextInt(1_000_000));
     }
     Batch sent = Sketch.toBatch(counters);
-    float[] twice = sketch.sum(List.of(sent, sent));
+    float[] twice = sketch.sum(Batches.of(List.of(sent, sent)));
     assertThat(
             IntStream.range(0, counters.length)
                 .filter(i -> twice[i] < 2 * counters[i] || twice[i] > 2.02 * counters[i]))

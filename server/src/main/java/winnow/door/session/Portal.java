@@ -73,6 +73,8 @@ public final class Portal implements AutoCloseable {
         offset += (int) Math.min(most, current.rows() - from);
         return current.slice(from, offset);
       }
+      // The query no longer counts the last batch, and may wait long for the next.
+      current = null;
       current = batches.next();
       offset = 0;
       if (current == null) {

@@ -143,6 +143,7 @@ final class RemoteRows implements Batches {
     } else if (bytes > UNCOUNTED_BYTES) {
       memory.require(bytes, "a page of rows");
     }
+    read.pageIsReserved();
     return found;
   }
 }

@@ -167,7 +167,7 @@ final class TopGroups {
             : Expr.Literal.of(1, Type.INT8));
     Fragment counting = query.fragment(new Plan.Project(aggregate.input(), outputs), List.of());
     RemoteRows counted = query.remote(counting.with(sketch));
-    float[] counters = sketch.sum(Pulled.all(counted));
+    float[] counters = sketch.sum(counted);
     ReadPlan extents = counted.fruitfulPlan();
     if (extents == null) {
       return List.of();

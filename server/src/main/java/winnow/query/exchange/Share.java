@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -46,6 +47,7 @@ final class Share {
   private final ReentrantLock pulling = new ReentrantLock();
   private final Deque<Batch> pulled = new ArrayDeque<>();
   private final Set<Thread> running = new HashSet<>();
+  private final AtomicBoolean planReserved = new AtomicBoolean();
   private int unfinished;
 
   Share(Step.Start stage, Execution execution, Network network, Reads reads, long poolBytes) {
@@ -55,10 +57,7 @@ final class Share {
     this.network = network;
     this.output = new Output(stage.bucketCount(), execution.scratch(), poolBytes / 6);
     this.read = stage.rows() == null ? null : reads.open(stage.rows(), stage.fragment());
-    if (!execution.scratch().reserve().tryRequire(stage.fragment().sizeBytes())) {
-      throw new WinnowException(
-          SqlState.OUT_OF_MEMORY, "out of memory for the plan of a shuffle", "Try again later.");
-    }
+
     this.buckets = new LinkedBlockingQueue<>(stage.buckets());
   }
 
@@ -114,6 +113,9 @@ final class Share {
   }
 
   private void produce(Reservation buffers) {
+    if (!planReserved.getAndSet(true)) {
+      execution.scratch().reserve().require(stage.fragment().sizeBytes(), "the plan of a shuffle");
+    }
     Spread spread = stage.spread();
     if (spread == null) {
       buffers.require(bufferBytes / 4, "a shuffle");

@@ -60,7 +60,7 @@ public record Fragment(
   /** What it would have made of several subsets together, from what it made of each. */
   public List<Batch> merge(Execution execution, List<Batch> made) {
     if (sketch != null && sketch.wanted() == null) {
-      return made.size() < 2 ? made : List.of(Sketch.toBatch(sketch.sum(made)));
+      return made.size() < 2 ? made : List.of(Sketch.toBatch(sketch.sum(Batches.of(made))));
     }
     Plan input = new Plan.Input(0, plan.types());
     Plan merge =

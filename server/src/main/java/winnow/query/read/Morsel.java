@@ -32,7 +32,7 @@ final class Morsel implements Batches {
 
   private static final int BATCH_BYTES = 1 << 20;
   private static final int WIDE_ROW_BYTES = BATCH_BYTES / Segment.WINDOW_ROWS;
-  private static final int FIRST_WIDE_ROWS = 2;
+  private static final int FIRST_WIDE_ROWS = 1;
   private static final int MAX_GROWTH = 64;
   private static final int MANY_COLUMNS = WIDE_ROW_BYTES / Long.BYTES;
 

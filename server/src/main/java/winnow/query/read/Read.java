@@ -88,6 +88,11 @@ public final class Read implements AutoCloseable {
   private final Map<Integer, List<Need>> firstPlacement;
 
   private final ArrayDeque<Attempt> unsent = new ArrayDeque<>();
+
+  /** Those whose last page was wide. They are sent last, one at a time, and never ahead. */
+  private final ArrayDeque<Attempt> unsentWide = new ArrayDeque<>();
+
+  private final WidePages.Permit permit;
   private final Set<Attempt> awaited = new LinkedHashSet<>();
   private final ArrayDeque<Page> pages = new ArrayDeque<>();
 
@@ -113,6 +118,7 @@ public final class Read implements AutoCloseable {
     this.plan = plan;
     this.fragment = fragment;
     this.tiling = new Tiling(plan);
+    this.permit = shared.widePages().new Permit(this::advance);
     this.buffers = plan.firstSeq() > 0 ? shared.tailBuffers() : shared.reportBuffers();
     this.firstPlacement =
         ReadPlacement.place(
@@ -131,6 +137,7 @@ public final class Read implements AutoCloseable {
     loop.execute(
         () -> {
           consumer = result;
+          permit.giveBack();
           if (pulls++ == 0) {
             enqueue(firstPlacement);
             if (unsent.size() > shared.directNodes() && fragment.merges()) {
@@ -140,6 +147,13 @@ public final class Read implements AutoCloseable {
           advance();
         });
     return result;
+  }
+
+  /** Says that the consumer has reserved its last page, and may not pull again for long. */
+  public void pageIsReserved() {
+    if (permit.isHeld()) {
+      loop.execute(permit::giveBack);
+    }
   }
 
   public Progress progress() {
@@ -161,6 +175,7 @@ public final class Read implements AutoCloseable {
     CompletableFuture<Optional<List<Batch>>> waiting = consumer;
     if (waiting != null && (failure != null || !pages.isEmpty() || tiling.isComplete())) {
       consumer = null;
+      permit.stopWaiting();
       if (failure != null) {
         waiting.completeExceptionally(failure);
       } else if (pages.isEmpty()) {
@@ -172,6 +187,9 @@ public final class Read implements AutoCloseable {
     }
     while (failure == null && !unsent.isEmpty() && maySend()) {
       send(unsent.removeFirst());
+    }
+    while (consumer != null && awaited.isEmpty() && !unsentWide.isEmpty() && permit.take()) {
+      send(unsentWide.removeFirst());
     }
   }
 
@@ -475,7 +493,14 @@ public final class Read implements AutoCloseable {
     if (failure != null) {
       return;
     }
-    if (page != null) {
+    boolean wide = page != null && fragment.sketch() == null && shared.widePages().isWide(page);
+    if (wide && (consumer == null || !permit.take())) {
+      // The page is dropped, and asked for again when it can be taken at once.
+      for (Attempt asked : attempt.relayed.isEmpty() ? List.of(attempt) : attempt.relayed) {
+        unsentWide.addLast(
+            new Attempt(asked.node, asked.turn, asked == attempt ? needs : asked.needs));
+      }
+    } else if (page != null) {
       answers++;
       shared.sizes().note(fragment, page);
       shared.host().patience().retries().succeeded();
@@ -494,7 +519,7 @@ public final class Read implements AutoCloseable {
       if (!attempt.relayed.isEmpty()) {
         afterRelay(attempt, rest, page);
       } else if (!rest.isEmpty()) {
-        unsent.addLast(new Attempt(attempt.node, attempt.turn + 1, rest));
+        (wide ? unsentWide : unsent).addLast(new Attempt(attempt.node, attempt.turn + 1, rest));
       }
       retry(lacking, attempt.node);
     } else if (error != null) {
@@ -566,6 +591,7 @@ public final class Read implements AutoCloseable {
       }
     }
     unanswered.clear();
+    permit.giveBack();
     List.copyOf(awaited).forEach(this::stopAwaiting);
     pages.forEach(page -> buffers.hold(-page.sizeBytes()));
     pages.clear();

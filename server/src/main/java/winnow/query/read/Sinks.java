@@ -1,6 +1,7 @@
 package winnow.query.read;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -114,19 +115,22 @@ final class Sinks {
       return Math.max(0, bytes - commonBytes);
     }
 
+    /**
+     * The states take the place of the tables, and are reserved once those are freed. Turns that
+     * kept their tables while they waited for room would wait for each other.
+     */
     @Override
     public List<Batch> finish() {
-      Collected states = new Collected(execution, Long.MAX_VALUE);
-      Aggregation ofRows = groups;
+      List<Batch> made = new ArrayList<>();
+      for (Aggregation each : Arrays.asList(groups, merged)) {
+        if (each != null) {
+          Streams.drain(each.finish(), made::add);
+        }
+      }
       groups = null;
-      if (ofRows != null) {
-        Streams.drain(ofRows.finish(), states::add);
-      }
-      Aggregation ofStates = merged;
       merged = null;
-      if (ofStates != null) {
-        Streams.drain(ofStates.finish(), states::add);
-      }
+      Collected states = new Collected(execution, Long.MAX_VALUE);
+      made.forEach(states::add);
       return states.finish();
     }
 

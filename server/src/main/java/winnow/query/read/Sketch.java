@@ -1,10 +1,10 @@
 package winnow.query.read;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
+import winnow.base.row.Batches;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.LittleEndian;
 
@@ -75,10 +75,10 @@ public record Sketch(int bits, boolean negated, boolean nullsFirst, long @Nullab
     }
   }
 
-  /** Adds up what a fragment made of several subsets. */
-  public float[] sum(List<Batch> made) {
+  /** Adds up what a fragment made of several subsets, each as it comes. */
+  public float[] sum(Batches made) {
     float[] counters = new float[size()];
-    for (Batch batch : made) {
+    for (Batch batch = made.next(); batch != null; batch = made.next()) {
       BytesColumn levels = (BytesColumn) batch.column(0);
       byte[] data = levels.data();
       int at = levels.offsets()[0];

@@ -23,6 +23,7 @@ public final class Commons {
   private static final int MOST_SEATS = 64;
   private static final long LEAST_WAITING_BYTES = 8 << 20;
   private static final long WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long LONGEST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(60);
   private static final long MILLI_NANOS = 1_000_000;
   private static final long LONGEST_REST_NANOS = 16 * MILLI_NANOS;
 
@@ -43,6 +44,7 @@ public final class Commons {
   final AtomicInteger shortSteps = new AtomicInteger();
 
   private final AtomicInteger starved = new AtomicInteger();
+  private volatile long freedNanos = System.nanoTime();
 
   /**
    * An operator spills when it outgrows {@code spillBytes}, if the pool has not run out before.
@@ -79,6 +81,10 @@ public final class Commons {
     return pool.capacityBytes() - part(1, 16);
   }
 
+  boolean mayOverdraw() {
+    return pool.capacityBytes() > shareBytes;
+  }
+
   long part(int numerator, int denominator) {
     return shareBytes * numerator / denominator;
   }
@@ -95,14 +101,23 @@ public final class Commons {
     }
   }
 
-  /** Tries again and again to take memory, for a while. A cancel ends the wait. */
+  /** Says that something big was given back, so those who wait are not stuck on each other. */
+  void noteFreed() {
+    freedNanos = System.nanoTime();
+  }
+
+  private boolean mayWait(long startNanos) {
+    long now = System.nanoTime();
+    return Math.min(now - startNanos, now - freedNanos) < WAIT_NANOS
+        && now - startNanos < LONGEST_WAIT_NANOS;
+  }
+
+  /** Tries again and again to take memory, while others free some. A cancel ends the wait. */
   boolean await(BooleanSupplier take, boolean little) {
     starved.addAndGet(little ? 1 : 0);
     try {
       long start = System.nanoTime();
-      for (long rest = MILLI_NANOS;
-          System.nanoTime() - start < WAIT_NANOS;
-          rest = Math.min(2 * rest, LONGEST_REST_NANOS)) {
+      for (long rest = MILLI_NANOS; mayWait(start); rest = Math.min(2 * rest, LONGEST_REST_NANOS)) {
         LockSupport.parkNanos(rest);
         Effort.check();
         if (take.getAsBoolean()) {

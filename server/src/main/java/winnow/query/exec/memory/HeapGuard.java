@@ -18,6 +18,8 @@ final class HeapGuard {
 
   private static volatile long fullSinceNanos = System.nanoTime() - REFUSING_NANOS;
 
+  private static long collectedNanos = fullSinceNanos;
+
   private HeapGuard() {}
 
   static void requireRoom() {
@@ -28,6 +30,19 @@ final class HeapGuard {
       throw new WinnowException(
           SqlState.OUT_OF_MEMORY, "out of memory: this node's heap is full", Commons.ADVICE);
     }
+  }
+
+  /**
+   * Whether the heap really has these bytes free, and some to spare. That is in doubt only on a
+   * small node, where a query overdraws its share while freezing may do the same.
+   */
+  static synchronized boolean hasFree(long bytes) {
+    double share = RELIEVED - (double) bytes / (double) Runtime.getRuntime().maxMemory();
+    if (passes(share) && System.nanoTime() - collectedNanos > REFUSING_NANOS) {
+      System.gc();
+      collectedNanos = System.nanoTime();
+    }
+    return !passes(share);
   }
 
   private static synchronized void collect() {

@@ -68,7 +68,11 @@ public final class Reservation implements AutoCloseable {
    */
   private boolean takeBig(long bytes) {
     return take(bytes, commons.part(9, 16))
-        || (commons.favours(this) && take(bytes, commons.favouredCeiling()));
+        || (commons.favours(this)
+            && (take(bytes, commons.part(15, 16))
+                || (commons.mayOverdraw()
+                    && HeapGuard.hasFree(bytes)
+                    && take(bytes, commons.favouredCeiling()))));
   }
 
   boolean isOfSameQuery(Reservation other) {
@@ -107,7 +111,7 @@ public final class Reservation implements AutoCloseable {
       return false;
     }
     long more = bytes - held.getAndSet(bytes);
-    owner.heldBytes.addAndGet(more);
+    count(more);
     if (more < 0 && !isBig(bytes)) {
       commons.endFavour(this);
     }
@@ -118,11 +122,18 @@ public final class Reservation implements AutoCloseable {
     return true;
   }
 
+  private void count(long moreBytes) {
+    owner.heldBytes.addAndGet(moreBytes);
+    if (isBig(-moreBytes)) {
+      commons.noteFreed();
+    }
+  }
+
   @Override
   public void close() {
     claim.close();
     commons.endFavour(this);
-    owner.heldBytes.addAndGet(-held.getAndSet(0));
+    count(-held.getAndSet(0));
     owner.forget(this);
   }
 }
