@@ -40,7 +40,8 @@ record ScaleReaders(Table table) {
 
   CompletableFuture<Long> count(Services node, LedgerState state) {
     Plan partial = new Plan.Aggregate(scan(), List.of(), List.of(COUNT), Plan.Phase.PARTIAL);
-    return sum(node, ReadPlan.of(state, 0, state.watermark(), scan()), partial);
+    return sum(
+        node, ReadPlan.of(node.reads().volumes(), state, 0, state.watermark(), scan()), partial);
   }
 
   private CompletableFuture<Long> valueOf(
@@ -53,16 +54,23 @@ record ScaleReaders(Table table) {
         .fetch(state, ask)
         .thenApply(row -> sum(List.of(row)))
         .exceptionallyCompose(
-            _ -> sum(node, ReadPlan.of(state, state.watermark(), table.id(), winner), scan()));
+            _ ->
+                sum(
+                    node,
+                    ReadPlan.of(
+                        node.reads().volumes(), state, state.watermark(), table.id(), winner),
+                    scan()));
   }
 
   private Plan.Scan scan() {
     return new Plan.Scan(table, Plan.Mode.WINNERS, List.of(0), Expr.Literal.TRUE);
   }
 
-  private static CompletableFuture<Long> sum(Services node, ReadPlan rows, Plan plan) {
-    Read read = node.reads().open(rows, Fragment.of(plan, Bindings.NONE));
-    return sum(read, 0).whenComplete((_, _) -> read.close());
+  private static CompletableFuture<Long> sum(
+      Services node, CompletableFuture<ReadPlan> planning, Plan plan) {
+    return planning
+        .thenApply(rows -> node.reads().open(rows, Fragment.of(plan, Bindings.NONE)))
+        .thenCompose(read -> sum(read, 0).whenComplete((_, _) -> read.close()));
   }
 
   private static CompletableFuture<Long> sum(Read read, long sofar) {

@@ -25,6 +25,7 @@ import winnow.base.row.Type;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.Holding;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Volumes;
 import winnow.rows.store.Loads;
 import winnow.verdict.shard.RangePlacement;
 
@@ -283,6 +284,10 @@ final class ScaleRun {
 
   long anyReadableKey() {
     return readableKeys.get(random.nextInt(readableKeys.size()));
+  }
+
+  Volumes volumes() {
+    return services.values().iterator().next().reads().volumes();
   }
 
   Services servicesOf(SimNode node) {

@@ -13,6 +13,7 @@ import winnow.cluster.ledger.Extents;
 import winnow.cluster.ledger.Frozen;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Order;
+import winnow.cluster.ledger.Volumes;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 import winnow.query.read.ReadPlan;
@@ -56,14 +57,14 @@ final class SimulateScale implements Runnable {
   public void run() {
     System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "off");
     ScaleRun run = new ScaleRun(seed, nodes, Map.of());
-    System.out.print(catalogue(run.state(), run.table()));
+    System.out.print(catalogue(run.volumes(), run.state(), run.table()));
     run.limitCores(slowness);
     run.warmUp();
     System.out.print(run.run(seconds, pauseGapSeconds, kills));
   }
 
   /** The segments have no files, so they are measured beside the rounds and not under them. */
-  private String catalogue(LedgerState empty, Table table) {
+  private String catalogue(Volumes volumes, LedgerState empty, Table table) {
     byte[] snapshot = Codec.encode(LedgerState.class, withSegments(empty, table));
     long heapBefore = heapInUse();
     LedgerState state = Codec.decode(LedgerState.class, snapshot);
@@ -73,7 +74,7 @@ final class SimulateScale implements Runnable {
     int parts = 0;
     for (int i = 0; i < PLANS_TIMED; i++) {
       long start = System.nanoTime();
-      parts = ReadPlan.of(state, 0, state.watermark(), scan).parts().size();
+      parts = ReadPlan.of(volumes, state, 0, state.watermark(), scan).resultNow().parts().size();
       bestNanos = Math.min(bestNanos, System.nanoTime() - start);
     }
     return """

@@ -189,8 +189,7 @@ class ReadTest {
       Read read =
           stage
               .readsOf(stage.nodes.getFirst())
-              .open(
-                  ReadPlan.of(stage.state(), 0, 60_000, scan), Fragment.of(partial, Bindings.NONE));
+              .open(stage.plan(60_000, scan), Fragment.of(partial, Bindings.NONE));
       List<Batch> counts = new ArrayList<>();
       drain(stage, read, counts);
       assertThat(Arrays.stream(Stage.sortedIds(counts)).sum())
@@ -223,7 +222,7 @@ class ReadTest {
     stage.nodes.get(1).pause(50);
     Plan.Scan scan = stage.scan(WINNERS);
     Plan partial = new Plan.Aggregate(scan, List.of(), List.of(COUNT), Plan.Phase.PARTIAL);
-    ReadPlan plan = ReadPlan.of(stage.state(), 0, 1_000_000, scan);
+    ReadPlan plan = stage.plan(1_000_000, scan);
     Read read =
         stage.readsOf(stage.nodes.getFirst()).open(plan, Fragment.of(partial, Bindings.NONE));
     CompletableFuture<?> page = read.next();
@@ -262,7 +261,7 @@ class ReadTest {
 
   private static Read open(Stage stage) {
     Plan.Scan scan = stage.scan(WINNERS);
-    ReadPlan plan = ReadPlan.of(stage.state(), 0, stage.state().watermark(), scan);
+    ReadPlan plan = stage.plan(stage.state().watermark(), scan);
     return stage.readsOf(stage.nodes.getFirst()).open(plan, Fragment.of(scan, Bindings.NONE));
   }
 

@@ -56,7 +56,7 @@ class RelayTest {
             List.of(),
             List.of(Typing.aggregate("count", id, false, Expr.Literal.TRUE, List.of())),
             Plan.Phase.PARTIAL);
-    ReadPlan plan = ReadPlan.of(stage.state(), 0, NODES * ROWS, scan);
+    ReadPlan plan = stage.plan(NODES * ROWS, scan);
     Read read =
         stage.readsOf(stage.world.member(1)).open(plan, Fragment.of(partial, Bindings.NONE));
     long count = 0;

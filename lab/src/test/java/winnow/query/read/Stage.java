@@ -86,6 +86,11 @@ final class Stage {
     return world.consensus().state();
   }
 
+  ReadPlan plan(long watermark, Plan.Scan scan) {
+    return ReadPlan.of(readsOf(nodes.getFirst()).volumes(), state(), 0, watermark, scan)
+        .resultNow();
+  }
+
   Reads readsOf(SimNode node) {
     return reads.get(node.id());
   }

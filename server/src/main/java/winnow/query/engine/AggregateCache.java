@@ -109,7 +109,7 @@ final class AggregateCache {
   private static boolean stands(Version known, Query query, Plan.Scan scan) {
     Plan any =
         new Plan.Limit(new Plan.Project(scan, List.of()), Expr.Literal.of(1, Type.INT8), null);
-    ReadPlan since = ReadPlan.of(query.state(), known.watermark(), query.watermark(), scan);
+    ReadPlan since = query.plan(known.watermark(), scan);
     try (Batches added = new RemoteRows(query, query.fragment(any, List.of()), since)) {
       return added.next() == null;
     }

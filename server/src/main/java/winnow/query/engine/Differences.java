@@ -46,7 +46,7 @@ final class Differences {
     List<Integer> columns = new ArrayList<>(compared);
     columns.add(Plan.Scan.SEQ);
     Plan.Scan scan = new Plan.Scan(table, Plan.Mode.WINNERS, columns, Expr.Literal.TRUE);
-    ReadPlan plan = ReadPlan.of(query.state(), query.watermark(), table.id(), winners);
+    ReadPlan plan = query.plan(table.id(), winners);
     long[] differs = new long[losers.rows()];
     int paired = 0;
     try (Batches found = new RemoteRows(query, query.fragment(scan, List.of()), plan)) {

@@ -7,10 +7,12 @@ import java.util.function.Function;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.LongColumn;
+import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.Frozen;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Segments;
+import winnow.cluster.ledger.Volumes;
 import winnow.query.plan.AggregateCall;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
@@ -36,30 +38,33 @@ final class LedgerCount {
       Query query, Fragment fragment, long fromSeq, Function<ReadPlan, Batches> read) {
     LedgerState state = query.state();
     Plan.Scan scan = fragment.scan();
-    Segments segments = state.extents().frozenOf(scan.table().id());
+    long table = scan.table().id();
+    Segments.Sums sums = state.extents().sumsOf(table);
     if (fromSeq > 0
-        || segments.size() < MIN_SEGMENTS
+        || sums.segments() < MIN_SEGMENTS
         || !countsAllRows(fragment)
         || !state.extents().holderSets().stream()
             .allMatch(set -> set.holders().stream().anyMatch(state.cluster()::isUp))) {
-      return read.apply(ReadPlan.of(state, fromSeq, query.watermark(), scan));
+      return read.apply(query.plan(fromSeq, scan));
     }
-    long count = count(scan.mode(), segments.sums().rows(), segments.sums().losers());
+    long count = count(scan.mode(), sums.rows(), sums.losers());
     long firstSeq = query.watermark();
     Set<Long> uncounted = new HashSet<>();
-    for (Frozen later : segments.overlapping(query.watermark(), Long.MAX_VALUE)) {
+    Volumes volumes = query.shared().reads().volumes();
+    for (Frozen later :
+        WinnowException.await(
+            volumes.overlapping(state, table, query.watermark(), Long.MAX_VALUE))) {
       count -= count(scan.mode(), later.rows(), later.losers());
       firstSeq = Math.min(firstSeq, later.firstSeq());
       uncounted.add(later.id());
     }
     for (Extent log : state.extents().unfrozen().values()) {
-      if (log.table() == scan.table().id() && log.rows() > 0) {
+      if (log.table() == table && log.rows() > 0) {
         firstSeq = Math.min(firstSeq, log.seqs().seqAt(0));
         uncounted.add(log.id());
       }
     }
-    Batches rest =
-        read.apply(ReadPlan.of(state, firstSeq, query.watermark(), scan).only(uncounted));
+    Batches rest = read.apply(query.plan(firstSeq, scan).only(uncounted));
     Batches counted = Batches.of(List.of(Batch.of(LongColumn.of(new long[] {count}))));
     return () -> {
       Batch batch = counted.next();

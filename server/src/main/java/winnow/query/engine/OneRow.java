@@ -77,7 +77,7 @@ final class OneRow implements Batches {
     try {
       return Batches.of(List.of(row.get(PATIENCE_MILLIS, TimeUnit.MILLISECONDS)));
     } catch (ExecutionException | TimeoutException _) {
-      ReadPlan plan = ReadPlan.of(query.state(), query.watermark(), table, winner);
+      ReadPlan plan = query.plan(table, winner);
       return new RemoteRows(query, query.fragment(scan, List.of()), plan);
     } catch (InterruptedException interrupt) {
       throw new WinnowException(SqlState.CANCELED, "canceling statement", null, interrupt);

@@ -112,7 +112,7 @@ final class Plans {
   }
 
   static double tableRows(long table, LedgerState state) {
-    return state.extents().frozenOf(table).sums().rows()
+    return state.extents().sumsOf(table).rows()
         + state.extents().unfrozen().values().stream()
             .filter(extent -> extent.table() == table)
             .mapToDouble(Extent::rows)

@@ -94,6 +94,18 @@ final class Query {
     return new Plan.Input(inputs.size() - 1, types);
   }
 
+  /** A scan's rows from {@code fromSeq} up to the query's watermark. */
+  ReadPlan plan(long fromSeq, Plan.Scan scan) {
+    return WinnowException.await(
+        ReadPlan.of(shared.reads().volumes(), state(), fromSeq, watermark(), scan));
+  }
+
+  /** The rows that the key shards named. */
+  ReadPlan plan(long table, KeyLookup.Winners winners) {
+    return WinnowException.await(
+        ReadPlan.of(shared.reads().volumes(), state(), watermark(), table, winners));
+  }
+
   /** Where the winners of some keys are, at the query's watermark. */
   KeyLookup.Winners winners(long table, BytesColumn keys) {
     ReadPlan.requireReadable(state(), watermark(), table);

@@ -107,7 +107,7 @@ final class RemoteRows implements Batches {
       return Batches.of(List.of());
     }
     KeyLookup.Winners winners = query.winners(table, keys);
-    return read(ReadPlan.of(query.state(), query.watermark(), table, winners));
+    return read(query.plan(table, winners));
   }
 
   private Batches read(ReadPlan planned) {

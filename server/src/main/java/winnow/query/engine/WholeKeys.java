@@ -78,8 +78,7 @@ record WholeKeys(Query query, Plan side, List<Batch> rows, List<Expr> known) {
       return null;
     }
     long table = scan.table().id();
-    ReadPlan plan =
-        ReadPlan.of(query.state(), query.watermark(), table, query.winners(table, keys));
+    ReadPlan plan = query.plan(table, query.winners(table, keys));
     return query.input(scan.types(), new RemoteRows(query, query.fragment(scan, List.of()), plan));
   }
 

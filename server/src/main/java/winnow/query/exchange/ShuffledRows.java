@@ -11,6 +11,7 @@ import winnow.base.row.Batches;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Volumes;
 import winnow.query.exec.Execution;
 import winnow.query.exec.RowSpool;
 import winnow.query.exec.Streams;
@@ -67,7 +68,13 @@ public final class ShuffledRows implements Batches {
   }
 
   private ReadPlan rowsOf(Plan.Scan scan) {
-    return ReadPlan.of(state, 0, fragment.bindings().watermark(), scan);
+    return WinnowException.await(
+        ReadPlan.of(
+            new Volumes(shared.host(), shared.ledger()),
+            state,
+            0,
+            fragment.bindings().watermark(),
+            scan));
   }
 
   /** The size of a scan is known only if it has no filter. */

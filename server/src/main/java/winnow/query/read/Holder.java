@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
@@ -70,12 +71,9 @@ final class Holder {
         .serve(Probes.Ask.class, Runnable::run, (_, _) -> CompletableFuture.completedFuture(true));
     host.network().listen(Cancel.class, Runnable::run, (_, cancel) -> holder.cancel(cancel.read()));
     host.meters().gauge("winnow.read.turns", holder.turns, Set::size);
-    RowFetch rows = new RowFetch(host, loop, ledger, store);
-    host.network()
-        .serve(
-            RowFetch.Ask.class,
-            work -> holder.lookups.submit(-FETCH_LEAD_MILLIS, work),
-            (_, ask) -> rows.answer(ask));
+    Executor reader = work -> holder.lookups.submit(-FETCH_LEAD_MILLIS, work);
+    RowFetch rows = new RowFetch(host, loop, ledger, store, reader);
+    host.network().serve(RowFetch.Ask.class, reader, (_, ask) -> rows.answer(ask));
     return rows;
   }
 

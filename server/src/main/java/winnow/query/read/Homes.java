@@ -13,6 +13,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Extent;
+import winnow.cluster.ledger.Extents;
 import winnow.cluster.ledger.Frozen;
 import winnow.cluster.ledger.Routes;
 import winnow.cluster.ledger.Segments;
@@ -43,8 +44,9 @@ final class Homes {
   private Homes() {}
 
   /** Gives all of each of these segments, with its home as the first holder. */
-  static Function<Frozen, ReadPlan.Part> of(Segments segments) {
-    if (segments.size() <= MAX_CHOSEN_SEGMENTS) {
+  static Function<Frozen, ReadPlan.Part> of(Extents extents, long table) {
+    Segments segments = extents.frozenOf(table);
+    if (segments.size() <= MAX_CHOSEN_SEGMENTS && extents.archiveOf(table).volumes().isEmpty()) {
       return segment -> requireNonNull(KNOWN.get(segments, Homes::choose).get(segment.id()));
     }
     return segment -> {

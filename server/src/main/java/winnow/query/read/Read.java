@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import winnow.base.host.Callbacks;
 import winnow.base.host.Loop;
 import winnow.base.host.Network;
 import winnow.base.host.Patience;
@@ -280,13 +281,22 @@ public final class Read implements AutoCloseable {
     } else if (shared.host().nowMillis() - stuckSinceMillis >= patienceMillis(state, stuck)) {
       fail(damage != null ? damage : unavailable(stuck));
     } else {
-      for (Need need : needs) {
-        need.holders = ReadPlan.holdersOf(state, plan.table(), need.extent);
-        need.failedOn.clear();
-      }
-      place(needs);
-      advance();
+      List<Long> extents = needs.stream().map(need -> need.extent).toList();
+      Callbacks.on(
+          loop,
+          shared.volumes().holders(state, plan.table(), extents),
+          holders -> placeAnew(needs, holders),
+          this::fail);
     }
+  }
+
+  private void placeAnew(List<Need> needs, Map<Long, List<Integer>> holders) {
+    for (Need need : needs) {
+      need.holders = holders.getOrDefault(need.extent, List.of());
+      need.failedOn.clear();
+    }
+    place(needs);
+    advance();
   }
 
   private long patienceMillis(LedgerState state, Need need) {

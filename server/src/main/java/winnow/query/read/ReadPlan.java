@@ -2,16 +2,18 @@ package winnow.query.read;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.Frozen;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.Segments;
 import winnow.cluster.ledger.TimeSpan;
+import winnow.cluster.ledger.Volumes;
 import winnow.query.plan.Plan;
 import winnow.rows.segment.Condition;
 import winnow.verdict.shard.KeyLookup;
@@ -28,17 +30,31 @@ public record ReadPlan(
   public record Part(ReadPiece piece, List<Integer> holders) {}
 
   /** Every row from {@code fromSeq} up to the watermark that conditions on {@code _seq} allow. */
-  public static ReadPlan of(LedgerState state, long fromSeq, long watermark, Plan.Scan scan) {
+  public static CompletableFuture<ReadPlan> of(
+      Volumes volumes, LedgerState state, long fromSeq, long watermark, Plan.Scan scan) {
     long table = scan.table().id();
     requireReadable(state, watermark, table);
     Pushdown pushdown = Pushdown.of(scan);
     long firstSeq = Math.max(fromSeq, pushdown.firstSeq());
     long endSeq = Math.min(watermark, pushdown.endSeq());
+    return volumes
+        .overlapping(state, table, firstSeq, endSeq, times -> mayPass(times, scan, pushdown))
+        .thenApply(
+            segments ->
+                new ReadPlan(
+                    state.index(),
+                    firstSeq,
+                    watermark,
+                    table,
+                    partsOf(state, scan, segments, firstSeq, endSeq)));
+  }
+
+  private static List<Part> partsOf(
+      LedgerState state, Plan.Scan scan, List<Frozen> segments, long firstSeq, long endSeq) {
+    long table = scan.table().id();
     List<Part> parts = new ArrayList<>();
-    Segments segments = state.extents().frozenOf(table);
-    Function<Frozen, Part> homes = Homes.of(segments);
-    for (Frozen segment :
-        segments.overlapping(firstSeq, endSeq, times -> mayPass(times, scan, pushdown))) {
+    Function<Frozen, Part> homes = Homes.of(state.extents(), table);
+    for (Frozen segment : segments) {
       // The ledger has dropped a segment's numbers, so its holder finds where the read ends.
       if (scan.mode() != Plan.Mode.EXCLUDED || segment.losers() > 0) {
         parts.add(homes.apply(segment));
@@ -53,7 +69,7 @@ public record ReadPlan(
         }
       }
     }
-    return new ReadPlan(state.index(), firstSeq, watermark, table, parts);
+    return parts;
   }
 
   private static boolean mayPass(TimeSpan times, Plan.Scan scan, Pushdown pushdown) {
@@ -75,8 +91,8 @@ public record ReadPlan(
   }
 
   /** The rows that the key shards named. */
-  public static ReadPlan of(
-      LedgerState state, long watermark, long table, KeyLookup.Winners winners) {
+  public static CompletableFuture<ReadPlan> of(
+      Volumes volumes, LedgerState state, long watermark, long table, KeyLookup.Winners winners) {
     requireReadable(state, watermark, table);
     TreeMap<Long, List<Integer>> offsets = new TreeMap<>();
     for (int i = 0; i < winners.seqs().length; i++) {
@@ -86,10 +102,18 @@ public record ReadPlan(
             .add(winners.offsets()[i]);
       }
     }
+    return volumes
+        .holders(state, table, offsets.keySet())
+        .thenApply(
+            holders -> new ReadPlan(state.index(), 0, watermark, table, partsAt(offsets, holders)));
+  }
+
+  private static List<Part> partsAt(
+      Map<Long, List<Integer>> offsets, Map<Long, List<Integer>> holdersByExtent) {
     List<Part> parts = new ArrayList<>();
     offsets.forEach(
         (extent, listed) -> {
-          List<Integer> holders = holdersOf(state, table, extent);
+          List<Integer> holders = holdersByExtent.getOrDefault(extent, List.of());
           if (holders.isEmpty()) {
             throw new WinnowException(
                 SqlState.DATA_CORRUPTED,
@@ -99,7 +123,7 @@ public record ReadPlan(
           int home = (int) (extent % holders.size());
           parts.add(new Part(ReadPiece.at(extent, sorted), Homes.startingAt(home, holders)));
         });
-    return new ReadPlan(state.index(), 0, watermark, table, parts);
+    return parts;
   }
 
   /** Refuses a read whose verdicts are not all known, or not trusted. */
@@ -120,16 +144,6 @@ public record ReadPlan(
           "copies of the key index disagree about this table's rows from number " + doubted + " on",
           "Run winnow verify. SET winnow.as_of = " + doubted + " reads the rows before them.");
     }
-  }
-
-  /** None if the state does not know the extent. */
-  static List<Integer> holdersOf(LedgerState state, long table, long extent) {
-    Frozen segment = state.extents().frozenOf(table).get(extent);
-    if (segment != null) {
-      return segment.holders();
-    }
-    Extent log = state.extents().unfrozen().get(extent);
-    return log == null || log.table() != table ? List.of() : log.holders();
   }
 
   public long rows() {

@@ -14,6 +14,7 @@ import winnow.base.row.Batch;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Routes;
+import winnow.cluster.ledger.Volumes;
 import winnow.query.exec.Workspace;
 import winnow.query.plan.Bindings;
 import winnow.query.plan.Plan;
@@ -45,6 +46,10 @@ public final class Reads {
       Counter retries,
       int directNodes,
       int smallRows) {
+    Volumes volumes() {
+      return new Volumes(host, ledger);
+    }
+
     Network network() {
       return host.network();
     }
@@ -86,6 +91,10 @@ public final class Reads {
         rowFetch);
   }
 
+  public Volumes volumes() {
+    return shared.volumes();
+  }
+
   public RowFetch rowFetch() {
     return rowFetch;
   }
@@ -100,8 +109,9 @@ public final class Reads {
   public CompletableFuture<List<Batch>> readAll(LedgerState state, long watermark, Plan.Scan scan) {
     return shared
         .loop
-        .submit(
-            () -> open(ReadPlan.of(state, 0, watermark, scan), Fragment.of(scan, Bindings.NONE)))
+        .submit(() -> ReadPlan.of(volumes(), state, 0, watermark, scan))
+        .thenCompose(planning -> planning)
+        .thenApply(plan -> open(plan, Fragment.of(scan, Bindings.NONE)))
         .thenCompose(read -> collect(read, new ArrayList<>()).whenComplete((_, _) -> read.close()));
   }
 

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import winnow.base.host.Hedge;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
@@ -18,6 +19,7 @@ import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Routes;
+import winnow.cluster.ledger.Volumes;
 import winnow.query.plan.Plan;
 import winnow.rows.store.Copy;
 import winnow.rows.store.Store;
@@ -40,18 +42,31 @@ public final class RowFetch {
   private final Hedge hedge = new Hedge();
   private final Ledger ledger;
   private final Store store;
+  private final Volumes volumes;
+  private final Executor reader;
 
-  RowFetch(Host host, Loop loop, Ledger ledger, Store store) {
+  RowFetch(Host host, Loop loop, Ledger ledger, Store store, Executor reader) {
     this.host = host;
     this.loop = loop;
     this.routes = new Routes(host, ledger);
     this.ledger = ledger;
     this.store = store;
+    this.reader = reader;
+    this.volumes = new Volumes(host, ledger);
   }
 
-  /** Reads this node's copy on the caller's thread, if it has one. */
+  /**
+   * Reads this node's copy if it has one: on the caller's thread, unless a volume is fetched first.
+   */
   public CompletableFuture<Batch> fetch(LedgerState state, Ask ask) {
-    List<Integer> holders = ReadPlan.holdersOf(state, ask.table, ask.extent);
+    var found = volumes.holders(state, ask.table, List.of(ask.extent));
+    // A fetched volume arrives on a link's thread, which must not wait for the disk.
+    return found.thenComposeAsync(
+        holders -> fetch(holders.getOrDefault(ask.extent, List.of()), ask),
+        found.isDone() ? Runnable::run : reader);
+  }
+
+  private CompletableFuture<Batch> fetch(List<Integer> holders, Ask ask) {
     if (holders.contains(ledger.self())) {
       return answer(ask);
     }
