@@ -14,32 +14,32 @@ import winnow.base.row.WinnowException;
 final class BinaryFormat {
   private static final long EPOCH_DAY = LocalDate.of(2000, 1, 1).toEpochDay();
   private static final long EPOCH_MICROS = EPOCH_DAY * Times.MICROS_PER_DAY;
+  private static final long MIN_DAY = Times.MIN_DAY - EPOCH_DAY;
+  private static final long MAX_DAY = Times.MAX_DAY - EPOCH_DAY;
+  private static final long MIN_MICROS = Times.MIN_MICROS - EPOCH_MICROS;
+  private static final long MAX_MICROS = Times.MAX_MICROS - EPOCH_MICROS - 1;
   private static final int INTERVAL_BYTES = 16;
-
-  private interface LongReader {
-    long read(byte[] bytes, int at);
-  }
 
   private BinaryFormat() {}
 
   static ValueReader reader(Type type, boolean exact) {
     Kind kind = type.kind();
     return switch (kind) {
-      case BOOL -> fixed(kind, 1, (bytes, at) -> bytes[at] == 0 ? 0 : 1);
-      case INT2 -> fixed(kind, Short.BYTES, Bytes::getShort);
-      case INT4 -> fixed(kind, Integer.BYTES, Bytes::getInt);
-      case INT8, FLOAT8 -> fixed(kind, Long.BYTES, Bytes::getLong);
+      case BOOL -> new FixedReader(kind, 1, 0, 1, 0, number -> number == 0 ? 0 : 1);
+      case INT2 -> new FixedReader(kind, Short.BYTES);
+      case INT4 -> new FixedReader(kind, Integer.BYTES);
+      case INT8, FLOAT8 -> new FixedReader(kind, Long.BYTES);
       case FLOAT4 ->
-          fixed(
-              kind,
-              Float.BYTES,
-              (bytes, at) ->
-                  Double.doubleToLongBits(Float.intBitsToFloat(Bytes.getInt(bytes, at))));
-      case DATE -> fixed(kind, Integer.BYTES, (bytes, at) -> readDate(Bytes.getInt(bytes, at)));
+          (bytes, from, to, into) -> {
+            checkLength(kind, to - from, Float.BYTES);
+            into.addLong(Double.doubleToLongBits(Float.intBitsToFloat(Bytes.getInt(bytes, from))));
+          };
+      case DATE ->
+          new FixedReader(kind, Integer.BYTES, MIN_DAY, MAX_DAY, EPOCH_DAY, BinaryFormat::readDate);
       case TIMESTAMP, TIMESTAMPTZ ->
-          fixed(kind, Long.BYTES, (bytes, at) -> readTimestamp(Bytes.getLong(bytes, at)));
-      case NUMERIC ->
-          (bytes, from, to, into) -> BinaryNumerics.read(type, exact, bytes, from, to, into);
+          new FixedReader(
+              kind, Long.BYTES, MIN_MICROS, MAX_MICROS, EPOCH_MICROS, BinaryFormat::readTimestamp);
+      case NUMERIC -> BinaryNumerics.reader(type, exact);
       case TEXT, VARCHAR, CHAR -> Texts.reader(type, exact);
       case BYTEA -> (bytes, from, to, into) -> into.addBytes(bytes, from, to - from);
       case UUID ->
@@ -96,24 +96,17 @@ final class BinaryFormat {
     };
   }
 
-  private static ValueReader fixed(Kind kind, int length, LongReader reader) {
-    return (bytes, from, to, into) -> {
-      checkLength(kind, to - from, length);
-      into.addLong(reader.read(bytes, from));
-    };
-  }
-
   private static void checkLength(Kind kind, int length, int expected) {
     if (length != expected) {
       throw ValueErrors.binary(kind);
     }
   }
 
-  private static long readDate(int days) {
+  private static long readDate(long days) {
     if (days == Integer.MAX_VALUE || days == Integer.MIN_VALUE) {
       return days > 0 ? Long.MAX_VALUE : Long.MIN_VALUE;
     }
-    if (days < Times.MIN_DAY - EPOCH_DAY || days > Times.MAX_DAY - EPOCH_DAY) {
+    if (days < MIN_DAY || days > MAX_DAY) {
       throw new WinnowException(ValueErrors.DATETIME_OVERFLOW, "date out of range");
     }
     return days + EPOCH_DAY;
@@ -123,7 +116,7 @@ final class BinaryFormat {
     if (Times.isInfinite(micros)) {
       return micros;
     }
-    if (micros < Times.MIN_MICROS - EPOCH_MICROS || micros >= Times.MAX_MICROS - EPOCH_MICROS) {
+    if (micros < MIN_MICROS || micros > MAX_MICROS) {
       throw new WinnowException(ValueErrors.DATETIME_OVERFLOW, "timestamp out of range");
     }
     return micros + EPOCH_MICROS;

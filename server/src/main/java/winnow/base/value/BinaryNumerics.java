@@ -22,7 +22,71 @@ final class BinaryNumerics {
 
   private BinaryNumerics() {}
 
-  static void read(Type type, boolean exact, byte[] bytes, int from, int to, ColumnBuilder into) {
+  static ValueReader reader(Type type, boolean exact) {
+    ValueReader general = (bytes, from, to, into) -> read(type, exact, bytes, from, to, into);
+    return type.form() == Type.Form.LONG ? new Narrow(type, general) : general;
+  }
+
+  /** For a column of longs. A value that it holds without rounding never becomes an object. */
+  private static final class Narrow extends LongReader {
+    private final int precision;
+    private final int columnScale;
+    private final ValueReader general;
+
+    Narrow(Type type, ValueReader general) {
+      precision = type.precision();
+      columnScale = type.scale();
+      this.general = general;
+    }
+
+  @Override
+  void usual(byte[] bytes, long[] spans, long[] values) {
+    for (int row = 0; row < values.length; row++) {
+      values[row] = usual(bytes, Spans.from(spans[row]), Spans.to(spans[row]));
+    }
+  }
+
+    @Override
+    long usual(byte[] bytes, int from, int to) {
+      if (to - from < HEADER_BYTES) {
+        return UNUSUAL;
+      }
+      long header = Bytes.getLong(bytes, from);
+      int groups = (int) (header >>> 48);
+      int scale = GROUP_DIGITS * (groups - 1 - (short) (header >>> 32));
+      int displayScale = (int) header & ~(NEGATIVE << Short.SIZE);
+      int hidden = Math.max(0, scale - displayScale);
+      int missing = columnScale - (scale - hidden);
+      if (to - from != HEADER_BYTES + 2 * groups
+          || (displayScale | (columnScale - displayScale) | (MAX_LONG_GROUPS - groups)) < 0
+          || hidden >= GROUP_DIGITS
+          || missing > precision) {
+        return UNUSUAL;
+      }
+      long digits = 0;
+      int unfit = 0;
+      for (int at = from + HEADER_BYTES; at < to; at += Short.BYTES) {
+        int group = bytes[at] << Byte.SIZE | (bytes[at + 1] & 0xff);
+        unfit |= group | (BASE - 1 - group);
+        digits = digits * BASE + group;
+      }
+      long shown = hidden == 0 ? digits : digits / Numerics.powerOfTen(hidden);
+      if (unfit < 0
+          || shown * Numerics.powerOfTen(hidden) != digits
+          || shown >= Numerics.powerOfTen(precision - missing)) {
+        return UNUSUAL;
+      }
+      long value = shown * Numerics.powerOfTen(missing);
+      return (int) header == displayScale ? value : -value;
+    }
+
+    @Override
+    long anyForm(byte[] bytes, int from, int to) {
+      return readBy(general, bytes, from, to);
+    }
+  }
+
+  private static void read(Type type, boolean exact, byte[] bytes, int from, int to, ColumnBuilder into) {
     if (to - from < HEADER_BYTES) {
       throw ValueErrors.binary(Kind.NUMERIC);
     }
@@ -46,14 +110,7 @@ final class BinaryNumerics {
       for (int i = 0; i < groups; i++) {
         digits = digits * BASE + group(bytes, from, i);
       }
-      digits = sign == 0 ? digits : -digits;
-      boolean whole = !exact || hidesNothing(digits, scale - displayScale);
-      if (whole
-          && displayScale <= type.scale()
-          && addExactly(type, digits, scale, displayScale, into)) {
-        return;
-      }
-      value = BigDecimal.valueOf(digits, scale);
+      value = BigDecimal.valueOf(sign == 0 ? digits : -digits, scale);
     } else {
       BigInteger digits = BigInteger.ZERO;
       for (int i = 0; i < groups; i++) {
@@ -70,28 +127,8 @@ final class BinaryNumerics {
           value,
           type.scale() == Type.ANY ? displayScale : Math.min(displayScale, type.scale()));
     }
+    // Digits beyond the display scale are cut off.
     Numerics.add(type, value.setScale(displayScale, RoundingMode.DOWN), into);
-  }
-
-  /** Digits beyond the display scale are cut off. */
-  private static boolean hidesNothing(long digits, int hidden) {
-    return hidden <= 0 || (hidden < GROUP_DIGITS && digits % Numerics.powerOfTen(hidden) == 0);
-  }
-
-  /** The common case, without objects: a value that a column of longs holds without rounding. */
-  private static boolean addExactly(
-      Type type, long digits, int scale, int displayScale, ColumnBuilder into) {
-    int hidden = Math.max(0, scale - displayScale);
-    int missing = type.scale() - (scale - hidden);
-    if (type.form() != Type.Form.LONG || hidden >= GROUP_DIGITS || missing > type.precision()) {
-      return false;
-    }
-    long shown = digits / Numerics.powerOfTen(hidden);
-    if (Math.abs(shown) >= Numerics.powerOfTen(type.precision() - missing)) {
-      return false;
-    }
-    into.addLong(shown * Numerics.powerOfTen(missing));
-    return true;
   }
 
   private static int group(byte[] bytes, int from, int index) {

@@ -8,6 +8,7 @@ import winnow.base.row.WinnowException;
 /** UUIDs and byteas to and from text. */
 final class Blobs {
   static final int UUID_BYTES = 16;
+  private static final long ONES = 0x0101010101010101L;
   private static final HexFormat HEX = HexFormat.of();
 
   private Blobs() {}
@@ -15,6 +16,10 @@ final class Blobs {
   static ValueReader uuidReader() {
     byte[] uuid = new byte[UUID_BYTES];
     return (bytes, from, to, into) -> {
+      if (readUsualUuid(bytes, from, to, uuid)) {
+        into.addBytes(uuid, 0, UUID_BYTES);
+        return;
+      }
       boolean braces = to - from > 1 && bytes[from] == '{' && bytes[to - 1] == '}';
       int at = braces ? from + 1 : from;
       int end = braces ? to - 1 : to;
@@ -34,6 +39,40 @@ final class Blobs {
       }
       into.addBytes(uuid, 0, UUID_BYTES);
     };
+  }
+
+  /** Groups of 8, 4, 4, 4 and 12 digits between hyphens. */
+  private static boolean readUsualUuid(byte[] bytes, int from, int to, byte[] uuid) {
+    if (to - from != 36
+        || bytes[from + 8] != '-'
+        || bytes[from + 13] != '-'
+        || bytes[from + 18] != '-'
+        || bytes[from + 23] != '-') {
+      return false;
+    }
+    long first = hexWord(Bytes.getLong(bytes, from));
+    long second = hexWord(halves(bytes, from + 9));
+    long third = hexWord(halves(bytes, from + 19));
+    long fourth = hexWord(Bytes.getLong(bytes, from + 28));
+    Bytes.setLong(uuid, 0, first << Integer.SIZE | second);
+    Bytes.setLong(uuid, Long.BYTES, third << Integer.SIZE | fourth);
+    return (first | second | third | fourth) >= 0;
+  }
+
+  /** The four bytes on each side of a hyphen. */
+  private static long halves(byte[] bytes, int at) {
+    return (long) Bytes.getInt(bytes, at) << Integer.SIZE
+        | Integer.toUnsignedLong(Bytes.getInt(bytes, at + 5));
+  }
+
+  /** The value of eight hex digits, or -1. */
+  private static long hexWord(long word) {
+    long letters = (word >>> 6) & ONES;
+    long values = ((word & (0x0f * ONES)) + 9 * letters) & (0x0f * ONES);
+    long spelled = values + '0' * ONES + ('a' - '9' - 1) * (((values + 6 * ONES) >>> 4) & ONES);
+    long pairs = (values | values >>> 4) & 0x00ff00ff00ff00ffL;
+    long quads = (pairs | pairs >>> 8) & 0x0000ffff0000ffffL;
+    return spelled == (word | letters << 5) ? (quads | quads >>> 16) & 0xffffffffL : -1;
   }
 
   static ValueReader byteaReader() {

@@ -47,17 +47,17 @@ public final class Bytes {
   public static int indexOf(byte[] bytes, int from, int to, byte sought) {
     long pattern = (sought & 0xffL) * 0x0101010101010101L;
     int at = from;
-    for (; at + Long.BYTES <= to; at += Long.BYTES) {
+    for (; at < to && at <= bytes.length - Long.BYTES; at += Long.BYTES) {
       long differences = getLong(bytes, at) ^ pattern;
       long equal = ~(((differences & LOW_BITS) + LOW_BITS) | differences | LOW_BITS);
       if (equal != 0) {
-        return at + Long.numberOfLeadingZeros(equal) / Byte.SIZE;
+        return Math.min(to, at + Long.numberOfLeadingZeros(equal) / Byte.SIZE);
       }
     }
     while (at < to && bytes[at] != sought) {
       at++;
     }
-    return at;
+    return at > from ? Math.min(at, to) : from;
   }
 
   /** The range in double quotes for an error message, cut short if it is long. */

@@ -9,36 +9,47 @@ import winnow.base.row.Type;
 final class Digits {
   static final long INVALID = -1;
   static final long WORD_BOUND = 100_000_000;
+  static final long HIGH_BITS = 0x8080808080808080L;
 
   private static final long ZEROS = 0x3030303030303030L;
-  private static final long HIGH_BITS = 0x8080808080808080L;
 
   private Digits() {}
+
+  /** 1 for a minus sign, else 0. Signs come at random, so it has no branch. */
+  static int isMinus(byte c) {
+    return (((c ^ '-') & 0xff) - 1) >>> (Integer.SIZE - 1);
+  }
 
   /** The value of 1 to 18 digits; INVALID for anything else. */
   static long parse(byte[] bytes, int from, int to) {
     int length = to - from;
-    if (length > 0 && length <= Long.BYTES && to >= Long.BYTES) {
-      return word(bytes, to, length);
-    }
-    if (length <= 0 || length > Type.MAX_LONG_DIGITS) {
+    return length > 0 && length <= Long.BYTES && to >= Long.BYTES
+        ? word(bytes, to, length)
+        : parseLong(bytes, from, to);
+  }
+
+  private static long parseLong(byte[] bytes, int from, int to) {
+    if (to <= from || to - from > Type.MAX_LONG_DIGITS) {
       return INVALID;
     }
-    long value = 0;
-    int at = from;
-    for (int single = (length - 1) % Long.BYTES + 1; single > 0; single--) {
-      int digit = bytes[at++] - '0';
-      if (digit < 0 || digit > 9) {
-        return INVALID;
-      }
-      value = value * 10 + digit;
-    }
-    for (; at < to; at += Long.BYTES) {
+    int head = (to - from - 1) % Long.BYTES + 1;
+    int at = from + head;
+    long value = at >= Long.BYTES ? word(bytes, at, head) : singly(bytes, from, at);
+    for (; at < to && value >= 0; at += Long.BYTES) {
       long next = word(bytes, at + Long.BYTES, Long.BYTES);
-      if (next < 0) {
+      value = next < 0 ? INVALID : value * WORD_BOUND + next;
+    }
+    return value;
+  }
+
+  /** For digits so near the start of their array that no word ends with them. */
+  private static long singly(byte[] bytes, int from, int to) {
+    long value = 0;
+    for (int at = from; at < to; at++) {
+      if (bytes[at] < '0' || bytes[at] > '9') {
         return INVALID;
       }
-      value = value * WORD_BOUND + next;
+      value = value * 10 + bytes[at] - '0';
     }
     return value;
   }

@@ -11,7 +11,6 @@ import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import winnow.base.row.ColumnBuilder;
 import winnow.base.row.Kind;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
@@ -20,8 +19,13 @@ import winnow.base.row.WinnowException;
  * Dates and timestamps from text. It takes only forms with one reading: the year comes first, or
  * the month is a name. The ISO form is read without making an object.
  */
-final class TimeReader implements ValueReader {
-  private static final long UNUSUAL = Long.MIN_VALUE;
+final class TimeReader extends LongReader {
+  /** The bytes of 00:00:00. */
+  private static final long MIDNIGHT = 0x30303a30303a3030L;
+
+  /** What each byte of a time of day, less midnight's, lacks of 0x7f when it is at its largest. */
+  private static final long CLOCK_ROOM = 0x7d767f7a767f7a76L;
+
   private static final int DATE_LENGTH = 10;
   private static final int SECONDS_END = 19;
   private static final int MAX_LENGTH = 128;
@@ -46,6 +50,12 @@ final class TimeReader implements ValueReader {
   private final Kind kind;
   private final ZoneId zone;
 
+  /** The last year and month, as in 2026-01-, which the next value mostly shares. */
+  private long monthText;
+
+  private long dayBeforeMonth;
+  private int monthDays;
+
   TimeReader(Type type, ZoneId zone, boolean exact) {
     this.type = type;
     this.exact = exact;
@@ -58,60 +68,77 @@ final class TimeReader implements ValueReader {
   }
 
   @Override
-  public void read(byte[] bytes, int from, int to, ColumnBuilder into) {
-    long value = iso(bytes, from, to);
-    into.addLong(value == UNUSUAL ? anyForm(bytes, from, to) : value);
+  void usual(byte[] bytes, long[] spans, long[] values) {
+    for (int row = 0; row < values.length; row++) {
+      values[row] = usual(bytes, Spans.from(spans[row]), Spans.to(spans[row]));
+    }
   }
 
-  private long iso(byte[] bytes, int from, int to) {
-    if (to - from < DATE_LENGTH || bytes[from + 4] != '-' || bytes[from + 7] != '-') {
+  @Override
+  long usual(byte[] bytes, int from, int to) {
+    if (to - from < DATE_LENGTH
+        || (Bytes.getLong(bytes, from) != monthText && !learnMonth(bytes, from))) {
       return UNUSUAL;
     }
+    int day = pair(bytes, from + 8);
+    if (day < 1 || day > monthDays) {
+      return UNUSUAL;
+    }
+    long days = dayBeforeMonth + day;
+    if (to - from == DATE_LENGTH) {
+      return kind == Kind.DATE ? days : inZone(days * Times.MICROS_PER_DAY, zone);
+    }
+    return kind == Kind.DATE || to - from < SECONDS_END
+        ? UNUSUAL
+        : isoTime(days, bytes, from + DATE_LENGTH, to);
+  }
+
+  private boolean learnMonth(byte[] bytes, int from) {
     int century = pair(bytes, from);
     int yearOfCentury = pair(bytes, from + 2);
     int year = century * 100 + yearOfCentury;
     int month = pair(bytes, from + 5);
-    int day = pair(bytes, from + 8);
-    if ((century | yearOfCentury) < 0 || year == 0 || month < 1 || month > 12 || day < 1) {
-      return UNUSUAL;
+    if ((century | yearOfCentury | (year - 1) | (month - 1) | (12 - month)) < 0
+        || bytes[from + 4] != '-'
+        || bytes[from + 7] != '-') {
+      return false;
     }
-    if (day > 28 && day > Month.of(month).length(Year.isLeap(year))) {
-      return UNUSUAL;
-    }
-    long days = epochDay(year, month, day);
-    if (kind == Kind.DATE) {
-      return to - from == DATE_LENGTH ? days : UNUSUAL;
-    }
-    if (to - from == DATE_LENGTH) {
-      return inZone(days * Times.MICROS_PER_DAY, zone);
-    }
-    return to - from < SECONDS_END ? UNUSUAL : isoTime(days, bytes, from + DATE_LENGTH, to);
+    monthText = Bytes.getLong(bytes, from);
+    dayBeforeMonth = epochDay(year, month, 0);
+    monthDays = (int) (epochDay(year + month / 12, month % 12 + 1, 0) - dayBeforeMonth);
+    return true;
   }
 
   private long isoTime(long days, byte[] bytes, int from, int to) {
-    int hour = pair(bytes, from + 1);
-    int minute = pair(bytes, from + 4);
-    int second = pair(bytes, from + 7);
-    if ((bytes[from] != ' ' && bytes[from] != 'T')
-        || bytes[from + 3] != ':'
-        || bytes[from + 6] != ':'
-        || (hour | minute | second | (23 - hour) | (59 - minute) | (59 - second)) < 0) {
+    long digits = Bytes.getLong(bytes, from + 1) ^ MIDNIGHT;
+    long pairs = (digits >>> Byte.SIZE) * 10 + digits;
+    long hour = (pairs >>> 48) & 0xff;
+    if (((digits | (digits + CLOCK_ROOM)) & Digits.HIGH_BITS) != 0
+        || hour > 23
+        || (bytes[from] != ' ' && bytes[from] != 'T')) {
       return UNUSUAL;
     }
-    long micros = (days * 86_400 + hour * 3600L + minute * 60L + second) * Times.MICROS_PER_SECOND;
+    long seconds = days * 86_400 + hour * 3600 + ((pairs >>> 24) & 0xff) * 60 + (pairs & 0xff);
+    long micros = seconds * Times.MICROS_PER_SECOND;
     int at = from + 9;
     if (at < to && bytes[at] == '.') {
-      int first = ++at;
-      long fraction = to - at == 6 ? Digits.parse(bytes, at, to) : Digits.INVALID;
-      if (fraction >= 0) {
-        return inZone(micros + fraction, zone);
-      }
-      for (fraction = 0; at < to && at - first < 6 && bytes[at] >= '0' && bytes[at] <= '9'; at++) {
-        fraction = fraction * 10 + bytes[at] - '0';
+      int first = at + 1;
+      at = offsetStart(bytes, first, to);
+      long fraction = at - first > 6 ? Digits.INVALID : Digits.parse(bytes, first, at);
+      if (fraction < 0) {
+        return UNUSUAL;
       }
       micros += fraction * Numerics.powerOfTen(6 - (at - first));
     }
     return at == to ? inZone(micros, zone) : isoOffset(micros, bytes, at, to);
+  }
+
+  /** Where Z, +hh or +hh:mm would begin after a fraction. Signs come before digits in ASCII. */
+  private static int offsetStart(byte[] bytes, int fraction, int to) {
+    if (to - fraction <= 3 || bytes[to - 1] == 'Z') {
+      return bytes[to - 1] == 'Z' ? to - 1 : to;
+    }
+    return bytes[to - 3] == ':' ? to - 6 : bytes[to - 3] < '0' ? to - 3 : to;
   }
 
   private long isoOffset(long micros, byte[] bytes, int at, int to) {
@@ -185,7 +212,8 @@ final class TimeReader implements ValueReader {
         - 719_469;
   }
 
-  private long anyForm(byte[] bytes, int from, int to) {
+  @Override
+  long anyForm(byte[] bytes, int from, int to) {
     String text =
         to - from > MAX_LENGTH ? "" : Bytes.trimmed(bytes, from, to).toLowerCase(Locale.ROOT);
     switch (text) {

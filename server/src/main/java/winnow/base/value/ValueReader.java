@@ -25,6 +25,19 @@ public interface ValueReader {
     read(bytes, 0, bytes.length, into);
   }
 
+  /** The column of the first so many {@link Spans}. Its error is that of any one bad value. */
+  default Column readAll(byte[] bytes, long[] spans, int rows, Type.Form form) {
+    ColumnBuilder builder = new ColumnBuilder(form, rows);
+    for (int row = 0; row < rows; row++) {
+      if (spans[row] == Spans.NULL) {
+        builder.addNull();
+      } else {
+        read(bytes, Spans.from(spans[row]), Spans.to(spans[row]), builder);
+      }
+    }
+    return builder.build();
+  }
+
   /** Reads the text format. A timestamptz that names no zone is in {@code zone}. */
   static ValueReader text(Type type, ZoneId zone) {
     return text(type, zone, false);
@@ -37,10 +50,10 @@ public interface ValueReader {
 
   private static ValueReader text(Type type, ZoneId zone, boolean exact) {
     return switch (type.kind()) {
-      case BOOL -> (bytes, from, to, into) -> into.addLong(Integers.parseBoolean(bytes, from, to));
-      case INT2, INT4, INT8 -> Integers.reader(type);
-      case NUMERIC -> new NumericReader(type, exact);
-      case FLOAT4, FLOAT8 -> Floats.reader(type);
+      case BOOL -> new BooleanReader();
+      case INT2, INT4, INT8 -> new IntegerReader(type.kind());
+      case NUMERIC -> NumericReader.of(type, exact);
+      case FLOAT4, FLOAT8 -> new FloatReader(type.kind());
       case TEXT, VARCHAR, CHAR -> Texts.reader(type, exact);
       case UUID -> Blobs.uuidReader();
       case BYTEA -> Blobs.byteaReader();

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.value.Bytes;
+import winnow.base.value.Spans;
 
 /**
  * Splits PostgreSQL's binary COPY format: a signature, flags and an extension; rows, each a 16-bit
@@ -29,7 +30,7 @@ final class BinarySplitter implements RowSplitter {
   public int split(byte[] bytes, int from, int to, boolean last, Cells cells) {
     cells.ascii = false;
     int at = from;
-    while (at < to && cells.makeRoom()) {
+    while (at < to && cells.makeRoom(at - from, to - at)) {
       int next = started ? row(bytes, at, to, cells) : header(bytes, at, to);
       if (next == INCOMPLETE) {
         if (last && cells.rows == 0) {
@@ -72,10 +73,10 @@ final class BinarySplitter implements RowSplitter {
       ended = true;
       return at;
     }
-    if (count != cells.width) {
-      return malformed(cells, "row field count is " + count + ", expected " + cells.width);
+    if (count != cells.columns.length) {
+      return malformed(cells, "row field count is " + count + ", expected " + cells.columns.length);
     }
-    for (int cell = cells.rows * count, end = cell + count; cell < end; cell++) {
+    for (long[] spans : cells.columns) {
       if (to - at < Integer.BYTES) {
         return INCOMPLETE;
       }
@@ -87,9 +88,8 @@ final class BinarySplitter implements RowSplitter {
       if (length > to - at) {
         return INCOMPLETE;
       }
-      cells.starts[cell] = length < 0 ? Cells.NULL : at;
+      spans[cells.rows] = length < 0 ? Spans.NULL : Spans.of(at, at + length);
       at += Math.max(0, length);
-      cells.ends[cell] = at;
     }
     cells.lines[cells.rows++] = line++;
     return at;

@@ -9,14 +9,18 @@ import winnow.base.row.Column;
 import winnow.base.row.ColumnBuilder;
 import winnow.base.row.Field;
 import winnow.base.row.Kind;
+import winnow.base.row.LittleEndian;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.base.value.Bytes;
+import winnow.base.value.Spans;
 import winnow.base.value.Texts;
 import winnow.base.value.ValueReader;
 
 /** Turns cells into checked rows, a column at a time, which keeps each loop's branches regular. */
 final class CellConverter {
+  private static final int SHORT_BYTES = 2 * Long.BYTES;
+
   private final Target target;
   private final boolean binary;
   private final ValueReader[] readers;
@@ -53,19 +57,8 @@ final class CellConverter {
   }
 
   private Column read(byte[] bytes, Cells cells, int column) {
-    ColumnBuilder builder = new ColumnBuilder(target.field(column).type().form(), cells.rows);
-    ValueReader reader = readers[column];
-    int[] starts = cells.starts;
-    int[] ends = cells.ends;
-    int width = cells.width;
-    for (int cell = column, end = cells.rows * width; cell < end; cell += width) {
-      if (starts[cell] == Cells.NULL) {
-        builder.addNull();
-      } else {
-        reader.read(bytes, starts[cell], ends[cell], builder);
-      }
-    }
-    return builder.build();
+    Type.Form form = target.field(column).type().form();
+    return readers[column].readAll(bytes, cells.columns[column], cells.rows, form);
   }
 
   /** A column of text that is copied and checked at once, or null if values may need changing. */
@@ -74,7 +67,7 @@ final class CellConverter {
     if (!type.kind().isText()) {
       return null;
     }
-    BytesColumn values = copy(bytes, cells, column);
+    BytesColumn values = copy(bytes, cells.columns[column], cells.rows);
     boolean ascii = cells.ascii || Texts.check(values);
     if (type.precision() == Type.ANY) {
       return values;
@@ -95,48 +88,79 @@ final class CellConverter {
     return true;
   }
 
-  private static BytesColumn copy(byte[] bytes, Cells cells, int column) {
-    int rows = cells.rows;
-    int width = cells.width;
-    int[] starts = cells.starts;
+  private static BytesColumn copy(byte[] bytes, long[] spans, int rows) {
     int[] offsets = new int[rows + 1];
-    boolean[] nulls = null;
-    for (int row = 0, cell = column, size = 0; row < rows; row++, cell += width) {
-      if (starts[cell] == Cells.NULL) {
-        nulls = nulls == null ? new boolean[rows] : nulls;
-        nulls[row] = true;
+    boolean anyNull = measure(spans, offsets);
+    byte[] data = new byte[offsets[rows] + SHORT_BYTES];
+    if (offsets[rows] <= rows * (SHORT_BYTES - Integer.BYTES)) {
+      copyShort(bytes, spans, offsets, data);
+    } else {
+      copyLong(bytes, spans, offsets, data);
+    }
+    return new BytesColumn(data, offsets, anyNull ? nulls(spans, rows) : null, rows);
+  }
+
+  /** Fills in where each value ends, and says whether any is NULL. */
+  private static boolean measure(long[] spans, int[] offsets) {
+    int size = 0;
+    int signs = 0;
+    for (int row = 1; row < offsets.length; row++) {
+      int length = Spans.to(spans[row - 1]) - Spans.from(spans[row - 1]);
+      signs |= length;
+      size += length & ~(length >> 31);
+      offsets[row] = size;
+    }
+    return signs < 0;
+  }
+
+  /** Both arrays have room for two whole words, and the next value overwrites the excess. */
+  private static void copyShort(byte[] bytes, long[] spans, int[] offsets, byte[] data) {
+    for (int row = 0; row < offsets.length - 1; row++) {
+      int from = Spans.from(spans[row]);
+      int at = offsets[row];
+      if (offsets[row + 1] - at > SHORT_BYTES) {
+        System.arraycopy(bytes, from, data, at, offsets[row + 1] - at);
       } else {
-        size += cells.ends[cell] - starts[cell];
-      }
-      offsets[row + 1] = size;
-    }
-    byte[] data = new byte[offsets[rows] + Long.BYTES];
-    for (int row = 0, cell = column; row < rows; row++, cell += width) {
-      int length = offsets[row + 1] - offsets[row];
-      if (length > Long.BYTES) {
-        System.arraycopy(bytes, starts[cell], data, offsets[row], length);
-      } else if (length > 0) {
-        // Both arrays have room for a whole word, and the next value overwrites the excess.
-        Bytes.setLong(data, offsets[row], Bytes.getLong(bytes, starts[cell]));
+        LittleEndian.putLong(data, at, LittleEndian.getLong(bytes, from));
+        LittleEndian.putLong(data, at + Long.BYTES, LittleEndian.getLong(bytes, from + Long.BYTES));
       }
     }
-    return new BytesColumn(data, offsets, nulls, rows);
+  }
+
+  private static void copyLong(byte[] bytes, long[] spans, int[] offsets, byte[] data) {
+    for (int row = 0; row < offsets.length - 1; row++) {
+      System.arraycopy(
+          bytes, Spans.from(spans[row]), data, offsets[row], offsets[row + 1] - offsets[row]);
+    }
+  }
+
+  private static boolean[] nulls(long[] spans, int rows) {
+    boolean[] nulls = new boolean[rows];
+    for (int row = 0; row < rows; row++) {
+      nulls[row] = spans[row] == Spans.NULL;
+    }
+    return nulls;
   }
 
   private void throwFirstError(byte[] bytes, Cells cells) {
-    for (int cell = 0; cell < cells.rows * cells.width; cell++) {
-      Field field = target.field(cell % cells.width);
-      int from = cells.starts[cell];
-      int to = cells.ends[cell];
-      try {
-        if (from != Cells.NULL) {
-          readers[cell % cells.width].read(
-              bytes, from, to, new ColumnBuilder(field.type().form(), 1));
-        }
-      } catch (WinnowException error) {
-        String value = binary ? "" : ": " + Bytes.quoted(bytes, from, to);
-        throw target.locate(error, cells.lines[cell / cells.width], field.name() + value);
+    for (int row = 0; row < cells.rows; row++) {
+      for (int column = 0; column < readers.length; column++) {
+        requireValue(bytes, cells.columns[column][row], column, cells.lines[row]);
       }
+    }
+  }
+
+  private void requireValue(byte[] bytes, long span, int column, long line) {
+    Field field = target.field(column);
+    int from = Spans.from(span);
+    int to = Spans.to(span);
+    try {
+      if (span != Spans.NULL) {
+        readers[column].read(bytes, from, to, new ColumnBuilder(field.type().form(), 1));
+      }
+    } catch (WinnowException error) {
+      String value = binary ? "" : ": " + Bytes.quoted(bytes, from, to);
+      throw target.locate(error, line, field.name() + value);
     }
   }
 }

@@ -1,17 +1,17 @@
 package winnow.door.copy;
 
 import java.util.Arrays;
+import winnow.base.value.Spans;
 
-/** Where the values of some rows lie in an input buffer, row after row. */
+/** Where the values of some rows lie in an input buffer. */
 final class Cells {
-  /** The start of a NULL. */
-  static final int NULL = -1;
+  private static final int FIRST_ROWS = 4;
 
-  final int width;
   final int maxRows;
   int rows;
-  int[] starts;
-  int[] ends;
+
+  /** Each column's {@link Spans}. */
+  final long[][] columns;
 
   /** The line on which each row begins. */
   long[] lines;
@@ -20,11 +20,12 @@ final class Cells {
   boolean ascii = true;
 
   Cells(int width, int maxRows) {
-    this.width = width;
     this.maxRows = maxRows;
-    lines = new long[Math.min(maxRows, 8)];
-    starts = new int[lines.length * width];
-    ends = new int[lines.length * width];
+    lines = new long[Math.min(maxRows, FIRST_ROWS)];
+    columns = new long[width][];
+    for (int column = 0; column < width; column++) {
+      columns[column] = new long[lines.length];
+    }
   }
 
   void clear() {
@@ -32,17 +33,24 @@ final class Cells {
     ascii = true;
   }
 
-  /** Makes room for one more row, unless that would pass {@link #maxRows}. */
-  boolean makeRoom() {
-    if (rows < lines.length) {
-      return true;
-    }
+  /**
+   * Makes room for one more row, unless that would pass {@link #maxRows}. The bytes that its rows
+   * took and those that are left suggest how many more will come.
+   */
+  boolean makeRoom(int takenBytes, int leftBytes) {
+    return rows < lines.length || grow(takenBytes, leftBytes);
+  }
+
+  private boolean grow(int takenBytes, int leftBytes) {
     if (rows == maxRows) {
       return false;
     }
-    lines = Arrays.copyOf(lines, Math.min(maxRows, rows * 4));
-    starts = Arrays.copyOf(starts, lines.length * width);
-    ends = Arrays.copyOf(ends, lines.length * width);
+    long more = (long) rows * leftBytes / Math.max(1, takenBytes);
+    int size = (int) Math.min(maxRows, rows + Math.max(rows / 2 + 1, more + more / 8));
+    lines = Arrays.copyOf(lines, size);
+    for (int column = 0; column < columns.length; column++) {
+      columns[column] = Arrays.copyOf(columns[column], size);
+    }
     return true;
   }
 }

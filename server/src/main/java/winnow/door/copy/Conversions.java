@@ -3,7 +3,6 @@ package winnow.door.copy;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -25,7 +24,7 @@ final class Conversions<T> implements AutoCloseable {
   /** What one conversion at a time works with. */
   record Bench(Cells cells, CellConverter converter) {}
 
-  private record Running<T>(Bench bench, CompletableFuture<T> result) {}
+  private record Running<T>(Bench bench, byte[] input, CompletableFuture<T> result) {}
 
   private final Supplier<Bench> benches;
   private final Function<Batch, T> finish;
@@ -55,18 +54,31 @@ final class Conversions<T> implements AutoCloseable {
    * Converts the bench's cells.
    *
    * @param worthAThread whether there are many, and more to come
-   * @return whether another thread reads the input, which must then never change
+   * @return whether another thread reads the input, which must not change while it {@link #isReading}
    */
   boolean convert(Bench bench, byte[] input, boolean worthAThread) {
     boolean helped =
         worthAThread && MAX_HELPERS > 0 && memory.tryResize(HELPER_BYTES * (running.size() + 1));
-    Executor where = helped ? Thread::startVirtualThread : Runnable::run;
     Supplier<T> work = () -> finish.apply(bench.converter.convert(input, bench.cells));
-    running.add(new Running<>(bench, CompletableFuture.supplyAsync(work, where)));
-    if (!helped) {
+    if (helped) {
+      running.add(
+          new Running<>(bench, input, CompletableFuture.supplyAsync(work, Thread::startVirtualThread)));
+      return true;
+    }
+    T result;
+    try {
+      result = work.get();
+    } finally {
+      // An error in the rows before these comes first.
       deliverAll();
     }
-    return helped;
+    receiver.accept(result);
+    free.add(bench);
+    return false;
+  }
+
+  boolean isReading(byte[] input) {
+    return running.stream().anyMatch(each -> each.input == input && !each.result.isDone());
   }
 
   void deliverAll() {

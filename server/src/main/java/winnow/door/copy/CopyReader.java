@@ -1,12 +1,15 @@
 package winnow.door.copy;
 
 import java.time.ZoneId;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.MemoryPool;
 import winnow.base.row.Batch;
@@ -44,8 +47,10 @@ public final class CopyReader implements Batches {
   private int end;
   private boolean last;
 
-  /** Whether another thread may be reading the buffer. */
-  private boolean lent;
+  /** The buffers that other threads have been given to read, oldest first. */
+  private final Deque<byte[]> lent = new ArrayDeque<>();
+
+  private Predicate<byte[]> isBeingRead = _ -> false;
 
   public CopyReader(
       ByteSource source, Target target, CopyOptions options, ZoneId zone, ClientMemory memory) {
@@ -77,11 +82,15 @@ public final class CopyReader implements Batches {
     RowSplitter lines = splitter();
     try (Conversions<T> conversions =
         new Conversions<>(this::newBench, finish, receiver, waiting)) {
+      isBeingRead = conversions::isReading;
       for (Bench next = conversions.take();
           split(lines, next.cells(), conversions::deliverAll);
           next = conversions.take()) {
         boolean more = !last || start < end;
-        lent |= conversions.convert(next, buffer, more && capacity() == USUAL_BUFFER_BYTES);
+        if (conversions.convert(next, buffer, more && capacity() == USUAL_BUFFER_BYTES)
+            && buffer != lent.peekLast()) {
+          lent.add(buffer);
+        }
       }
       conversions.deliverAll();
     }
@@ -214,13 +223,17 @@ public final class CopyReader implements Batches {
       longRow.resize(capacity() * 2L);
       moveInto(new byte[capacity() * 2 + RowSplitter.SLACK_BYTES]);
     } else {
-      moveInto(lent ? new byte[buffer.length] : buffer);
+      moveInto(buffer == lent.peekLast() ? spareBuffer() : buffer);
     }
     while (!last && (end < capacity() || grow())) {
       int count = source.read(buffer, end, capacity() - end);
       last = count < 0;
       end += Math.max(0, count);
     }
+  }
+
+  private byte[] spareBuffer() {
+    return isBeingRead.test(lent.getFirst()) ? new byte[buffer.length] : lent.removeFirst();
   }
 
   public static WinnowException lineTooLong() {
@@ -232,7 +245,10 @@ public final class CopyReader implements Batches {
   }
 
   private boolean grow() {
-    int wanted = (int) Math.min(USUAL_BUFFER_BYTES, capacity() * 4L);
+    // With a byte to spare, the end of the input is seen before the buffer is full.
+    long expected = source.expected() > 0 ? end + 1L + source.expected() : 0;
+    long grown = capacity() * (expected > 0 && capacity() == FIRST_BUFFER_BYTES ? 2L : 4L);
+    int wanted = (int) Math.min(USUAL_BUFFER_BYTES, Math.max(expected, grown));
     // As much again is for its cells.
     boolean grows = wanted > capacity() && usualBuffer.tryResize(wanted * 2L);
     if (grows) {
@@ -244,7 +260,6 @@ public final class CopyReader implements Batches {
   private void moveInto(byte[] next) {
     System.arraycopy(buffer, start, next, 0, end - start);
     buffer = next;
-    lent = false;
     end -= start;
     start = 0;
   }

@@ -2,27 +2,20 @@ package winnow.door.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.List;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.value.Bytes;
+import winnow.base.value.Spans;
 import winnow.base.value.Texts;
 import winnow.door.copy.CopyOptions.Quoting;
 
 /**
  * Splits CSV and PostgreSQL's text format into a table's rows. The delimiters of a usual row are
- * found 64 bytes at a time; any other row is left to the {@link RowScanner}.
+ * found by {@link Marks}; any other row is left to the {@link RowScanner}.
  */
 final class LineSplitter implements RowSplitter {
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final long ONES = 0x0101010101010101L;
-  private static final long HIGH_BITS = 0x8080808080808080L;
-  private static final long LOW_BITS = ~HIGH_BITS;
-  private static final long GATHER_HIGH_BITS = 0x0002040810204081L;
+  private static final int OUT_OF_MARKS = -2;
   private static final int INCOMPLETE = -1;
 
   private final List<String> columns;
@@ -30,6 +23,9 @@ final class LineSplitter implements RowSplitter {
   private final byte delimiter;
   private final byte quote;
   private final byte escape;
+  private final byte special;
+  private final int nullBytes;
+  private final Marks marks;
   private final RowScanner scanner;
   private final Quoting quoting;
   private final boolean[] forceNull;
@@ -37,9 +33,6 @@ final class LineSplitter implements RowSplitter {
   private final boolean slow;
   private long line;
   private boolean ended;
-
-  /** The bytes that {@link #marks} has looked at, or-ed together. */
-  private long seen;
 
   LineSplitter(CopyOptions options, RowScanner scanner, List<String> columns, long firstLine) {
     this.scanner = scanner;
@@ -49,7 +42,9 @@ final class LineSplitter implements RowSplitter {
     delimiter = options.delimiter();
     quote = options.quote();
     escape = csv ? options.escape() : (byte) '\\';
-
+    special = csv ? quote : escape;
+    nullBytes = options.nullText().getBytes(UTF_8).length;
+    marks = new Marks(delimiter, special);
     forceNull = CopyOptions.covered(options.forceNull(), columns);
     forceNotNull = CopyOptions.covered(options.forceNotNull(), columns);
     slow =
@@ -67,11 +62,13 @@ final class LineSplitter implements RowSplitter {
 
   @Override
   public int split(byte[] bytes, int from, int to, boolean last, Cells cells) {
-    seen = 0;
     int at = from;
-    while (at < to && cells.makeRoom()) {
+    if (!slow) {
+      cells.ascii &= marks.find(bytes, from, to);
+    }
+    while (at < to && cells.makeRoom(at - from, to - at)) {
       int next = slow || ended || bytes[at] == '\\' ? INCOMPLETE : plainRow(bytes, at, to, cells);
-      if (next == INCOMPLETE) {
+      if (next < 0) {
         next = anyRow(bytes, at, to, last, cells);
         if (next == INCOMPLETE) {
           break;
@@ -79,7 +76,6 @@ final class LineSplitter implements RowSplitter {
       }
       at = next;
     }
-    cells.ascii &= (seen & HIGH_BITS) == 0;
     return at;
   }
 
@@ -105,104 +101,115 @@ final class LineSplitter implements RowSplitter {
 
   /** Takes a whole row of the right width that lies on one line. Otherwise it changes no byte. */
   private int plainRow(byte[] bytes, int from, int to, Cells cells) {
-    int[] starts = cells.starts;
-    int[] ends = cells.ends;
-    int cell = cells.rows * cells.width;
-    int lastCell = cell + cells.width - 1;
-    byte special = csv ? quote : escape;
+    marks.skipTo(from);
+    int next = bareRow(bytes, from, to, cells);
+    while (next < 0
+        && (next = quotedRow(bytes, from, to, cells)) == OUT_OF_MARKS
+        && marks.canFindMore(from, to)) {
+      cells.ascii &= marks.find(bytes, from, to);
+    }
+    return next;
+  }
+
+  /** For a row without quotes or escapes. */
+  private int bareRow(byte[] bytes, int from, int to, Cells cells) {
+    int[] places = marks.places;
+    long[][] spans = cells.columns;
+    int first = marks.next;
+    int last = spans.length - 1;
+    if (first + last >= marks.count) {
+      return INCOMPLETE;
+    }
+    int row = cells.rows;
+    int start = from;
+    for (int column = 0; column < last; column++) {
+      int stop = places[first + column];
+      if (bytes[stop] != delimiter) {
+        return INCOMPLETE;
+      }
+      spans[column][row] = span(bytes, start, stop);
+      start = stop + 1;
+    }
+    spans[last][row] = span(bytes, start, places[first + last]);
+    return endRow(bytes, first + last, to, cells);
+  }
+
+  private long span(byte[] bytes, int from, int to) {
+    return to - from == nullBytes && (nullBytes == 0 || scanner.isNullText(bytes, from, to))
+        ? Spans.NULL
+        : Spans.of(from, to);
+  }
+
+  /** Counts the row if this mark ends its line, and says where the next begins. */
+  private int endRow(byte[] bytes, int mark, int to, Cells cells) {
+    int stop = marks.places[mark];
+    int newline = bytes[stop] == '\r' ? stop + 1 : stop;
+    if (newline >= to || bytes[newline] != '\n') {
+      return INCOMPLETE;
+    }
+    marks.next = mark + 1;
+    cells.lines[cells.rows++] = line++;
+    return newline + 1;
+  }
+
+  private int quotedRow(byte[] bytes, int from, int to, Cells cells) {
+    int[] places = marks.places;
+    long[][] spans = cells.columns;
+    int column = 0;
     int start = from;
     int marksInValue = 0;
     int escaped = -1;
     boolean encoded = false;
-    for (int at = from; at < to; at += Long.SIZE) {
-      for (long found = marks(bytes, at, special); found != 0; found &= found - 1) {
-        int stop = at + Long.numberOfTrailingZeros(found);
-        byte c = bytes[stop];
-        if (stop >= to) {
-          return INCOMPLETE;
-        }
-        if (c == special) {
-          marksInValue++;
-          escaped = stop == escaped ? -1 : stop + 1;
-          continue;
-        }
-        if (marksInValue > 0 && (csv ? marksInValue % 2 == 1 : stop == escaped)) {
-          if (c != delimiter) {
-            return INCOMPLETE;
-          }
-          continue;
-        }
-        int next = stop + 1;
-        if (cell < lastCell) {
-          if (c != delimiter) {
-            return INCOMPLETE;
-          }
-        } else if (c == '\r' && next < to && bytes[next] == '\n') {
-          next++;
-        } else if (c != '\n') {
-          return INCOMPLETE;
-        }
-        starts[cell] = start;
-        ends[cell] = stop;
-        if (scanner.isNullText(bytes, start, stop)) {
-          starts[cell] = Cells.NULL;
-        } else if (marksInValue > 0) {
-          if (csv && escape != quote) {
-            return INCOMPLETE;
-          }
-          if (csv && marksInValue == 2 && bytes[start] == quote && bytes[stop - 1] == quote) {
-            starts[cell]++;
-            ends[cell]--;
-          } else if (quoting != Quoting.ANYWHERE) {
-            return INCOMPLETE;
-          } else {
-            ends[cell] = ~stop;
-            encoded = true;
-          }
-        }
-        if (cell++ == lastCell) {
-          if (encoded) {
-            decodeMarked(bytes, cells);
-          }
-          cells.lines[cells.rows++] = line++;
-          return next;
-        }
-        start = next;
-        marksInValue = 0;
+    for (int mark = marks.next; ; mark++) {
+      int stop = places[mark];
+      if (stop == Marks.NO_MORE) {
+        return OUT_OF_MARKS;
       }
+      byte c = bytes[stop];
+      if (c == special) {
+        marksInValue++;
+        escaped = stop == escaped ? -1 : stop + 1;
+        continue;
+      }
+      boolean inValue = marksInValue > 0 && (csv ? marksInValue % 2 == 1 : stop == escaped);
+      if (c != delimiter && (inValue || column < spans.length - 1)) {
+        return INCOMPLETE;
+      }
+      if (inValue) {
+        continue;
+      }
+      long span = span(bytes, start, stop);
+      if (marksInValue > 0 && span != Spans.NULL) {
+        boolean around = csv && marksInValue == 2 && bytes[start] == quote && bytes[stop - 1] == quote;
+        if ((csv && escape != quote) || (!around && quoting != Quoting.ANYWHERE)) {
+          return INCOMPLETE;
+        }
+        span = around ? Spans.of(start + 1, stop - 1) : ~span;
+        encoded |= !around;
+      }
+      spans[column][cells.rows] = span;
+      if (++column == spans.length) {
+        int next = endRow(bytes, mark, to, cells);
+        if (encoded && next != INCOMPLETE) {
+          decodeInverted(bytes, cells);
+        }
+        return next;
+      }
+      start = stop + 1;
+      marksInValue = 0;
     }
-    return INCOMPLETE;
   }
 
-  /** Decodes the values of the newest row whose ends are inverted. */
-  private void decodeMarked(byte[] bytes, Cells cells) {
-    for (int cell = cells.rows * cells.width, end = cell + cells.width; cell < end; cell++) {
-      if (cells.ends[cell] < 0) {
-        cells.ends[cell] = scanner.decode(bytes, cells.starts[cell], ~cells.ends[cell]);
+  /** Decodes the values of the newest row whose spans are inverted. */
+  private void decodeInverted(byte[] bytes, Cells cells) {
+    for (long[] spans : cells.columns) {
+      long span = ~spans[cells.rows - 1];
+      if (span >= 0) {
+        int from = Spans.from(span);
+        spans[cells.rows - 1] = Spans.of(from, scanner.decode(bytes, from, Spans.to(span)));
         cells.ascii &= csv;
       }
     }
-  }
-
-  /** A bit for each of 64 bytes that is a delimiter, the special byte or a control character. */
-  private long marks(byte[] bytes, int from, byte special) {
-    long delimiters = ONES * delimiter;
-    long specials = ONES * special;
-    long marks = 0;
-    long all = 0;
-    for (int at = 0; at < Long.SIZE; at += Long.BYTES) {
-      long word = (long) WORDS.get(bytes, from + at);
-      all |= word;
-      long low = word & LOW_BITS;
-      // Each sum carries into a byte's high bit unless the byte is the one sought.
-      long ordinary =
-          ((low ^ delimiters) + LOW_BITS)
-              & ((low ^ specials) + LOW_BITS)
-              & (low + ONES * (0x80 - '\r' - 1));
-      marks |= (((~(ordinary | word) & HIGH_BITS) * GATHER_HIGH_BITS) >>> 56) << at;
-    }
-    seen |= all;
-    return marks;
   }
 
   private int anyRow(byte[] bytes, int from, int to, boolean last, Cells cells) {
@@ -252,13 +259,13 @@ final class LineSplitter implements RowSplitter {
   }
 
   private void add(byte[] bytes, Cells cells) {
-    for (int column = 0, cell = cells.rows * cells.width; column < cells.width; column++, cell++) {
+    for (int column = 0; column < cells.columns.length; column++) {
       boolean bareNull = scanner.isNull(bytes, column);
       scanner.decode(bytes, column);
       boolean isNull =
           bareNull ? !forceNotNull[column] : forceNull[column] && scanner.isNull(bytes, column);
-      cells.starts[cell] = isNull ? Cells.NULL : scanner.start(column);
-      cells.ends[cell] = scanner.end(column);
+      cells.columns[column][cells.rows] =
+          isNull ? Spans.NULL : Spans.of(scanner.start(column), scanner.end(column));
     }
     cells.ascii = false;
     cells.lines[cells.rows++] = line;

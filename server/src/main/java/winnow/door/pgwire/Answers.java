@@ -9,6 +9,7 @@ import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.base.value.ByteSink;
 import winnow.base.value.ValueWriter;
+import winnow.door.copy.ByteSource;
 import winnow.door.copy.CopyWriter;
 import winnow.door.copy.RowWriter;
 import winnow.door.session.Portal;
@@ -44,7 +45,7 @@ final class Answers {
       case Result.CopyIn copy -> {
         out.copyResponse('G', copy.binary(), copy.width());
         out.flush();
-        yield "COPY " + copy.load().applyAsLong(this::readCopy);
+        yield "COPY " + copy.load().applyAsLong(new CopyData());
       }
     };
   }
@@ -95,6 +96,19 @@ final class Answers {
     out.endUnlessEmpty();
     out.signal('c');
     return count;
+  }
+
+  /** The bytes of the client's CopyData messages. */
+  private final class CopyData implements ByteSource {
+    @Override
+    public int read(byte[] into, int from, int length) {
+      return readCopy(into, from, length);
+    }
+
+    @Override
+    public int expected() {
+      return in.unread();
+    }
   }
 
   private int readCopy(byte[] into, int from, int length) {

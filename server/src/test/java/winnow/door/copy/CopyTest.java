@@ -110,6 +110,17 @@ class CopyTest {
   }
 
   @Test
+  void aRowMayHaveAnyNumberOfQuotesAndDelimiters() {
+    StringBuilder csv = new StringBuilder();
+    List<Object> expected = new ArrayList<>();
+    for (int marks : List.of(0, 600, 700, 3000, 1, 11_000, 40_000, 2, 690)) {
+      csv.append("k,1,\"").append("\"\",".repeat(marks)).append("\"\nj,2,x\r\n");
+      expected.addAll(List.of(row("k", "1", "\",".repeat(marks)), row("j", "2", "x")));
+    }
+    assertThat(read(csv.toString(), CSV)).isEqualTo(expected);
+  }
+
+  @Test
   void aCharacterCannotBeSplitBetweenTwoRows() {
     byte[] csv = {'a', ',', '1', ',', (byte) 0xc3, '\n', 'b', ',', '2', ',', (byte) 0xa9, '\n'};
     assertThatThrownBy(() -> read(csv, CSV)).hasMessageContainingAll("0xc3", "line 1");
