@@ -39,12 +39,12 @@ final class BinaryNumerics {
       this.general = general;
     }
 
-  @Override
-  void usual(byte[] bytes, long[] spans, long[] values) {
-    for (int row = 0; row < values.length; row++) {
-      values[row] = usual(bytes, Spans.from(spans[row]), Spans.to(spans[row]));
+    @Override
+    void usual(byte[] bytes, long[] spans, long[] values) {
+      for (int row = 0; row < values.length; row++) {
+        values[row] = usual(bytes, Spans.from(spans[row]), Spans.to(spans[row]));
+      }
     }
-  }
 
     @Override
     long usual(byte[] bytes, int from, int to) {
@@ -86,7 +86,8 @@ final class BinaryNumerics {
     }
   }
 
-  private static void read(Type type, boolean exact, byte[] bytes, int from, int to, ColumnBuilder into) {
+  private static void read(
+      Type type, boolean exact, byte[] bytes, int from, int to, ColumnBuilder into) {
     if (to - from < HEADER_BYTES) {
       throw ValueErrors.binary(Kind.NUMERIC);
     }

@@ -9,7 +9,10 @@ final class IntegerReader extends LongReader {
 
   IntegerReader(Kind kind) {
     this.kind = kind;
-    max = kind == Kind.INT2 ? Short.MAX_VALUE : kind == Kind.INT4 ? Integer.MAX_VALUE : Long.MAX_VALUE;
+    max =
+        kind == Kind.INT2
+            ? Short.MAX_VALUE
+            : kind == Kind.INT4 ? Integer.MAX_VALUE : Long.MAX_VALUE;
   }
 
   @Override

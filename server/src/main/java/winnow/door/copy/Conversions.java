@@ -54,7 +54,8 @@ final class Conversions<T> implements AutoCloseable {
    * Converts the bench's cells.
    *
    * @param worthAThread whether there are many, and more to come
-   * @return whether another thread reads the input, which must not change while it {@link #isReading}
+   * @return whether another thread reads the input, which must not change while it {@link
+   *     #isReading}
    */
   boolean convert(Bench bench, byte[] input, boolean worthAThread) {
     boolean helped =
@@ -62,7 +63,8 @@ final class Conversions<T> implements AutoCloseable {
     Supplier<T> work = () -> finish.apply(bench.converter.convert(input, bench.cells));
     if (helped) {
       running.add(
-          new Running<>(bench, input, CompletableFuture.supplyAsync(work, Thread::startVirtualThread)));
+          new Running<>(
+              bench, input, CompletableFuture.supplyAsync(work, Thread::startVirtualThread)));
       return true;
     }
     T result;

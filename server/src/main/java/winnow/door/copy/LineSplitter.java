@@ -180,7 +180,8 @@ final class LineSplitter implements RowSplitter {
       }
       long span = span(bytes, start, stop);
       if (marksInValue > 0 && span != Spans.NULL) {
-        boolean around = csv && marksInValue == 2 && bytes[start] == quote && bytes[stop - 1] == quote;
+        boolean around =
+            csv && marksInValue == 2 && bytes[start] == quote && bytes[stop - 1] == quote;
         if ((csv && escape != quote) || (!around && quoting != Quoting.ANYWHERE)) {
           return INCOMPLETE;
         }

@@ -4,9 +4,9 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /**
- * Where a stretch of input has delimiters, quotes or escapes, and control characters.
- * The work is done on a copy in an array of longs, which the optimising compiler turns
- * into vector instructions, and which is quick before it has, unlike a view of the bytes.
+ * Where a stretch of input has delimiters, quotes or escapes, and control characters. The work is
+ * done on a copy in an array of longs, which the optimising compiler turns into vector
+ * instructions, and which is quick before it has, unlike a view of the bytes.
  */
 final class Marks {
   private static final long ONES = 0x0101010101010101L;

@@ -1,6 +1,7 @@
 package winnow.door.pgwire;
 
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Field;
@@ -60,16 +61,26 @@ final class Answers {
               : ValueWriter.text(type, session.variables().zone());
     }
     RowWriter writer = new RowWriter(writers);
+    return sendEach(portal, maxRows, (batch, row) -> writer.write(batch, row, out.begin('D')));
+  }
+
+  /** The writer begins a message for the row. */
+  private long sendEach(Portal portal, long maxRows, ObjIntConsumer<Batch> writer) {
     long count = 0;
-    for (Batch batch = portal.next(maxRows); batch != null; batch = portal.next(maxRows - count)) {
-      for (int row = 0; row < batch.rows(); row++) {
-        writer.write(batch, row, out.begin('D'));
-        out.end();
-        out.flushIfFull();
-      }
-      count += batch.rows();
+    for (int sent; (sent = send(portal.next(maxRows - count), writer)) > 0; ) {
+      count += sent;
     }
     return count;
+  }
+
+  /** Has a frame of its own, so that no batch is kept while the next waits for memory. */
+  private int send(@Nullable Batch batch, ObjIntConsumer<Batch> writer) {
+    for (int row = 0; batch != null && row < batch.rows(); row++) {
+      writer.accept(batch, row);
+      out.end();
+      out.flushIfFull();
+    }
+    return batch == null ? 0 : batch.rows();
   }
 
   private long sendCopy(Portal portal, Result.CopyOut copy) {
@@ -78,21 +89,19 @@ final class Answers {
     ByteSink first = out.begin('d');
     writer.writeStart(first);
     // Clients expect a binary header in one message with what follows it.
-    boolean begun = writer.binary();
-    if (!begun) {
+    boolean[] begun = {writer.binary()};
+    if (!begun[0]) {
       out.endUnlessEmpty();
     }
-    long count = 0;
-    for (Batch batch = portal.next(); batch != null; batch = portal.next()) {
-      for (int row = 0; row < batch.rows(); row++) {
-        writer.writeRow(batch, row, begun ? first : out.begin('d'));
-        begun = false;
-        out.end();
-        out.flushIfFull();
-      }
-      count += batch.rows();
-    }
-    writer.writeEnd(begun ? first : out.begin('d'));
+    long count =
+        sendEach(
+            portal,
+            Long.MAX_VALUE,
+            (batch, row) -> {
+              writer.writeRow(batch, row, begun[0] ? first : out.begin('d'));
+              begun[0] = false;
+            });
+    writer.writeEnd(begun[0] ? first : out.begin('d'));
     out.endUnlessEmpty();
     out.signal('c');
     return count;

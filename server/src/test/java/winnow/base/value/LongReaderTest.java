@@ -33,16 +33,26 @@ class LongReaderTest {
       List.of("7", "-32768", "2147483647", "-12345678.25", "99999999.9", "123456789012345678");
   private static final Map<Type, List<String>> SAMPLES =
       Map.of(
-          Type.BOOL, List.of("t", "0", "TRUE", "false"),
-          Type.of(Kind.INT2), NUMBERS,
-          Type.INT4, NUMBERS,
-          Type.INT8, NUMBERS,
-          Type.numeric(10, 2), NUMBERS,
-          Type.numeric(18, 0), NUMBERS,
-          Type.of(Kind.FLOAT8), NUMBERS,
-          Type.DATE, TIMES,
-          Type.TIMESTAMP, TIMES,
-          Type.TIMESTAMPTZ, TIMES);
+          Type.BOOL,
+          List.of("t", "0", "TRUE", "false"),
+          Type.of(Kind.INT2),
+          NUMBERS,
+          Type.INT4,
+          NUMBERS,
+          Type.INT8,
+          NUMBERS,
+          Type.numeric(10, 2),
+          NUMBERS,
+          Type.numeric(18, 0),
+          NUMBERS,
+          Type.of(Kind.FLOAT8),
+          NUMBERS,
+          Type.DATE,
+          TIMES,
+          Type.TIMESTAMP,
+          TIMES,
+          Type.TIMESTAMPTZ,
+          TIMES);
 
   private final Random random = new Random(1);
 
@@ -118,7 +128,9 @@ class LongReaderTest {
         continue;
       }
       if (quick != LongReader.UNUSUAL) {
-        assertThat(quick).as(Bytes.quoted(bytes, from, to)).isEqualTo(reader.anyForm(bytes, from, to));
+        assertThat(quick)
+            .as(Bytes.quoted(bytes, from, to))
+            .isEqualTo(reader.anyForm(bytes, from, to));
         usual++;
       }
     }
