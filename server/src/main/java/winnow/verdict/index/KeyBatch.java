@@ -1,5 +1,7 @@
 package winnow.verdict.index;
 
+import java.util.Iterator;
+import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToIntFunction;
@@ -7,6 +9,9 @@ import winnow.base.row.BytesColumn;
 
 /** Pieces that are judged together, and what is known of each of their rows, in order. */
 final class KeyBatch {
+  private static final int MAX_ROWS = 1 << 16;
+  private static final int MAX_BYTES = 2 << 20;
+
   /** This many rows in a row that pass the filter may be a replay. */
   private static final int STREAK_ROWS = 32;
 
@@ -36,19 +41,19 @@ final class KeyBatch {
     }
   }
 
-  /** Groups pieces into batches, each of which ends once it has {@code maxRows}. */
-  static List<KeyBatch> of(List<KeyPiece> pieces, int maxRows, KeyHash hash) {
-    List<KeyBatch> batches = new ArrayList<>();
-    int rows = 0;
-    for (int first = 0, i = 0; i < pieces.size(); i++) {
-      rows += pieces.get(i).rows();
-      if (rows >= maxRows || i + 1 == pieces.size()) {
-        batches.add(new KeyBatch(pieces.subList(first, i + 1), rows, hash));
-        first = i + 1;
-        rows = 0;
+  /** Unpacks pieces a batch at a time, so that little of a large round is unpacked at once. */
+  static void forEach(List<? extends HeldKeys> held, KeyHash hash, Consumer<KeyBatch> work) {
+    for (Iterator<? extends HeldKeys> rest = held.iterator(); rest.hasNext(); ) {
+      List<KeyPiece> pieces = new ArrayList<>();
+      int rows = 0;
+      for (long bytes = 0; rest.hasNext() && rows < MAX_ROWS && bytes < MAX_BYTES; ) {
+        KeyPiece piece = rest.next().unpack();
+        pieces.add(piece);
+        rows += piece.rows();
+        bytes += piece.sizeBytes();
       }
+      work.accept(new KeyBatch(pieces, rows, hash));
     }
-    return batches;
   }
 
   /** Passes all rows in order. The work takes one or more of a chunk, and says where it stopped. */

@@ -13,7 +13,7 @@ import winnow.base.row.LittleEndian;
  * Reads a key log's records, a block at a time, for one thread that need not hold the index's lock.
  * Its fields describe the record that it is on.
  */
-final class KeyCursor {
+final class KeyCursor extends KeyBytes.Reader {
   static final int WINDOW_PAGES = 32;
 
   final byte[] key = new byte[PackedKeys.MAX_BYTES + Long.BYTES];
@@ -29,18 +29,16 @@ final class KeyCursor {
   private final KeyLog log;
   private final CRC32C crc = new CRC32C();
 
-  /** The file's pages {@code [windowPage, windowEndPage)}, or a block that is not written yet. */
-  private final byte[] window = new byte[WINDOW_PAGES * PAGE_BYTES + Long.BYTES];
-
+  /** The bytes are the file's pages {@code [windowPage, windowEndPage)}, or an unwritten block. */
   private int windowPage;
   private int windowEndPage;
   private int page;
   private int nextPage;
   private boolean sealed;
-  private int at;
   private int end;
 
   KeyCursor(KeyLog log) {
+    super(new byte[WINDOW_PAGES * PAGE_BYTES + KeyBytes.SLACK], 0);
     this.log = log;
   }
 
@@ -110,11 +108,7 @@ final class KeyCursor {
     readRow();
     int shared = (int) readNumber();
     int rest = (int) readNumber();
-    if (rest <= Long.BYTES) {
-      LittleEndian.putLong(key, shared, LittleEndian.getLong(window, at));
-    } else {
-      System.arraycopy(window, at, key, shared, rest);
-    }
+    KeyBytes.copy(bytes, at, key, shared, rest);
     keyLength = shared + rest;
     at += rest;
     return true;
@@ -136,7 +130,7 @@ final class KeyCursor {
       if (shared <= matched) {
         int limit = Math.min(rest, to - from - shared);
         int same = 0;
-        while (same < limit && window[at + same] == keys[from + shared + same]) {
+        while (same < limit && bytes[at + same] == keys[from + shared + same]) {
           same++;
         }
         matched = shared + same;
@@ -153,13 +147,13 @@ final class KeyCursor {
    * Passes the records that share this many bytes or more with the key before, while their three
    * numbers are a byte each. Returns whether the block has more.
    */
-  private boolean skipSharing(int bytes) {
+  private boolean skipSharing(int least) {
     int next = at;
     int skippedRows = 0;
     while (next < end) {
-      int numbers = (int) LittleEndian.getLong(window, next);
+      int numbers = (int) LittleEndian.getLong(bytes, next);
       int step = numbers & 0xFF;
-      if ((numbers & 0x808080) != 0 || step == 0 || (numbers >>> 8 & 0xFF) < bytes) {
+      if ((numbers & 0x808080) != 0 || step == 0 || (numbers >>> 8 & 0xFF) < least) {
         break;
       }
       skippedRows += step;
@@ -177,14 +171,14 @@ final class KeyCursor {
   private boolean tryLoad(int blockPage, int lastPage) {
     if (blockPage < windowPage || blockPage >= windowEndPage) {
       windowEndPage = 0;
-      KeyLog.Unwritten unwritten = log.copyIfUnwritten(blockPage, window);
+      KeyLog.Unwritten unwritten = log.copyIfUnwritten(blockPage, bytes);
       if (unwritten != null) {
         enter(blockPage, 0, unwritten.length(), unwritten.sealed());
         return true;
       }
       fill(blockPage, lastPage);
     }
-    int length = KeyLog.blockLength(window, (blockPage - windowPage) * PAGE_BYTES);
+    int length = KeyLog.blockLength(bytes, (blockPage - windowPage) * PAGE_BYTES);
     int endPage = blockPage + pagesOf(length);
     if (length <= HEADER_BYTES || pagesOf(length) > MAX_BLOCK_PAGES) {
       return false;
@@ -193,7 +187,7 @@ final class KeyCursor {
       fill(blockPage, Math.max(lastPage, endPage - 1));
     }
     int start = (blockPage - windowPage) * PAGE_BYTES;
-    if (endPage > windowEndPage || !log.isIntact(crc, window, start, length, blockPage)) {
+    if (endPage > windowEndPage || !log.isIntact(crc, bytes, start, length, blockPage)) {
       return false;
     }
     enter(blockPage, start, length, true);
@@ -203,7 +197,7 @@ final class KeyCursor {
   private void fill(int firstPage, int lastPage) {
     int endPage = Math.min(Math.min(lastPage + 1, firstPage + WINDOW_PAGES), log.writtenPages());
     windowEndPage = 0;
-    log.read(firstPage, endPage, cached, window);
+    log.read(firstPage, endPage, cached, bytes);
     windowPage = firstPage;
     windowEndPage = endPage;
   }
@@ -227,15 +221,5 @@ final class KeyCursor {
     long seq = readNumber();
     offset = (int) readNumber();
     seqBase = seq - offset;
-  }
-
-  private long readNumber() {
-    byte next = window[at++];
-    long number = next & 0x7F;
-    for (int shift = 7; next < 0; shift += 7) {
-      next = window[at++];
-      number |= (long) (next & 0x7F) << shift;
-    }
-    return number;
   }
 }

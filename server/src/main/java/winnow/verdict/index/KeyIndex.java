@@ -31,7 +31,6 @@ public final class KeyIndex implements AutoCloseable {
   public static final long MERGE_STEP_MILLIS = 100;
 
   private static final int CHUNK_ROWS = 512;
-  private static final int BATCH_ROWS = 1 << 16;
   private static final int MAX_STRETCH_RECORDS = 1 << 20;
 
   private final IndexFiles files;
@@ -153,11 +152,9 @@ public final class KeyIndex implements AutoCloseable {
    * @return the tables with a row that was passed before and has no winner at or below its number.
    *     Unless they were dropped, the index is then not of this sequence, and must not be used.
    */
-  public Set<Long> judge(List<KeyPiece> pieces, LongConsumer losers) {
+  public Set<Long> judge(List<? extends HeldKeys> pieces, LongConsumer losers) {
     Set<Long> inconsistent = new TreeSet<>();
-    for (KeyBatch batch : KeyBatch.of(pieces, BATCH_ROWS, hash)) {
-      judging.inTurn(() -> guard.unlocked(() -> judge(batch, losers, inconsistent)));
-    }
+    KeyBatch.forEach(pieces, hash, batch -> judging.inTurn(() -> guard.unlocked(() -> judge(batch, losers, inconsistent))));
     return inconsistent;
   }
 
@@ -171,13 +168,12 @@ public final class KeyIndex implements AutoCloseable {
    * with their keys, so nothing is searched.
    */
   public void adopt(Stretch winners) {
-    for (KeyBatch batch : KeyBatch.of(winners.pieces(), BATCH_ROWS, hash)) {
+    KeyBatch.forEach(winners.pieces(), hash, batch ->
       judging.inTurn(
           () -> {
             screen(batch);
             enterAll(batch, chunk -> adopt(batch, chunk));
-          });
-    }
+          }));
     advance(winners.endSeq());
   }
 

@@ -1,5 +1,6 @@
 package winnow.verdict.index;
 
+import static winnow.verdict.index.KeyBytes.putNumber;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
@@ -48,8 +49,6 @@ final class KeyLog implements AutoCloseable {
   /** Processors fetch cache lines in pairs. */
   private static final int TOUCH_STRIDE = 128;
 
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
   private static final VarHandle CHARS =
@@ -270,46 +269,17 @@ final class KeyLog implements AutoCloseable {
     int offset = piece.offsets()[row];
     int at = end;
     if (piece.extent() == lastExtent && piece.seqBase() == lastSeqBase) {
-      at = putNumber(at, offset - lastOffset);
+      at = putNumber(buffer, at, offset - lastOffset);
     } else {
       buffer[at] = 0;
-      at = putNumber(putNumber(at + 1, piece.table()), piece.extent());
-      at = putNumber(putNumber(at, piece.seq(row)), offset);
+      at = putNumber(buffer, putNumber(buffer, at + 1, piece.table()), piece.extent());
+      at = putNumber(buffer, putNumber(buffer, at, piece.seq(row)), offset);
     }
-    int shared = sharedBytes(keys, from, Math.min(length, lastKeyLength));
-    at = putNumber(putNumber(at, shared), length - shared);
-    if (length - shared <= Long.BYTES && from + shared + Long.BYTES <= keys.length) {
-      LONGS.set(buffer, at, (long) LONGS.get(keys, from + shared));
-    } else {
-      System.arraycopy(keys, from + shared, buffer, at, length - shared);
-    }
+    int limit = Math.min(length, lastKeyLength);
+    int shared = KeyBytes.shared(keys, from, lastKeys, lastKeyFrom, limit);
+    at = putNumber(buffer, putNumber(buffer, at, shared), length - shared);
+    KeyBytes.copy(keys, from + shared, buffer, at, length - shared);
     return at + length - shared;
-  }
-
-  /** Compares a word at a time, which for short keys is cheaper than the library's call. */
-  private int sharedBytes(byte[] keys, int from, int limit) {
-    int shared = 0;
-    for (; shared + Long.BYTES <= limit; shared += Long.BYTES) {
-      long difference =
-          (long) LONGS.get(keys, from + shared) ^ (long) LONGS.get(lastKeys, lastKeyFrom + shared);
-      if (difference != 0) {
-        return shared + Long.numberOfTrailingZeros(difference) / Byte.SIZE;
-      }
-    }
-    while (shared < limit && keys[from + shared] == lastKeys[lastKeyFrom + shared]) {
-      shared++;
-    }
-    return shared;
-  }
-
-  private int putNumber(int from, long number) {
-    int at = from;
-    long rest = number;
-    for (; rest >>> 7 != 0; rest >>>= 7) {
-      buffer[at++] = (byte) (rest | 0x80);
-    }
-    buffer[at] = (byte) rest;
-    return at + 1;
   }
 
   private int checksum(CRC32C crc, byte[] bytes, int from, int length, int page) {

@@ -16,39 +16,41 @@ import winnow.verdict.shard.Messages.Part;
 /**
  * Copies whose keys travel their first hop together: those of one column, or a single one.
  *
- * @param copiesByRange by a range's position in the key map, a bit for each node that has it
+ * @param copiesByCrew by a crew's position in the layout, a bit for each node that is in it
  */
-record Addressees(int[] nodes, SortedMap<Integer, Long> copiesByRange) {
+record Addressees(int[] nodes, SortedMap<Integer, Long> copiesByCrew) {
   static List<Addressees> of(KeyLayout layout, Routes routes) {
+    Map<Integer, List<Integer>> crewsByNode = new TreeMap<>();
+    for (int crew = 0; crew < layout.crews().size(); crew++) {
+      for (int node : layout.crews().get(crew).nodes()) {
+        crewsByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(crew);
+      }
+    }
     Map<Integer, List<Integer>> columns = new TreeMap<>();
-    for (int node : layout.rangesByNode().keySet()) {
+    for (int node : crewsByNode.keySet()) {
       int column = routes.isDirect() ? -1 : routes.columnOf(node);
       columns.computeIfAbsent(column < 0 ? -node : column, _ -> new ArrayList<>()).add(node);
     }
     return columns.values().stream()
         .flatMap(column -> Lists.partition(column, Long.SIZE).stream())
-        .map(nodes -> of(layout, nodes))
+        .map(nodes -> of(crewsByNode, nodes))
         .toList();
   }
 
-  private static Addressees of(KeyLayout layout, List<Integer> nodes) {
+  private static Addressees of(Map<Integer, List<Integer>> crewsByNode, List<Integer> nodes) {
     SortedMap<Integer, Long> copies = new TreeMap<>();
     for (int i = 0; i < nodes.size(); i++) {
-      for (int range : layout.rangesByNode().getOrDefault(nodes.get(i), List.of())) {
-        copies.merge(range, 1L << i, (some, more) -> some | more);
+      for (int crew : crewsByNode.getOrDefault(nodes.get(i), List.of())) {
+        copies.merge(crew, 1L << i, (some, more) -> some | more);
       }
     }
     return new Addressees(Ints.toArray(nodes), copies);
   }
 
-  Consignment consign(Round round, int slice, List<List<KeyPiece>> byRange) {
+  Consignment consign(Round round, int slice, List<List<byte[]>> byCrew) {
     List<Part> parts = new ArrayList<>();
-    copiesByRange.forEach(
-        (range, copies) -> {
-          for (KeyPiece piece : byRange.get(range)) {
-            parts.add(new Part(round.keyMap().ranges().get(range).from(), copies, piece));
-          }
-        });
+    copiesByCrew.forEach(
+        (crew, copies) -> byCrew.get(crew).forEach(pack -> parts.add(new Part(copies, pack))));
     return new Consignment(nodes, round.number(), slice, parts);
   }
 }

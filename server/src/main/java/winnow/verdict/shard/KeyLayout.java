@@ -1,5 +1,12 @@
 package winnow.verdict.shard;
 
+import com.google.common.primitives.Ints;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import winnow.verdict.index.KeyPack;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -12,7 +19,13 @@ import winnow.verdict.index.KeyHash;
 final class KeyLayout {
   private static final int BUCKET_BITS = 12;
   private static final int BUCKET_SHIFT = Integer.SIZE - BUCKET_BITS;
-  private static final int[] NO_ROWS = new int[0];
+
+  /**
+   * Ranges that have the same copies, so that their keys travel as one.
+   *
+   * @param ranges their positions in the key map
+   */
+  record Crew(Set<Integer> nodes, int[] ranges) {}
 
   private final KeyMap map;
   private final long[] ends;
@@ -20,7 +33,7 @@ final class KeyLayout {
   /** The first range of each equal part of the hash space, which is nearly always the only one. */
   private final int[] firstRanges = new int[1 << BUCKET_BITS];
 
-  private final SortedMap<Integer, List<Integer>> rangesByNode = new TreeMap<>();
+  private final List<Crew> crews = new ArrayList<>();
 
   KeyLayout(KeyMap map) {
     this.map = map;
@@ -28,30 +41,45 @@ final class KeyLayout {
     for (int bucket = 0; bucket < firstRanges.length; bucket++) {
       firstRanges[bucket] = map.indexAt((long) bucket << BUCKET_SHIFT);
     }
+    Map<Set<Integer>, List<Integer>> byCopies = new LinkedHashMap<>();
     for (int range = 0; range < ends.length; range++) {
-      for (int node : map.ranges().get(range).copies()) {
-        rangesByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(range);
-      }
+      Set<Integer> copies = new TreeSet<>(map.ranges().get(range).copies());
+      byCopies.computeIfAbsent(copies, _ -> new ArrayList<>()).add(range);
     }
+    byCopies.forEach((copies, ranges) -> crews.add(new Crew(copies, Ints.toArray(ranges))));
   }
 
   KeyMap map() {
     return map;
   }
 
-  int ranges() {
-    return ends.length;
+  List<Crew> crews() {
+    return crews;
   }
 
-  /** For each node that is a copy, the positions of its ranges. */
-  SortedMap<Integer, List<Integer>> rangesByNode() {
-    return rangesByNode;
+  /**
+   * Adds the keys of consecutive rows to the packs of each crew that has some of them.
+   *
+   * @param byCrew one list for each of the {@link #crews}
+   */
+  void pack(KeyHash hash, long table, BytesColumn keys, int firstOffset, List<List<byte[]>> byCrew) {
+    int[] starts = new int[ends.length + 1];
+    int[] rows = sort(rangesOf(hash, table, keys), starts);
+    int[] offsets = new int[rows.length];
+    Arrays.setAll(offsets, row -> firstOffset + row);
+    KeyPack.Writer writer = new KeyPack.Writer(keys, offsets);
+    for (int crew = 0; crew < crews.size(); crew++) {
+      for (int range : crews.get(crew).ranges) {
+        writer.add(range, rows, starts[range], starts[range + 1]);
+      }
+      if (!writer.isEmpty()) {
+        byCrew.get(crew).add(writer.finish());
+      }
+    }
   }
 
-  /** For each range, the rows whose keys fall in it, ascending. */
-  int[][] rowsByRange(KeyHash hash, long table, BytesColumn keys) {
+  private int[] rangesOf(KeyHash hash, long table, BytesColumn keys) {
     int[] ranges = new int[keys.size()];
-    int[] counts = new int[ends.length];
     for (int row = 0; row < ranges.length; row++) {
       long place = hash.place(table, keys, row);
       int range = firstRanges[(int) (place >>> BUCKET_SHIFT)];
@@ -59,14 +87,21 @@ final class KeyLayout {
         range++;
       }
       ranges[row] = range;
-      counts[range]++;
     }
-    int[][] rows = new int[ends.length][];
-    for (int range = 0; range < rows.length; range++) {
-      rows[range] = counts[range] == 0 ? NO_ROWS : new int[counts[range]];
+    return ranges;
+  }
+
+  /** The rows by range, and within it ascending. It notes where each range's begin. */
+  private static int[] sort(int[] ranges, int[] starts) {
+    for (int range : ranges) {
+      starts[range]++;
     }
+    for (int range = 1; range < starts.length; range++) {
+      starts[range] += starts[range - 1];
+    }
+    int[] rows = new int[ranges.length];
     for (int row = ranges.length - 1; row >= 0; row--) {
-      rows[ranges[row]][--counts[ranges[row]]] = row;
+      rows[--starts[ranges[row]]] = row;
     }
     return rows;
   }

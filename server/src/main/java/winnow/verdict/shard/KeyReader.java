@@ -28,8 +28,8 @@ record KeyReader(Store store) {
   /** A small read begins with as many rows as would fit at this size, and then doubles them. */
   private static final int USUAL_KEY_BYTES = 64;
 
-  /** The keys of a slice's rows at offsets {@code [first, end)}, for each range of a layout. */
-  List<List<KeyPiece>> split(
+  /** The keys of a slice's rows at offsets {@code [first, end)}, packed for each crew. */
+  List<List<byte[]>> split(
       LedgerState state,
       Round.Slice slice,
       int first,
@@ -37,29 +37,18 @@ record KeyReader(Store store) {
       List<Integer> key,
       KeyLayout layout) {
     KeyHash hash = new KeyHash(state.cluster().hashSeed());
-    long seqBase = slice.firstSeq() - slice.from();
-    List<List<KeyPiece>> byRange = new ArrayList<>();
-    for (int range = 0; range < layout.ranges(); range++) {
-      byRange.add(new ArrayList<>(0));
-    }
+    List<List<byte[]>> byCrew = new ArrayList<>();
+    layout.crews().forEach(_ -> byCrew.add(new ArrayList<>(0)));
     return withCopy(
         state,
         slice.table(),
         slice.extent(),
         copy -> {
           for (int from = first, to; from < end; from = to) {
-            to = chunkEnd(from, end);
-            BytesColumn keys = keys(copy, key, from, to);
-            int[][] picked = layout.rowsByRange(hash, slice.table(), keys);
-            for (int range = 0; range < picked.length; range++) {
-              if (picked[range].length > 0) {
-                KeyPiece piece =
-                    piece(slice.table(), slice.extent(), seqBase, from, keys, picked[range]);
-                byRange.get(range).add(piece);
-              }
-            }
+            to = end - from <= CHUNK_ROWS ? end : chunkEnd(from, end);
+            layout.pack(hash, slice.table(), keys(copy, key, from, to), from, byCrew);
           }
-          return byRange;
+          return byCrew;
         });
   }
 

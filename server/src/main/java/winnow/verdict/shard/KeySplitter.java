@@ -27,15 +27,15 @@ final class KeySplitter {
     }
   }
 
-  /** The keys of a slice, for each range of a layout. */
-  CompletableFuture<List<List<KeyPiece>>> split(
+  /** The keys of a slice, packed for each crew of a layout. */
+  CompletableFuture<List<List<byte[]>>> split(
       LedgerState state, Round.Slice slice, List<Integer> key, KeyLayout layout) {
     if (slice.rows() <= PART_ROWS) {
       return CompletableFuture.supplyAsync(
           () -> reader.split(state, slice, slice.from(), slice.to(), key, layout), Runnable::run);
     }
     int partRows = Math.max(PART_ROWS, Math.ceilDiv(slice.rows(), helpers.size()));
-    CompletableFuture<List<List<KeyPiece>>> whole = null;
+    CompletableFuture<List<List<byte[]>>> whole = null;
     for (int from = slice.from(), to; from < slice.to(); from = to) {
       to = from + Math.min(partRows, slice.to() - from);
       int first = from;
@@ -48,10 +48,10 @@ final class KeySplitter {
     return Objects.requireNonNull(whole);
   }
 
-  private static List<List<KeyPiece>> join(
-      List<List<KeyPiece>> earlier, List<List<KeyPiece>> later) {
-    for (int range = 0; range < earlier.size(); range++) {
-      earlier.get(range).addAll(later.get(range));
+  private static List<List<byte[]>> join(
+      List<List<byte[]>> earlier, List<List<byte[]>> later) {
+    for (int crew = 0; crew < earlier.size(); crew++) {
+      earlier.get(crew).addAll(later.get(crew));
     }
     return earlier;
   }

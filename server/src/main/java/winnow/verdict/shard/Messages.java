@@ -6,7 +6,7 @@ import winnow.base.host.Message;
 import winnow.base.host.Request;
 import winnow.base.row.BytesColumn;
 import winnow.verdict.index.HashRange;
-import winnow.verdict.index.KeyPiece;
+import winnow.verdict.index.KeyPack;
 import winnow.verdict.index.Stretch;
 
 /** What the judging parts of different nodes say to each other. */
@@ -14,11 +14,13 @@ final class Messages {
   private Messages() {}
 
   /**
-   * Keys for the range of the round's key map that starts at {@code hashFrom}.
+   * Keys for the ranges of one {@link KeyLayout.Crew}.
    *
-   * @param copies a bit for each node of its consignment that is a copy of the range
+   * @param copies a bit for each node of its consignment that is in the crew
+   * @param pack a {@link KeyPack} whose labels are positions in the round's key map. Those who pass
+   *     it on never open it.
    */
-  record Part(long hashFrom, long copies, KeyPiece piece) {}
+  record Part(long copies, byte[] pack) {}
 
   /**
    * All the keys of one slice for every range that this node is a copy of in the round. So it also
@@ -30,7 +32,7 @@ final class Messages {
     long sizeBytes() {
       long bytes = 64;
       for (Part part : parts) {
-        bytes += part.piece.sizeBytes();
+        bytes += 32 + part.pack.length;
       }
       return bytes;
     }
@@ -52,7 +54,7 @@ final class Messages {
         each.add(new Consignment(new int[] {node}, round, slice, new ArrayList<>()));
       }
       for (Part part : parts) {
-        Part own = new Part(part.hashFrom, 1, part.piece);
+        Part own = new Part(1, part.pack);
         for (long left = part.copies; left != 0; left &= left - 1) {
           each.get(Long.numberOfTrailingZeros(left)).parts.add(own);
         }

@@ -18,7 +18,7 @@ import winnow.verdict.index.HashRange;
 import winnow.verdict.index.IndexFiles;
 import winnow.verdict.index.KeyHash;
 import winnow.verdict.index.KeyIndex;
-import winnow.verdict.index.KeyPiece;
+import winnow.verdict.index.HeldKeys;
 import winnow.verdict.round.Report;
 import winnow.verdict.shard.SliceInbox.Arrivals;
 
@@ -30,7 +30,7 @@ import winnow.verdict.shard.SliceInbox.Arrivals;
 final class Shard {
   private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
   private static final int MAX_BATCH_ROUNDS = 256;
-  private static final long MAX_BATCH_BYTES = 1 << 20;
+  private static final long MAX_BATCH_ROWS = 1 << 15;
   private static final long RETRY_MILLIS = 200;
   private static final long CAUGHT_UP_MILLIS = 500;
 
@@ -68,7 +68,7 @@ final class Shard {
     }
   }
 
-  private record Work(Round round, List<KeyPiece> pieces) {}
+  private record Work(Round round, List<HeldKeys> pieces) {}
 
   final Name name;
   final Keeper keeper;
@@ -175,16 +175,16 @@ final class Shard {
 
   private void advance(LedgerState state, KeyIndex index) {
     List<Work> batch = new ArrayList<>();
-    long bytes = 0;
+    long rows = 0;
     Arrivals head = inbox.at(next);
     while (head != null
         && batch.size() < MAX_BATCH_ROUNDS
-        && bytes < MAX_BATCH_BYTES
+        && rows < MAX_BATCH_ROWS
         && judges(state, head.round)
         && head.isComplete(range)) {
-      List<KeyPiece> pieces = head.take(range);
-      for (KeyPiece piece : pieces) {
-        bytes += piece.sizeBytes();
+      List<HeldKeys> pieces = head.take(range);
+      for (HeldKeys piece : pieces) {
+        rows += piece.rows();
       }
       batch.add(new Work(head.round, pieces));
       next = head.round.endSeq();
@@ -222,7 +222,7 @@ final class Shard {
 
   /** Runs on the judging thread. */
   private void judge(KeyIndex index, List<Work> batch) {
-    List<KeyPiece> pieces = new ArrayList<>();
+    List<HeldKeys> pieces = new ArrayList<>();
     batch.forEach(work -> pieces.addAll(work.pieces));
     RoaringBitmap[] losers = new RoaringBitmap[batch.size()];
     Arrays.setAll(losers, _ -> new RoaringBitmap());
@@ -249,7 +249,7 @@ final class Shard {
 
   private void report(Work work, RoaringBitmap losers) {
     int rows = 0;
-    for (KeyPiece piece : work.pieces) {
+    for (HeldKeys piece : work.pieces) {
       rows += piece.rows();
     }
     losers.runOptimize();

@@ -162,7 +162,7 @@ final class Shuffle {
           splitter
               .split(state, round.slices().get(slice), extent.key(), by)
               .thenApply(
-                  byRange -> to.stream().map(some -> some.consign(round, slice, byRange)).toList())
+                  byCrew -> to.stream().map(some -> some.consign(round, slice, byCrew)).toList())
               .exceptionally(
                   failure -> {
                     LOG.warn(

@@ -1,5 +1,10 @@
 package winnow.verdict.shard;
 
+import static java.util.Objects.requireNonNull;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
+import winnow.verdict.index.HeldKeys;
+import winnow.verdict.index.KeyPack;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -38,16 +43,18 @@ final class SliceInbox {
     final long seenMillis;
     private final Map<Long, Slots> byRange = new HashMap<>();
 
-    /** Of the ranges that this node is a copy of in the round, which deliveries are for. */
-    private final List<Slots> own = new ArrayList<>();
+    /** By position in the key map, of the ranges that this node is a copy of in the round. */
+    private final Map<Integer, Slots> own = new HashMap<>();
 
     private final BitSet delivered = new BitSet();
     private long heldBytes;
 
-    private Arrivals(Round round, List<KeyMap.Range> ownRanges) {
+    private Arrivals(Round round, int[] ownRanges) {
       this.round = round;
       this.seenMillis = context.now();
-      ownRanges.forEach(range -> own.add(of(range.from())));
+      for (int range : ownRanges) {
+ own.put(range, of(round.keyMap().ranges().get(range).from()));
+}
     }
 
     boolean has(HashRange range, int slice) {
@@ -78,15 +85,15 @@ final class SliceInbox {
     }
 
     /** Removes a complete range's keys, and returns them in sequence order. */
-    List<KeyPiece> take(HashRange range) {
+    List<HeldKeys> take(HashRange range) {
       if (!isComplete(range)) {
         throw new IllegalStateException("round " + round.number() + " lacks a slice");
       }
       Slots slots = of(range.from());
-      List<KeyPiece> pieces = slots.pieces;
+      List<HeldKeys> pieces = slots.pieces;
       slots.pieces = new ArrayList<>(0);
       slots.present.clear();
-      pieces.sort(Comparator.comparingLong(piece -> piece.seq(0)));
+      pieces.sort(Comparator.comparingLong(HeldKeys::position));
       pieces.forEach(piece -> count(-piece.sizeBytes()));
       return pieces;
     }
@@ -96,23 +103,26 @@ final class SliceInbox {
         return;
       }
       delivered.set(delivery.slice());
-      for (Slots slots : own) {
-        if (!slots.present.get(delivery.slice())) {
-          slots.present.set(delivery.slice());
-          for (Part part : delivery.parts()) {
-            if (part.hashFrom() == slots.hashFrom) {
-              hold(slots, part.piece());
+      Round.Slice slice = round.slices().get(delivery.slice());
+      ObjIntConsumer<HeldKeys> keep =
+          (keys, range) -> {
+            Slots slots = requireNonNull(own.get(range), "keys for another node's range");
+            if (!slots.present.get(delivery.slice())) {
+              hold(slots, keys);
             }
-          }
-        }
+          };
+      for (Part part : delivery.parts()) {
+        KeyPack.open(
+            part.pack(), slice.table(), slice.extent(), slice.firstSeq() - slice.from(), keep);
       }
+      own.values().forEach(slots -> slots.present.set(delivery.slice()));
     }
 
     private Slots of(long hashFrom) {
-      return byRange.computeIfAbsent(hashFrom, Slots::new);
+      return byRange.computeIfAbsent(hashFrom, _ -> new Slots());
     }
 
-    private void hold(Slots slots, KeyPiece piece) {
+    private void hold(Slots slots, HeldKeys piece) {
       slots.pieces.add(piece);
       count(piece.sizeBytes());
     }
@@ -125,13 +135,8 @@ final class SliceInbox {
 
   /** One range's keys of one round, and the slices that are here, with keys or without. */
   private static final class Slots {
-    final long hashFrom;
     final BitSet present = new BitSet();
-    List<KeyPiece> pieces = new ArrayList<>();
-
-    Slots(long hashFrom) {
-      this.hashFrom = hashFrom;
-    }
+    List<HeldKeys> pieces = new ArrayList<>();
   }
 
   private final ShardContext context;
@@ -155,7 +160,7 @@ final class SliceInbox {
   private long watermark;
   private long bytes;
   private long ownRangesVersion = -1;
-  private List<KeyMap.Range> ownRanges = List.of();
+  private int[] ownRanges = {};
 
   SliceInbox(ShardContext context) {
     this.context = context;
@@ -257,10 +262,10 @@ final class SliceInbox {
     }
   }
 
-  private List<KeyMap.Range> ownRanges(KeyMap map) {
+  private int[] ownRanges(KeyMap map) {
     if (map.version() != ownRangesVersion) {
       ownRangesVersion = map.version();
-      ownRanges = map.ranges().stream().filter(r -> r.copies().contains(context.self())).toList();
+      ownRanges = IntStream.range(0, map.ranges().size()).filter(range -> map.ranges().get(range).copies().contains(context.self())).toArray();
     }
     return ownRanges;
   }
