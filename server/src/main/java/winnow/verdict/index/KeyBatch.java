@@ -1,9 +1,9 @@
 package winnow.verdict.index;
 
-import java.util.Iterator;
-import java.util.function.Consumer;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import winnow.base.row.BytesColumn;
 

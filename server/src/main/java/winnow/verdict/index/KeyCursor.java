@@ -31,6 +31,7 @@ final class KeyCursor extends KeyBytes.Reader {
 
   /** The bytes are the file's pages {@code [windowPage, windowEndPage)}, or an unwritten block. */
   private int windowPage;
+
   private int windowEndPage;
   private int page;
   private int nextPage;

@@ -154,7 +154,10 @@ public final class KeyIndex implements AutoCloseable {
    */
   public Set<Long> judge(List<? extends HeldKeys> pieces, LongConsumer losers) {
     Set<Long> inconsistent = new TreeSet<>();
-    KeyBatch.forEach(pieces, hash, batch -> judging.inTurn(() -> guard.unlocked(() -> judge(batch, losers, inconsistent))));
+    KeyBatch.forEach(
+        pieces,
+        hash,
+        batch -> judging.inTurn(() -> guard.unlocked(() -> judge(batch, losers, inconsistent))));
     return inconsistent;
   }
 
@@ -168,12 +171,15 @@ public final class KeyIndex implements AutoCloseable {
    * with their keys, so nothing is searched.
    */
   public void adopt(Stretch winners) {
-    KeyBatch.forEach(winners.pieces(), hash, batch ->
-      judging.inTurn(
-          () -> {
-            screen(batch);
-            enterAll(batch, chunk -> adopt(batch, chunk));
-          }));
+    KeyBatch.forEach(
+        winners.pieces(),
+        hash,
+        batch ->
+            judging.inTurn(
+                () -> {
+                  screen(batch);
+                  enterAll(batch, chunk -> adopt(batch, chunk));
+                }));
     advance(winners.endSeq());
   }
 

@@ -1,6 +1,7 @@
 package winnow.verdict.index;
 
 import static winnow.verdict.index.KeyBytes.putNumber;
+
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;

@@ -152,7 +152,9 @@ public final class KeyPack {
       return (long) SECTION_OBJECT_BYTES + head.modelLength + end - start;
     }
 
-    /** The model goes before the first key, so that each key follows the one that it differs from. */
+    /**
+     * The model goes before the first key, so that each key follows the one that it differs from.
+     */
     @Override
     public KeyPiece unpack() {
       byte[] keys = new byte[head.modelLength + keyBytes + KeyBytes.SLACK];
@@ -162,7 +164,11 @@ public final class KeyPack {
       starts[0] = head.modelLength;
       readRecords(keys, starts, offsets);
       return new KeyPiece(
-          head.table, head.extent, head.seqBase, offsets, new BytesColumn(keys, starts, null, rows));
+          head.table,
+          head.extent,
+          head.seqBase,
+          offsets,
+          new BytesColumn(keys, starts, null, rows));
     }
 
     private void readRecords(byte[] keys, int[] starts, int[] offsets) {

@@ -49,7 +49,8 @@ public record KeyPiece(long table, long extent, long seqBase, int[] offsets, Byt
 
   static KeyPiece fromWire(Wire wire) {
     List<KeyPiece> only = new ArrayList<>(1);
-    KeyPack.open(wire.pack, wire.table, wire.extent, wire.seqBase, (keys, _) -> only.add(keys.unpack()));
+    KeyPack.open(
+        wire.pack, wire.table, wire.extent, wire.seqBase, (keys, _) -> only.add(keys.unpack()));
     return only.getFirst();
   }
 }

@@ -9,7 +9,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import winnow.cluster.ledger.Round;
 import winnow.cluster.ledger.Routes;
-import winnow.verdict.index.KeyPiece;
 import winnow.verdict.shard.Messages.Consignment;
 import winnow.verdict.shard.Messages.Part;
 

@@ -105,8 +105,13 @@ final class CatchUp {
   }
 
   private CompletableFuture<Step> fromRawRows(LedgerState state, long fromSeq) {
-    RawKeys reading =
-        raw != null && raw.continuesAt(fromSeq) ? raw : new RawKeys(context, range, state, fromSeq);
+    return raw != null && raw.continuesAt(fromSeq)
+        ? nextOf(raw)
+        : RawKeys.open(context, range, state, fromSeq)
+            .thenComposeAsync(this::nextOf, context.loop());
+  }
+
+  private CompletableFuture<Step> nextOf(RawKeys reading) {
     // After a failure it starts afresh, since the extents may have moved or been dropped.
     raw = null;
     return reading

@@ -1,19 +1,17 @@
 package winnow.verdict.shard;
 
 import com.google.common.primitives.Ints;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import winnow.verdict.index.KeyPack;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import winnow.base.row.BytesColumn;
 import winnow.cluster.ledger.KeyMap;
 import winnow.verdict.index.KeyHash;
+import winnow.verdict.index.KeyPack;
 
 /** A key map in the form that splitting keys needs. */
 final class KeyLayout {
@@ -62,7 +60,8 @@ final class KeyLayout {
    *
    * @param byCrew one list for each of the {@link #crews}
    */
-  void pack(KeyHash hash, long table, BytesColumn keys, int firstOffset, List<List<byte[]>> byCrew) {
+  void pack(
+      KeyHash hash, long table, BytesColumn keys, int firstOffset, List<List<byte[]>> byCrew) {
     int[] starts = new int[ends.length + 1];
     int[] rows = sort(rangesOf(hash, table, keys), starts);
     int[] offsets = new int[rows.length];

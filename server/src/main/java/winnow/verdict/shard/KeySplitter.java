@@ -7,7 +7,6 @@ import java.util.concurrent.CompletableFuture;
 import winnow.base.host.Loop;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Round;
-import winnow.verdict.index.KeyPiece;
 
 /**
  * Sorts slices' keys by range: a small slice on the caller's thread, and a large one in parts on
@@ -48,8 +47,7 @@ final class KeySplitter {
     return Objects.requireNonNull(whole);
   }
 
-  private static List<List<byte[]>> join(
-      List<List<byte[]>> earlier, List<List<byte[]>> later) {
+  private static List<List<byte[]>> join(List<List<byte[]>> earlier, List<List<byte[]>> later) {
     for (int crew = 0; crew < earlier.size(); crew++) {
       earlier.get(crew).addAll(later.get(crew));
     }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Volumes;
 import winnow.verdict.index.HashRange;
 import winnow.verdict.index.KeyPiece;
 import winnow.verdict.index.Stretch;
@@ -56,25 +57,41 @@ final class RawKeys {
   /** How many sequence numbers are likely to fill a step. */
   private long windowRows = MIN_WINDOW_ROWS * 16;
 
-  RawKeys(ShardContext context, HashRange range, LedgerState state, long fromSeq) {
+  private RawKeys(
+      ShardContext context,
+      HashRange range,
+      LedgerState state,
+      long fromSeq,
+      long endSeq,
+      List<Source> ahead) {
     this.context = context;
     this.range = range;
     this.state = state;
     this.position = fromSeq;
-    List<Source> ahead = List.of();
-    long until = fromSeq;
-    for (long width = MIN_WINDOW_ROWS;
-        until < state.watermark() && !hasEnough(ahead, fromSeq);
-        width = 2 * Math.min(width, Long.MAX_VALUE / 2)) {
-      until = fromSeq + Math.min(width, state.watermark() - fromSeq);
-      ahead = Source.between(state, fromSeq, until);
-    }
-    this.endSeq = until;
+    this.endSeq = endSeq;
     ahead.forEach(source -> cursors.add(new Cursor(source)));
   }
 
+  static CompletableFuture<RawKeys> open(
+      ShardContext context, HashRange range, LedgerState state, long fromSeq) {
+    return open(context, range, state, fromSeq, MIN_WINDOW_ROWS);
+  }
+
+  private static CompletableFuture<RawKeys> open(
+      ShardContext context, HashRange range, LedgerState state, long fromSeq, long width) {
+    long until = fromSeq + Math.clamp(state.watermark() - fromSeq, 0, width);
+    return Source.between(new Volumes(context.host(), context.ledger()), state, fromSeq, until)
+        .thenCompose(
+            ahead ->
+                until >= state.watermark() || hasEnough(state, ahead, fromSeq)
+                    ? CompletableFuture.completedFuture(
+                        new RawKeys(context, range, state, fromSeq, until, ahead))
+                    : open(
+                        context, range, state, fromSeq, 2 * Math.min(width, Long.MAX_VALUE / 2)));
+  }
+
   /** Extents that reach across stretches are asked in each, so as many must begin in it. */
-  private boolean hasEnough(List<Source> sources, long fromSeq) {
+  private static boolean hasEnough(LedgerState state, List<Source> sources, long fromSeq) {
     long begin =
         sources.stream()
             .map(Source::span)

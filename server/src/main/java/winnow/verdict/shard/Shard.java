@@ -15,10 +15,10 @@ import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Round;
 import winnow.verdict.index.HashRange;
+import winnow.verdict.index.HeldKeys;
 import winnow.verdict.index.IndexFiles;
 import winnow.verdict.index.KeyHash;
 import winnow.verdict.index.KeyIndex;
-import winnow.verdict.index.HeldKeys;
 import winnow.verdict.round.Report;
 import winnow.verdict.shard.SliceInbox.Arrivals;
 

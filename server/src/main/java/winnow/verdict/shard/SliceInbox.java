@@ -1,10 +1,7 @@
 package winnow.verdict.shard;
 
 import static java.util.Objects.requireNonNull;
-import java.util.function.ObjIntConsumer;
-import java.util.stream.IntStream;
-import winnow.verdict.index.HeldKeys;
-import winnow.verdict.index.KeyPack;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -13,11 +10,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Round;
 import winnow.verdict.index.HashRange;
+import winnow.verdict.index.HeldKeys;
+import winnow.verdict.index.KeyPack;
 import winnow.verdict.index.KeyPiece;
 import winnow.verdict.shard.Messages.Delivery;
 import winnow.verdict.shard.Messages.Part;
@@ -53,8 +54,8 @@ final class SliceInbox {
       this.round = round;
       this.seenMillis = context.now();
       for (int range : ownRanges) {
- own.put(range, of(round.keyMap().ranges().get(range).from()));
-}
+        own.put(range, of(round.keyMap().ranges().get(range).from()));
+      }
     }
 
     boolean has(HashRange range, int slice) {
@@ -265,7 +266,10 @@ final class SliceInbox {
   private int[] ownRanges(KeyMap map) {
     if (map.version() != ownRangesVersion) {
       ownRangesVersion = map.version();
-      ownRanges = IntStream.range(0, map.ranges().size()).filter(range -> map.ranges().get(range).copies().contains(context.self())).toArray();
+      ownRanges =
+          IntStream.range(0, map.ranges().size())
+              .filter(range -> map.ranges().get(range).copies().contains(context.self()))
+              .toArray();
     }
     return ownRanges;
   }

@@ -2,6 +2,7 @@ package winnow.verdict.shard;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SeqMap;
 import winnow.base.row.Table;
@@ -9,11 +10,12 @@ import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.Frozen;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Round;
+import winnow.cluster.ledger.Volumes;
 import winnow.verdict.shard.Messages.Span;
 
 /** Some raw rows, and the nodes that hold them. */
 record Source(Span span, List<Integer> holders) {
-  /** A slice's rows, or null if they went with a dropped table. */
+  /** A slice's rows, or null if they went with a dropped table, or were covered and archived. */
   static @Nullable Source of(LedgerState state, Round.Slice slice) {
     long endSeq = slice.firstSeq() + slice.rows();
     Extent log = state.extents().unfrozen().get(slice.extent());
@@ -26,7 +28,8 @@ record Source(Span span, List<Integer> holders) {
   }
 
   /** Every extent that may have rows numbered in {@code [firstSeq, endSeq)}. */
-  static List<Source> between(LedgerState state, long firstSeq, long endSeq) {
+  static CompletableFuture<List<Source>> between(
+      Volumes volumes, LedgerState state, long firstSeq, long endSeq) {
     List<Source> sources = new ArrayList<>();
     for (Extent log : state.extents().unfrozen().values()) {
       SeqMap seqs = log.seqs();
@@ -35,12 +38,18 @@ record Source(Span span, List<Integer> holders) {
         sources.add(of(log, seqs.seqAt(first), endSeq));
       }
     }
+    CompletableFuture<?> done = CompletableFuture.completedFuture(true);
     for (Table table : state.catalog().tables().values()) {
-      for (Frozen segment : state.extents().frozenOf(table.id()).overlapping(firstSeq, endSeq)) {
-        sources.add(of(table, segment, Math.max(firstSeq, segment.firstSeq()), endSeq));
-      }
+      done =
+          done.thenCompose(_ -> volumes.overlapping(state, table.id(), firstSeq, endSeq))
+              .thenAccept(
+                  segments ->
+                      segments.forEach(
+                          one ->
+                              sources.add(
+                                  of(table, one, Math.max(firstSeq, one.firstSeq()), endSeq))));
     }
-    return sources;
+    return done.thenApply(_ -> sources);
   }
 
   private static Source of(Extent log, long firstSeq, long endSeq) {

@@ -62,7 +62,8 @@ class KeyPackTest {
 
   @Test
   void aPieceCrossesALinkWhole() {
-    KeyPiece sent = new KeyPiece(7, 8, -9, new int[] {9, 10, 70_000}, BytesColumn.of("ab", "", "a"));
+    KeyPiece sent =
+        new KeyPiece(7, 8, -9, new int[] {9, 10, 70_000}, BytesColumn.of("ab", "", "a"));
     KeyPiece got = Codec.decode(KeyPiece.class, Codec.encode(KeyPiece.class, sent));
     assertThat(List.of(got.table(), got.extent(), got.seqBase())).containsExactly(7L, 8L, -9L);
     assertThat(got.offsets()).isEqualTo(sent.offsets());
@@ -73,7 +74,8 @@ class KeyPackTest {
     int[] offsets = IntStream.range(FIRST_OFFSET, FIRST_OFFSET + keys.length).toArray();
     KeyPack.Writer writer = new KeyPack.Writer(BytesColumn.of(keys), offsets);
     for (int label = 0; label < labels; label++) {
-      int[] rows = IntStream.iterate(label, row -> row < keys.length, row -> row + labels).toArray();
+      int[] rows =
+          IntStream.iterate(label, row -> row < keys.length, row -> row + labels).toArray();
       writer.add(label, rows, 0, rows.length);
     }
     return writer.finish();
