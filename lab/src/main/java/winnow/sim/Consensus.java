@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import winnow.base.wire.Codec;
@@ -59,16 +60,29 @@ public final class Consensus {
   /** Commits a command at once, and returns its index. Throws what rejects it. */
   public long commit(Command command) {
     Command decoded = Codec.decode(Command.class, Codec.encode(Command.class, command));
-    state = state.at(state.index() + 1);
+    LedgerState before = state;
+    long entry = states.size();
+    state = state.at(entry);
     try {
-      state = decoded.apply(state);
+      state = decoded.apply(state).following(before);
       observers.forEach(observer -> observer.accept(decoded, state));
-      return state.index();
+      return entry;
     } finally {
       states.add(state);
       followers.removeIf(follower -> !follower.isAlive());
-      followers.forEach(SimLedger::fetchSoon);
+      boolean quiet = state.index() < entry;
+      Set<Integer> writers = quiet ? state.writersFrom(before.order().numbered()) : Set.of();
+      for (SimLedger follower : followers) {
+        if (!quiet || writers.contains(follower.self()) || follower.leads()) {
+          follower.fetchSoon();
+        }
+      }
     }
+  }
+
+  /** The last entry, quiet or not. */
+  long position() {
+    return states.size() - 1L;
   }
 
   int admit(Member.Place place) {

@@ -33,7 +33,7 @@ final class SimLedger implements Ledger {
     this.host = host;
     this.loop = host.loop("ledger");
     this.replica = new Replica(loop);
-    replica.install(consensus.state());
+    replica.install(consensus.state(), consensus.position());
     consensus.follow(this);
     fetch();
   }
@@ -55,7 +55,12 @@ final class SimLedger implements Ledger {
 
   @Override
   public CompletableFuture<LedgerState> read() {
-    return atLeader(() -> consensus.state().index()).thenApply(_ -> replica.state());
+    return atLeader(
+            () -> {
+              replica.noteCommitted(consensus.position());
+              return consensus.state().index();
+            })
+        .thenApply(_ -> replica.state());
   }
 
   @Override
@@ -70,8 +75,7 @@ final class SimLedger implements Ledger {
   void fetchSoon() {
     SimNode elected = consensus.leader();
     boolean current =
-        replica.state().index() == consensus.state().index()
-            && (elected == null || elected.id() == leader);
+        replica.position() == consensus.position() && (elected == null || elected.id() == leader);
     if (!fetching && !current) {
       fetching = true;
       boolean lags = world.random().nextInt(LAG_ODDS) == 0;
@@ -86,10 +90,10 @@ final class SimLedger implements Ledger {
       return;
     }
     leader = elected.id();
-    long last = consensus.state().index();
-    long next = replica.state().index() + 1;
+    long last = consensus.position();
+    long next = replica.position() + 1;
     for (long i = last - next > SNAPSHOT_AFTER_ENTRIES ? last : next; i <= last; i++) {
-      replica.install(consensus.stateAt(i));
+      replica.install(consensus.stateAt(i), i);
     }
   }
 
@@ -153,6 +157,6 @@ final class SimLedger implements Ledger {
   }
 
   private void onceApplied(long index, Runnable then) {
-    replica.await(state -> state.index() >= index, PATIENCE_MILLIS).thenRun(then);
+    replica.awaitEntry(index, PATIENCE_MILLIS).thenRun(then);
   }
 }

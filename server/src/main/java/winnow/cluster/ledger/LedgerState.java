@@ -1,11 +1,16 @@
 package winnow.cluster.ledger;
 
 import java.util.Base64;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import winnow.base.wire.Codec;
 
 /**
  * Everything the cluster has agreed on, as of one ledger entry. Immutable, so any thread may keep
  * and read it.
+ *
+ * @param index of that entry, unless it was {@link #following quiet}: then of the last that was not
  */
 public record LedgerState(
     long index,
@@ -56,6 +61,33 @@ public record LedgerState(
   /** The state after an entry that changes nothing, such as a rejected command. */
   public LedgerState at(long entry) {
     return new LedgerState(entry, cluster, catalog, extents, order, keyMap, barriers, timeline);
+  }
+
+  /**
+   * This state as an entry leaves it, given the state before. An entry is quiet if it only numbers
+   * rows onto the order's tail. It concerns nobody but their writers, so it keeps the index, and no
+   * node that is told to wait for an index waits for it.
+   */
+  public LedgerState following(LedgerState before) {
+    boolean quiet =
+        order.numbered() > before.order.numbered()
+            && order.nextRound() == before.order.nextRound()
+            && order.watermark() == before.order.watermark()
+            && catalog == before.catalog;
+    return quiet ? at(before.index) : this;
+  }
+
+  /** The writers of the tail's rows from this number on. */
+  public Set<Integer> writersFrom(long seq) {
+    Set<Integer> writers = new TreeSet<>();
+    for (int i = order.tail().size() - 1; i >= 0; i--) {
+      Round.Slice slice = order.tail().get(i);
+      if (slice.firstSeq() + slice.rows() <= seq) {
+        break;
+      }
+      writers.add(Objects.requireNonNull(extents.unfrozen().get(slice.extent())).writer());
+    }
+    return writers;
   }
 
   public long watermark() {

@@ -42,6 +42,8 @@ public sealed interface OrderCommand extends Command {
    *     later one
    */
   record Numbering(List<Length> lengths, List<Joint> joints, long vettedAt) {
+    public static final Numbering NONE = new Numbering(List.of(), List.of(), Long.MAX_VALUE);
+
     public boolean isEmpty() {
       return lengths.isEmpty() && joints.isEmpty();
     }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import winnow.base.host.Loop;
@@ -14,14 +15,17 @@ import winnow.base.row.WinnowException;
 
 /** One node's copy of the ledger's state, and those who wait for it to change. */
 public final class Replica {
-  private record Subscription(Executor loop, Consumer<LedgerState> subscriber) {}
+  private record Subscription(Executor loop, Consumer<LedgerState> subscriber, boolean quietToo) {}
 
   private record Waiter(Predicate<LedgerState> test, CompletableFuture<LedgerState> future) {}
 
   private final Loop timers;
   private final List<Subscription> subscriptions = new ArrayList<>();
   private final Set<Waiter> waiters = new LinkedHashSet<>();
+  private final AtomicLong committed = new AtomicLong(-1);
   private volatile LedgerState state = LedgerState.EMPTY;
+  private volatile long position = state.index();
+  private volatile long skippedTo = state.index();
 
   public Replica(Loop timers) {
     this.timers = timers;
@@ -31,16 +35,36 @@ public final class Replica {
     return state;
   }
 
-  /** Moves to a later state, such as a snapshot's. An earlier one is ignored. */
+  /** The last entry that has been applied, {@link LedgerState#following quiet} or not. */
+  public long position() {
+    return position;
+  }
+
+  /** Whether this node has caught up from a snapshot since it had that state. */
+  public boolean hasSkippedSince(LedgerState earlier) {
+    return skippedTo > earlier.index();
+  }
+
+  /** The same for a state whose entry was not quiet. */
   public void install(LedgerState next) {
+    install(next, next.index());
+  }
+
+  /** Moves to the state after a later entry, such as a snapshot's. An earlier one is ignored. */
+  public void install(LedgerState next, long entry) {
     List<Waiter> satisfied = new ArrayList<>();
     synchronized (this) {
-      if (next.index() <= state.index()) {
+      if (entry <= position) {
         return;
       }
+      boolean quiet = next.index() == state.index();
+      skippedTo = entry > position + 1 ? next.index() : skippedTo;
       state = next;
+      position = entry;
       for (Subscription subscription : subscriptions) {
-        subscription.loop.execute(() -> subscription.subscriber.accept(next));
+        if (!quiet || subscription.quietToo) {
+          subscription.loop.execute(() -> subscription.subscriber.accept(next));
+        }
       }
       waiters.removeIf(waiter -> waiter.test.test(next) && satisfied.add(waiter));
     }
@@ -51,13 +75,40 @@ public final class Replica {
 
   /**
    * Hands the current state and every later one to the subscriber, in order, on its loop. Entries
-   * are skipped only when the node catches up from a snapshot. A subscriber that only takes a note
-   * may run inline, under this object's lock.
+   * are skipped only if they are quiet, or when the node catches up from a snapshot. A subscriber
+   * that only takes a note may run inline, under this object's lock.
    */
-  public synchronized void subscribe(Executor loop, Consumer<LedgerState> subscriber) {
-    subscriptions.add(new Subscription(loop, subscriber));
+  public void subscribe(Executor loop, Consumer<LedgerState> subscriber) {
+    add(new Subscription(loop, subscriber, false));
+  }
+
+  /** The same with quiet entries, for a writer. */
+  public void subscribeToAll(Executor loop, Consumer<LedgerState> subscriber) {
+    add(new Subscription(loop, subscriber, true));
+  }
+
+  private synchronized void add(Subscription subscription) {
+    subscriptions.add(subscription);
     LedgerState current = state;
-    loop.execute(() -> subscriber.accept(current));
+    subscription.loop.execute(() -> subscription.subscriber.accept(current));
+  }
+
+  /** Notes how far a linearizable read found the log committed. */
+  public void noteCommitted(long entry) {
+    committed.accumulateAndGet(entry, Math::max);
+  }
+
+  /**
+   * A linearizable read may lack the latest quiet entries. Called after one, this gives a state
+   * with them, and so with every row that was acknowledged before the read.
+   */
+  public CompletableFuture<LedgerState> awaitCommitted(long timeoutMillis) {
+    return awaitEntry(committed.get(), timeoutMillis);
+  }
+
+  /** A state that has this entry, quiet or not. */
+  public CompletableFuture<LedgerState> awaitEntry(long entry, long timeoutMillis) {
+    return await(_ -> position >= entry, timeoutMillis).thenApply(_ -> state);
   }
 
   /** The first state that passes a quick test. Fails with UNAVAILABLE at the timeout. */

@@ -122,8 +122,9 @@ final class Core implements Voter.Sink {
   }
 
   private CompletableFuture<LedgerState> reach(Mark mark) {
+    replica.noteCommitted(mark.committed());
     return replica
-        .await(state -> state.index() >= mark.index(), Refusals.PATIENCE_MILLIS)
+        .awaitEntry(mark.index(), Refusals.PATIENCE_MILLIS)
         .thenApply(
             state -> {
               history.require(mark.tip());
@@ -136,21 +137,29 @@ final class Core implements Voter.Sink {
   }
 
   /** Safe from any thread. */
-  private Answer answerRead() {
+  private CompletableFuture<Answer> answerRead() {
     RatisServer server = voter.server();
     if (server == null || server.trouble() != null) {
-      return Answer.ABSTAIN;
+      return CompletableFuture.completedFuture(Answer.ABSTAIN);
     }
     Steward office = steward;
     Lineage.Tip tip = history.image().lineage().tip();
     if (office != null && tip.reign() == office.reign().id()) {
-      Mark mark = new Mark(Math.max(server.commitIndex(), tip.index()), tip);
-      Claim claim = new Claim(mark, server.voters());
+      long committed = Math.max(server.commitIndex(), tip.index());
+      Voters voters = server.voters();
       if (server.leadsIn(office.reign().term())) {
-        return new Answer(office.reign().term(), claim);
+        // Only once an entry is applied is it known whether readers need it.
+        return replica
+            .awaitEntry(committed, Refusals.PATIENCE_MILLIS)
+            .thenApply(_ -> new Answer(office.reign().term(), new Claim(mark(committed), voters)));
       }
     }
-    return new Answer(server.term(), null);
+    return CompletableFuture.completedFuture(new Answer(server.term(), null));
+  }
+
+  private Mark mark(long committed) {
+    Image shared = history.shared();
+    return new Mark(shared.index(), shared.lineage().tip(), committed);
   }
 
   @Override
@@ -245,7 +254,7 @@ final class Core implements Voter.Sink {
   private void advanced(Image image) {
     entries.increment();
     roster.learn(image.index(), image.state().cluster());
-    replica.install(image.state());
+    replica.install(image.state(), image.index());
     proposer.settle(image);
   }
 

@@ -16,7 +16,9 @@ import winnow.base.host.Network;
 
 /**
  * Passes committed entries down the relay tree, and signs of life up it. A committed entry is the
- * same whoever brings it, so the tree's shape affects only speed. Runs on the ledger's loop.
+ * same whoever brings it, so the tree's shape affects only speed. A quiet entry goes only toward
+ * the writers of its rows. Other nodes get it with the next entry or pulse. Runs on the ledger's
+ * loop.
  */
 final class EntryRelay {
   /**
@@ -50,6 +52,7 @@ final class EntryRelay {
 
   private static final class Child {
     long sent;
+    long needed = -1;
     long heardAtMillis;
     Pulse told = Pulse.NONE;
   }
@@ -191,8 +194,19 @@ final class EntryRelay {
       loop.execute(
           () -> {
             flushDue = false;
+            for (int writer : history.takeWriters()) {
+              hurry(writer);
+              hurry(tree().parentOf(writer, upstream.pulse().leader()));
+            }
             children.forEach((node, child) -> flush(node, child, false));
           });
+    }
+  }
+
+  private void hurry(int node) {
+    Child child = children.get(node);
+    if (child != null) {
+      child.needed = history.index();
     }
   }
 
@@ -200,7 +214,8 @@ final class EntryRelay {
   private void flush(int node, Child child, boolean asked) {
     boolean useful = upstream.isFed(now()) && !history.isContradicted();
     Pulse pulse = useful ? upstream.pulse() : null;
-    if (child.sent >= history.index() && (pulse == null ? !asked : pulse.equals(child.told))) {
+    long needed = asked ? history.index() : Math.max(child.needed, history.shared().index());
+    if (child.sent >= needed && (pulse == null ? !asked : pulse.equals(child.told))) {
       return;
     }
     boolean inReach = child.sent >= history.reach() && child.sent <= history.index();

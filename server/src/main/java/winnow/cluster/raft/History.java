@@ -5,13 +5,16 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
  * The committed entries that this node has applied, whether its own Raft server or a relay brought
  * them first. It takes nothing more once it meets a history that contradicts its own.
  *
- * <p>One loop changes it. {@link #image} and {@link #isContradicted} are safe from any thread.
+ * <p>One loop changes it. {@link #image}, {@link #shared} and {@link #isContradicted} are safe from
+ * any thread.
  */
 final class History {
   private static final int MAX_RECENT_ENTRIES = 8192;
@@ -21,6 +24,8 @@ final class History {
   private final Deque<LedgerEntry> recent = new ArrayDeque<>();
   private long recentBytes;
   private volatile Image image = Image.EMPTY;
+  private volatile Image shared = Image.EMPTY;
+  private Set<Integer> writers = new TreeSet<>();
   private volatile boolean contradicted;
   private volatile long term;
 
@@ -35,6 +40,18 @@ final class History {
 
   long index() {
     return image.index();
+  }
+
+  /** The last image whose entry was not quiet, and so goes to every node at once. */
+  Image shared() {
+    return shared;
+  }
+
+  /** The writers whose rows quiet entries have numbered, since the last call or shared entry. */
+  Set<Integer> takeWriters() {
+    Set<Integer> taken = writers;
+    writers = new TreeSet<>();
+    return taken;
   }
 
   /** Of the last entry that was applied singly. Safe from any thread. */
@@ -79,6 +96,7 @@ final class History {
     } else if (!contradicted) {
       recent.clear();
       recentBytes = 0;
+      shared = other;
       image = other;
       onAdvance.accept(other);
     }
@@ -112,6 +130,12 @@ final class History {
     while (recent.size() > MAX_RECENT_ENTRIES
         || (recentBytes > maxRecentBytes && recent.size() > 1)) {
       recentBytes -= recent.removeFirst().bytes().length;
+    }
+    if (next.state().index() == entry.index()) {
+      shared = next;
+      writers.clear();
+    } else {
+      writers.addAll(next.state().writersFrom(image.state().order().numbered()));
     }
     image = next;
     onAdvance.accept(next);

@@ -27,8 +27,9 @@ record Image(
   /** A session is forgotten after at least this many entries from others. */
   static final long SESSION_ENTRIES = 50_000;
 
+  /** Of the last entry, which the state does not show if it was quiet. */
   long index() {
-    return state.index();
+    return Math.max(state.index(), lineage.tip().index());
   }
 
   /** The witnesses whose alarm stands. Retiring one gives up what only it remembers. */
@@ -48,12 +49,14 @@ record Image(
   Image apply(long index, LedgerEntry.Content content) {
     Lineage extended = lineage.extendedTo(new Lineage.Tip(content.reign().id(), index));
     Image next = new Image(state.at(index), extended, liveSessions(index), witnesses);
-    return switch (content.decode()) {
-      case Proposal.Begin _ -> next;
-      case Proposal.Decree decree -> next.obey(decree.command());
-      case Proposal.Submission submission -> next.accept(submission);
-      case Proposal.Dispute dispute -> next.withWitness(dispute.witness());
-    };
+    Image after =
+        switch (content.decode()) {
+          case Proposal.Begin _ -> next;
+          case Proposal.Decree decree -> next.obey(decree.command());
+          case Proposal.Submission submission -> next.accept(submission);
+          case Proposal.Dispute dispute -> next.withWitness(dispute.witness());
+        };
+    return after.with(after.state.following(state));
   }
 
   private TreePMap<Long, Submissions> liveSessions(long index) {

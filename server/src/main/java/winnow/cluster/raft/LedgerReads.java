@@ -47,7 +47,7 @@ final class LedgerReads {
   private final Host host;
   private final Loop timers;
   private final Roster roster;
-  private final Supplier<Answer> ownAnswer;
+  private final Supplier<CompletableFuture<Answer>> ownAnswer;
   private final Counter attempts;
 
   /** Batches whose attempt has begun, oldest first. */
@@ -72,17 +72,15 @@ final class LedgerReads {
   private boolean resting;
   private boolean viaLeader;
 
-  LedgerReads(Host host, Loop timers, Roster roster, Supplier<Answer> ownAnswer) {
+  LedgerReads(
+      Host host, Loop timers, Roster roster, Supplier<CompletableFuture<Answer>> ownAnswer) {
     this.host = host;
     this.timers = timers;
     this.roster = roster;
     this.ownAnswer = ownAnswer;
     attempts = host.meters().counter("winnow.ledger.read.attempts");
     Network network = host.network();
-    network.serve(
-        AskVoter.class,
-        Runnable::run,
-        (_, _) -> CompletableFuture.completedFuture(ownAnswer.get()));
+    network.serve(AskVoter.class, Runnable::run, (_, _) -> ownAnswer.get());
     network.serve(AskParent.class, Runnable::run, (_, _) -> next());
   }
 
@@ -197,7 +195,7 @@ final class LedgerReads {
             .thenAccept(answer -> count(poll, attempt.upTo(), voter, answer));
       }
     }
-    count(poll, attempt.upTo(), roster.self(), ownAnswer.get());
+    ownAnswer.get().thenAccept(answer -> count(poll, attempt.upTo(), roster.self(), answer));
   }
 
   private void count(ReadPoll poll, long upTo, int voter, Answer answer) {

@@ -17,8 +17,9 @@ final class ReadPoll {
    * A state is recent enough once it has this index.
    *
    * @param tip an entry at or below the index, by which to check that the histories agree
+   * @param committed the end of the log. Entries between the index and it are quiet.
    */
-  record Mark(long index, Lineage.Tip tip) {}
+  record Mark(long index, Lineage.Tip tip, long committed) {}
 
   /** A leader's commit index and configuration. */
   record Claim(Mark mark, Voters voters) {}

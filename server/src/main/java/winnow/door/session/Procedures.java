@@ -93,7 +93,7 @@ final class Procedures {
   private byte[] cut() {
     Restoration.requireNone(session.transaction().catchUp().catalog());
     tick();
-    LedgerState state = node.ledger().state();
+    LedgerState state = WinnowException.await(node.ledger().replica().awaitCommitted(COVER_MILLIS));
     long numbered = state.order().numbered();
     WinnowException.await(
         node.ledger()

@@ -50,11 +50,19 @@ record ReadPoint(LedgerState state, long watermark, boolean chosen) {
     }
   }
 
+  /** The end of all rows that were acknowledged before this node's last linearizable read. */
+  static long numbered(Sessions node) {
+    return WinnowException.await(node.ledger().replica().awaitCommitted(PATIENCE_MILLIS))
+        .order()
+        .numbered();
+  }
+
   private static ReadPoint live(Sessions node, Session session, LedgerState read) {
     Transaction transaction = session.transaction();
     long needed =
         Math.max(
-            transaction.acknowledged(), session.variables().fresh() ? read.order().numbered() : 0);
+            transaction.acknowledged(),
+            session.variables().fresh() && !transaction.isPinned() ? numbered(node) : 0);
     LedgerState state = transaction.isPinned() ? read : covering(node, read, needed);
     long lagMillis = node.lag().millis();
     if (lagMillis > STALE_MILLIS) {
@@ -65,7 +73,7 @@ record ReadPoint(LedgerState state, long watermark, boolean chosen) {
   }
 
   private static ReadPoint at(Sessions node, LedgerState read, long asOf) {
-    if (asOf > read.order().numbered()) {
+    if (asOf > read.order().numbered() && asOf > numbered(node)) {
       throw new WinnowException(
           SqlState.INVALID_PARAMETER,
           "winnow.as_of is " + asOf + ", but the watermark is only " + read.watermark(),

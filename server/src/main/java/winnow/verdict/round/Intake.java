@@ -56,7 +56,7 @@ final class Intake {
     List<Joint> joints = new ArrayList<>();
     for (Report.Whole whole : wholes.values()) {
       if (taken < share) {
-        taken += unnumbered(whole.joint(), state);
+        taken += unnumbered(whole.joint().lengths(), state);
         vettedAt = Math.min(vettedAt, whole.vettedAt());
         joints.add(whole.joint());
       }
@@ -69,9 +69,25 @@ final class Intake {
     return new Numbering(lengths, joints, vettedAt);
   }
 
-  private static long unnumbered(Joint joint, LedgerState state) {
+  /** Sends the extents of a choice to the back of the queue. */
+  Numbering serve(Numbering chosen) {
+    for (Length length : chosen.lengths()) {
+      waiting.put(length.extent(), Objects.requireNonNull(waiting.remove(length.extent())));
+    }
+    return chosen;
+  }
+
+  static long rows(Numbering chosen, LedgerState state) {
+    long rows = unnumbered(chosen.lengths(), state);
+    for (Joint joint : chosen.joints()) {
+      rows += unnumbered(joint.lengths(), state);
+    }
+    return rows;
+  }
+
+  private static long unnumbered(List<Length> lengths, LedgerState state) {
     long rows = 0;
-    for (Length length : joint.lengths()) {
+    for (Length length : lengths) {
       Extent extent = state.extents().unfrozen().get(length.extent());
       rows += extent == null ? 0 : Math.max(0, length.rows() - extent.rows());
     }
@@ -104,11 +120,7 @@ final class Intake {
       }
     }
     List<Length> lengths = new ArrayList<>();
-    chosen.forEach(
-        (extent, rows) -> {
-          lengths.add(new Length(extent, rows));
-          waiting.put(extent, waiting.remove(extent));
-        });
+    chosen.forEach((extent, rows) -> lengths.add(new Length(extent, rows)));
     return lengths;
   }
 }

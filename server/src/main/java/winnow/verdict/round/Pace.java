@@ -9,12 +9,13 @@ import winnow.cluster.ledger.Round;
 /**
  * The rhythm of rounds, which follows the cluster's size.
  *
- * @param leastMillis between two of the leader's entries
+ * @param cutMillis between two of the leader's entries, or 0 if each must wait for a round
+ * @param leastMillis between two rounds
  * @param mostMillis between them, however many writers there are
  * @param large whether a round's messages cost more than its rows. Such a cluster must make fewer
  *     rounds when it is short of processor time, and not queue them.
  */
-public record Pace(long leastMillis, long mostMillis, boolean large) {
+public record Pace(long cutMillis, long leastMillis, long mostMillis, boolean large) {
   private static final int LARGEST_SMALL_CLUSTER = 16;
 
   private static final int SHORTEST_MILLIS = 2;
@@ -23,7 +24,7 @@ public record Pace(long leastMillis, long mostMillis, boolean large) {
   private static final int MILLIS_PER_SLICE = 2;
   private static final int LARGE_SLICE_ROWS = 16_384;
 
-  /** The least time between two of the leader's entries, by default. */
+  /** The least time between two rounds, by default. */
   public static long millis(Cluster cluster) {
     return Math.clamp(cluster.active().size() / 2, SHORTEST_MILLIS, LONGEST_MILLIS);
   }
@@ -32,14 +33,16 @@ public record Pace(long leastMillis, long mostMillis, boolean large) {
     int nodes = cluster.active().size();
     long leastMillis = settings.getLong(Setting.ORDER_PACE_MILLIS, millis(cluster));
     return new Pace(
+        settings.getLong(Setting.ORDER_CUT_MILLIS, 0),
         leastMillis,
         Math.max(leastMillis, Math.clamp(2L * nodes, LOADED_MILLIS, LONGEST_MILLIS)),
         nodes > LARGEST_SMALL_CLUSTER);
   }
 
   /**
-   * The time to the next entry. A round has a fixed cost on every node, so many writers share
-   * longer rounds, while a lone client keeps short ones. A large slice repays that cost itself.
+   * The time to the next round, when rows wait for it. A round has a fixed cost on every node, so
+   * many writers share longer rounds, while a lone client keeps short ones. A large slice repays
+   * that cost itself.
    */
   long millisAfter(List<Round> uncovered) {
     if (uncovered.isEmpty()) {

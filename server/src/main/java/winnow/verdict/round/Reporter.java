@@ -41,6 +41,8 @@ final class Reporter implements Reports {
 
   private List<Report> fresh = new ArrayList<>();
   private List<Report> relayed = new ArrayList<>();
+  private Loop.Timer relayTimer = () -> {};
+  private long relayAtMillis;
   private @Nullable Cluster cluster;
 
   private Pace pace;
@@ -183,14 +185,22 @@ final class Reporter implements Reports {
     host.network().send(routes.seemsUp(relay) ? relay : ledger.self(), new Bundle.ToRelay(reports));
   }
 
+  /** Writers wait for their reports, so those are gathered only for a part of a cut's time. */
   private void relay(List<Report> reports) {
-    if (relayed.isEmpty()) {
-      loop.after(
-          Math.min(GATHER_MILLIS, pace().leastMillis() / 4),
-          () -> {
-            sendToLeader(relayed);
-            relayed = new ArrayList<>();
-          });
+    boolean awaited =
+        pace().cutMillis() > 0 && reports.stream().anyMatch(r -> !(r instanceof Report.Verdict));
+    long waitMillis =
+        Math.min(GATHER_MILLIS, (awaited ? pace.cutMillis() : pace.leastMillis()) / 4);
+    if (relayed.isEmpty() || host.nowMillis() + waitMillis < relayAtMillis) {
+      relayTimer.cancel();
+      relayAtMillis = host.nowMillis() + waitMillis;
+      relayTimer =
+          loop.after(
+              waitMillis,
+              () -> {
+                sendToLeader(relayed);
+                relayed = new ArrayList<>();
+              });
     }
     relayed.addAll(reports);
   }

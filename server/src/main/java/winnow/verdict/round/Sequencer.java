@@ -23,16 +23,14 @@ import winnow.verdict.round.credit.Grants;
 
 /**
  * On the ledger's leader, turns reports into paced entries: the losers of finished rounds, and the
- * rows of the next. It keeps nothing that a new leader cannot learn from repeated reports.
+ * rows that the {@link Cutter} chooses. It keeps nothing that a new leader cannot learn from
+ * repeated reports.
  */
 public final class Sequencer {
   /** Asks the leader what the watermark waits for. The answer is empty if nothing. */
   public record AskHoldup() implements Request<String> {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
-
-  /** In a large cluster, no rows are numbered while this many rounds await their verdicts. */
-  private static final int OPEN_ROUNDS = 2;
 
   private static final long TIE_MILLIS = 2_000;
   private static final long COMPARE_MILLIS = 10_000;
@@ -58,6 +56,7 @@ public final class Sequencer {
   private final Sightings sightings;
   private final Grants grants;
   private final Intake intake = new Intake();
+  private final Cutter cutter;
   private final TreeMap<Long, Entry> rounds = new TreeMap<>();
   private LedgerState state;
   private @Nullable Order seen;
@@ -74,6 +73,7 @@ public final class Sequencer {
     this.sightings = new Sightings(host, ledger, loop);
     this.state = ledger.state();
     this.grants = new Grants(host, state);
+    this.cutter = new Cutter(intake, grants);
   }
 
   /** Starts this node's sequencer, which acts while it leads, and returns the way to the leader. */
@@ -91,7 +91,8 @@ public final class Sequencer {
 
   private void lookAround() {
     LedgerState latest = ledger.state();
-    if (ledger.leads() && latest.timeline().lacksRise(latest.order())) {
+    Order order = latest.order();
+    if (ledger.leads() && (latest.timeline().lacksRise(order) || !order.tail().isEmpty())) {
       wakeAt(nextEntryMillis);
     }
     loop.after(IDLE_MILLIS * (ledger.leads() ? 1 : 4), this::lookAround);
@@ -218,19 +219,29 @@ public final class Sequencer {
     }
     refresh();
     List<OrderCommand.Coverage> coverage = finishedRounds(now);
-    OrderCommand.Numbering rows = intake.choose(state, allowance(coverage.size(), now));
+    List<Round> uncovered = state.order().uncovered();
+    List<Round> open = uncovered.subList(coverage.size(), uncovered.size());
+    long waitedMillis = open.isEmpty() ? 0 : now - entry(open.getFirst().number()).sinceMillis;
+    Cutter.Cut cut = cutter.next(state, open, waitedMillis, now);
     boolean stampDue =
         state.timeline().lacksRise(state.order()) && now - proposedMillis >= IDLE_MILLIS;
-    if (coverage.isEmpty() && rows.isEmpty() && !stampDue) {
-      if (!intake.isEmpty() || !state.order().uncovered().isEmpty()) {
-        wakeAt(now + RECHECK_MILLIS);
+    if (cut == null && coverage.isEmpty() && !stampDue) {
+      if (!intake.isEmpty() || state.watermark() < state.order().numbered()) {
+        long dueMillis = cutter.roundDueMillis(state, open);
+        wakeAt(dueMillis > now ? dueMillis : now + RECHECK_MILLIS);
       }
       return;
     }
-    List<Round> uncovered = state.order().uncovered();
+    Pace pace = grants.pace(state);
     proposedMillis = now;
-    nextEntryMillis = now + grants.pace(state).millisAfter(uncovered);
-    proposal = ledger.propose(new OrderCommand.Step(coverage, rows, true, sightings.now()));
+    nextEntryMillis = now + (pace.cutMillis() > 0 ? pace.cutMillis() : pace.millisAfter(uncovered));
+    proposal =
+        ledger.propose(
+            new OrderCommand.Step(
+                coverage,
+                cut == null ? OrderCommand.Numbering.NONE : cut.rows(),
+                cut != null && cut.seal(),
+                sightings.now()));
     proposal.whenComplete((_, _) -> loop.execute(() -> wakeAt(nextEntryMillis)));
     wakeAt(now + patienceMillis);
   }
@@ -249,19 +260,6 @@ public final class Sequencer {
       coverage.add(new OrderCommand.Coverage(round.number(), losers));
     }
     return coverage;
-  }
-
-  /** How many rows may be numbered in an entry that also covers this many rounds. */
-  private long allowance(int covering, long now) {
-    List<Round> uncovered = state.order().uncovered();
-    if (covering == uncovered.size()) {
-      return grants.rows(state, state.order().sealed(), 0);
-    }
-    if (grants.pace(state).large() && uncovered.size() - covering >= OPEN_ROUNDS) {
-      return 0;
-    }
-    Round oldest = uncovered.get(covering);
-    return grants.rows(state, oldest.firstSeq(), now - entry(oldest.number()).sinceMillis);
   }
 
   private String holdup() {

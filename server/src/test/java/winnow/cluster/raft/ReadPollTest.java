@@ -12,7 +12,7 @@ class ReadPollTest {
   private final ReadPoll poll = new ReadPoll();
 
   private static Claim claim(long index, Voters voters) {
-    return new Claim(new Mark(index, Lineage.Tip.NONE), voters);
+    return new Claim(new Mark(index, Lineage.Tip.NONE, index), voters);
   }
 
   @Test

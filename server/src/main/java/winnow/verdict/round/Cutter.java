@@ -1,0 +1,87 @@
+package winnow.verdict.round;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Order;
+import winnow.cluster.ledger.OrderCommand.Numbering;
+import winnow.cluster.ledger.Round;
+import winnow.verdict.round.credit.Grants;
+
+/**
+ * Decides which rows the leader's next entry numbers, and whether it makes a round. A cut costs
+ * only the voters and its writers, so rows are numbered onto the order's tail at once. A round
+ * costs every node, so the tail becomes one only at the {@link Pace}.
+ *
+ * <p>Rows in the tail are acknowledged at once, and become readable only with all of it. So it
+ * never grows beyond the prompt rows. Rows that do not fit wait for a round of their own.
+ */
+final class Cutter {
+  /** In a large cluster, no round is made while this many await their verdicts. */
+  private static final int OPEN_ROUNDS = 2;
+
+  /** Each slice costs every node a little, so beyond this many, rows wait for the round. */
+  private static final double SLICES_PER_MILLI = 2.5;
+
+  /** What an entry does besides covering rounds. */
+  record Cut(Numbering rows, boolean seal) {}
+
+  private final Intake intake;
+  private final Grants grants;
+  private long roundMillis = Long.MIN_VALUE / 2;
+  private long spacingMillis;
+  private boolean lastHadTail;
+
+  /**
+   * Whether rows wait for a round of their own. No others are cut meanwhile, or they would starve.
+   */
+  private boolean blocked;
+
+  Cutter(Intake intake, Grants grants) {
+    this.intake = intake;
+    this.grants = grants;
+  }
+
+  /**
+   * Null if there is nothing to do now.
+   *
+   * @param open the rounds that will still lack verdicts after this entry
+   * @param waitedMillis how long the first of those has waited
+   */
+  @Nullable Cut next(LedgerState state, List<Round> open, long waitedMillis, long now) {
+    Order order = state.order();
+    Pace pace = grants.pace(state);
+    boolean hasTail = !order.tail().isEmpty();
+    long watermark = open.isEmpty() ? order.sealed() : open.getFirst().firstSeq();
+    Numbering rows = intake.choose(state, grants.rows(state, watermark, waitedMillis));
+    long count = Intake.rows(rows, state);
+    // A tail is begun only with room to grow, or most would end early, each in an extra round.
+    long room = watermark + grants.promptRows(state) / (hasTail ? 1 : 2) - order.numbered();
+    boolean fits = pace.cutMillis() > 0 && count <= room;
+    blocked = !intake.isEmpty() && (blocked || !fits);
+    if (now < roundDueMillis(state, open) || (pace.large() && open.size() >= OPEN_ROUNDS)) {
+      boolean full = order.tail().size() >= SLICES_PER_MILLI * pace.mostMillis();
+      return blocked || full || rows.isEmpty() ? null : new Cut(intake.serve(rows), false);
+    }
+    if (hasTail && blocked) {
+      return new Cut(Numbering.NONE, true);
+    }
+    if (!hasTail && rows.isEmpty()) {
+      return null;
+    }
+    blocked = false;
+    lastHadTail = hasTail;
+    roundMillis = now;
+    spacingMillis = pace.millisAfter(order.uncovered());
+    return new Cut(intake.serve(rows), true);
+  }
+
+  /**
+   * While writers go on without waiting for verdicts, rounds are as long as they may be. A client
+   * that reads what it has just written finds none open, and gets one at once.
+   */
+  long roundDueMillis(LedgerState state, List<Round> open) {
+    boolean leisurely = !blocked && (lastHadTail || !open.isEmpty());
+    return roundMillis + (leisurely ? grants.pace(state).mostMillis() : spacingMillis);
+  }
+}
