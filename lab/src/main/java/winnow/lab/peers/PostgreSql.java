@@ -10,7 +10,7 @@ import winnow.lab.oracle.Postgres;
 
 /** PostgreSQL with a primary key, fed by COPY into a staging table and ON CONFLICT DO NOTHING. */
 final class PostgreSql implements Contender {
-  private static final String SETTINGS =
+  static final String SETTINGS =
       "shared_buffers=8GB max_wal_size=4GB wal_level=minimal max_wal_senders=0 wal_buffers=256MB"
           + " temp_buffers=128MB work_mem=512MB maintenance_work_mem=2GB random_page_cost=1.1"
           + " max_worker_processes=32 max_parallel_workers=32 max_parallel_workers_per_gather=16";

@@ -33,13 +33,18 @@ final class Sessions {
   }
 
   List<String> query(String sql) throws SQLException {
-    return get(READING_SESSION)
-        .retrying(
-            connection -> {
-              try (Statement statement = connection.createStatement()) {
-                return statement.execute(sql) ? Sql.rows(statement.getResultSet()) : List.of();
-              }
-            });
+    return get(READING_SESSION).retrying(connection -> run(connection, sql));
+  }
+
+  /** A failure leaves the session and its settings as they were. */
+  List<String> queryOnce(String sql) throws SQLException {
+    return run(get(READING_SESSION).once(connection -> connection), sql);
+  }
+
+  private static List<String> run(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      return statement.execute(sql) ? Sql.rows(statement.getResultSet()) : List.of();
+    }
   }
 
   static long copy(Connection connection, String table, Path csv) throws SQLException {

@@ -2,11 +2,9 @@ package winnow.lab.peers;
 
 import com.google.common.io.Resources;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -14,139 +12,230 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import winnow.lab.cluster.Count;
+import winnow.lab.cluster.Endpoints;
 import winnow.lab.cluster.Folders;
 import winnow.lab.cluster.ProcessCluster;
-import winnow.lab.cluster.Sql;
+import winnow.lab.peers.Scores.Timing;
 
 /** {@code winnow bench shapes}. */
 @Command(
     name = "shapes",
     sortOptions = false,
     description =
-        "Times joins, windows and other queries on a shop's tables, beside ClickHouse with no dedup.")
+        "Times joins, windows and wide reports on each system in turn, and compares every answer.")
 public final class Shapes implements Callable<Integer> {
-  @Option(names = "--rows", converter = Count.class, description = "Orders, and as many payments.")
+  private static final double NANOS_PER_MILLI = 1e6;
+
+  enum Name {
+    WINNOW,
+    DUCKDB,
+    CLICKHOUSE,
+    POSTGRESQL
+  }
+
+  enum Data {
+    MARKET,
+    TPCH,
+    SHOP
+  }
+
+  /** Each but TPCH is a file of lines "name: SQL", or "name @system: SQL" for a system's own. */
+  enum Suite {
+    KINDS(Data.MARKET),
+    TPCH(Data.TPCH),
+    WIDE(Data.TPCH),
+    SHOP(Data.SHOP);
+
+    final Data data;
+
+    Suite(Data data) {
+      this.data = data;
+    }
+  }
+
+  @Option(names = "--suites", split = ",", description = "Any of kinds, tpch, wide and shop.")
+  List<Suite> suites = List.of(Suite.values());
+
+  @Option(names = "--peers", split = ",", description = "Any of duckdb, clickhouse and postgresql.")
+  List<Name> peers = List.of(Name.DUCKDB, Name.CLICKHOUSE);
+
+  @Option(names = "--rows", converter = Count.class, description = "The shop's orders.")
   long rows = 10_000_000;
 
-  @Option(
-      names = "--only",
-      description = "A regular expression for the names of the queries to run.")
+  @Option(names = "--scale", description = "The scale factor of tpch and wide: 1 is 8.7M rows.")
+  double scale = 1;
+
+  @Option(names = "--only", description = "A regular expression for the queries' names.")
   String only = ".*";
 
-  @Option(names = "--repeats", description = "Timed runs of each query, after two untimed.")
+  @Option(names = "--repeats", description = "Timed runs of each query. The median counts.")
   int repeats = 3;
 
-  @Mixin Setup setup = new Setup(5, "2g");
+  @Option(names = "--warm", description = "Milliseconds of untimed runs of each query, at least.")
+  int warmMillis = 200;
 
-  private record Timing(double millis, List<String> answer) {}
+  @Option(names = "--url", description = "A running cluster. Tables of the same names are replaced.")
+  @Nullable String url;
 
-  private interface Database {
-    List<String> query(String sql) throws SQLException;
-  }
+  @Mixin Setup setup = new Setup(1, "4g");
 
   @Override
   public Integer call() throws Exception {
-    Path dir = setup.folder("winnow-shapes-");
-    try {
-      Shop shop = new Shop(ThreadLocalRandom.current().nextLong(1_000_000_000), rows);
-      System.out.println("Writing " + shop);
-      Map<Shop.Table, List<Path>> files = new EnumMap<>(Shop.Table.class);
-      for (Shop.Table table : Shop.Table.values()) {
-        files.put(table, shop.write(table, dir));
+    boolean right = true;
+    for (List<Suite> together :
+        suites.stream()
+            .collect(Collectors.groupingBy(s -> s.data, LinkedHashMap::new, Collectors.toList()))
+            .values()) {
+      Path dir = setup.folder("winnow-shapes-");
+      try {
+        right &= compare(together, write(together.getFirst().data, dir), dir);
+      } finally {
+        Folders.delete(dir);
       }
-      Map<String, Timing> ours = runWinnow(dir, files);
-      Map<String, Timing> theirs = runClickHouse(dir);
-      System.out.printf("%-20s %10s %14s %7s%n", "query", "Winnow ms", "ClickHouse ms", "ratio");
-      boolean right = true;
-      for (Map.Entry<String, Timing> query : ours.entrySet()) {
-        Timing own = query.getValue();
-        Timing other = theirs.getOrDefault(query.getKey(), own);
-        boolean same = own.answer.equals(other.answer);
-        right &= same;
-        System.out.printf(
-            Locale.ROOT,
-            "%-20s %10.0f %14.0f %7.2f%s%n",
-            query.getKey(),
-            own.millis,
-            other.millis,
-            own.millis / other.millis,
-            same ? "" : "  DIFFERS: " + own.answer + " against " + other.answer);
-      }
-      return right ? 0 : 1;
-    } finally {
-      Folders.delete(dir);
     }
+    return right ? 0 : 1;
   }
 
-  private Map<String, Timing> runWinnow(Path dir, Map<Shop.Table, List<Path>> files)
-      throws IOException, SQLException {
-    try (ProcessCluster cluster = setup.start(dir.resolve("winnow"));
-        Connection connection = cluster.connect(0)) {
-      for (Map.Entry<Shop.Table, List<Path>> table : files.entrySet()) {
-        Sql.execute(
-            connection,
-            "CREATE TABLE %s (%s, PRIMARY KEY (id))"
-                .formatted(table.getKey(), table.getKey().columns));
-        table.getValue().parallelStream().forEach(file -> load(cluster, table.getKey(), file));
-      }
-      Sql.execute(connection, "SET winnow.cache = off");
-      return time(sql -> Sql.rows(connection, sql));
-    }
+  private List<Table> write(Data data, Path dir) {
+    long seed = ThreadLocalRandom.current().nextLong(1_000_000_000);
+    System.out.println("Writing " + lower(data) + (data == Data.TPCH ? "" : ", seed " + seed));
+    return switch (data) {
+      case MARKET -> new Market(seed).write(dir);
+      case TPCH -> Tpch.write(dir, scale);
+      case SHOP -> new Shop(seed, rows).write(dir);
+    };
   }
 
-  /** The count waits until the connection's own rows are readable. */
-  private void load(ProcessCluster cluster, Shop.Table table, Path file) {
-    try (Connection connection = cluster.connect(Math.floorMod(file.hashCode(), setup.nodes))) {
-      Sql.copy(connection, table.name(), Files.readString(file));
-      Sql.number(connection, "SELECT watermark()");
-    } catch (IOException | SQLException failure) {
-      throw new UncheckedIOException(new IOException("loading " + file, failure));
-    }
-  }
-
-  private Map<String, Timing> runClickHouse(Path dir) throws IOException, SQLException {
-    try (ClickHouse peer = new ClickHouse(Files.createDirectory(dir.resolve("clickhouse")))) {
-      for (Shop.Table table : Shop.Table.values()) {
-        String name = table.name().toLowerCase(Locale.ROOT);
-        String columns =
-            table.columns.replaceAll("(region|status|segment) text", "$1 LowCardinality(String)");
-        peer.query("CREATE TABLE %s (%s) ENGINE = MergeTree ORDER BY id".formatted(name, columns));
-        peer.query(
-            "INSERT INTO %s SELECT * FROM file('%s/%s-*.csv', CSV, '%s')"
-                .formatted(name, dir, table, columns));
-        peer.query("OPTIMIZE TABLE " + name + " FINAL");
-      }
-      peer.query("SET join_use_nulls = 1, aggregate_functions_null_for_empty = 0");
-      return time(peer::query);
-    }
-  }
-
-  private Map<String, Timing> time(Database database) throws IOException, SQLException {
-    Map<String, Timing> timings = new LinkedHashMap<>();
-    for (String line :
-        Resources.readLines(
-            Resources.getResource(Shapes.class, "shapes.txt"), StandardCharsets.UTF_8)) {
-      String[] parts = line.split(": ", 2);
-      if (parts[0].matches(only)) {
-        database.query(parts[1]);
-        List<String> answer = database.query(parts[1]);
-        List<Double> millis = new ArrayList<>();
-        for (int run = 0; run < repeats; run++) {
-          long start = System.nanoTime();
-          List<String> again = database.query(parts[1]);
-          millis.add((System.nanoTime() - start) / 1e6);
-          answer = again.equals(answer) ? answer : List.of("two runs gave different answers");
+  private boolean compare(List<Suite> together, List<Table> tables, Path dir) throws Exception {
+    Map<Suite, Scores> scores = new EnumMap<>(Suite.class);
+    for (Name system : Stream.concat(Stream.of(Name.WINNOW), peers.stream()).distinct().toList()) {
+      Path own = Files.createDirectory(dir.resolve(lower(system)));
+      long start = System.nanoTime();
+      try (Database database = start(system, own)) {
+        database.load(tables);
+        System.out.printf("Loaded %s in %.0f ms%n", lower(system), millisSince(start));
+        for (Suite suite : together) {
+          time(database, queries(suite, system), scores.computeIfAbsent(suite, _ -> new Scores()));
         }
-        timings.put(
-            parts[0], new Timing(millis.stream().sorted().toList().get(repeats / 2), answer));
+      }
+      Folders.delete(own);
+    }
+    boolean right = true;
+    for (Map.Entry<Suite, Scores> suite : scores.entrySet()) {
+      right &= suite.getValue().print(lower(suite.getKey()));
+    }
+    return right;
+  }
+
+  private Database start(Name system, Path dir) throws IOException, SQLException {
+    return switch (system) {
+      case WINNOW -> {
+        if (url != null) {
+          yield new WinnowTables(Endpoints.parse(url), () -> {});
+        }
+        ProcessCluster cluster = setup.start(dir);
+        yield new WinnowTables(cluster.endpoints(), cluster::close);
+      }
+      case DUCKDB -> new DuckDb(dir);
+      case CLICKHOUSE -> new ClickHouseTables(dir);
+      case POSTGRESQL -> new PostgreSqlTables();
+    };
+  }
+
+  /** Each query's wordings: the system's own if it has any, or else the common one. */
+  private Map<String, List<String>> queries(Suite suite, Name system) throws IOException {
+    Map<String, List<String>> common = new LinkedHashMap<>();
+    Map<String, List<String>> own = new LinkedHashMap<>();
+    for (String line :
+        suite == Suite.TPCH
+            ? Tpch.queries(scale)
+            : Resources.readLines(
+                Resources.getResource(Shapes.class, lower(suite) + ".txt"),
+                StandardCharsets.UTF_8)) {
+      String[] parts = line.split(": ", 2);
+      String[] names = parts[0].split(" @", 2);
+      if (names[0].matches(only) && (names.length == 1 || names[1].contains(lower(system)))) {
+        (names.length == 1 ? common : own)
+            .computeIfAbsent(names[0], _ -> new ArrayList<>())
+            .add(parts[1]);
       }
     }
-    return timings;
+    common.putAll(own);
+    return common;
+  }
+
+  /** All queries are warmed before any is timed, since they share code that a JVM compiles. */
+  private void time(Database database, Map<String, List<String>> queries, Scores scores)
+      throws SQLException {
+    for (Database.Form form : database.forms()) {
+      database.query(form.choice());
+      Map<String, Timing> first = new LinkedHashMap<>();
+      queries.values().forEach(all -> all.forEach(sql -> first.put(sql, warm(database, sql))));
+      queries.forEach(
+          (name, wordings) ->
+              wordings.forEach(
+                  sql ->
+                      scores.add(
+                          name,
+                          form,
+                          median(database, sql, Objects.requireNonNull(first.get(sql))))));
+    }
+  }
+
+  private Timing warm(Database database, String sql) {
+    long start = System.nanoTime();
+    Timing timing;
+    do {
+      timing = once(database, sql);
+    } while (!timing.failed() && millisSince(start) < warmMillis);
+    return timing;
+  }
+
+  /** A quick query is run more often, for as long as it was warmed. */
+  private Timing median(Database database, String sql, Timing first) {
+    if (first.failed()) {
+      return first;
+    }
+    List<Double> millis = new ArrayList<>();
+    for (long start = System.nanoTime();
+        millis.size() < repeats || millisSince(start) < warmMillis; ) {
+      Timing again = once(database, sql);
+      if (again.failed()) {
+        return again;
+      }
+      if (!again.answer().equals(first.answer())) {
+        return new Timing(Double.NaN, List.of("two runs gave different answers"));
+      }
+      millis.add(again.millis());
+    }
+    return new Timing(millis.stream().sorted().toList().get(millis.size() / 2), first.answer());
+  }
+
+  private static Timing once(Database database, String sql) {
+    long start = System.nanoTime();
+    try {
+      List<String> answer = database.query(sql);
+      return new Timing(millisSince(start), answer);
+    } catch (SQLException failure) {
+      return new Timing(Double.NaN, List.of(String.valueOf(failure.getMessage())));
+    }
+  }
+
+  private static double millisSince(long start) {
+    return (double) (System.nanoTime() - start) / NANOS_PER_MILLI;
+  }
+
+  private static String lower(Enum<?> name) {
+    return name.name().toLowerCase(Locale.ROOT);
   }
 }

@@ -1,0 +1,63 @@
+package winnow.lab.peers;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.stream.Collectors;
+import winnow.lab.cluster.Sql;
+
+/**
+ * DuckDB in this process, so it pays for no network. Its duplicate-free form is a primary key with
+ * INSERT OR IGNORE, which costs a query nothing and gives it an index.
+ */
+final class DuckDb implements Database {
+  private final Connection connection;
+
+  DuckDb(Path dir) throws SQLException {
+    connection = DriverManager.getConnection("jdbc:duckdb:" + dir.resolve("duck.db"));
+    query("SET autoinstall_known_extensions = false");
+    query("SET threads = " + Runtime.getRuntime().availableProcessors());
+  }
+
+  @Override
+  public void load(List<Table> tables) throws SQLException {
+    query("CREATE SCHEMA plain");
+    for (Table table : tables) {
+      String files =
+          table.files().stream().map(file -> "'" + file + "'").collect(Collectors.joining(","));
+      Sql.execute(
+          connection,
+          """
+          CREATE TABLE plain.%1$s (%2$s);
+          INSERT INTO plain.%1$s FROM read_csv([%3$s], header = false, all_varchar = true, delim = ',', quote = '"');
+          %4$s;
+          INSERT OR IGNORE INTO %1$s FROM plain.%1$s ORDER BY %5$s
+          """
+              .formatted(table.name(), table.columns(), files, table.create(), table.key()));
+    }
+    Sql.execute(connection, "ANALYZE; CHECKPOINT");
+  }
+
+  @Override
+  public List<Form> forms() {
+    return List.of(
+        new Form("Duck key", "SET schema = 'main'", true),
+        new Form("Duck plain", "SET schema = 'plain'", false));
+  }
+
+  @Override
+  public List<String> query(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.setQueryTimeout(TIMEOUT_SECONDS);
+      return statement.execute(sql) ? Sql.rows(statement.getResultSet()) : List.of();
+    }
+  }
+
+  @Override
+  public void close() throws SQLException {
+    connection.close();
+  }
+}
