@@ -206,8 +206,8 @@ final class Regexes {
     StringBuilder out = new StringBuilder();
     int done = 0;
     for (MatchResult match : matches(text, regex, options)) {
+      Row.checkTextLength((long) out.length() + match.start() - done + with.length());
       expand(with, match, out.append(text, done, match.start()));
-      Row.checkTextLength(out.length());
       done = match.end();
     }
     return out.append(text, done, text.length()).toString();
@@ -234,8 +234,9 @@ final class Regexes {
       char next = at + 1 < with.length() && with.charAt(at) == '\\' ? with.charAt(at + 1) : ' ';
       if (next == '&' || (next >= '1' && next <= '9')) {
         int group = next == '&' ? 0 : next - '0';
-        out.append(group <= matcher.groupCount() ? Objects.toString(matcher.group(group), "") : "");
-        Row.checkTextLength(out.length());
+        String part = group <= matcher.groupCount() ? Objects.toString(matcher.group(group), "") : "";
+        Row.checkTextLength((long) out.length() + part.length());
+        out.append(part);
         at++;
       } else {
         out.append(with.charAt(at));

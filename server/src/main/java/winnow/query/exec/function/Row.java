@@ -102,7 +102,8 @@ public final class Row {
     if (length > MAX_TEXT_LENGTH) {
       throw new WinnowException(SqlState.LIMIT_EXCEEDED, "requested length too large");
     }
-    Effort.allocating(length);
+    // A builder doubles as it grows.
+    Effort.allocating(2 * length);
   }
 
   CallContext context() {

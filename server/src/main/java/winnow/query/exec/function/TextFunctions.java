@@ -160,13 +160,15 @@ final class TextFunctions {
     for (int at;
         !part.isEmpty() && (at = ByteSearch.indexOf(text, part, done)) >= 0;
         done = at + part.length()) {
-      Row.checkTextLength(out.append(text, done, at).append(with).length());
+      Row.checkTextLength((long) out.length() + at - done + with.length());
+      out.append(text, done, at).append(with);
     }
     return out.append(text, done, text.length()).toString();
   }
 
   private static String translate(String text, String from, String to) {
-    StringBuilder out = new StringBuilder();
+    Effort.allocating(2L * text.length());
+    StringBuilder out = new StringBuilder(text.length());
     text.codePoints()
         .forEach(
             character -> {
