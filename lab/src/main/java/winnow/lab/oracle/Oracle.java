@@ -31,6 +31,7 @@ final class Oracle {
 
   private static final List<String> ZONES = List.of("UTC", "America/New_York", "Asia/Kolkata");
   private static final String NOT_SUPPORTED = "0A000";
+  private static final int QUERIES_PER_JOIN = 6;
   private static final String TIMED_OUT = "57014";
 
   private final Connection winnow;
@@ -85,6 +86,10 @@ final class Oracle {
     Queries queries = new Queries(seed);
     for (int i = 0; i < count; i++) {
       compare(queries.next());
+    }
+    JoinQueries joins = new JoinQueries(seed);
+    for (int i = 0; i < count / QUERIES_PER_JOIN; i++) {
+      compare(new Case(joins.next(), false, true));
     }
   }
 

@@ -45,7 +45,8 @@ final class Scores {
     List<String> ours = own(query).answer;
     return !timing.failed()
         && ours.size() == timing.answer.size()
-        && IntStream.range(0, ours.size()).allMatch(i -> sameRow(ours.get(i), timing.answer.get(i)));
+        && IntStream.range(0, ours.size())
+            .allMatch(i -> sameRow(ours.get(i), timing.answer.get(i)));
   }
 
   private static boolean sameRow(String one, String other) {
@@ -81,10 +82,8 @@ final class Scores {
       for (Map.Entry<Form, Timing> cell : timings.row(query).entrySet()) {
         Timing timing = cell.getValue();
         boolean counts = agrees(query, timing);
-        System.out.printf(
-            Locale.ROOT,
-            counts ? "%11.1f" : "%11s",
-            counts ? timing.millis : timing.failed() ? "failed" : "differs");
+        String millis = String.format(Locale.ROOT, "%.1f", timing.millis);
+        System.out.printf("%11s", counts ? millis : timing.failed() ? "failed" : "differs");
         if (!counts) {
           notes.append("%s, %s: %.200s%n".formatted(query, cell.getKey().name(), timing.answer));
         }
@@ -103,7 +102,12 @@ final class Scores {
       System.out.printf(Locale.ROOT, " %s %.2f,", peer.name(), mean(peer::equals));
     }
     System.out.printf(Locale.ROOT, " best duplicate-free %.2f%n", mean(Form::duplicateFree));
-    System.out.println(!right ? "Some answers were WRONG." : forms.size() == 1 ? "No peer checked the answers." : "A peer confirmed every answer.");
+    System.out.println(
+        !right
+            ? "Some answers were WRONG."
+            : forms.size() == 1
+                ? "No peer checked the answers."
+                : "A peer confirmed every answer.");
     return right;
   }
 

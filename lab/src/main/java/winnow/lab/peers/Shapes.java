@@ -84,7 +84,9 @@ public final class Shapes implements Callable<Integer> {
   @Option(names = "--warm", description = "Milliseconds of untimed runs of each query, at least.")
   int warmMillis = 200;
 
-  @Option(names = "--url", description = "A running cluster. Tables of the same names are replaced.")
+  @Option(
+      names = "--url",
+      description = "A running cluster. Tables of the same names are replaced.")
   @Nullable String url;
 
   @Mixin Setup setup = new Setup(1, "4g");

@@ -38,8 +38,8 @@ record Table(
         (int) Math.ceilDiv(rows, FILE_ROWS),
         part ->
             LongStream.range((long) part * FILE_ROWS, Math.min(rows, (part + 1L) * FILE_ROWS))
-                    .mapToObj(line)
-                ::iterator);
+                .mapToObj(line)
+                .toList());
   }
 
   static List<Path> writeParts(Path prefix, int parts, IntFunction<Iterable<String>> lines) {

@@ -245,3 +245,23 @@ select w.id from w where not exists (select from u where u.venue = w.s || null a
 select k, count(distinct s), count(*), sum(amount), avg(i2), max(ts) from t group by k
 select b, sum(distinct k), avg(distinct k), count(i8) filter (where k > 99), avg(price) filter (where k > 20), sum(i2), bool_or(b) from t group by b
 select c, count(distinct d), avg(f4), avg(ts - timestamp '2024-01-01'), min(v), sum(case when b then amount else 0 end) from t group by c
+
+-- The first rows and the extremes of a stored column, and pages by key.
+SELECT d, id FROM t ORDER BY d DESC NULLS LAST, id LIMIT 7;
+SELECT ts FROM t ORDER BY ts DESC LIMIT 100;
+SELECT tz FROM t WHERE k > 20 ORDER BY tz NULLS FIRST LIMIT 40;
+SELECT i8 FROM t WHERE s LIKE 'a%' ORDER BY i8 LIMIT 5 OFFSET 2;
+SELECT edge FROM t ORDER BY edge DESC NULLS LAST LIMIT 3;
+SELECT min(ts), max(ts), min(i8), max(edge), min(edge), max(d) FROM t
+SELECT max(tz) FROM t WHERE k = 3
+SELECT min(d), max(i8) FROM t WHERE k > 1000
+SELECT max(date), min(id) FROM nothing
+SELECT id, k FROM t WHERE id > 977 ORDER BY id LIMIT 20;
+SELECT id, k FROM t WHERE id <= 977 ORDER BY id DESC LIMIT 20;
+SELECT account, tier FROM accounts WHERE account > '2' ORDER BY account LIMIT 9;
+SELECT venue, id FROM u WHERE (venue, id) > ('ab', 40) ORDER BY venue, id LIMIT 30;
+
+-- Keys of a join that lie far apart, or at the ends of their type.
+SELECT count(*), sum(b.k) FROM t a JOIN t b ON a.i8 = b.i8 WHERE a.id % 5 > 0 AND a.k IS NOT NULL
+SELECT count(*), sum(b.id) FROM t a JOIN t b ON a.ts = b.ts WHERE a.id < 1700
+SELECT count(*) FROM t WHERE edge IN (SELECT coalesce(edge, i8) FROM t WHERE id % 9 > 0 UNION ALL SELECT i8 FROM t WHERE id > 10)

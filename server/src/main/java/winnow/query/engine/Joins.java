@@ -42,6 +42,25 @@ final class Joins {
         original);
   }
 
+  /** A semi or anti join on keys alone, with each key of these right rows just once. */
+  static Plan.Join withDistinctRight(Plan.Join join, Plan right) {
+    List<Expr> values = join.keys().stream().map(Plan.JoinKey::right).toList();
+    List<Expr> columns = Expr.refs(Expr.types(values));
+    return new Plan.Join(
+        join.kind(),
+        join.left(),
+        values.isEmpty()
+            ? right
+            : new Plan.Aggregate(right, values, List.of(), Plan.Phase.COMPLETE),
+        IntStream.range(0, values.size())
+            .mapToObj(
+                i ->
+                    new Plan.JoinKey(
+                        join.keys().get(i).left(), columns.get(i), join.keys().get(i).nullsMatch()))
+            .toList(),
+        join.residual());
+  }
+
   /** An inner join whose right side is this one row, as a filter that a scan can prune by. */
   static Plan withOneRow(Plan.Join join, List<Batch> rows, Execution execution) {
     Batch row = rows.stream().filter(batch -> batch.rows() > 0).findAny().orElseThrow();

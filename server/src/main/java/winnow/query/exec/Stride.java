@@ -10,6 +10,7 @@ import winnow.base.row.Kind;
 import winnow.base.row.SqlState;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
+import winnow.query.exec.function.KeyFilter;
 import winnow.query.exec.memory.QueryTask;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Expr;
@@ -34,6 +35,7 @@ public final class Stride {
   private static boolean mayBeCostly(Expr expr) {
     return switch (expr) {
       case Expr.Ref _, Expr.Literal _, Expr.In _ -> false;
+      case Expr.Call call when KeyFilter.isTest(call) -> false;
       case Expr.Call call when call.function().equals("=") ->
           call.arguments().stream().anyMatch(Stride::mayBeCostly);
       default ->

@@ -16,6 +16,7 @@ import winnow.base.row.ObjectColumn;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.base.value.ValueWriter;
+import winnow.query.exec.function.KeyFilter;
 import winnow.query.plan.AggregateCall;
 import winnow.query.plan.Datum;
 import winnow.query.plan.Expr;
@@ -179,6 +180,8 @@ public final class PlanText {
       case Expr.Literal literal -> literal(literal);
       case Expr.Parameter parameter -> "$" + (parameter.index() + 1);
       case Expr.Cast cast -> text(cast.operand(), in) + "::" + cast.type();
+      case Expr.Call call when KeyFilter.isTest(call) ->
+          text(call.arguments().getFirst(), in) + " among a join's keys";
       case Expr.Call call -> call(call.function(), texts(call.arguments(), in));
       case Expr.In(Expr operand, List<Expr> values) ->
           text(operand, in)

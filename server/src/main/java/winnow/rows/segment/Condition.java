@@ -69,24 +69,49 @@ public sealed interface Condition {
 
   /** One of these ascending, distinct longs. */
   record AnyLong(int column, long[] values) implements OnLongs {
+    private static final int SHIFT = 49;
+    private static final int BITS = 1 << (Long.SIZE - SHIFT);
+
     @Override
     public int test(Column tested, int[] places) {
       long[] longs = ((LongColumn) tested).values();
-      long hashes = 0;
-      for (int i = 0; i < values.length && hashes != -1; i++) {
-        hashes |= bitOf(values[i]);
+      int rows = tested.size();
+      long least = Long.MAX_VALUE;
+      long greatest = Long.MIN_VALUE;
+      for (int row = 0; row < rows; row++) {
+        least = Math.min(least, longs[row]);
+        greatest = Math.max(greatest, longs[row]);
       }
-      int count = 0;
-      for (int row = 0, rows = tested.size(); row < rows; row++) {
-        if ((hashes & bitOf(longs[row])) != 0 && passes(longs[row])) {
-          places[count++] = row;
-        }
+      int from = placeOf(least);
+      int to = Math.max(from, Math.min(values.length, placeOf(greatest) + 1));
+      // A batch with a narrow range has a bit for each value. Others share bits, and need a search.
+      boolean exact = Long.compareUnsigned(greatest - least, BITS) < 0;
+      long factor = exact ? 1L << SHIFT : 0x9E3779B97F4A7C15L;
+      long[] bits = new long[BITS / Long.SIZE];
+      boolean marks = exact || to - from <= 2 * rows;
+      Arrays.fill(bits, marks ? 0 : -1);
+      for (int i = from; marks && i < to && values[i] <= greatest; i++) {
+        int bit = (int) ((values[i] * factor) >>> SHIFT);
+        bits[bit >>> 6] |= 1L << bit;
+      }
+      int likely = 0;
+      for (int row = 0; row < rows; row++) {
+        int bit = (int) ((longs[row] * factor) >>> SHIFT);
+        places[likely] = row;
+        likely += (int) (bits[bit >>> 6] >>> bit) & 1;
+      }
+      int count = exact ? likely : 0;
+      for (int i = count; i < likely; i++) {
+        places[count] = places[i];
+        count += Arrays.binarySearch(values, from, to, longs[places[i]]) >= 0 ? 1 : 0;
       }
       return withoutNulls(tested, places, count);
     }
 
-    private static long bitOf(long value) {
-      return 1L << ((value * 0x9E3779B97F4A7C15L) >>> 58);
+    /** The place of the first value that is not below this one. */
+    private int placeOf(long value) {
+      int found = Arrays.binarySearch(values, value);
+      return found >= 0 ? found : -found - 1;
     }
 
     @Override
@@ -96,8 +121,7 @@ public sealed interface Condition {
 
     @Override
     public boolean passesAny(long min, long max) {
-      int found = Arrays.binarySearch(values, min);
-      int next = found >= 0 ? found : -found - 1;
+      int next = placeOf(min);
       return next < values.length && values[next] <= max;
     }
 

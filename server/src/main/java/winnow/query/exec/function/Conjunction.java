@@ -44,7 +44,8 @@ public final class Conjunction {
 
   public Conjunction(Expr condition, Compiler compiler) {
     List<Expr> conjuncts = new ArrayList<>(condition.conjuncts());
-    conjuncts.sort(Comparator.comparing(term -> range(term) == null));
+    conjuncts.sort(
+        Comparator.comparingInt(term -> range(term) != null ? 0 : KeyFilter.isTest(term) ? 1 : 2));
     for (Expr term : conjuncts) {
       Range range = range(term);
       if (range == null) {

@@ -234,7 +234,8 @@ final class Regexes {
       char next = at + 1 < with.length() && with.charAt(at) == '\\' ? with.charAt(at + 1) : ' ';
       if (next == '&' || (next >= '1' && next <= '9')) {
         int group = next == '&' ? 0 : next - '0';
-        String part = group <= matcher.groupCount() ? Objects.toString(matcher.group(group), "") : "";
+        String part =
+            group <= matcher.groupCount() ? Objects.toString(matcher.group(group), "") : "";
         Row.checkTextLength((long) out.length() + part.length());
         out.append(part);
         at++;

@@ -32,7 +32,8 @@ public final class Selective {
           "is not null",
           "coalesce",
           "nullif",
-          "abs");
+          "abs",
+          KeyFilter.FUNCTION);
 
   private final Expr expr;
   private final BitSet read;

@@ -11,7 +11,7 @@ public final class Hashes {
 
   private Hashes() {}
 
-  static long mix(long value) {
+  public static long mix(long value) {
     return (Math.multiplyHigh(value, ODD) ^ (value * ODD)) * 0xD6E8FEB86659FD93L;
   }
 

@@ -1,6 +1,7 @@
 package winnow.query.sql.rel;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import winnow.query.plan.Expr;
 /** Finds the simple conditions that hide in, or follow from, the written ones. */
 final class Conditions {
   private static final int MAX_EQUALITIES = 100;
+  private static final int MAX_ARMS = 16;
 
   private Conditions() {}
 
@@ -35,6 +37,28 @@ final class Conditions {
             or.operands(),
             arm -> Expr.and(arm.conjuncts().stream().filter(t -> !common.contains(t)).toList()));
     return Rel.concat(List.copyOf(common), List.of(Typing.call("or", arms)));
+  }
+
+  /** From {@code (a AND x) OR (b AND y)} follows {@code a OR b}, which may read only these. */
+  static List<Expr> ofAllArms(List<Expr> terms, BitSet variables) {
+    List<Expr> implied = new ArrayList<>();
+    for (Expr term : terms) {
+      if (Exprs.isCall(term, "or") && term.operands().size() <= MAX_ARMS) {
+        List<Expr> arms = Expr.map(term.operands(), arm -> safePart(arm, variables));
+        if (!arms.contains(Expr.Literal.TRUE)) {
+          implied.addAll(terms(Typing.call("or", arms)));
+        }
+      }
+    }
+    return implied;
+  }
+
+  private static Expr safePart(Expr arm, BitSet variables) {
+    return Expr.and(
+        arm.conjuncts().stream()
+            .filter(term -> Exprs.readsAny(term, variables) && Exprs.readsOnly(term, variables))
+            .filter(Exprs::revealsNothing)
+            .toList());
   }
 
   /** From {@code a = b} and {@code a = 5} follows {@code b = 5}; the same for IN. */

@@ -19,12 +19,12 @@ import winnow.query.sql.rel.Rel.Def;
 public final class PushDown {
 
   private final RelVariables variables;
-  private final JoinOrder joinOrder;
+  private final ToLongFunction<Table> tableRows;
   private final Map<Integer, Integer> sharedUses = new HashMap<>();
 
   private PushDown(RelVariables variables, ToLongFunction<Table> tableRows) {
     this.variables = variables;
-    this.joinOrder = new JoinOrder(tableRows);
+    this.tableRows = tableRows;
   }
 
   /** Conditions go down before subqueries become joins too, so that fewer rows ask for them. */
@@ -61,7 +61,7 @@ public final class PushDown {
           case Rel.Filter filter -> {
             rest = new ArrayList<>(Conditions.terms(filter.condition()));
             List<Expr> steady = remove(rest, term -> !Typing.isVolatile(term));
-            yield push(filter.input(), Rel.concat(steady, conditions));
+            yield push(filter.input(), Rel.concat(steady, conditions).stream().distinct().toList());
           }
           case Rel.Limit limit -> limit(limit);
           case Rel.Sort sort -> into(sort, remove(rest, _ -> true));
@@ -202,7 +202,11 @@ public final class PushDown {
     List<Expr> terms = flat.terms();
     List<Expr> unsteady = remove(terms, Typing::isVolatile);
     terms.addAll(Conditions.implied(terms));
-    inputs.replaceAll(input -> push(input, removeWithin(terms, input)));
-    return flat.restore(Rel.filter(joinOrder.join(inputs, terms), unsteady));
+    inputs.replaceAll(
+        input -> {
+          List<Expr> own = removeWithin(terms, input);
+          return push(input, Rel.concat(own, Conditions.ofAllArms(terms, input.yielded())));
+        });
+    return flat.restore(Rel.filter(JoinOrder.join(inputs, terms, tableRows), unsteady));
   }
 }

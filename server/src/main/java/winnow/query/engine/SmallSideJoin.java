@@ -1,0 +1,163 @@
+package winnow.query.engine;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
+import winnow.base.row.Batch;
+import winnow.query.engine.SmallSideChoice.Guess;
+import winnow.query.exec.memory.Reservation;
+import winnow.query.plan.Expr;
+import winnow.query.plan.Plan;
+
+/**
+ * Places joins. It runs the side that looks smaller. If that is small, its keys narrow the other
+ * side's scans, and it is sent to the holders. Otherwise both sides are shuffled.
+ */
+final class SmallSideJoin {
+  private static final int SMALL_ROWS = 1 << 16;
+  private static final long SMALL_BYTES = 4 << 20;
+  private static final int MOST_ROWS = 1 << 20;
+  private static final long MOST_BYTES = 32 << 20;
+  private static final int BYTES_PER_ROW = 64;
+
+  /** A side that keeps more of its table than this would hardly narrow the other. */
+  private static final double SELECTIVE = 0.25;
+
+  /** As {@link PlanSplitter} places any plan. */
+  interface Placing {
+    /** {@code summed} says whether the rows go straight into an aggregate. */
+    Plan place(Plan plan, boolean summed);
+  }
+
+  private final Query query;
+  private final Placing placing;
+  private final UnaryOperator<Plan> seal;
+  private final Map<Integer, List<Batch>> smallSides;
+  private final SmallSideChoice choice;
+
+  /** Each side that is read whole is put in {@code smallSides}, under the id of its input. */
+  SmallSideJoin(
+      Query query,
+      Placing placing,
+      UnaryOperator<Plan> seal,
+      Map<Integer, List<Batch>> smallSides) {
+    this.query = query;
+    this.placing = placing;
+    this.seal = seal;
+    this.smallSides = smallSides;
+    this.choice = new SmallSideChoice(query);
+  }
+
+  Plan place(Plan.Join join, boolean summed) {
+    boolean leftIsSmaller =
+        2 * choice.guess(join.left()).rows() < choice.guess(join.right()).rows();
+    if (leftIsSmaller && join.kind().yieldsRight()) {
+      Plan.Project swapped = Joins.swapSides(join);
+      return new Plan.Project(place((Plan.Join) swapped.input(), false, summed), swapped.outputs());
+    }
+    return place(join, leftIsSmaller, summed);
+  }
+
+  private Plan place(Plan.Join join, boolean leftIsSmaller, boolean summed) {
+    Plan smaller = leftIsSmaller ? join.left() : join.right();
+    Plan larger = leftIsSmaller ? join.right() : join.left();
+    boolean mayBroadcast = !leftIsSmaller && !join.kind().keepsRight();
+    Guess expected = choice.guess(smaller);
+    Plan open = placing.place(smaller, false);
+    Pulled rows =
+        pull(seal.apply(open), expected, () -> worthwhile(join, leftIsSmaller, summed, expected));
+    List<Batch> batches = rows.batches();
+    Plan.Input small = query.input(smaller.types(), rows);
+    if (rows.isWhole()
+        && rows.rows() == 1
+        && !leftIsSmaller
+        && join.kind() == Plan.JoinKind.INNER) {
+      return placing.place(Joins.withOneRow(join, batches, query.execution()), summed);
+    }
+    boolean broadcast = false;
+    boolean shuffles = !rows.isWhole();
+    if (rows.isWhole()) {
+      smallSides.put(small.id(), batches);
+      SmallSide side = new SmallSide(query, join, leftIsSmaller, batches);
+      broadcast = mayBroadcast && side.hasFewMatches(summed);
+      larger =
+          new SmallSideKeys(query, side, choice, (double) rows.rows() / expected.unfiltered())
+              .narrow(larger, broadcast);
+      boolean staysLarge = !mayBroadcast && choice.guess(larger).rows() > 2.0 * (double) minRows();
+      shuffles = staysLarge && rows.rows() > smallRows();
+      if (staysLarge && !shuffles && leftIsSmaller && join.residual().equals(Expr.Literal.TRUE)) {
+        Plan.Join once = Joins.withDistinctRight(join, larger);
+        Plan keys = seal.apply(placing.place(once.right(), false));
+        return new Plan.Join(once.kind(), small, keys, once.keys(), once.residual());
+      }
+    }
+    Plan large = placing.place(larger, summed);
+    Plan shuffled =
+        shuffles
+            ? Shuffling.join(join, leftIsSmaller ? open : large, leftIsSmaller ? large : open)
+            : null;
+    if (shuffled != null) {
+      rows.close();
+      smallSides.remove(small.id());
+      return shuffled;
+    }
+    if (!broadcast) {
+      large =
+          rows.isWhole() && mayBroadcast
+              ? query.shared().shuffling().inParts(query, large, seal)
+              : seal.apply(large);
+    }
+    return new Plan.Join(
+        join.kind(),
+        leftIsSmaller ? small : large,
+        leftIsSmaller ? large : small,
+        join.keys(),
+        join.residual());
+  }
+
+  private long minRows() {
+    return query.shared().shuffling().minRows();
+  }
+
+  private long smallRows() {
+    return Math.min(SMALL_ROWS, minRows());
+  }
+
+  /**
+   * How many rows of the smaller side are worth reading whole, to be sent to every node or to
+   * narrow the other side. Each request to a holder carries them, so very many pay only where an
+   * aggregate lets one request cover many rows.
+   */
+  private long worthwhile(Plan.Join join, boolean leftIsSmaller, boolean summed, Guess smaller) {
+    boolean mayBroadcast = !leftIsSmaller && !join.kind().keepsRight();
+    boolean useful =
+        mayBroadcast
+            ? summed || choice.guess(join).rows() <= MOST_ROWS
+            : join.kind() != Plan.JoinKind.FULL
+                && smaller.rows() <= SELECTIVE * smaller.unfiltered();
+    Guess larger = choice.guess(leftIsSmaller ? join.right() : join.left());
+    // The filters may well keep more than is guessed, and the scan's rows gain from its keys too.
+    double spared = Math.sqrt(larger.rows() * larger.unfiltered());
+    double most = Math.min(MOST_ROWS, (double) minRows() * (mayBroadcast && summed ? 4 : 1));
+    // A row costs each node that it is sent to about what one shuffle of it would.
+    int nodes = query.state().cluster().active().size();
+    return useful ? (long) Math.min(most, spared / Math.max(1, nodes - 1)) : 0;
+  }
+
+  /** The start of the smaller side: all of it if it is small, or worth it. */
+  private Pulled pull(Plan sealed, Guess expected, LongSupplier worthwhile) {
+    Pulled rows = new Pulled(query.run(sealed), smallRows(), SMALL_BYTES);
+    long most = rows.isWhole() ? 0 : worthwhile.getAsLong();
+    if (most == 0 || expected.rows() > 2.0 * (double) most) {
+      return rows;
+    }
+    // It stays reserved while the query runs, so that few such tables are on the nodes at once.
+    Reservation memory = query.execution().scratch().reserve();
+    if (memory.tryResizeIfPlenty(most * BYTES_PER_ROW)) {
+      rows.pull(most, Math.min(MOST_BYTES, most * BYTES_PER_ROW));
+      memory.tryResize(rows.isWhole() ? rows.rows() * BYTES_PER_ROW : 0);
+    }
+    return rows;
+  }
+}
