@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import winnow.base.host.Settings;
 import winnow.base.row.Batch;
@@ -59,6 +60,22 @@ class SmallStatementsTest {
     assertThat(eager.meanMillis()).isLessThan(10);
   }
 
+  @Test
+  void aSingleRowDoesNotLingerBehindBatches() {
+    start(0, 0, 0);
+    for (int feed = 0; feed < 5; feed++) {
+      send(feed, 2_000, 0, new Answers());
+    }
+    Answers single = start(5, 5, 100);
+    Answers dozens = new Answers();
+    for (int feed = 10; feed < 15; feed++) {
+      send(feed, 50, 100, dozens);
+    }
+    measure(single);
+
+    assertThat(single.meanMillis()).isLessThan(dozens.meanMillis() - 2);
+  }
+
   /** Returns the rounds in a second. */
   private long measure(Answers answers) {
     world.runFor(3_000);
@@ -79,24 +96,24 @@ class SmallStatementsTest {
     }
     Answers answers = new Answers();
     for (int feed = firstFeed; feed < firstFeed + feeds; feed++) {
-      send(feed, longestPauseMillis, answers);
+      send(feed, 1, longestPauseMillis, answers);
     }
     return answers;
   }
 
-  private void send(int feed, int longestPauseMillis, Answers answers) {
+  private void send(int feed, int rows, int longestPauseMillis, Answers answers) {
     world.after(
         world.random().nextInt(longestPauseMillis + 1),
         () -> {
           long sentMillis = world.nowMillis();
           writers
               .get(world.nodes().get(feed % 5).host())
-              .write(feed, table, Batch.of(LongColumn.of(nextId++)))
+              .write(feed, table, Batch.of(LongColumn.of(LongStream.generate(() -> nextId++).limit(rows).toArray())))
               .thenRun(
                   () -> {
                     answers.count++;
                     answers.millis += world.nowMillis() - sentMillis;
-                    send(feed, longestPauseMillis, answers);
+                    send(feed, rows, longestPauseMillis, answers);
                   });
         });
   }

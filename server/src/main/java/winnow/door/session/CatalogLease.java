@@ -11,8 +11,8 @@ import winnow.cluster.ledger.OrderCommand;
 
 /**
  * Spares writes a linearizable read of their own, which costs more than a small statement's rows. A
- * write may rely on a read that began a moment ago, because a change to tables or roles is
- * acknowledged only after a longer moment.
+ * write may rely on a read that began a moment ago, or on an entry that the leader stamped a moment
+ * ago, because a change to tables or roles is acknowledged only after a longer moment.
  *
  * <p>The clocks decide only whether such a write succeeds at its first try. A fence is committed
  * before the change is acknowledged, and then the ledger numbers no rows whose writer has not
@@ -21,8 +21,8 @@ import winnow.cluster.ledger.OrderCommand;
 final class CatalogLease {
   static final long MILLIS = 20;
 
-  /** The margin is for clocks that run at different rates. */
-  private static final Duration OUTLASTING = Duration.ofMillis(MILLIS * 3 / 2);
+  /** There an entry or a read takes longer than {@link #MILLIS} to reach a node. */
+  private static final long LARGE_CLUSTER_MILLIS = 200;
 
   private final Host host;
   private final Ledger ledger;
@@ -37,19 +37,28 @@ final class CatalogLease {
   LedgerState renew() {
     long startMillis = host.nowMillis();
     LedgerState state = WinnowException.await(ledger.read());
-    endMillis.accumulateAndGet(startMillis + MILLIS, Math::max);
+    endMillis.accumulateAndGet(startMillis + millis(), Math::max);
     return state;
   }
 
   /** Whether this node's state has every change to tables and roles that is acknowledged by now. */
   boolean holds() {
-    return host.nowMillis() < endMillis.get();
+    long stampMillis = ledger.state().timeline().clockMillis();
+    long wallMillis = host.wallMillis();
+    // A stamp far in the future shows only that the clocks differ.
+    return host.nowMillis() < endMillis.get()
+        || (stampMillis < wallMillis + millis() && stampMillis > wallMillis - millis());
   }
 
   /** Returns once every later write, through any node, obeys the catalog that this node has now. */
   void enforce() {
     long index = ledger.state().index();
-    Uninterruptibles.sleepUninterruptibly(OUTLASTING);
+    // The margin is for clocks that differ.
+    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(millis() * 3 / 2));
     WinnowException.await(ledger.propose(new OrderCommand.Fence(index)));
+  }
+
+  private long millis() {
+    return host.patience().isLargeCluster() ? LARGE_CLUSTER_MILLIS : MILLIS;
   }
 }

@@ -42,6 +42,10 @@ final class FeedMeters {
     unjudged.add(new Stored(counters.resends(), extent, endRow - part.rows(), endRow, endSeq));
   }
 
+  boolean awaitsVerdicts() {
+    return !unjudged.isEmpty();
+  }
+
   void follow(LedgerState state) {
     while (!unjudged.isEmpty() && unjudged.getFirst().endSeq() <= state.watermark()) {
       Stored stored = unjudged.removeFirst();

@@ -55,7 +55,7 @@ final class PendingWrite {
     return arrivalMillis;
   }
 
-  /** Whether its feed's rate is set by the time to each answer. */
+  /** See {@link Trickle.Urge#IMPATIENT}. */
   boolean isImpatient() {
     return impatient;
   }

@@ -7,7 +7,8 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import winnow.base.host.Callbacks;
+import java.util.concurrent.atomic.AtomicInteger;
+import winnow.base.row.WinnowException;
 import winnow.rows.store.Append;
 
 /** Carries one extent's blocks to all its holders, without waiting between appends. */
@@ -76,8 +77,9 @@ final class Replication {
     List<Integer> holders = links.stream().map(link -> link.holder).toList();
     long bytes = append.blocks().stream().mapToLong(block -> block.length).sum();
     var answers = context.host().network().callAll(holders, append, bytes, timeoutMillis());
+    AtomicInteger awaited = new AtomicInteger(links.size());
     for (int i = 0; i < links.size(); i++) {
-      await(links.get(i), sent, answers.get(i));
+      await(links.get(i), sent, answers.get(i), awaited);
     }
   }
 
@@ -123,35 +125,48 @@ final class Replication {
   }
 
   private void call(Link link, Sent sent) {
-    await(link, sent, context.host().network().call(link.holder, sent.append, timeoutMillis()));
+    var answer = context.host().network().call(link.holder, sent.append, timeoutMillis());
+    await(link, sent, answer, new AtomicInteger(1));
   }
 
   private long timeoutMillis() {
     return isLargeCluster() ? LARGE_CALL_MILLIS : context.host().patience().millis(CALL_MILLIS);
   }
 
-  private void await(Link link, Sent sent, CompletableFuture<Append.Stored> answer) {
-    Callbacks.on(
-        context.loop(),
-        answer,
-        stored -> answered(link, sent, stored),
-        failure -> {
-          if (awaits(link, sent)) {
-            listener.failed(link.holder, failure.getMessage());
-          }
-        });
+  /** A good answer wakes the loop only if it is the last of those {@code awaited} together. */
+  private void await(
+      Link link, Sent sent, CompletableFuture<Append.Stored> answer, AtomicInteger awaited) {
+    Mailbox mailbox = context.mailbox();
+    var _ =
+        answer.whenComplete(
+            (stored, failure) -> {
+              long millis = now();
+              mailbox.post(
+                  failure == null
+                      ? () -> answered(link, sent, stored, millis)
+                      : () -> failed(link, sent, failure));
+              if (awaited.decrementAndGet() == 0 || failure != null || stored.rows() < sent.endRow) {
+                mailbox.wake();
+              }
+            });
+  }
+
+  private void failed(Link link, Sent sent, Throwable failure) {
+    if (awaits(link, sent)) {
+      listener.failed(link.holder, WinnowException.of(failure).getMessage());
+    }
   }
 
   private boolean awaits(Link link, Sent sent) {
     return !stopped && link.durableRows < sent.endRow;
   }
 
-  private void answered(Link link, Sent sent, Append.Stored stored) {
+  private void answered(Link link, Sent sent, Append.Stored stored, long millis) {
     if (!awaits(link, sent)) {
       return;
     }
     if (stored.rows() >= sent.endRow) {
-      advance(link, stored.rows());
+      advance(link, stored.rows(), millis);
     } else if (!link.resending) {
       link.resending = true;
       context.loop().after(RESEND_MILLIS, () -> resend(link));
@@ -167,9 +182,9 @@ final class Replication {
     }
   }
 
-  private void advance(Link link, int rows) {
+  private void advance(Link link, int rows, long millis) {
     link.durableRows = rows;
-    link.progressMillis = now();
+    link.progressMillis = millis;
     for (Sent sent : pending) {
       if (sent.endRow <= rows && !sent.storedSomewhere) {
         sent.storedSomewhere = true;
@@ -183,7 +198,7 @@ final class Replication {
     int before = pending.size();
     while (!pending.isEmpty() && pending.getFirst().endRow <= everywhere) {
       Sent stored = pending.removeFirst();
-      context.holders().noteLag(now() - stored.firstStoredMillis);
+      context.holders().noteLag(millis - stored.firstStoredMillis);
       context.waits().durable().record(now() - stored.sentMillis, MILLISECONDS);
     }
     if (pending.size() < before) {

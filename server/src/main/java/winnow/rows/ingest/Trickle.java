@@ -7,7 +7,7 @@ import java.util.Map;
  * Tells which writes can wait for company. An append and a round cost the same for one row as for
  * hundreds, so when a node takes many tiny writes and little else, those of feeds that pause anyway
  * leave on a beat. It is in the time of day, so that all nodes' appends share a round. A feed that
- * sends again as soon as it is answered is never held, since that would set its rate.
+ * sends again as soon as it is answered is never held, since that would set its rate. Safe from any thread.
  */
 final class Trickle {
   static final long BEAT_MILLIS = 32;
@@ -17,10 +17,19 @@ final class Trickle {
   private static final long FORGET_MILLIS = 10_000;
   private static final long AT_ONCE_MILLIS = 4;
   private static final long SMALL_COST = 128 << 10;
+  private static final long TINY_COST = 2 << 10;
   private static final int MOST_FEEDS = 20_000;
 
   /** Feeds that send at random come back at once now and then, but seldom this often in a row. */
   private static final int EAGER_STREAK = 3;
+
+  enum Urge {
+    /** For the next beat. */
+    CAN_WAIT,
+    USUAL,
+    /** It has only a few rows, or it is small and its feed waited for nothing but its last answer. */
+    IMPATIENT
+  }
 
   private static final class Feed {
     long activeMillis;
@@ -33,17 +42,18 @@ final class Trickle {
   private long cost;
   private boolean on;
 
-  /** Whether a write is small, and its feed was waiting for nothing but its last answer. */
-  boolean isImpatient(long feedId, long writeCost, long nowMillis) {
+  /** Notes a write, and says how soon it should leave. */
+  synchronized Urge note(long feedId, long writeCost, long nowMillis) {
     Feed feed = feeds.get(feedId);
-    return writeCost < SMALL_COST
-        && feed != null
-        && feed.answered
-        && nowMillis - feed.activeMillis <= AT_ONCE_MILLIS;
+    boolean cameBackAtOnce =
+        feed != null && feed.answered && nowMillis - feed.activeMillis <= AT_ONCE_MILLIS;
+    if (canWait(feedId, writeCost, nowMillis)) {
+      return Urge.CAN_WAIT;
+    }
+    return writeCost < (cameBackAtOnce ? SMALL_COST : TINY_COST) ? Urge.IMPATIENT : Urge.USUAL;
   }
 
-  /** Notes a write, and says whether it can wait for the beat. */
-  boolean canWait(long feedId, long writeCost, long nowMillis) {
+  private boolean canWait(long feedId, long writeCost, long nowMillis) {
     writes++;
     cost += writeCost;
     Feed feed = feeds.get(feedId);
@@ -61,7 +71,7 @@ final class Trickle {
     return on && feed.streak < EAGER_STREAK && cost < MOST_COST_PER_SECOND;
   }
 
-  void answered(long feedId, long nowMillis) {
+  synchronized void answered(long feedId, long nowMillis) {
     Feed feed = feeds.get(feedId);
     if (feed != null) {
       feed.activeMillis = nowMillis;
@@ -70,7 +80,7 @@ final class Trickle {
   }
 
   /** Called once a second. */
-  void tick(long nowMillis) {
+  synchronized void tick(long nowMillis) {
     on = writes >= LEAST_WRITES_PER_SECOND && cost < MOST_COST_PER_SECOND;
     writes = 0;
     cost = 0;

@@ -40,6 +40,13 @@ public final class Writer implements Ingest {
   private final Trickle trickle = new Trickle();
   private final List<PendingWrite> held = new ArrayList<>();
   private Loop.Timer beat = () -> {};
+
+  /** Whether the beat will wake the loop. */
+  private volatile boolean beating;
+
+  /** Whether anything waits for the ledger's next entry. */
+  private volatile boolean attentive;
+
   private boolean excusedLastCheck;
   private boolean checking;
   private boolean pumping;
@@ -62,6 +69,7 @@ public final class Writer implements Ingest {
             new WriterContext(
                 host,
                 loop,
+                new Mailbox(loop),
                 ledger,
                 reports,
                 limits,
@@ -72,7 +80,7 @@ public final class Writer implements Ingest {
                 new HolderChoice(host, ledger, limits.slowMillis()),
                 Waits.of(host.meters()),
                 new FeedMeters(host.meters())));
-    ledger.subscribe(loop, writer::follow);
+    ledger.replica().subscribe(writer::postEntry, writer::follow);
     loop.every(SWEEP_MILLIS, writer::sweep);
     return writer;
   }
@@ -88,22 +96,37 @@ public final class Writer implements Ingest {
     long feed = write.feed();
     int rows = pending.rows();
     rowsOffered.increment(rows);
-    context.loop().execute(() -> offer(pending));
+    post(pending);
     return pending.acknowledgement().thenCompose(endSeq -> replays.hold(feed, rows, endSeq));
   }
 
-  private void offer(PendingWrite write) {
+  private void post(PendingWrite write) {
+    long feed = write.feed();
+    Trickle.Urge urge = trickle.note(feed, write.cost(), write.arrivalMillis());
+    write.setImpatient(urge == Trickle.Urge.IMPATIENT);
+    var _ =
+        write.acknowledgement().thenRun(() -> trickle.answered(feed, context.host().nowMillis()));
+    context.mailbox().post(() -> offer(write, urge == Trickle.Urge.CAN_WAIT));
+    if (urge != Trickle.Urge.CAN_WAIT || !beating) {
+      context.mailbox().wake();
+    }
+  }
+
+  private void postEntry(Runnable following) {
+    context.mailbox().post(following);
+    if (attentive) {
+      context.mailbox().wake();
+    }
+  }
+
+  private void offer(PendingWrite write, boolean canWait) {
     if (context.admission().waitingCost() > maxWaitingCost) {
       write.fail(
           new WinnowException(
               SqlState.UNAVAILABLE, "too many rows are waiting on this node", "Try again."));
       return;
     }
-    long feed = write.feed();
-    var _ =
-        write.acknowledgement().thenRun(() -> trickle.answered(feed, context.host().nowMillis()));
-    write.setImpatient(trickle.isImpatient(feed, write.cost(), context.host().nowMillis()));
-    if (trickle.canWait(feed, write.cost(), context.host().nowMillis())) {
+    if (canWait) {
       holdForBeat(write);
       return;
     }
@@ -116,22 +139,24 @@ public final class Writer implements Ingest {
   private void holdForBeat(PendingWrite write) {
     if (held.isEmpty()) {
       long sinceBeat = Math.floorMod(context.host().wallMillis(), Trickle.BEAT_MILLIS);
-      beat =
-          context
-              .loop()
-              .after(
-                  Trickle.BEAT_MILLIS - sinceBeat,
-                  () -> {
-                    releaseHeld();
-                    pump();
-                  });
+      beat = context.loop().after(Trickle.BEAT_MILLIS - sinceBeat, this::onBeat);
+      beating = true;
     }
     held.add(write);
+  }
+
+  private void onBeat() {
+    context.mailbox().empty();
+    releaseHeld();
+    pump();
   }
 
   private void releaseHeld() {
     if (!held.isEmpty()) {
       beat.cancel();
+      beating = false;
+      // For a write whose sender has just counted on the beat.
+      context.mailbox().wake();
       held.forEach(context.admission()::offer);
       held.clear();
     }
@@ -171,6 +196,11 @@ public final class Writer implements Ingest {
     } while (closeBeforeRefused());
     context.joints().pump();
     busy.values().removeIf(table -> !table.isBusy());
+    boolean wasAttentive = attentive;
+    attentive = !busy.isEmpty() || context.feeds().awaitsVerdicts();
+    if (attentive && !wasAttentive) {
+      context.mailbox().wake();
+    }
     if (!busy.isEmpty() && !checking) {
       checking = true;
       context.loop().after(CHECK_MILLIS, () -> check(now));
@@ -205,6 +235,7 @@ public final class Writer implements Ingest {
   }
 
   private void check(long scheduledMillis) {
+    context.mailbox().empty();
     checking = false;
     context.deadlines().observe();
     // After a pause of this node's own, answers are waiting to be read, and nobody else is to
@@ -221,6 +252,7 @@ public final class Writer implements Ingest {
 
   /** Closes the open extents that nobody will write: this node's strays, and a silent writer's. */
   private void sweep() {
+    context.mailbox().empty();
     trickle.tick(context.host().nowMillis());
     Ledger ledger = context.ledger();
     LedgerState state = ledger.state();

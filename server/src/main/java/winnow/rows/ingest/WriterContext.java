@@ -9,6 +9,7 @@ import winnow.verdict.round.Reports;
 record WriterContext(
     Host host,
     Loop loop,
+    Mailbox mailbox,
     Ledger ledger,
     Reports reports,
     Limits limits,

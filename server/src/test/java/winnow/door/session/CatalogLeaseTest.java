@@ -7,11 +7,14 @@ import static winnow.door.session.Jdbc.run;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.cluster.ledger.Stamp;
+import winnow.cluster.ledger.Timeline;
 
 class CatalogLeaseTest {
   private static final int STATEMENTS = 200;
@@ -57,6 +60,20 @@ class CatalogLeaseTest {
       run(db, "INSERT INTO t VALUES (1)", "DROP TABLE IF EXISTS gone");
       assertThat(node.sessions.lease().holds()).isFalse();
     }
+  }
+
+  @Test
+  void aStampStandsForAReadOnlyWhileItIsAboutNow() {
+    node.host().patience().setLargeCluster(true);
+    CatalogLease lease = new CatalogLease(node.host(), node);
+    Map<Long, Boolean> holds = Map.of(-300L, false, 0L, true, 60_000L, false);
+    holds.forEach(
+        (aheadMillis, expected) -> {
+          long millis = node.host().wallMillis() + aheadMillis;
+          Timeline stamped = new Timeline(0, List.of(new Stamp(millis, millis, 0, 0, 0, false)));
+          node.replica().install(node.state().at(node.state().index() + 1).with(stamped));
+          assertThat(lease.holds()).as("%d ms ahead", aheadMillis).isEqualTo(expected);
+        });
   }
 
   @Test
