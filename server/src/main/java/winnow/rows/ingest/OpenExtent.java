@@ -1,5 +1,10 @@
 package winnow.rows.ingest;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import winnow.cluster.ledger.Volumes;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
@@ -48,6 +53,7 @@ final class OpenExtent implements Replication.Listener {
   private double roundsShare;
   private boolean closing;
   private boolean ended;
+  private @Nullable CompletableFuture<Map<Long, Frozen>> archived;
 
   /**
    * @param doubts {@link HolderChoice#doubts} when the holders were chosen
@@ -172,7 +178,18 @@ final class OpenExtent implements Replication.Listener {
       roundsShare = (double) extent.seqs().runs() / mayHave;
       acknowledge(extent.rows(), end -> extent.seqs().seqAt(end - 1) + 1);
     } else {
-      Frozen segment = state.extents().frozenOf(table).get(id);
+      Map<Long, Frozen> segments = state.extents().frozenOf(table);
+      if (!unnumbered.isEmpty() && state.extents().mayHaveArchived(table, id)) {
+        // Only a volume can tell whether these rows were numbered. A later state finds its answer.
+        if (archived == null || archived.isCompletedExceptionally()) {
+          archived = new Volumes(context.host(), context.ledger()).segments(state, table, List.of(id));
+        }
+        if (archived.state() != Future.State.SUCCESS) {
+          return false;
+        }
+        segments = archived.resultNow();
+      }
+      Frozen segment = segments.get(id);
       if (segment != null) {
         // The state that numbered these rows was skipped. The extent's end is a safe bound.
         acknowledge(segment.rows(), _ -> segment.endSeq());
