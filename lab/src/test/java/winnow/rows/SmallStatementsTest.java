@@ -108,7 +108,11 @@ class SmallStatementsTest {
           long sentMillis = world.nowMillis();
           writers
               .get(world.nodes().get(feed % 5).host())
-              .write(feed, table, Batch.of(LongColumn.of(LongStream.generate(() -> nextId++).limit(rows).toArray())))
+              .write(
+                  feed,
+                  table,
+                  Batch.of(
+                      LongColumn.of(LongStream.generate(() -> nextId++).limit(rows).toArray())))
               .thenRun(
                   () -> {
                     answers.count++;

@@ -17,7 +17,6 @@ import winnow.cluster.ledger.CatalogCommit;
 import winnow.door.session.PendingRows.Chunk;
 import winnow.rows.ingest.RowWrite;
 import winnow.rows.store.LogBlock;
-import winnow.verdict.round.SlowStart;
 
 /** Hands a transaction's rows to the cluster: all as one write, or as pipelined pieces. */
 final class RowCommit {
@@ -29,7 +28,7 @@ final class RowCommit {
 
   private static final long PIECE_BYTES = 2 << 20;
   private static final int TINY_BLOCK_BYTES = 16 << 10;
-  private static final int PIECES_IN_FLIGHT = 8;
+  private static final int PIECES_IN_FLIGHT = 16;
 
   private final Sessions node;
   private final long feed;
@@ -95,17 +94,12 @@ final class RowCommit {
   }
 
   private void sendInPieces(Table table, List<Chunk> chunks) {
-    SlowStart start = new SlowStart(node.host(), node.ledger());
     while (!chunks.isEmpty()) {
       awaitAllBut(PIECES_IN_FLIGHT - 1);
-      long maxRows = WinnowException.await(start.room());
       while (!inFlight.isEmpty() && inFlight.getFirst().isDone()) {
         awaitAllBut(inFlight.size() - 1);
       }
-      List<Chunk> piece = chunks.subList(0, pieceLength(chunks, maxRows));
-      long rows = rows(piece);
-      sendPiece(table, piece);
-      start.sent(rows, inFlight.getLast());
+      sendPiece(table, chunks.subList(0, pieceLength(chunks, node.ingest().pieceRows(feed))));
     }
   }
 

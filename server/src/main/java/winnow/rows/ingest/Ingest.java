@@ -30,4 +30,9 @@ public interface Ingest {
             new RowWrite(
                 feed, List.of(RowWrite.Part.of(table, rows)), false, null, RowWrite.Permit.ALWAYS));
   }
+
+  /** The most rows for the next piece of a feed's large transaction. It is few if keys are old. */
+  default long pieceRows(long feed) {
+    return Long.MAX_VALUE;
+  }
 }

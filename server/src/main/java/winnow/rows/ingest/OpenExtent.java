@@ -1,10 +1,5 @@
 package winnow.rows.ingest;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import winnow.cluster.ledger.Volumes;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
@@ -12,8 +7,12 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Callbacks;
@@ -21,6 +20,7 @@ import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.ExtentCommand;
 import winnow.cluster.ledger.Frozen;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Volumes;
 import winnow.rows.store.Append;
 import winnow.rows.store.LogBlock;
 import winnow.verdict.round.Report;
@@ -182,7 +182,8 @@ final class OpenExtent implements Replication.Listener {
       if (!unnumbered.isEmpty() && state.extents().mayHaveArchived(table, id)) {
         // Only a volume can tell whether these rows were numbered. A later state finds its answer.
         if (archived == null || archived.isCompletedExceptionally()) {
-          archived = new Volumes(context.host(), context.ledger()).segments(state, table, List.of(id));
+          archived =
+              new Volumes(context.host(), context.ledger()).segments(state, table, List.of(id));
         }
         if (archived.state() != Future.State.SUCCESS) {
           return false;

@@ -145,7 +145,9 @@ final class Replication {
                   failure == null
                       ? () -> answered(link, sent, stored, millis)
                       : () -> failed(link, sent, failure));
-              if (awaited.decrementAndGet() == 0 || failure != null || stored.rows() < sent.endRow) {
+              if (awaited.decrementAndGet() == 0
+                  || failure != null
+                  || stored.rows() < sent.endRow) {
                 mailbox.wake();
               }
             });

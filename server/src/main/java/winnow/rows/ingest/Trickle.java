@@ -7,7 +7,8 @@ import java.util.Map;
  * Tells which writes can wait for company. An append and a round cost the same for one row as for
  * hundreds, so when a node takes many tiny writes and little else, those of feeds that pause anyway
  * leave on a beat. It is in the time of day, so that all nodes' appends share a round. A feed that
- * sends again as soon as it is answered is never held, since that would set its rate. Safe from any thread.
+ * sends again as soon as it is answered is never held, since that would set its rate. Safe from any
+ * thread.
  */
 final class Trickle {
   static final long BEAT_MILLIS = 32;
@@ -27,7 +28,9 @@ final class Trickle {
     /** For the next beat. */
     CAN_WAIT,
     USUAL,
-    /** It has only a few rows, or it is small and its feed waited for nothing but its last answer. */
+    /**
+     * It has only a few rows, or it is small and its feed waited for nothing but its last answer.
+     */
     IMPATIENT
   }
 

@@ -18,8 +18,8 @@ import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.ExtentCommand;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
-import winnow.verdict.round.Replays;
 import winnow.verdict.round.Reports;
+import winnow.verdict.round.credit.Accounts;
 
 /** A node's writer: admits statements, and hands them to one {@link TableWriter} a table. */
 public final class Writer implements Ingest {
@@ -30,7 +30,7 @@ public final class Writer implements Ingest {
   private final WriterContext context;
   private final long maxWaitingCost;
   private final Counter rowsOffered;
-  private final Replays replays;
+  private final Accounts accounts;
   private final TreeMap<Long, TableWriter> tables = new TreeMap<>();
 
   /** Those with unanswered writes. Only they cost anything for each entry and statement. */
@@ -44,7 +44,7 @@ public final class Writer implements Ingest {
   /** Whether the beat will wake the loop. */
   private volatile boolean beating;
 
-  /** Whether anything waits for the ledger's next entry. */
+  /** Whether any rows wait for their numbers or verdicts, and so for the ledger's next entry. */
   private volatile boolean attentive;
 
   private boolean excusedLastCheck;
@@ -55,7 +55,7 @@ public final class Writer implements Ingest {
     this.context = context;
     // Callers bound what they have in flight well below this, which only guards the heap.
     this.maxWaitingCost = Math.max(2 * MAX_WRITE_BYTES, context.host().memoryBytes() / 2);
-    this.replays = new Replays(context.host(), context.ledger(), context.loop());
+    this.accounts = new Accounts(context.host(), context.ledger(), context.loop());
     this.rowsOffered = context.host().meters().counter("winnow.ingest.rows");
   }
 
@@ -93,11 +93,14 @@ public final class Writer implements Ingest {
     } catch (WinnowException tooLarge) {
       return CompletableFuture.failedFuture(tooLarge);
     }
-    long feed = write.feed();
-    int rows = pending.rows();
-    rowsOffered.increment(rows);
+    rowsOffered.increment(pending.rows());
     post(pending);
-    return pending.acknowledgement().thenCompose(endSeq -> replays.hold(feed, rows, endSeq));
+    return pending.acknowledgement().thenCompose(accounts::whenPrompt);
+  }
+
+  @Override
+  public long pieceRows(long feed) {
+    return accounts.pieceRows(feed);
   }
 
   private void post(PendingWrite write) {
@@ -106,7 +109,10 @@ public final class Writer implements Ingest {
     write.setImpatient(urge == Trickle.Urge.IMPATIENT);
     var _ =
         write.acknowledgement().thenRun(() -> trickle.answered(feed, context.host().nowMillis()));
-    context.mailbox().post(() -> offer(write, urge == Trickle.Urge.CAN_WAIT));
+    Runnable offer = () -> offer(write, urge == Trickle.Urge.CAN_WAIT);
+    context
+        .mailbox()
+        .post(() -> accounts.spend(feed, write.rows(), write.acknowledgement(), offer));
     if (urge != Trickle.Urge.CAN_WAIT || !beating) {
       context.mailbox().wake();
     }
@@ -181,6 +187,7 @@ public final class Writer implements Ingest {
       }
       context.joints().reportAgain();
     }
+    accounts.follow(state);
     pump();
   }
 
