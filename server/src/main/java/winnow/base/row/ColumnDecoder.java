@@ -3,7 +3,6 @@ package winnow.base.row;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,16 +10,7 @@ import org.jspecify.annotations.Nullable;
  * rows of several encoded columns of longs, or of bytes, into one column.
  */
 public final class ColumnDecoder {
-  private static final byte[] NO_BYTES = {};
-  private static final int[] NO_INTS = {};
-  private static final long[] NO_LONGS = {};
-
-  private final int capacity;
-  private long[] longs = NO_LONGS;
-  private int[] offsets = NO_INTS;
-  private byte[] data = NO_BYTES;
-  private boolean @Nullable [] nulls;
-  private int size;
+  private final ColumnSink sink;
 
   /** Where the parts of one encoded column lie. */
   private record Layout(
@@ -73,7 +63,11 @@ public final class ColumnDecoder {
 
   /** A decoder that will be given exactly this many rows. */
   public ColumnDecoder(int rows) {
-    this.capacity = rows;
+    this(new ColumnSink(rows));
+  }
+
+  public ColumnDecoder(ColumnSink sink) {
+    this.sink = sink;
   }
 
   /** Rows {@code [from, to)} of the column of {@code rows} rows that starts at {@code at}. */
@@ -88,7 +82,8 @@ public final class ColumnDecoder {
       int entries = LittleEndian.getInt(bytes, layout.restAt);
       Column dictionary = decode(bytes, layout.restAt + Integer.BYTES, entries, 0, entries);
       decoder.addNulls(bytes, layout, from, to);
-      return new DictColumn(codes, (BytesColumn) dictionary, decoder.nulls, to - from);
+      boolean[] nulls = layout.nullsAt < 0 ? null : decoder.sink.nulls();
+      return new DictColumn(codes, (BytesColumn) dictionary, nulls, to - from);
     }
     decoder.add(bytes, at, rows, from, to);
     Column column = decoder.build();
@@ -124,16 +119,13 @@ public final class ColumnDecoder {
       int row = picked[i] - base;
       start += layout.sum(bytes, passed, row);
       passed = row;
-      int first = addLengths(bytes, layout, row, row + 1, 0);
-      System.arraycopy(values, start, data, offsets[first], offsets[size] - offsets[first]);
+      addPlain(bytes, layout, row, row + 1, values, start);
     }
   }
 
   /** The column. At least one call, even for no rows, must have shown its form. */
   public Column build() {
-    return offsets.length > 0
-        ? new BytesColumn(data, offsets, nulls, size)
-        : new LongColumn(longs, nulls, size);
+    return sink.build();
   }
 
   private Layout open(byte[] bytes, int at, int rows) {
@@ -141,17 +133,17 @@ public final class ColumnDecoder {
     if (layout.form == ColumnEncoder.DICTIONARY) {
       throw new IllegalArgumentException("a dictionary column cannot be joined to others");
     }
-    if (layout.form == ColumnEncoder.LONGS && longs.length == 0) {
-      longs = new long[capacity];
-    } else if (layout.form != ColumnEncoder.LONGS && offsets.length == 0) {
-      offsets = new int[capacity + 1];
+    if (layout.form == ColumnEncoder.LONGS) {
+      sink.longs();
+    } else {
+      sink.offsets();
     }
     return layout;
   }
 
   private void addLongs(byte[] bytes, Layout layout, int from, int to) {
-    long[] out = longs;
-    int shift = size - from;
+    long[] out = sink.longs();
+    int shift = sink.size() - from;
     long least = layout.least;
     long mask = LittleEndian.mask(layout.width);
     int width = layout.width;
@@ -169,23 +161,27 @@ public final class ColumnDecoder {
 
   private void addBytes(byte[] bytes, Layout layout, int from, int to) {
     if (layout.form == ColumnEncoder.PLANES) {
-      int first = addLengths(bytes, layout, from, to, WordPlanes.slackBytes(bytes, layout.restAt));
-      WordPlanes.read(bytes, layout.restAt, layout.rows, from, to, data, offsets, first);
+      int first = addLengths(bytes, layout, from, to);
+      byte[] data = sink.data(WordPlanes.slackBytes(bytes, layout.restAt));
+      WordPlanes.read(bytes, layout.restAt, layout.rows, from, to, data, sink.offsets(), first);
     } else if (from < to) {
-      int first = addLengths(bytes, layout, from, to, 0);
       int source = layout.valuesAt() + layout.sum(bytes, 0, from);
-      int length = offsets[size] - offsets[first];
-      System.arraycopy(layout.values(bytes), source, data, offsets[first], length);
+      addPlain(bytes, layout, from, to, layout.values(bytes), source);
     }
   }
 
-  /** Adds all of some rows but their bytes, makes room for those, and returns the first's place. */
-  private int addLengths(byte[] bytes, Layout layout, int from, int to, int slackBytes) {
-    int first = size;
-    int[] out = offsets;
-    int shift = size - from + 1;
-    int start = out[size];
-    int end = start;
+  private void addPlain(byte[] bytes, Layout layout, int from, int to, byte[] values, int source) {
+    int start = sink.offsets()[addLengths(bytes, layout, from, to)];
+    byte[] data = sink.data(2 * Long.BYTES);
+    System.arraycopy(values, source, data, start, sink.valueBytes() - start);
+  }
+
+  /** Adds all of some rows but their bytes, and returns the first's place. */
+  private int addLengths(byte[] bytes, Layout layout, int from, int to) {
+    int first = sink.size();
+    int[] out = sink.offsets();
+    int shift = first - from + 1;
+    int end = out[first];
     int least = (int) layout.least;
     if (layout.width <= 1) {
       boolean fixed = layout.width == 0;
@@ -200,36 +196,19 @@ public final class ColumnDecoder {
         out[row + shift] = end;
       }
     }
-    if (end < start || end + slackBytes < start) {
-      throw new WinnowException(SqlState.LIMIT_EXCEEDED, "a batch's column exceeds 2 GB");
-    }
     addNulls(bytes, layout, from, to);
-    if (end + slackBytes > data.length) {
-      Effort.allocating(end);
-      data = Arrays.copyOf(data, Math.max(end + slackBytes, roomFor(end) + slackBytes));
-    }
     return first;
-  }
-
-  /** Room for all rows if the rest are like those so far, which a few big ones must not inflate. */
-  private int roomFor(int needed) {
-    long expected = (long) needed * capacity / Math.max(1, size);
-    long generous = size == capacity ? needed : expected + expected / 16;
-    long cautious = Math.max(2L * needed, 64L * capacity);
-    return Math.clamp(Math.min(generous, cautious), needed, Integer.MAX_VALUE - 8);
   }
 
   /** Copies the NULLs, and counts the rows as added. */
   private void addNulls(byte[] bytes, Layout layout, int from, int to) {
     if (layout.nullsAt >= 0) {
-      if (nulls == null) {
-        nulls = new boolean[capacity];
-      }
-      for (int row = from; row < to; row++) {
-        nulls[size + row - from] = layout.isNull(bytes, row);
+      boolean[] nulls = sink.nulls();
+      for (int row = from, at = sink.size(); row < to; row++, at++) {
+        nulls[at] = layout.isNull(bytes, row);
       }
     }
-    size += to - from;
+    sink.added(to - from);
   }
 
   private static ObjectColumn deserialize(BytesColumn column) {

@@ -4,6 +4,8 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.row.LongColumn;
 import winnow.base.row.Table;
 import winnow.cluster.ledger.TimeSpan;
+import winnow.rows.segment.OnePass;
+import winnow.rows.segment.Rows;
 import winnow.rows.segment.Segment;
 import winnow.rows.store.Copy;
 import winnow.rows.store.FileId;
@@ -28,9 +30,10 @@ public record Built(FileId file, TimeSpan times) {
     long greatest = Long.MIN_VALUE;
     // A column that was added after these rows is NULL in all of them.
     int rows = column < segment.rows().columnCount() ? segment.rows().rows() : 0;
+    Rows source = OnePass.over(segment.rows());
     for (int from = 0; from < rows; from += Segment.WINDOW_ROWS) {
       int to = Math.min(rows, from + Segment.WINDOW_ROWS);
-      LongColumn times = (LongColumn) segment.rows().read(new int[] {column}, from, to).column(0);
+      LongColumn times = (LongColumn) source.read(new int[] {column}, from, to).column(0);
       for (int row = 0; row < times.size(); row++) {
         long time = times.values()[row];
         if ((time < least || time > greatest)

@@ -10,23 +10,38 @@ import winnow.base.row.Column;
 import winnow.base.row.DictColumn;
 import winnow.base.row.LongColumn;
 import winnow.base.row.SeqMap;
+import winnow.rows.segment.OnePass;
+import winnow.rows.segment.Rows;
 import winnow.rows.segment.Segment;
 import winnow.rows.store.Copy;
 import winnow.rows.store.LogReader;
 
 /** Checks that a segment, read as queries will read it, says exactly what a log says. */
 final class Comparison {
-  private static final long READ_BYTES = 4 << 20;
+  private static final long READ_BYTES = 1 << 20;
 
   /** Each pass reads all of a log's small blocks, and each column may bring a dictionary. */
   private static final int COLUMNS_AT_ONCE = 5;
 
   private static final int SHORT_BYTES = 2 * Long.BYTES;
 
+  /** By a value's length, its bytes in its first word and in its second. */
+  private static final long[] MASKS = new long[2 * (SHORT_BYTES + 1)];
+
+  static {
+    Arrays.setAll(
+        MASKS,
+        at -> {
+          int bytes = at / 2 - at % 2 * Long.BYTES;
+          return bytes >= Long.BYTES ? -1 : (1L << (Byte.SIZE * Math.max(0, bytes))) - 1;
+        });
+  }
+
   private Comparison() {}
 
   static boolean agree(Copy log, Copy segment) {
-    LogReader source = (LogReader) log.rows();
+    LogReader source = ((LogReader) log.rows()).onePass();
+    Rows frozenRows = OnePass.over(segment.rows());
     int rows = log.seqs().rows();
     SeqMap.Runs expected = log.seqs().toWire();
     SeqMap.Runs found = segment.seqs().toWire();
@@ -41,9 +56,9 @@ final class Comparison {
       int[] columns = IntStream.range(first, Math.min(count, first + COLUMNS_AT_ONCE)).toArray();
       for (int from = 0, to; same && from < rows; from = to) {
         int windowEnd = (from / Segment.WINDOW_ROWS + 1) * Segment.WINDOW_ROWS;
-        to = Math.min(Math.min(rows, windowEnd), source.endWithin(from, READ_BYTES));
-        Batch logged = source.read(columns, from, to);
-        Batch frozen = segment.rows().read(columns, from, to);
+        Batch logged = source.readWithin(columns, from, Math.min(rows, windowEnd), READ_BYTES);
+        to = from + logged.rows();
+        Batch frozen = frozenRows.read(columns, from, to);
         for (int i = 0; same && i < columns.length; i++) {
           same = agree(logged.column(i), frozen.column(i));
         }
@@ -95,6 +110,9 @@ final class Comparison {
   }
 
   private static boolean agree(BytesColumn a, DictColumn b) {
+    if (a.nulls() == null && b.nulls() == null && areShortAndEqual(a, b)) {
+      return true;
+    }
     for (int row = 0; row < a.size(); row++) {
       if (a.isNull(row) != b.isNull(row)
           || (!a.isNull(row) && !sameValue(a, row, b.dictionary(), b.codes()[row]))) {
@@ -104,23 +122,39 @@ final class Comparison {
     return true;
   }
 
-  /** Short values are compared as two words, which is cheaper than the library's call. */
-  private static boolean sameValue(BytesColumn a, int i, BytesColumn b, int j) {
-    int left = a.offsets()[i];
-    int right = b.offsets()[j];
-    int length = a.length(i);
-    if (length != b.length(j)) {
+  /**
+   * Compares values as two words, with no branch, so that the waits for the dictionary's memory
+   * overlap. False says nothing: a value may be too long for this.
+   */
+  private static boolean areShortAndEqual(BytesColumn a, DictColumn b) {
+    byte[] left = a.data();
+    int[] leftStarts = a.offsets();
+    byte[] right = b.dictionary().data();
+    int[] rightStarts = b.dictionary().offsets();
+    int[] codes = b.codes();
+    int rows = a.size();
+    if (leftStarts[rows] + SHORT_BYTES > left.length
+        || rightStarts[b.dictionary().size()] + SHORT_BYTES > right.length
+        || leftStarts[rows] - leftStarts[0] > SHORT_BYTES * rows) {
       return false;
     }
-    if (length > SHORT_BYTES
-        || left + SHORT_BYTES > a.data().length
-        || right + SHORT_BYTES > b.data().length) {
-      return Arrays.equals(a.data(), left, left + length, b.data(), right, right + length);
+    long differing = 0;
+    for (int row = 0; row < rows; row++) {
+      int from = leftStarts[row];
+      int at = rightStarts[codes[row]];
+      int length = leftStarts[row + 1] - from;
+      int compared = Math.min(length, SHORT_BYTES);
+      differing |=
+          ((length ^ compared) | (length ^ (rightStarts[codes[row] + 1] - at)))
+              | ((getLong(left, from) ^ getLong(right, at)) & MASKS[2 * compared])
+              | ((getLong(left, from + 8) ^ getLong(right, at + 8)) & MASKS[2 * compared + 1]);
     }
-    long first = getLong(a.data(), left) ^ getLong(b.data(), right);
-    long second = getLong(a.data(), left + Long.BYTES) ^ getLong(b.data(), right + Long.BYTES);
-    int firstBits = Long.numberOfTrailingZeros(first);
-    int sameBits = firstBits + (firstBits >> 6) * Long.numberOfTrailingZeros(second);
-    return sameBits >= length * Byte.SIZE;
+    return differing == 0;
+  }
+
+  private static boolean sameValue(BytesColumn a, int i, BytesColumn b, int j) {
+    int[] left = a.offsets();
+    int[] right = b.offsets();
+    return Arrays.equals(a.data(), left[i], left[i + 1], b.data(), right[j], right[j + 1]);
   }
 }

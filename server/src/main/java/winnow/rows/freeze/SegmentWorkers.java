@@ -21,6 +21,7 @@ import winnow.rows.store.Copy;
 import winnow.rows.store.Draft;
 import winnow.rows.store.FileId;
 import winnow.rows.store.LocalStore;
+import winnow.rows.store.LogReader;
 
 /** The heavy work of freezing, on as many threads as its share of memory and cores allows. */
 final class SegmentWorkers {
@@ -55,7 +56,7 @@ final class SegmentWorkers {
             List<Type> types = table == null ? List.of() : table.types();
             long checksum =
                 SegmentWriter.write(
-                    log.rows(),
+                    log.rows() instanceof LogReader reader ? reader.onePass() : log.rows(),
                     extent.rows(),
                     types,
                     extent.key(),

@@ -70,19 +70,45 @@ final class BitPacking {
   static void pack(long[] values, int count, int width, ByteBuffer out) {
     byte[] bytes = out.array();
     int at = out.arrayOffset() + out.position();
-    long pending = 0;
-    int used = 0;
-    for (int i = 0; i < count && width > 0; i++) {
-      pending |= values[i] << used;
-      used += width;
-      if (used >= Long.SIZE) {
-        LONGS.set(bytes, at, pending);
-        at += Long.BYTES;
-        used -= Long.SIZE;
-        pending = used == 0 ? 0 : values[i] >>> (width - used);
+    if (width == Long.SIZE) {
+      for (int i = 0; i < count; i++) {
+        putWord(bytes, at + i * Long.BYTES, values[i]);
       }
+    } else if (width > WIDEST_UNALIGNED / 2) {
+      packSingly(values, count, width, bytes, at);
+    } else if (width > 0) {
+      packPairs(values, count, width, bytes, at);
     }
-    LONGS.set(bytes, at, pending);
     out.position(out.position() + bytesFor(count, width));
+  }
+
+  // No branch depends on a value: each step stores a whole word, and keeps what passed a byte.
+  private static void packSingly(long[] values, int count, int width, byte[] bytes, int start) {
+    long pending = 0;
+    for (int i = 0, at = start, used = 0; i < count; i++) {
+      pending |= values[i] << used;
+      putWord(bytes, at, pending);
+      used += width;
+      at += used >>> 3;
+      pending >>>= used & ~7;
+      used &= 7;
+    }
+  }
+
+  private static void packPairs(long[] values, int count, int width, byte[] bytes, int start) {
+    long pending = 0;
+    int at = start;
+    int used = 0;
+    for (int i = 1; i < count; i += 2) {
+      pending |= (values[i - 1] | values[i] << width) << used;
+      putWord(bytes, at, pending);
+      used += 2 * width;
+      at += used >>> 3;
+      pending >>>= used & ~7;
+      used &= 7;
+    }
+    if (count % 2 != 0) {
+      putWord(bytes, at, pending | values[count - 1] << used);
+    }
   }
 }

@@ -76,7 +76,7 @@ final class BytesBlock {
 
   /** Makes room for the first places, and for the rest if they are alike. */
   private void reserve(int places) {
-    int needed = starts[places] + BitPacking.SLACK_BYTES;
+    int needed = starts[places] + 2 * BitPacking.SLACK_BYTES;
     if (needed > data.length) {
       Effort.allocating(needed);
       long likely = (long) needed * rows.count() / places;

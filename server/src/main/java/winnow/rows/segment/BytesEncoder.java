@@ -76,48 +76,17 @@ final class BytesEncoder {
 
   /** A NULL's length is stored as 0, since raw bytes are found by adding lengths up. */
   private long encodeLengths(BytesColumn column, ByteBuffer out) {
-    for (int row = 0; row < column.size(); row++) {
-      numbers[row] = column.length(row);
-    }
+    Words.lengths(column, numbers);
     lengthEncoder.encodeLengths(new LongColumn(numbers, column.nulls(), column.size()), out);
     return lengthEncoder.max();
   }
 
   private void putWords(BytesColumn column, int position, ByteBuffer out) {
     int rows = column.size();
-    if (position + Long.BYTES <= lengthEncoder.min()) {
-      byte[] data = column.data();
-      int[] offsets = column.offsets();
-      for (int row = 0; row < rows; row++) {
-        numbers[row] = BitPacking.word(data, offsets[row] + position);
-      }
-    } else {
-      loadEnds(column, position);
-    }
+    Words.load(column, position, (int) lengthEncoder.min(), (int) lengthEncoder.max(), numbers);
     WordPacking packing = WordPacking.of(numbers, rows);
     packing.put(out);
-    for (int row = 0; row < rows && packing.varying() != 0; row++) {
-      numbers[row] = packing.pack(numbers[row]);
-    }
+    packing.packAll(numbers, rows);
     BitPacking.pack(numbers, rows, packing.width(), out);
-  }
-
-  /** A shorter value is filled up from the longest, so that its missing bytes do not vary. */
-  private void loadEnds(BytesColumn column, int position) {
-    int rows = column.size();
-    int longest = 0;
-    while (column.length(longest) < lengthEncoder.max()) {
-      longest++;
-    }
-    int[] offsets = column.offsets();
-    long filler =
-        BitPacking.leading(
-            column.data(), offsets[longest] + position, column.length(longest) - position);
-    for (int row = 0; row < rows; row++) {
-      int left = Math.clamp(offsets[row + 1] - offsets[row] - position, 0, Long.BYTES);
-      numbers[row] =
-          BitPacking.leading(column.data(), offsets[row] + position, left)
-              | (filler & ~BitPacking.mask(Byte.SIZE * left));
-    }
   }
 }

@@ -21,7 +21,7 @@ final class ChunkWriter {
   ByteBuffer scratch(int bytes) {
     int needed = Math.addExact(bytes, BitPacking.SLACK_BYTES);
     if (scratch.capacity() < needed) {
-      scratch = SegmentFormat.buffer(needed + needed / 4);
+      scratch = SegmentFormat.buffer(needed + Math.min(needed / 4, BUFFER_BYTES));
     }
     return scratch.clear();
   }

@@ -18,8 +18,6 @@ final class ColumnWriter {
   /** A block of wide values ends at this size, so that fetching one of them stays cheap. */
   private static final int BLOCK_BYTES = 512 << 10;
 
-  private static final int FIRST_READ_ROWS = 16;
-
   /** What a column is to its table's key, which decides whether it gets a {@link ValueFilter}. */
   enum Role {
     /** The key index finds its values. */
@@ -73,13 +71,14 @@ final class ColumnWriter {
   }
 
   private Chunk write() {
-    Column start = read(Math.min(rows, FIRST_READ_ROWS));
-    boolean isBytes = !(start instanceof LongColumn);
-    if (isBytes) {
-      writeBytes(normalized(start));
-    } else {
-      while (written < rows) {
-        writeLongs((LongColumn) read(windowEnd()));
+    boolean isBytes = false;
+    while (written < rows) {
+      Column values = source.readWithin(column, written, windowEnd(), BLOCK_BYTES).column(0);
+      isBytes = !(values instanceof LongColumn);
+      if (isBytes) {
+        writeBytes(normalized(values));
+      } else {
+        writeLongs((LongColumn) values);
       }
     }
     List<Chunk> pages = new ArrayList<>();
@@ -95,10 +94,6 @@ final class ColumnWriter {
     return new ColumnIndex(
             isBytes, codedBlocks, dictionary.size(), listed, blocks, pages, filterPages)
         .write(out);
-  }
-
-  private Column read(int to) {
-    return source.read(column, written, to).column(0);
   }
 
   private int windowEnd() {
@@ -121,21 +116,14 @@ final class ColumnWriter {
     addBlock(buffer, values.size());
   }
 
-  /** Each read is sized by the widths seen last, which bounds memory for all but wild columns. */
-  private void writeBytes(BytesColumn start) {
-    BytesColumn values = start;
-    while (written < rows) {
-      long fitting = (long) BLOCK_BYTES * values.size() / values.sizeBytes();
-      int wanted = Math.clamp(fitting, 1, Segment.WINDOW_ROWS);
-      values = normalized(read(Math.min(windowEnd(), written + wanted)));
-      for (int from = 0, to; from < values.size(); from = to) {
-        int[] offsets = values.offsets();
-        to = offsets[values.size()] - offsets[from] <= BLOCK_BYTES ? values.size() : from + 1;
-        while (to < values.size() && offsets[to + 1] - offsets[from] <= BLOCK_BYTES) {
-          to++;
-        }
-        writeBytesBlock(slice(values, from, to));
+  private void writeBytes(BytesColumn values) {
+    int[] offsets = values.offsets();
+    for (int from = 0, to; from < values.size(); from = to) {
+      to = offsets[values.size()] - offsets[from] <= BLOCK_BYTES ? values.size() : from + 1;
+      while (to < values.size() && offsets[to + 1] - offsets[from] <= BLOCK_BYTES) {
+        to++;
       }
+      writeBytesBlock(slice(values, from, to));
     }
   }
 
@@ -175,7 +163,11 @@ final class ColumnWriter {
   /** Plain bytes in which a NULL has none, so that equal rows give equal files. */
   private static BytesColumn normalized(Column values) {
     BytesColumn plain = DictColumn.plain(values);
-    if (plain.nulls() == null) {
+    boolean tidy = true;
+    for (int row = 0; plain.nulls() != null && tidy && row < plain.size(); row++) {
+      tidy = !plain.isNull(row) || plain.length(row) == 0;
+    }
+    if (tidy) {
       return plain;
     }
     ColumnBuilder builder = new ColumnBuilder(Type.Form.BYTES, plain.size());

@@ -10,6 +10,19 @@ final class DictionaryBuilder {
   private static final int SHORT_BYTES = 12;
   static final int MAX_PROBES = 256;
   private static final int SLOT_LONGS = 2;
+  private static final int MAX_VALUE_BYTES = 64 << 10;
+
+  /** A table that fits the processor's cache anyway is kept emptier, for fewer collisions. */
+  private static final int SMALL_LONGS = 1 << 15;
+
+  // By a value's length.
+  private static final long[] HEAD_MASKS = new long[SHORT_BYTES + 2];
+  private static final long[] TAIL_MASKS = new long[SHORT_BYTES + 2];
+
+  static {
+    Arrays.setAll(HEAD_MASKS, length -> BitPacking.mask(Byte.SIZE * Math.min(length, 8)));
+    Arrays.setAll(TAIL_MASKS, length -> BitPacking.mask(Byte.SIZE * Math.clamp(length - 8L, 0, 4)));
+  }
 
   /**
    * For each slot, the value's first 8 bytes and then, under its code + 1, 40 bits that stand for
@@ -19,8 +32,18 @@ final class DictionaryBuilder {
 
   private int[] offsets = new int[256];
   private byte[] data = new byte[4096];
+  private int[] misses = {};
   private int size;
   private long rowsSeen;
+  private final int maxEntries;
+
+  DictionaryBuilder() {
+    this(MAX_ENTRIES);
+  }
+
+  DictionaryBuilder(int maxEntries) {
+    this.maxEntries = maxEntries;
+  }
 
   /**
    * Puts each row's code in {@code codes}.
@@ -30,13 +53,16 @@ final class DictionaryBuilder {
    */
   boolean add(BytesColumn column, long[] codes) {
     int before = size;
-    int present = 0;
+    int present = column.size();
     boolean fits = true;
-    for (int row = 0; row < column.size() && fits; row++) {
-      if (!column.isNull(row)) {
+    int missed = findAtHome(column, codes);
+    for (int i = 0; i < missed && fits; i++) {
+      int row = misses[i];
+      if (column.isNull(row)) {
+        present--;
+      } else {
         codes[row] = codeOf(column.data(), column.offsets()[row], column.length(row));
         fits = codes[row] >= 0;
-        present++;
       }
     }
     rowsSeen += present;
@@ -46,6 +72,44 @@ final class DictionaryBuilder {
       return false;
     }
     return true;
+  }
+
+  /**
+   * Looks for each short value in its first slot, where most are, and lists the other rows in
+   * {@link #misses}. No branch depends on a value, so the waits for memory overlap.
+   *
+   * @return how many rows it listed
+   */
+  private int findAtHome(BytesColumn column, long[] codes) {
+    int rows = column.size();
+    misses = misses.length < rows ? new int[rows] : misses;
+    int loadable = size == 0 || column.nulls() != null ? 0 : Words.loadable(column, 2 * Long.BYTES);
+    int missed = findAtHome(column.data(), column.offsets(), loadable, slots, codes, misses);
+    for (int row = loadable; row < rows; row++) {
+      misses[missed++] = row;
+    }
+    return missed;
+  }
+
+  private static int findAtHome(
+      byte[] source, int[] starts, int rows, long[] slots, long[] codes, int[] misses) {
+    int mask = slots.length - 1;
+    int missed = 0;
+    for (int row = 0; row < rows; row++) {
+      int at = starts[row];
+      // No slot has the tail of a length just past the short ones.
+      int length = Math.min(starts[row + 1] - at, SHORT_BYTES + 1);
+      long head = BitPacking.word(source, at) & HEAD_MASKS[length];
+      long tail = (long) length << 32 | (BitPacking.word(source, at + 8) & TAIL_MASKS[length]);
+      int slot = slotOf(head, tail) & mask;
+      long mark = slots[slot + 1];
+      long code = (mark >>> 40) - 1;
+      long differs = (slots[slot] ^ head) | ((mark ^ tail) << 24);
+      codes[row] = code;
+      misses[missed] = row;
+      missed += (int) ((differs | -differs | code) >>> 63);
+    }
+    return missed;
   }
 
   int size() {
@@ -83,12 +147,12 @@ final class DictionaryBuilder {
   }
 
   private int insert(int slot, long head, long tail, byte[] source, int from, int length) {
-    if (size == MAX_ENTRIES || length > MAX_BYTES - offsets[size]) {
+    if (size == maxEntries || length > MAX_VALUE_BYTES || length > MAX_BYTES - offsets[size]) {
       return -1;
     }
     int end = offsets[size] + length;
     if (end > data.length) {
-      data = Arrays.copyOf(data, 2 * end);
+      data = Arrays.copyOf(data, Math.min(2 * end, MAX_BYTES));
     }
     if (size + 2 > offsets.length) {
       offsets = Arrays.copyOf(offsets, 2 * offsets.length);
@@ -97,7 +161,7 @@ final class DictionaryBuilder {
     offsets[++size] = end;
     slots[slot] = head;
     slots[slot + 1] = ((long) size << 40) | tail;
-    if (size * 2 * SLOT_LONGS > slots.length) {
+    if (size * (slots.length < SMALL_LONGS ? 8 : 2) * SLOT_LONGS > slots.length) {
       grow();
     }
     return size - 1;

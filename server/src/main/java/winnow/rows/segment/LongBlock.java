@@ -1,6 +1,5 @@
 package winnow.rows.segment;
 
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -25,19 +24,24 @@ final class LongBlock {
   private final int outliers;
   private final long base;
   private final long step;
+  private final int packedAt;
   private final int nullsAt;
   private final int outliersAt;
 
   LongBlock(byte[] bytes, int rows) {
+    this(bytes, 0, rows);
+  }
+
+  LongBlock(byte[] bytes, int start, int rows) {
     this.bytes = bytes;
-    ByteBuffer header = BitPacking.view(bytes);
-    width = header.get();
-    hasNulls = header.get() != 0;
-    outliers = header.getShort();
-    base = header.getLong();
-    step = header.getLong();
+    width = bytes[start];
+    hasNulls = bytes[start + 1] != 0;
+    outliers = (short) BitPacking.word(bytes, start + 2);
+    base = BitPacking.word(bytes, start + 4);
+    step = BitPacking.word(bytes, start + 12);
     mask = BitPacking.mask(width);
-    nullsAt = HEADER_BYTES + BitPacking.bytesFor(rows, width);
+    packedAt = start + HEADER_BYTES;
+    nullsAt = packedAt + BitPacking.bytesFor(rows, width);
     outliersAt = nullsAt + (hasNulls ? BitPacking.bytesFor(rows, 1) : 0);
   }
 
@@ -60,16 +64,29 @@ final class LongBlock {
           isWide(to - from, WideUnpacking.MAX_LONG_BITS) && WideUnpacking.UNPACK_LONGS.isDone()
               ? WideUnpacking.unpack(bytes, bitOf(from), width, base, step, out, at, to - from)
               : 0;
-      for (int i = at + done, row = from + done; i < end; i++, row++) {
-        out[i] = base + step * packed(row);
-      }
+      unpackSingly(from + done, out, at + done, end);
     }
     for (int i = firstOutlierFrom(from); i < outliers && outlierRow(i) < to; i++) {
       out[at + outlierRow(i) - from] = outlierValue(i);
     }
   }
 
-  /** The same for dictionary codes, which have no step and no outliers. */
+  private void unpackSingly(int from, long[] out, int at, int end) {
+    for (int i = at, bit = from * width; i < end; i++, bit += width) {
+      out[i] = base + step * (BitPacking.bitsAt(bytes, packedAt, bit) & mask);
+    }
+  }
+
+  boolean hasNulls() {
+    return hasNulls;
+  }
+
+  /** Only if it {@link #hasNulls}. */
+  boolean isNull(int row) {
+    return ((bytes[nullsAt + (row >>> 3)] >>> (row & 7)) & 1) != 0;
+  }
+
+  /** As for longs, for dictionary codes, which have no step and no outliers. */
   void unpack(int from, int to, int[] out, int at) {
     int done =
         isWide(to - from, WideUnpacking.MAX_INT_BITS) && WideUnpacking.UNPACK_INTS.isDone()
@@ -115,8 +132,7 @@ final class LongBlock {
     boolean[] marks = nulls == null ? new boolean[rows.count()] : nulls;
     int[] offsets = rows.offsets();
     for (int i = from; i < to; i++) {
-      int row = offsets[i] - first;
-      marks[i] = ((bytes[nullsAt + (row >>> 3)] >>> (row & 7)) & 1) != 0;
+      marks[i] = isNull(offsets[i] - first);
     }
     return marks;
   }
@@ -164,7 +180,7 @@ final class LongBlock {
       return ~failing;
     }
     for (int i = 0, bit = first * bits; i < count; i++, bit += bits) {
-      long value = BitPacking.bitsAt(packed, HEADER_BYTES, bit) & low;
+      long value = BitPacking.bitsAt(packed, packedAt, bit) & low;
       failing = (failing >>> 1) | (((value - least) | (most - value)) & Long.MIN_VALUE);
     }
     return ~failing >>> (Long.SIZE - count);
@@ -175,11 +191,11 @@ final class LongBlock {
   }
 
   private int bitOf(int row) {
-    return HEADER_BYTES * Byte.SIZE + row * width;
+    return packedAt * Byte.SIZE + row * width;
   }
 
   private long packed(int row) {
-    return BitPacking.bitsAt(bytes, HEADER_BYTES, row * width) & mask;
+    return BitPacking.bitsAt(bytes, packedAt, row * width) & mask;
   }
 
   private int outlierRow(int i) {

@@ -1,5 +1,6 @@
 package winnow.rows.segment;
 
+import com.google.common.math.LongMath;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import winnow.base.row.LongColumn;
@@ -14,13 +15,28 @@ final class LongEncoder {
   /** An outlier is stored in its block, and again in the column's list. */
   private static final int OUTLIER_BITS = 8 * (LongBlock.OUTLIER_BYTES + 12);
 
-  private final long[] packed = new long[Segment.WINDOW_ROWS];
+  private final long[] packed;
   private final long[] sample = new long[SAMPLES];
-  private final int[] outlierRows = new int[Segment.WINDOW_ROWS];
+  private final int[] outlierRows;
   private int outliers;
   private long min;
   private long max;
   private boolean hasNulls;
+
+  LongEncoder() {
+    this(Segment.WINDOW_ROWS);
+  }
+
+  /** For blocks of this many rows at most. */
+  LongEncoder(int rows) {
+    packed = new long[rows];
+    outlierRows = new int[Math.min(rows, MAX_OUTLIERS) + 1];
+  }
+
+  /** The most that a block takes, with the room that packing needs after it. */
+  static int maxBytes(int rows) {
+    return LongBlock.HEADER_BYTES + 9 * rows + BitPacking.SLACK_BYTES;
+  }
 
   /** The least value that is not NULL or an outlier; above {@link #max} when there is none. */
   long min() {
@@ -51,7 +67,7 @@ final class LongEncoder {
 
   /** Finds the range and the outliers that a block of these values would have. */
   void summarise(LongColumn column) {
-    measure(column, Long.MIN_VALUE, Long.MAX_VALUE);
+    measure(column);
     if (min < max && column.size() >= 2 * SAMPLES) {
       setOutliersApart(column);
     }
@@ -59,13 +75,13 @@ final class LongEncoder {
 
   /** Appends a block of dictionary codes. */
   void encodeCodes(LongColumn column, ByteBuffer out) {
-    measure(column, Long.MIN_VALUE, Long.MAX_VALUE);
+    measure(column);
     write(column, 1, out);
   }
 
   /** Appends a block of lengths, in which a NULL reads as 0. */
   void encodeLengths(LongColumn column, ByteBuffer out) {
-    measure(column, Long.MIN_VALUE, Long.MAX_VALUE);
+    measure(column);
     if (hasNulls) {
       min = 0;
       max = Math.max(0, max);
@@ -73,7 +89,43 @@ final class LongEncoder {
     write(column, 1, out);
   }
 
-  /** Finds the range of the values inside the fence, and lists the others as outliers. */
+  private void measure(LongColumn column) {
+    if (column.nulls() != null || column.size() == 0) {
+      measure(column, Long.MIN_VALUE, Long.MAX_VALUE);
+      return;
+    }
+    outliers = 0;
+    hasNulls = false;
+    long[] values = column.values();
+    int rows = column.size();
+    min = Math.min(values[0], values[rows - 1]);
+    max = Math.max(values[0], values[rows - 1]);
+    if (min < max || values[rows / 2] != min || Words.differing(values, rows, min) != 0) {
+      for (int row = firstOutside(values, 0, rows, min, max);
+          row < rows;
+          row = firstOutside(values, row + 1, rows, min, max)) {
+        min = Math.min(min, values[row]);
+        max = Math.max(max, values[row]);
+      }
+    }
+  }
+
+  /** One comparison that nearly always fails is several times quicker than a running minimum. */
+  private static int firstOutside(long[] values, int from, int to, long low, long high) {
+    long bias = Long.MIN_VALUE - low;
+    long limit = high + bias;
+    for (int row = from; row < to; row++) {
+      if (values[row] + bias > limit) {
+        return row;
+      }
+    }
+    return to;
+  }
+
+  /**
+   * Finds the range of the values inside the fence, and lists the others as outliers. Past the most
+   * that a block may have, they are only counted.
+   */
   private void measure(LongColumn column, long low, long high) {
     long[] values = column.values();
     boolean[] nulls = column.nulls();
@@ -86,7 +138,7 @@ final class LongEncoder {
       if (nulls != null && nulls[row]) {
         hasNulls = true;
       } else if (value < low || value > high) {
-        outlierRows[outliers++] = row;
+        outlierRows[Math.min(outliers++, outlierRows.length - 1)] = row;
       } else {
         least = Math.min(least, value);
         most = Math.max(most, value);
@@ -133,29 +185,23 @@ final class LongEncoder {
     if (min >= max || max - min < 0) {
       return 1;
     }
-    long step = max - min;
-    for (int row = 0; row < column.size() && step > 1; row++) {
-      long value = column.values()[row];
-      if (!column.isNull(row) && value >= min && value <= max) {
-        for (long rest = (value - min) % step; rest != 0; ) {
-          long smaller = step % rest;
-          step = rest;
-          rest = smaller;
-        }
+    Divisor step = Divisor.of(max - min);
+    long[] values = column.values();
+    for (int row = 0; row < column.size() && step.value() > 1; row++) {
+      row = step.firstNotDividing(values, row, column.size(), min);
+      if (row < column.size() && !column.isNull(row) && values[row] >= min && values[row] <= max) {
+        step = Divisor.of(LongMath.gcd(step.value(), values[row] - min));
       }
     }
-    return step;
+    return step.value();
   }
 
   private void write(LongColumn column, long step, ByteBuffer out) {
     int rows = column.size();
     long[] values = column.values();
     long base = min <= max ? min : 0;
-    for (int row = 0; row < rows; row++) {
-      packed[row] = values[row] - base;
-    }
-    for (int row = 0; row < rows && step > 1; row++) {
-      packed[row] /= step;
+    if (min < max) {
+      Divisor.of(step).divideDistances(values, rows, base, packed);
     }
     for (int i = 0; i < outliers; i++) {
       packed[outlierRows[i]] = 0;

@@ -18,6 +18,14 @@ public interface Rows {
    */
   Batch read(int[] columns, int from, int to);
 
+  /**
+   * As {@link #read}, but it may stop early, after one row at least, once the byte values take this
+   * much. A log does, so that a read of huge values holds little more than one of them.
+   */
+  default Batch readWithin(int[] columns, int from, int to, long bytes) {
+    return read(columns, from, to);
+  }
+
   /** The rows at {@code offsets[0..count)}, which ascend. */
   Batch fetch(int[] columns, int[] offsets, int count);
 }

@@ -3,6 +3,7 @@ package winnow.rows.segment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -38,46 +39,83 @@ final class Tally {
   private final long[] cells;
   private final long[][] nulls;
 
-  /** No sum of the measures may overflow. A column of bytes has to be wholly coded. */
-  Tally(Columns columns, int by, List<Integer> measures, int maxValues) {
+  /** For a column of longs that lie close together, which need no hashing: that of group 0. */
+  private final long least;
+
+  private boolean overflowed;
+
+  /**
+   * No sum of the measures may overflow. A column of bytes has to be wholly coded.
+   *
+   * @param least of a column of longs whose values are all under {@code least + maxValues}
+   */
+  Tally(Columns columns, int by, List<Integer> measures, int maxValues, OptionalLong least) {
     this.columns = columns;
     this.by = by;
     this.measures = measures;
     this.nullGroup = maxValues;
-    boolean hashes = by != Totals.WHOLE && !columns.get(by).index().isBytes();
+    this.least = least.orElse(0);
+    boolean hashes = by != Totals.WHOLE && !columns.get(by).index().isBytes() && least.isEmpty();
     slots = new int[hashes ? 4 * Integer.highestOneBit(maxValues) : 0];
     longs = new long[hashes ? maxValues + 1 : 0];
-    width = Math.ceilDiv(1 + measures.size(), AT_ONCE) * AT_ONCE;
+    width = widthFor(measures.size());
     cells = new long[2 * (maxValues + 1) * width];
     nulls = new long[measures.size()][0];
   }
 
-  /** False if the column turns out to have too many values. */
-  boolean count(int[] losers) {
+  static int widthFor(int measures) {
+    return Math.ceilDiv(1 + measures, AT_ONCE) * AT_ONCE;
+  }
+
+  /** Counts the rows for some tallies of the same measures, which are decoded once for all. */
+  static void count(List<Tally> tallies, int[] losers) {
+    Columns columns = tallies.getFirst().columns;
+    List<Integer> measures = tallies.getFirst().measures;
     Supply supply = Supply.reusing();
     int[] groups = new int[Segment.WINDOW_ROWS];
+    LongColumn[] values = new LongColumn[measures.size()];
     int loser = 0;
     for (int start = 0; start < columns.rows(); start += Segment.WINDOW_ROWS) {
+      if (tallies.stream().allMatch(Tally::overflowed)) {
+        return;
+      }
       Selection window = columns.window(start);
       supply.takeBack();
-      if (by == Totals.WHOLE) {
-        Arrays.fill(groups, 0);
-      } else if (!number(columns.get(by).readLongs(window, supply), groups)) {
-        return false;
+      for (int i = 0; i < values.length; i++) {
+        values[i] = zeroNulls(columns.get(measures.get(i)).readLongs(window, supply));
       }
-      for (; loser < losers.length && losers[loser] < window.end(); loser++) {
-        groups[losers[loser] - start] += nullGroup + 1;
+      int firstLoser = loser;
+      while (loser < losers.length && losers[loser] < window.end()) {
+        loser++;
       }
-      for (int first = 0; first < width; first += AT_ONCE) {
-        supply.takeBack();
-        long[][] numbers = new long[AT_ONCE][];
-        for (int i = 0; i < AT_ONCE; i++) {
-          numbers[i] = numbersOf(first + i, window, supply, groups);
+      for (Tally tally : tallies) {
+        tally.overflowed = tally.overflowed || !tally.number(window, supply, groups);
+        if (!tally.overflowed) {
+          for (int i = firstLoser; i < loser; i++) {
+            groups[losers[i] - start] += tally.nullGroup + 1;
+          }
+          tally.add(values, groups, window.count());
         }
-        add(numbers, first, groups, window.count());
       }
     }
-    return true;
+  }
+
+  int by() {
+    return by;
+  }
+
+  /** Whether the column turned out to have too many values. */
+  boolean overflowed() {
+    return overflowed;
+  }
+
+  /** How many values it found, NULL aside. */
+  int values() {
+    int losers = (nullGroup + 1) * width;
+    return (int)
+        IntStream.range(0, nullGroup)
+            .filter(group -> cells[group * width] + cells[losers + group * width] > 0)
+            .count();
   }
 
   /** The columns of a table of {@link Totals}. */
@@ -97,23 +135,36 @@ final class Tally {
     return new Batch(groups.length, table).gather(inOrder(buckets), groups.length);
   }
 
-  private boolean number(LongColumn column, int[] groups) {
-    long[] keys = column.values();
+  private boolean number(Selection window, Supply supply, int[] groups) {
+    if (by == Totals.WHOLE) {
+      Arrays.fill(groups, 0);
+      return true;
+    }
+    LongColumn column = columns.get(by).readLongs(window, supply);
     int count = column.size();
     if (slots.length == 0) {
-      for (int row = 0; row < count; row++) {
-        groups[row] = (int) keys[row];
-      }
-    } else {
-      for (int row = 0; row < count; row++) {
-        groups[row] = groupOf(keys[row]);
-        if (groups[row] < 0) {
-          return false;
-        }
-      }
+      numberDirectly(column.values(), count, least, groups);
+    } else if (!numberByHash(column.values(), count, groups)) {
+      return false;
     }
     for (int row = 0; column.nulls() != null && row < count; row++) {
       groups[row] = column.isNull(row) ? nullGroup : groups[row];
+    }
+    return true;
+  }
+
+  private static void numberDirectly(long[] keys, int count, long least, int[] groups) {
+    for (int row = 0; row < count; row++) {
+      groups[row] = (int) (keys[row] - least);
+    }
+  }
+
+  private boolean numberByHash(long[] keys, int count, int[] groups) {
+    for (int row = 0; row < count; row++) {
+      groups[row] = groupOf(keys[row]);
+      if (groups[row] < 0) {
+        return false;
+      }
     }
     return true;
   }
@@ -134,22 +185,33 @@ final class Tally {
     return -1;
   }
 
-  /** What each row adds to a cell of its group. NULLs are counted here. */
-  private long[] numbersOf(int cell, Selection window, Supply supply, int[] groups) {
-    int measure = cell - 1;
-    if (measure < 0 || measure >= measures.size()) {
-      return ONES;
+  private static LongColumn zeroNulls(LongColumn column) {
+    for (int row = 0; column.nulls() != null && row < column.size(); row++) {
+      column.values()[row] = column.isNull(row) ? 0 : column.values()[row];
     }
-    LongColumn column = columns.get(measures.get(measure)).readLongs(window, supply);
-    long[] numbers = column.values();
-    if (column.nulls() != null) {
-      nulls[measure] = nulls[measure].length == 0 ? new long[cells.length / width] : nulls[measure];
-      for (int row = 0; row < column.size(); row++) {
-        nulls[measure][groups[row]] += column.isNull(row) ? 1 : 0;
-        numbers[row] = column.isNull(row) ? 0 : numbers[row];
+    return column;
+  }
+
+  private void add(LongColumn[] values, int[] groups, int count) {
+    long[][] numbers = new long[AT_ONCE][];
+    for (int first = 0; first < width; first += AT_ONCE) {
+      for (int i = 0, measure = first - 1; i < AT_ONCE; i++, measure++) {
+        numbers[i] = measure < 0 || measure >= values.length ? ONES : values[measure].values();
+      }
+      add(numbers, first, groups, count);
+    }
+    for (int measure = 0; measure < values.length; measure++) {
+      if (values[measure].nulls() != null) {
+        countNulls(measure, values[measure], groups);
       }
     }
-    return numbers;
+  }
+
+  private void countNulls(int measure, LongColumn column, int[] groups) {
+    nulls[measure] = nulls[measure].length == 0 ? new long[cells.length / width] : nulls[measure];
+    for (int row = 0; row < column.size(); row++) {
+      nulls[measure][groups[row]] += column.isNull(row) ? 1 : 0;
+    }
   }
 
   /** Several cells at once share a cache miss, and their additions overlap in a crowded group. */
@@ -176,11 +238,15 @@ final class Tally {
       return LongColumn.of(new long[count]);
     }
     boolean hasNull = count > 0 && groups[count - 1] == nullGroup;
-    Column source = slots.length == 0 ? columns.get(by).dictionary() : LongColumn.of(longs);
+    Column entries = columns.get(by).index().isBytes() ? columns.get(by).dictionary() : null;
     ColumnBuilder built =
-        new ColumnBuilder(slots.length == 0 ? Type.Form.BYTES : Type.Form.LONG, count);
+        new ColumnBuilder(entries == null ? Type.Form.LONG : Type.Form.BYTES, count);
     for (int i = 0; i < count - (hasNull ? 1 : 0); i++) {
-      built.add(source, groups[i]);
+      if (entries == null) {
+        built.addLong(slots.length == 0 ? least + groups[i] : longs[groups[i]]);
+      } else {
+        built.add(entries, groups[i]);
+      }
     }
     if (hasNull) {
       built.addNull();

@@ -33,17 +33,17 @@ final class TotalsCheck {
     /** The losers are places in the window. */
     void add(Column values, long[] mixed, int[] losers) {
       weigh(values);
-      long sum = 0;
-      for (int row = 0; row < values.size(); row++) {
-        sum += weights[row] * mixed[row];
-      }
-      ofAll += sum;
+      ofAll += sumOfProducts(weights, mixed, values.size());
       for (int row : losers) {
         ofLosers += weights[row] * mixed[row];
       }
     }
 
     private void weigh(Column values) {
+      if (values instanceof LongColumn(long[] longs, boolean[] nulls, int size) && nulls == null) {
+        weighLongs(longs, size, weights);
+        return;
+      }
       if (!(values instanceof DictColumn coded)) {
         for (int row = 0; row < values.size(); row++) {
           weights[row] = weight(values, row);
@@ -55,16 +55,38 @@ final class TotalsCheck {
         entryWeights = new long[dictionary.size()];
         Arrays.setAll(entryWeights, entry -> weight(coded.dictionary(), entry));
       }
-      for (int row = 0; row < coded.size(); row++) {
-        weights[row] = coded.isNull(row) ? weight(coded, row) : entryWeights[coded.codes()[row]];
+      weighCodes(coded.codes(), coded.size(), entryWeights, weights);
+      for (int row = 0; coded.nulls() != null && row < coded.size(); row++) {
+        weights[row] = coded.isNull(row) ? weight(coded, row) : weights[row];
       }
+    }
+
+    private static void weighLongs(long[] values, int count, long[] weights) {
+      for (int row = 0; row < count; row++) {
+        weights[row] = ValueFilter.hash(values[row]) | 1;
+      }
+    }
+
+    private static void weighCodes(int[] codes, int count, long[] entryWeights, long[] weights) {
+      for (int row = 0; row < count; row++) {
+        weights[row] = entryWeights[codes[row]];
+      }
+    }
+
+    private static long sumOfProducts(long[] a, long[] b, int count) {
+      long sum = 0;
+      for (int row = 0; row < count; row++) {
+        sum += a[row] * b[row];
+      }
+      return sum;
     }
   }
 
   private TotalsCheck() {}
 
   /** All tables must have the same measures, as those of one segment do. */
-  static boolean agree(List<Totals> tables, Rows rows, RoaringBitmap losers) {
+  static boolean agree(List<Totals> tables, Rows source, RoaringBitmap losers) {
+    Rows rows = OnePass.over(source);
     if (tables.isEmpty()) {
       return true;
     }
@@ -107,9 +129,16 @@ final class TotalsCheck {
       long[] values = column.values();
       long ofSum = factor(1 + 2 * i);
       long ofNulls = factor(2 + 2 * i);
-      for (int row = 0; row < measures.rows(); row++) {
-        mixed[row] += column.isNull(row) ? ofNulls : ofSum * values[row];
+      addMultiples(values, ofSum, measures.rows(), mixed);
+      for (int row = 0; column.nulls() != null && row < measures.rows(); row++) {
+        mixed[row] += column.isNull(row) ? ofNulls - ofSum * values[row] : 0;
       }
+    }
+  }
+
+  private static void addMultiples(long[] values, long factor, int count, long[] sums) {
+    for (int row = 0; row < count; row++) {
+      sums[row] += factor * values[row];
     }
   }
 

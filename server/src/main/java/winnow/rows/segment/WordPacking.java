@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 record WordPacking(long template, long varying, long hex, int gap) {
   static final int BYTES = 25;
 
+  private static final int SAMPLE_WORDS = 16;
   private static final long ONES = 0x0101010101010101L;
   private static final long NIBBLES = 0x0F * ONES;
   private static final int LOWER_GAP = 'a' - '9' - 1;
@@ -21,18 +22,10 @@ record WordPacking(long template, long varying, long hex, int gap) {
 
   /** The packing for {@code words[0..count)}. */
   static WordPacking of(long[] words, int count) {
-    long varying = 0;
-    for (int i = 0; i < count; i++) {
-      varying |= words[i] ^ words[0];
-    }
+    long varying = Words.differing(words, count, words[0]);
     long mixed = ((varying >>> 6) & ONES) * 0xFF;
-    long notLower = 0;
-    long notUpper = 0;
-    for (int i = 0, end = mixed == 0 ? 0 : count; i < end; i++) {
-      long numbers = numbers(words[i]);
-      notLower |= digits(numbers, LOWER_GAP) ^ words[i];
-      notUpper |= digits(numbers, UPPER_GAP) ^ words[i];
-    }
+    long notLower = mixed == 0 ? 0 : notHex(words, count, LOWER_GAP, mixed);
+    long notUpper = (notLower & mixed) == 0 ? -1 : notHex(words, count, UPPER_GAP, mixed);
     long lower = zeroBytes(notLower) & mixed;
     long upper = zeroBytes(notUpper) & mixed;
     boolean isLower = Long.bitCount(lower) >= Long.bitCount(upper);
@@ -44,9 +37,26 @@ record WordPacking(long template, long varying, long hex, int gap) {
         isLower ? LOWER_GAP : UPPER_GAP);
   }
 
+  /** Some bits of each byte that is not a hex digit in every word, of those that are asked for. */
+  private static long notHex(long[] words, int count, int gap, long asked) {
+    long found = notHex(words, Math.min(count, SAMPLE_WORDS), gap);
+    return (zeroBytes(found) & asked) == 0 ? found : notHex(words, count, gap);
+  }
+
+  private static long notHex(long[] words, int count, int gap) {
+    long found = 0;
+    for (int i = 0; i < count; i++) {
+      found |= digits(numbers(words[i]), gap) ^ words[i];
+    }
+    return found;
+  }
+
   static WordPacking get(byte[] bytes, int at) {
-    ByteBuffer in = BitPacking.view(bytes).position(at);
-    return new WordPacking(in.getLong(), in.getLong(), in.getLong(), in.get());
+    return new WordPacking(
+        BitPacking.word(bytes, at),
+        BitPacking.word(bytes, at + Long.BYTES),
+        BitPacking.word(bytes, at + 2 * Long.BYTES),
+        bytes[at + 3 * Long.BYTES]);
   }
 
   void put(ByteBuffer out) {
@@ -65,6 +75,38 @@ record WordPacking(long template, long varying, long hex, int gap) {
   long unpack(long packed) {
     long folded = (template & ~varying) | Long.expand(packed, varying);
     return (folded & ~hex) | (digits(folded & NIBBLES, gap) & hex);
+  }
+
+  /** {@link #pack}s the first words in place. */
+  void packAll(long[] words, int count) {
+    if (hex != 0) {
+      foldAll(words, count, hex);
+    }
+    Words.compress(words, count, varying);
+  }
+
+  /** {@link #unpack}s the first words in place. */
+  void unpackAll(long[] words, int count) {
+    Words.expand(words, count, varying, template & ~varying);
+    if (hex != 0) {
+      unfoldAll(words, count, hex, gap);
+    }
+  }
+
+  private static void foldAll(long[] words, int count, long hex) {
+    for (int i = 0; i < count; i++) {
+      words[i] = fold(words[i], hex);
+    }
+  }
+
+  /** Each of these bytes holds just its number, so adding to it carries nothing over. */
+  private static void unfoldAll(long[] words, int count, long hex, long gap) {
+    long ones = hex & ONES;
+    long zeros = '0' * ones;
+    long sixes = 6 * ones;
+    for (int i = 0; i < count; i++) {
+      words[i] += zeros + gap * (((words[i] + sixes) >>> 4) & ones);
+    }
   }
 
   private static long fold(long word, long hex) {

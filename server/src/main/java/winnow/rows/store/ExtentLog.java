@@ -166,10 +166,6 @@ final class ExtentLog implements Rows, AutoCloseable {
     return new LogReader(this).fetch(columns, offsets, count);
   }
 
-  int endWithin(int from, long bytes) {
-    return index.endWithin(from, bytes);
-  }
-
   LogCursor cursor() {
     return new LogCursor(file, extent, index);
   }

@@ -4,17 +4,20 @@ import static winnow.base.row.LittleEndian.getInt;
 import static winnow.base.row.LittleEndian.putInt;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
 import winnow.base.row.Batch;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.Checksum;
 import winnow.base.row.Column;
-import winnow.base.row.ColumnDecoder;
 import winnow.base.row.ColumnEncoder;
+import winnow.base.row.ColumnSink;
 import winnow.base.row.DictColumn;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.rows.segment.DenseColumn;
+import winnow.rows.segment.DenseEncoder;
 
 /**
  * The format of a log, which is nothing but blocks, end to end. The writer makes them, and every
@@ -22,16 +25,17 @@ import winnow.base.row.WinnowException;
  * of an earlier log.
  *
  * <pre>
- * u32 "WLG" and the version, 2
+ * u32 "WLG" and the version, 3
  * i32 size of the block, i32 offset of its first row
  * u16 rows, u16 size of their values in KiB before any packing, i32 columns
  * u32 CRC32C of the rest of the header and the directory, xor a hash of the extent's id
  * the directory: for each column, i32 its end within the block and u32 its CRC32C
- * the columns, as LONGS, BYTES, PLANES or COMPRESSED of {@link ColumnEncoder}
+ * the columns, as {@link DenseColumn} says
  * </pre>
  *
  * Numbers are little-endian. A checksum for each column lets a scan read only those it needs.
- * Version 1 had only LONGS and BYTES, and zero for the size of the values.
+ * Version 2 had only the forms of {@link ColumnEncoder}, as a block of a few rows still has. Version
+ * 1 had only its LONGS and BYTES, and zero for the size of the values.
  *
  * @param at where the header starts in {@code bytes}
  */
@@ -46,8 +50,7 @@ public record LogBlock(byte[] bytes, int at) {
 
   static final int FIXED_BYTES = 24;
   private static final int NAME = 'W' | 'L' << 8 | 'G' << 16;
-  private static final int MAGIC = NAME | 2 << 24;
-  private static final int FIRST_MAGIC = NAME | 1 << 24;
+  private static final int VERSION = 3;
   private static final int SIZE = 4;
   private static final int FIRST_ROW = 8;
   private static final int ROWS = 12;
@@ -92,8 +95,15 @@ public record LogBlock(byte[] bytes, int at) {
   /** All the rows of a block that has passed its checksums, or has never left this process. */
   public Batch decode() {
     List<Column> columns = new ArrayList<>(columns());
+    byte[] source =
+        rows() < DenseEncoder.LEAST_ROWS
+            ? bytes
+            : Arrays.copyOf(bytes, at + size() + DenseColumn.SLACK_BYTES);
+    DenseColumn decoder = new DenseColumn();
     for (int column = 0; column < columns(); column++) {
-      columns.add(ColumnDecoder.decode(bytes, at + columnStart(column), rows(), 0, rows()));
+      ColumnSink sink = new ColumnSink(rows());
+      decoder.add(sink, source, at + columnStart(column), rows(), 0, rows());
+      columns.add(sink.build());
     }
     return new Batch(rows(), columns);
   }
@@ -117,8 +127,9 @@ public record LogBlock(byte[] bytes, int at) {
   /** The length that the fixed part claims for the header with its directory, or -1. */
   int claimedHeaderBytes() {
     int magic = getInt(bytes, at);
-    boolean plausible =
-        (magic == MAGIC || magic == FIRST_MAGIC) && columns() > 0 && columns() <= MAX_COLUMNS;
+    int version = magic >>> 24;
+    boolean known = magic == (NAME | version << 24) && version >= 1 && version <= VERSION;
+    boolean plausible = known && columns() > 0 && columns() <= MAX_COLUMNS;
     return plausible ? headerBytes(columns()) : -1;
   }
 
@@ -178,25 +189,44 @@ public record LogBlock(byte[] bytes, int at) {
   }
 
   private static byte[] encode(List<Column> columns, int from, int to) {
-    ColumnEncoder[] encoders = new ColumnEncoder[columns.size()];
-    int start = headerBytes(encoders.length);
-    int size = start;
-    for (int column = 0; column < encoders.length; column++) {
+    int[] ends = new int[columns.size()];
+    long plainBytes = plainBytes(columns, from, to);
+    byte[] bytes =
+        to - from < DenseEncoder.LEAST_ROWS
+            ? encodeFew(columns, from, to, ends)
+            : encodeDense(columns, from, to, ends, (int) plainBytes);
+    putInt(bytes, 0, NAME | VERSION << 24);
+    putInt(bytes, SIZE, bytes.length);
+    putInt(bytes, ROWS, (to - from) | Math.clamp(plainBytes >> 10, 0, 0xffff) << Short.SIZE);
+    putInt(bytes, COLUMNS, ends.length);
+    for (int column = 0, start = headerBytes(ends.length); column < ends.length; column++) {
+      int entry = FIXED_BYTES + ENTRY_BYTES * column;
+      putInt(bytes, entry, ends[column]);
+      putInt(bytes, entry + Integer.BYTES, Checksum.of(bytes, start, ends[column] - start));
+      start = ends[column];
+    }
+    return bytes;
+  }
+
+  private static byte[] encodeDense(
+      List<Column> columns, int from, int to, int[] ends, int plainBytes) {
+    DenseEncoder encoder = new DenseEncoder(from, to, headerBytes(ends.length), plainBytes * 5 / 8);
+    Arrays.setAll(ends, column -> encoder.add(columns.get(column)));
+    return encoder.bytes();
+  }
+
+  /** It takes no second copy, since one row may be huge. */
+  private static byte[] encodeFew(List<Column> columns, int from, int to, int[] ends) {
+    ColumnEncoder[] encoders = new ColumnEncoder[ends.length];
+    int size = headerBytes(ends.length);
+    for (int column = 0; column < ends.length; column++) {
       encoders[column] = ColumnEncoder.tight(columns.get(column), from, to);
       size += encoders[column].sizeBytes();
     }
     byte[] bytes = new byte[size];
-    putInt(bytes, 0, MAGIC);
-    putInt(bytes, SIZE, size);
-    int plainKibibytes = Math.clamp(plainBytes(columns, from, to) >> 10, 0, 0xffff);
-    putInt(bytes, ROWS, (to - from) | plainKibibytes << Short.SIZE);
-    putInt(bytes, COLUMNS, encoders.length);
-    for (int column = 0; column < encoders.length; column++) {
-      int end = encoders[column].write(bytes, start);
-      int entry = FIXED_BYTES + ENTRY_BYTES * column;
-      putInt(bytes, entry, end);
-      putInt(bytes, entry + Integer.BYTES, Checksum.of(bytes, start, end - start));
-      start = end;
+    for (int column = 0, start = headerBytes(ends.length); column < ends.length; column++) {
+      ends[column] = encoders[column].write(bytes, start);
+      start = ends[column];
     }
     return bytes;
   }

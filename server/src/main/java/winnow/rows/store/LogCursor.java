@@ -4,8 +4,10 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import winnow.base.host.DiskFile;
 import winnow.base.host.Shortage;
+import winnow.base.row.ColumnSink;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.rows.segment.DenseColumn;
 
 /**
  * Moves through a log's blocks, and checks all that it hands out. It keeps the last bytes of each
@@ -14,12 +16,17 @@ import winnow.base.row.WinnowException;
  */
 final class LogCursor {
   private static final byte[] NOTHING = {};
+  private static final int MAX_KEPT_BYTES = 1 << 20;
+
+  /** What a decoder needs, and a vector more, so that its wide loop can finish the column. */
+  private static final int SLACK_BYTES = DenseColumn.SLACK_BYTES + 128;
 
   private final DiskFile file;
   private final long extent;
   private final LogIndex index;
   private final byte[][] bodies;
   private final int[] bodySpans;
+  private final DenseColumn decoder = new DenseColumn();
   private byte[] head = NOTHING;
   private byte[] current = NOTHING;
   private int span = -1;
@@ -62,7 +69,7 @@ final class LogCursor {
     return block;
   }
 
-  /** Brings a column of this block into {@link #bytes}, and returns its start there. */
+  /** Brings a column of this block into {@link #current}, and returns its start there. */
   int load(int column) {
     if (column < 0 || column >= index.columns()) {
       throw new IllegalArgumentException("extent " + extent + " has no column " + column);
@@ -77,13 +84,25 @@ final class LogCursor {
       return 0;
     }
     current = read(bodies[column], start, block.columnEnd(column) - start);
-    bodies[column] = current;
-    bodySpans[column] = span;
+    if (current.length <= MAX_KEPT_BYTES) {
+      bodies[column] = current;
+      bodySpans[column] = span;
+    }
     return checked(column, 0);
   }
 
-  byte[] bytes() {
-    return current;
+  /** Adds this block's rows {@code [from, to)} of a column. */
+  void decode(int column, int from, int to, ColumnSink sink) {
+    int start = load(column);
+    decoder.add(sink, current, start, block.rows(), from - block.firstRow(), to - block.firstRow());
+    current = NOTHING;
+  }
+
+  /** Adds the rows {@code offsets[from..to)}, which ascend within this block. */
+  void pick(int column, int[] offsets, int from, int to, ColumnSink sink) {
+    int start = load(column);
+    decoder.pick(sink, current, start, block.rows(), offsets, from, to, block.firstRow());
+    current = NOTHING;
   }
 
   /** This block, in an array of its own. */
@@ -91,7 +110,7 @@ final class LogCursor {
     byte[] whole =
         run
             ? Arrays.copyOfRange(head, block.at(), block.at() + block.size())
-            : read(NOTHING, 0, block.size());
+            : fill(new byte[block.size()], 0, block.size());
     return LogBlock.checked(extent, whole).bytes();
   }
 
@@ -110,7 +129,11 @@ final class LogCursor {
   }
 
   private byte[] read(byte[] reusable, int fromSpanStart, int length) {
-    byte[] into = reusable.length >= length ? reusable : new byte[length];
+    byte[] into = reusable.length >= length + SLACK_BYTES ? reusable : new byte[length + SLACK_BYTES];
+    return fill(into, fromSpanStart, length);
+  }
+
+  private byte[] fill(byte[] into, int fromSpanStart, int length) {
     try {
       file.read(index.positions()[span] + fromSpanStart, into, 0, length);
     } catch (Shortage shortage) {

@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Column;
-import winnow.base.row.ColumnDecoder;
+import winnow.base.row.ColumnSink;
 import winnow.rows.segment.Rows;
 
 /** One user's view of a log. Each read goes on from where the last one left its cursor. */
@@ -14,8 +14,21 @@ public final class LogReader implements Rows {
   private final ExtentLog log;
   private final AtomicReference<@Nullable LogCursor> idle = new AtomicReference<>();
 
+  /** Those of the last read, if this is for {@link #onePass}. */
+  private final @Nullable List<ColumnSink> reused;
+
   LogReader(ExtentLog log) {
+    this(log, null);
+  }
+
+  private LogReader(ExtentLog log, @Nullable List<ColumnSink> reused) {
     this.log = log;
+    this.reused = reused;
+  }
+
+  /** The log for one thread, which uses the columns of a read only until its next. */
+  public LogReader onePass() {
+    return new LogReader(log, new ArrayList<>());
   }
 
   @Override
@@ -30,23 +43,30 @@ public final class LogReader implements Rows {
 
   @Override
   public Batch read(int[] columns, int from, int to) {
+    return readWithin(columns, from, to, Long.MAX_VALUE);
+  }
+
+  /** It stops after the block that brings the values to this size. */
+  @Override
+  public Batch readWithin(int[] columns, int from, int to, long bytes) {
     LogCursor cursor = take(Math.max(1, to));
-    ColumnDecoder[] decoders = decoders(columns.length, to - from);
+    ColumnSink[] sinks = sinks(columns.length, to - from);
     // Even a read of no rows visits a block, which shows the columns' forms.
-    int row = from == to ? 0 : from;
+    int start = from == to ? 0 : from;
     int end = from == to ? 0 : to;
+    int row = start;
+    long taken;
     do {
-      LogBlock block = cursor.seek(row);
-      int first = block.firstRow();
-      int stop = Math.min(end, block.endRow());
+      int stop = Math.min(end, cursor.seek(row).endRow());
+      taken = 0;
       for (int i = 0; i < columns.length; i++) {
-        int start = cursor.load(columns[i]);
-        decoders[i].add(cursor.bytes(), start, block.rows(), row - first, stop - first);
+        cursor.decode(columns[i], row, stop, sinks[i]);
+        taken += sinks[i].valueBytes();
       }
       row = stop;
-    } while (row < end);
+    } while (row < end && taken < bytes);
     idle.set(cursor);
-    return batch(decoders, to - from);
+    return batch(sinks, row - start);
   }
 
   @Override
@@ -55,7 +75,7 @@ public final class LogReader implements Rows {
       return read(columns, 0, 0);
     }
     LogCursor cursor = take(offsets[count - 1] + 1);
-    ColumnDecoder[] decoders = decoders(columns.length, count);
+    ColumnSink[] sinks = sinks(columns.length, count);
     for (int next = 0; next < count; ) {
       LogBlock block = cursor.seek(offsets[next]);
       int stop = next;
@@ -63,19 +83,12 @@ public final class LogReader implements Rows {
         stop++;
       }
       for (int i = 0; i < columns.length; i++) {
-        int start = cursor.load(columns[i]);
-        decoders[i].pick(
-            cursor.bytes(), start, block.rows(), offsets, next, stop, block.firstRow());
+        cursor.pick(columns[i], offsets, next, stop, sinks[i]);
       }
       next = stop;
     }
     idle.set(cursor);
-    return batch(decoders, count);
-  }
-
-  /** Where to end a read from this row for it to take about this many bytes, or just one block. */
-  public int endWithin(int from, long bytes) {
-    return log.endWithin(from, bytes);
+    return batch(sinks, count);
   }
 
   private LogCursor take(int rows) {
@@ -83,18 +96,23 @@ public final class LogReader implements Rows {
     return cursor != null && cursor.rows() >= rows ? cursor : log.cursor();
   }
 
-  private static ColumnDecoder[] decoders(int columns, int rows) {
-    ColumnDecoder[] decoders = new ColumnDecoder[columns];
+  private ColumnSink[] sinks(int columns, int rows) {
+    List<ColumnSink> all = reused == null ? new ArrayList<>(columns) : reused;
+    ColumnSink[] sinks = new ColumnSink[columns];
     for (int i = 0; i < columns; i++) {
-      decoders[i] = new ColumnDecoder(rows);
+      if (i == all.size()) {
+        all.add(new ColumnSink(rows));
+      }
+      sinks[i] = all.get(i);
+      sinks[i].reuse(rows);
     }
-    return decoders;
+    return sinks;
   }
 
-  private static Batch batch(ColumnDecoder[] decoders, int rows) {
-    List<Column> columns = new ArrayList<>(decoders.length);
-    for (ColumnDecoder decoder : decoders) {
-      columns.add(decoder.build());
+  private static Batch batch(ColumnSink[] sinks, int rows) {
+    List<Column> columns = new ArrayList<>(sinks.length);
+    for (ColumnSink sink : sinks) {
+      columns.add(sink.build());
     }
     return new Batch(rows, columns);
   }

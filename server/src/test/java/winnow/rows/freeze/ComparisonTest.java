@@ -2,13 +2,12 @@ package winnow.rows.freeze;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.DictColumn;
 
 class ComparisonTest {
-  private static final String PADDING = "p".repeat(20);
-
   @Test
   void aCodedValueOfAnyLengthDiffersByAnyOneByteAndNotByItsNeighbours() {
     for (int length = 0; length <= 20; length++) {
@@ -22,8 +21,14 @@ class ComparisonTest {
   }
 
   private static boolean agree(String logged, String coded) {
-    BytesColumn dictionary = BytesColumn.of(coded, "other", PADDING);
+    BytesColumn dictionary = withRoom(BytesColumn.of(coded, "other", "ppp"));
     return Comparison.agree(
-        BytesColumn.of(logged, PADDING), new DictColumn(new int[] {0, 2}, dictionary, null, 2));
+        withRoom(BytesColumn.of(logged, "ppp")),
+        new DictColumn(new int[] {0, 2}, dictionary, null, 2));
+  }
+
+  /** Decoders leave such room, and short values are compared as words only if it is there. */
+  private static BytesColumn withRoom(BytesColumn column) {
+    return new BytesColumn(Arrays.copyOf(column.data(), 64), column.offsets(), null, column.size());
   }
 }

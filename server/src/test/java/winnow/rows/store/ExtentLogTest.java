@@ -139,12 +139,13 @@ class ExtentLogTest {
   @Test
   void aReadCanBeSizedByBytes() {
     try (ExtentLog log = write(4096, 4096, 4096)) {
-      assertThat(log.endWithin(10, 1)).isEqualTo(4096);
-      assertThat(
-              log.endWithin(10, new LogBlock(blocks(0, 4096).getFirst(), 0).plainBytes() * 5L / 2))
-          .isEqualTo(8192);
-      assertThat(log.endWithin(9000, 1)).isEqualTo(log.rows());
-      assertThat(log.endWithin(0, 1 << 30)).isEqualTo(log.rows());
+      LogReader reader = new LogReader(log).onePass();
+      long overOneBlock = 4096L * "the row at 1000".length();
+      assertRows(reader.readWithin(BOTH, 10, 12_288, 1), IntStream.range(10, 4096).toArray());
+      assertRows(
+          reader.readWithin(BOTH, 10, 12_288, overOneBlock), IntStream.range(10, 8192).toArray());
+      assertRows(reader.readWithin(BOTH, 9000, 9003, 1), new int[] {9000, 9001, 9002});
+      assertThat(reader.readWithin(BOTH, 0, 12_288, 1 << 30).rows()).isEqualTo(12_288);
     }
   }
 
