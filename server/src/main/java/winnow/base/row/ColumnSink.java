@@ -88,7 +88,9 @@ public final class ColumnSink {
 
   /** At least one decoder, even of no rows, must have shown its form. */
   public Column build() {
-    return isBytes ? new BytesColumn(data, offsets, nulls, size) : new LongColumn(longs, nulls, size);
+    return isBytes
+        ? new BytesColumn(data, offsets, nulls, size)
+        : new LongColumn(longs, nulls, size);
   }
 
   /** Room for all rows if the rest are like those so far, which a few big ones must not inflate. */

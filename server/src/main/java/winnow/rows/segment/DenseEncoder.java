@@ -84,7 +84,8 @@ public final class DenseEncoder {
   private boolean addCoded(BytesColumn values) {
     DictionaryBuilder dictionary =
         new DictionaryBuilder(Math.min(MAX_ENTRIES, rows / ROWS_PER_ENTRY));
-    BytesColumn sample = new BytesColumn(values.data(), values.offsets(), values.nulls(), SAMPLE_ROWS);
+    BytesColumn sample =
+        new BytesColumn(values.data(), values.offsets(), values.nulls(), SAMPLE_ROWS);
     if (!dictionary.add(sample, new long[SAMPLE_ROWS]) || dictionary.size() > SAMPLE_ROWS / 2) {
       return false;
     }

@@ -21,7 +21,9 @@ record Divisor(long value, long inverse, int shift) {
     return new Divisor(value, inverse, shift);
   }
 
-  /** The first of {@code [from, to)} whose unsigned distance from the base is no multiple, or to. */
+  /**
+   * The first of {@code [from, to)} whose unsigned distance from the base is no multiple, or to.
+   */
   int firstNotDividing(long[] values, int from, int to, long base) {
     long most = Long.divideUnsigned(-1, value) + Long.MIN_VALUE;
     for (int i = from; i < to; i++) {

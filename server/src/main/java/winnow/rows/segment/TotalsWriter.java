@@ -23,7 +23,10 @@ final class TotalsWriter {
   /** Each table costs one for every row, and one more for each measure. */
   private static final int MAX_ADDITIONS_PER_ROW = 64;
 
-  /** The numbers in the tables that are counted at once, which bounds memory. All tables have at most one for each row. */
+  /**
+   * The numbers in the tables that are counted at once, which bounds memory. All tables have at
+   * most one for each row.
+   */
   private static final int MAX_CELLS = 1 << 19;
 
   private static final int MIN_ROWS_PER_VALUE = 8;

@@ -75,8 +75,9 @@ public final class LocalStore implements Store {
   @Override
   public void reportDamage(long table, long extent) {
     Holding holding = Holding.find(ledger.state(), table, extent);
-    if (holding != null) {
-      shelf.markDamaged(FileId.of(holding), "a read failed");
+    FileId file = holding != null ? FileId.of(holding) : shelf.archived(table, extent);
+    if (file != null) {
+      shelf.markDamaged(file, "a read failed");
     }
   }
 
@@ -92,10 +93,15 @@ public final class LocalStore implements Store {
 
   private Copy openSegment(LedgerState state, long table, long extent) {
     Frozen frozen = state.extents().frozenOf(table).get(extent);
-    if (frozen == null) {
+    if (frozen != null) {
+      return open(FileId.segment(table, extent, frozen.checksum()));
+    }
+    FileId archived =
+        state.extents().mayHaveArchived(table, extent) ? shelf.archived(table, extent) : null;
+    if (archived == null) {
       throw lacks(extent);
     }
-    return open(FileId.segment(table, extent, frozen.checksum()));
+    return open(archived);
   }
 
   private WinnowException lacks(long extent) {

@@ -34,8 +34,8 @@ import winnow.rows.segment.DenseEncoder;
  * </pre>
  *
  * Numbers are little-endian. A checksum for each column lets a scan read only those it needs.
- * Version 2 had only the forms of {@link ColumnEncoder}, as a block of a few rows still has. Version
- * 1 had only its LONGS and BYTES, and zero for the size of the values.
+ * Version 2 had only the forms of {@link ColumnEncoder}, as a block of a few rows still has.
+ * Version 1 had only its LONGS and BYTES, and zero for the size of the values.
  *
  * @param at where the header starts in {@code bytes}
  */

@@ -129,7 +129,8 @@ final class LogCursor {
   }
 
   private byte[] read(byte[] reusable, int fromSpanStart, int length) {
-    byte[] into = reusable.length >= length + SLACK_BYTES ? reusable : new byte[length + SLACK_BYTES];
+    byte[] into =
+        reusable.length >= length + SLACK_BYTES ? reusable : new byte[length + SLACK_BYTES];
     return fill(into, fromSpanStart, length);
   }
 

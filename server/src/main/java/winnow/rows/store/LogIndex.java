@@ -7,13 +7,7 @@ import java.util.Arrays;
  * of tiny statements costs little memory and is read in large pieces. Immutable: only the newest
  * version is extended, and it shares its arrays with the older.
  */
-record LogIndex(
-    int[] firstRows,
-    long[] positions,
-    int spans,
-    int rows,
-    int columns,
-    long size) {
+record LogIndex(int[] firstRows, long[] positions, int spans, int rows, int columns, long size) {
   static final LogIndex EMPTY = new LogIndex(new int[0], new long[0], 0, 0, 0, 0);
   private static final int SMALL_BYTES = 16 << 10;
 
@@ -26,24 +20,15 @@ record LogIndex(
 
   LogIndex plus(LogBlock block) {
     long end = size + block.size();
-    if (spans > 0
-        && block.size() < SMALL_BYTES
-        && size - positions[spans - 1] < SMALL_BYTES) {
-      return new LogIndex(
-          firstRows, positions, spans, block.endRow(), columns, end);
+    if (spans > 0 && block.size() < SMALL_BYTES && size - positions[spans - 1] < SMALL_BYTES) {
+      return new LogIndex(firstRows, positions, spans, block.endRow(), columns, end);
     }
     boolean full = spans == firstRows.length;
     int[] moreRows = full ? Arrays.copyOf(firstRows, 2 * spans + 4) : firstRows;
     long[] morePositions = full ? Arrays.copyOf(positions, 2 * spans + 4) : positions;
     moreRows[spans] = rows;
     morePositions[spans] = size;
-    return new LogIndex(
-        moreRows,
-        morePositions,
-        spans + 1,
-        block.endRow(),
-        block.columns(),
-        end);
+    return new LogIndex(moreRows, morePositions, spans + 1, block.endRow(), block.columns(), end);
   }
 
   int spanOf(int row) {

@@ -5,16 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.base.row.Patterns.patterned;
 import static winnow.base.row.Patterns.text;
 
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class ValuePackingTest {
@@ -84,5 +81,4 @@ class ValuePackingTest {
     assertThat(encoder.write(bytes, 0)).isEqualTo(bytes.length);
     return bytes;
   }
-
 }

@@ -81,7 +81,8 @@ class DenseColumnTest {
   @Test
   void compressingAndExpandingAreTheLibrarys() {
     for (int trial = 0; trial < 2000; trial++) {
-      long mask = trial < 2 ? -trial : random.nextLong() & (trial % 2 == 0 ? -1 : random.nextLong());
+      long mask =
+          trial < 2 ? -trial : random.nextLong() & (trial % 2 == 0 ? -1 : random.nextLong());
       long word = random.nextLong();
       long[] words = {word};
       Words.compress(words, 1, mask);
@@ -92,7 +93,8 @@ class DenseColumnTest {
   }
 
   private double textBytes(IntFunction<String> values) {
-    Column column = BytesColumn.of(IntStream.range(0, ROWS).mapToObj(values).toArray(String[]::new));
+    Column column =
+        BytesColumn.of(IntStream.range(0, ROWS).mapToObj(values).toArray(String[]::new));
     return encode(column, 0).length / (double) ROWS;
   }
 
