@@ -1,5 +1,6 @@
 package winnow.rows.freeze;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
@@ -23,13 +24,15 @@ record Attempt(
   CompletableFuture<Long> run(List<Integer> holders) {
     int self = ledger.self();
     List<Integer> others = holders.stream().filter(holder -> holder != self).toList();
-    // The next holder round the set, so that checking is spread as evenly as building.
-    List<Integer> withLogs = others.stream().filter(extent.holders()::contains).toList();
+    // The next holder round the set, so that checking is spread as evenly as building. The writer
+    // comes last, since its feed may need all its time.
     int checker =
-        withLogs.stream()
-            .filter(holder -> holder > self)
-            .findFirst()
-            .orElse(withLogs.isEmpty() ? self : withLogs.getFirst());
+        others.stream()
+            .filter(extent.holders()::contains)
+            .min(
+                Comparator.<Integer, Boolean>comparing(holder -> holder == extent.writer())
+                    .thenComparing(holder -> holder < self))
+            .orElse(self);
     CompletableFuture<Boolean> checked = CompletableFuture.completedFuture(false);
     for (int holder : others) {
       checked = checked.thenCombine(ask(holder, holder == checker), Boolean::logicalOr);

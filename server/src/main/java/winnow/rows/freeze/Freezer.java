@@ -165,10 +165,8 @@ public final class Freezer {
   private void claim(Extent extent, Job job) {
     List<Integer> line = new ArrayList<>(extent.holders());
     Collections.rotate(line, Long.hashCode(extent.id() * 0x9E3779B97F4A7C15L) >>> 1);
-    if (!ledger.state().cluster().seats().groups().isEmpty()) {
-      // One feed can fill its writer's cores, while the rest of its group have time.
-      line.sort(Comparator.comparing(holder -> holder == extent.writer()));
-    }
+    // One feed can fill its writer's cores, while the other holders have time.
+    line.sort(Comparator.comparing(holder -> holder == extent.writer()));
     long askMillis = host.patience().millis(ASK_MILLIS);
     List<Integer> ahead =
         line.subList(0, line.indexOf(ledger.self())).stream().filter(this::isUsable).toList();

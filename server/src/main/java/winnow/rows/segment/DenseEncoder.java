@@ -60,7 +60,7 @@ public final class DenseEncoder {
 
   /** All that was added, after the free bytes. */
   public byte[] bytes() {
-    return Arrays.copyOf(out.array(), out.position());
+    return Arrays.copyOfRange(out.array(), out.arrayOffset(), out.arrayOffset() + out.position());
   }
 
   private void addBytes(BytesColumn column) {
@@ -127,7 +127,8 @@ public final class DenseEncoder {
 
   private void addPlain(ColumnEncoder encoder) {
     room(encoder.sizeBytes());
-    out.position(encoder.write(out.array(), out.position()));
+    int first = out.arrayOffset();
+    out.position(encoder.write(out.array(), first + out.position()) - first);
   }
 
   private boolean @Nullable [] nullsOf(boolean @Nullable [] nulls) {

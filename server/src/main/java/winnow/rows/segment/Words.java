@@ -94,9 +94,8 @@ final class Words {
   }
 
   static void lengths(BytesColumn column, long[] lengths) {
-    int[] offsets = column.offsets();
     for (int row = 0, rows = column.size(); row < rows; row++) {
-      lengths[row] = offsets[row + 1] - offsets[row];
+      lengths[row] = column.length(row);
     }
   }
 
