@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Replica;
 
 /**
  * The writes between admission and their answers. Each has passed its check against the catalog as
@@ -57,7 +58,7 @@ final class AdmittedWrites {
    *
    * @return whether the ledger needs to hear again of the rows that were reported
    */
-  boolean follow(LedgerState next) {
+  boolean follow(LedgerState next, Replica replica) {
     numbered.forEach(PendingWrite::acknowledge);
     numbered.clear();
     LedgerState before = state;
@@ -66,7 +67,7 @@ final class AdmittedWrites {
       return next.barriers().fence() != before.barriers().fence();
     }
     for (PendingWrite write : open) {
-      if (next.index() > before.index() + 1) {
+      if (replica.hasSkippedSince(before)) {
         write.noteSkippedEntries();
       }
       anyRefused |= !write.vet(next);

@@ -80,7 +80,7 @@ public final class Writer implements Ingest {
                 new HolderChoice(host, ledger, limits.slowMillis()),
                 Waits.of(host.meters()),
                 new FeedMeters(host.meters())));
-    ledger.replica().subscribe(writer::postEntry, writer::follow);
+    ledger.replica().subscribeToAll(writer::postEntry, writer::follow);
     loop.every(SWEEP_MILLIS, writer::sweep);
     return writer;
   }
@@ -179,7 +179,7 @@ public final class Writer implements Ingest {
   private void follow(LedgerState state) {
     busy.values().forEach(table -> table.follow(state));
     context.feeds().follow(state);
-    if (context.admitted().follow(state)) {
+    if (context.admitted().follow(state, context.ledger().replica())) {
       closeBeforeRefused();
       for (TableWriter table : busy.values()) {
         table.checkTable(state);
