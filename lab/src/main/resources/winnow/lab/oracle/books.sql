@@ -329,3 +329,24 @@ select * from ledger l join bank b on l.ref = b.narrative
 select * from ledger where row_number() over () = 1
 select value_date + 1.5 from ledger
 select round(score, 2) from bank
+
+-- The nearest row for a few outer rows, which is found gap by gap.
+SELECT b.id, l.entry, l.line, l.book FROM bank b LEFT JOIN LATERAL (SELECT * FROM ledger l WHERE l.ccy = b.ccy::char(3) AND l.value_date <= b.booked::date ORDER BY l.value_date DESC, l.book, l.entry, l.line LIMIT 1) l ON true WHERE b.id % 2 = 0
+SELECT b.id, (SELECT max(l.entry) FROM ledger l WHERE l.account = b.account AND l.entry < b.entry) FROM bank b WHERE b.id % 3 = 1
+SELECT b.id, (SELECT min(l.entry) FROM ledger l WHERE l.account IS NOT DISTINCT FROM b.account AND l.entry > b.entry AND l.line = 2) FROM bank b WHERE b.id % 3 = 1
+SELECT a.id, (SELECT min(b.ts) FROM t b WHERE b.ts >= a.ts) FROM t a WHERE a.k IN (1, 2, 3, 4)
+SELECT a.id, (SELECT max(b.edge) FROM t b WHERE b.k = a.k AND b.edge < a.edge) FROM t a WHERE a.id % 2 = 0
+SELECT a.id, (SELECT min(b.edge) FROM t b WHERE b.edge > a.edge), (SELECT max(b.edge) FROM t b WHERE b.edge <= a.edge) FROM t a WHERE a.id % 2 = 0
+SELECT a.id, (SELECT b.id FROM t b WHERE b.k = a.k AND b.b = a.b AND b.amount <= a.price ORDER BY b.amount DESC, b.id LIMIT 1) FROM t a WHERE a.id % 2 = 1
+SELECT u.venue, u.id, (SELECT t.id FROM t WHERE t.k = u.k AND t.i2 > u.id ORDER BY t.i2, t.id DESC LIMIT 1) FROM u WHERE u.venue = 'a'
+SELECT v, (SELECT max(d) FROM t WHERE d < v) FROM (VALUES (DATE '2024-02-01'), ('2024-03-01'), ('2024-03-01'), (NULL), ('1800-01-01')) s(v)
+SELECT count(*), sum(t.k) FROM t JOIN bank b ON t.id > b.id * 2 - 7 AND t.id < b.id * 2
+SELECT count(*), sum(t.k) FROM t JOIN bank b ON t.id BETWEEN b.id - b.entry AND b.id
+
+-- Different integers and days, which are counted as bits.
+SELECT count(DISTINCT edge), count(DISTINCT i2), count(DISTINCT i8), count(DISTINCT d) FROM t
+SELECT b, count(DISTINCT i2), count(*), avg(k) FROM t GROUP BY b
+SELECT k, count(DISTINCT d) FILTER (WHERE i2 > 150), count(DISTINCT 100 / i2) FILTER (WHERE i2 <> 0) FROM t GROUP BY k
+SELECT k, count(DISTINCT i2), sum(DISTINCT i2), max(s) FROM t GROUP BY k
+SELECT count(DISTINCT id), count(DISTINCT NULL::int) FROM nothing
+SELECT k, count(DISTINCT CASE WHEN k > 9 THEN id END), count(DISTINCT 5) FROM t GROUP BY ROLLUP (k)

@@ -5,13 +5,14 @@ import java.util.List;
 import java.util.stream.IntStream;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
+import winnow.query.exec.JoinFanOut;
 import winnow.query.exec.Typing;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.AggregateCall;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 
-/** A join's smaller side, which has been read whole. */
+/** A join's smaller side, which has been read whole, into one batch unless it has no rows. */
 record SmallSide(Query query, Plan.Join join, boolean isLeft, List<Batch> rows) {
   /** Finding a row through the key index costs as much as scanning this many. */
   static final int ROWS_PER_LOOKUP = 1000;
@@ -34,14 +35,6 @@ record SmallSide(Query query, Plan.Join join, boolean isLeft, List<Batch> rows) 
     return isLeft ? key.right() : key.left();
   }
 
-  boolean hasFewMatches() {
-    return hasFewMatches(false);
-  }
-
-  Plan narrow(Plan larger, boolean broadcast) {
-    return new SmallSideKeys(query, this, new SmallSideChoice(query), 1).narrow(larger, broadcast);
-  }
-
   /** Whether a batch of the other side has to be tried with only a few of these rows. */
   boolean hasFewMatches(boolean summed) {
     List<Expr> keys = join.keys().stream().map(this::own).toList();
@@ -56,7 +49,8 @@ record SmallSide(Query query, Plan.Join join, boolean isLeft, List<Batch> rows) 
     for (Batch batch : aggregate(keys, List.of(Typing.aggregate("count")))) {
       long[] counts = Vectors.longs(batch.columns().getLast());
       if (Arrays.stream(counts, 0, batch.rows()).anyMatch(count -> count > most)) {
-        return false;
+        return summed
+            && JoinFanOut.rangesKeepItWithin(most, join, rows.getFirst(), query.execution());
       }
     }
     return true;

@@ -7,6 +7,7 @@ import java.util.function.UnaryOperator;
 import winnow.base.row.Batch;
 import winnow.query.engine.SmallSideChoice.Guess;
 import winnow.query.exec.memory.Reservation;
+import winnow.query.exec.vector.VectorAppender;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 
@@ -52,14 +53,25 @@ final class SmallSideJoin {
   Plan place(Plan.Join join, boolean summed) {
     boolean leftIsSmaller =
         2 * choice.guess(join.left()).rows() < choice.guess(join.right()).rows();
-    if (leftIsSmaller && join.kind().yieldsRight()) {
-      Plan.Project swapped = Joins.swapSides(join);
-      return new Plan.Project(place((Plan.Join) swapped.input(), false, summed), swapped.outputs());
-    }
-    return place(join, leftIsSmaller, summed);
+    return leftIsSmaller && join.kind().yieldsRight()
+        ? swapped(join, summed, true)
+        : place(join, leftIsSmaller, summed, true);
   }
 
-  private Plan place(Plan.Join join, boolean leftIsSmaller, boolean summed) {
+  private Plan swapped(Plan.Join join, boolean summed, boolean mayTurn) {
+    Plan.Project swapped = Joins.swapSides(join);
+    return new Plan.Project(
+        place((Plan.Join) swapped.input(), false, summed, mayTurn), swapped.outputs());
+  }
+
+  /** After the right side has shown so many rows. Only a plain scan is cheap to have begun in vain. */
+  private boolean mayBeSmallerAfterAll(Plan.Join join, long rightRows) {
+    return join.kind() == Plan.JoinKind.INNER
+        && Plans.isPlainScan(join.right())
+        && choice.guess(join.left()).rows() < (double) rightRows;
+  }
+
+  private Plan place(Plan.Join join, boolean leftIsSmaller, boolean summed, boolean mayTurn) {
     Plan smaller = leftIsSmaller ? join.left() : join.right();
     Plan larger = leftIsSmaller ? join.right() : join.left();
     boolean mayBroadcast = !leftIsSmaller && !join.kind().keepsRight();
@@ -67,7 +79,15 @@ final class SmallSideJoin {
     Plan open = placing.place(smaller, false);
     Pulled rows =
         pull(seal.apply(open), expected, () -> worthwhile(join, leftIsSmaller, summed, expected));
-    List<Batch> batches = rows.batches();
+    if (!rows.isWhole() && mayTurn && mayBeSmallerAfterAll(join, rows.rows())) {
+      rows.close();
+      return swapped(join, summed, false);
+    }
+    // Each request to a holder would otherwise join the pieces again.
+    List<Batch> batches =
+        rows.isWhole() && rows.rows() > 0
+            ? List.of(VectorAppender.concat(rows.batches(), smaller.types()))
+            : List.of();
     Plan.Input small = query.input(smaller.types(), rows);
     if (rows.isWhole()
         && rows.rows() == 1

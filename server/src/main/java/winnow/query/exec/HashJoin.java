@@ -75,7 +75,7 @@ final class HashJoin {
                 return nothing
                     ? Batches.of(List.of())
                     : Streams.closing(
-                        new JoinPass(plan, table, compiler, null, true).run(left, scratch),
+                        new JoinPass(plan, table, compiler, null, true).run(left, scratch, kept),
                         () -> {
                           if (kept) {
                             tables.giveBack(plan, table);
@@ -161,7 +161,7 @@ final class HashJoin {
                       compiler,
                       matchedLeft,
                       ended.get())
-                  .run(lefts.read(), scratch);
+                  .run(lefts.read(), scratch, false);
             }),
         lefts::close);
   }

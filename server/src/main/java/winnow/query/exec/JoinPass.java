@@ -57,8 +57,8 @@ final class JoinPass {
   }
 
   /** The left batches start with their keys. An index of the right rows may take some memory. */
-  Batches run(Batches left, Scratch scratch) {
-    JoinIndexer indexer = new JoinIndexer(plan, table, compiler, scratch);
+  Batches run(Batches left, Scratch scratch, boolean tableIsKept) {
+    JoinIndexer indexer = new JoinIndexer(plan, table, compiler, scratch, tableIsKept);
     return Streams.closing(
         Streams.concat(
             2,

@@ -7,7 +7,11 @@ import java.util.stream.LongStream;
 import winnow.base.row.Batch;
 import winnow.base.row.Column;
 import winnow.base.row.Effort;
+import winnow.base.row.Kind;
+import winnow.base.row.LongColumn;
+import org.jspecify.annotations.Nullable;
 import winnow.query.exec.vector.KeyTable;
+import winnow.query.exec.vector.RankedKeys;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Plan;
 
@@ -19,22 +23,53 @@ final class JoinTable {
   private static final int BUILD_ROWS = 1 << 20;
 
   private final Batch rows;
-  private final KeyTable keys;
   private final int keyCount;
   private final long widestRow;
   private final int[] first;
   private final int[] next;
-  private final boolean unique;
+
+  /** Numbers the keys, unless {@link #ranked} does. */
+  private final KeyTable keys;
+
+  private final @Nullable RankedKeys ranked;
+  private boolean unique = true;
+
+  /** What all views of the table share, so that it is built once. */
+  private final JoinIndexer.Shared index;
 
   /** The batch starts with the keys. */
   JoinTable(Batch batch, List<Plan.JoinKey> joinKeys) {
     this.keyCount = joinKeys.size();
     this.rows = Vectors.columns(batch, keyCount, batch.columns().size());
     this.widestRow = Vectors.widestRow(rows);
-    KeyTable building = new KeyTable(joinKeys.stream().map(key -> key.right().type()).toList());
     this.first = new int[Math.max(1, batch.rows())];
     this.next = new int[batch.rows()];
+    this.index = new JoinIndexer.Shared();
     Arrays.fill(first, NONE);
+    KeyTable building = new KeyTable(joinKeys.stream().map(key -> key.right().type()).toList());
+    this.ranked =
+        keyCount == 1 && isPlainLong(joinKeys.getFirst(), batch.column(0))
+            ? RankedKeys.of((LongColumn) batch.column(0))
+            : null;
+    if (ranked == null) {
+      hash(batch, joinKeys, building);
+    } else {
+      int[] ids = ranked.find((LongColumn) batch.column(0));
+      for (int row = ids.length - 1; row >= 0; row--) {
+        chain(row, ids[row]);
+      }
+    }
+    // A copy has none of the buffers that building needed.
+    this.keys = new KeyTable(building);
+  }
+
+  private static boolean isPlainLong(Plan.JoinKey key, Column values) {
+    Kind kind = key.right().type().kind();
+    return (kind.isInteger() || kind.isTime())
+        && (!key.nullsMatch() || Vectors.nulls(values) == null);
+  }
+
+  private void hash(Batch batch, List<Plan.JoinKey> joinKeys, KeyTable building) {
     Column[] strict =
         IntStream.range(0, keyCount)
             .filter(k -> !joinKeys.get(k).nullsMatch())
@@ -42,7 +77,6 @@ final class JoinTable {
             .toArray(Column[]::new);
     boolean[] unmatchable = Vectors.anyNull(batch.rows(), strict);
     Batch prepared = building.prepare(batch);
-    boolean chained = false;
     int[] chunk = new int[Math.min(batch.rows(), BUILD_ROWS)];
     int[] ids = new int[chunk.length];
     for (int row = batch.rows() - 1; row >= 0; ) {
@@ -57,25 +91,35 @@ final class JoinTable {
         building.addPrepared(prepared, chunk, count, ids);
       }
       for (int i = 0; i < count; i++) {
-        next[chunk[i]] = first[ids[i]];
-        first[ids[i]] = chunk[i];
-        chained |= next[chunk[i]] != NONE;
+        chain(chunk[i], ids[i]);
       }
     }
-    this.unique = !chained;
-    // A copy has none of the buffers that building needed.
-    this.keys = new KeyTable(building);
+  }
+
+  /** Puts a row before the others of its key. */
+  private void chain(int row, int key) {
+    if (key != KeyTable.ABSENT) {
+      next[row] = first[key];
+      first[key] = row;
+      unique &= next[row] == NONE;
+    }
   }
 
   /** The same table, for another thread. */
   JoinTable(JoinTable built) {
     this.rows = built.rows;
     this.keys = new KeyTable(built.keys);
+    this.ranked = built.ranked;
     this.keyCount = built.keyCount;
     this.widestRow = built.widestRow;
     this.first = built.first;
     this.next = built.next;
     this.unique = built.unique;
+    this.index = built.index;
+  }
+
+  JoinIndexer.Shared index() {
+    return index;
   }
 
   /** Whether no key has more than one row. */
@@ -94,8 +138,8 @@ final class JoinTable {
 
   /** The first right row with each row's key, or NONE. The batch starts with the keys. */
   int[] find(Batch batch) {
-    int[] found = new int[batch.rows()];
-    if (keyCount > 0) {
+    int[] found = ranked == null ? new int[batch.rows()] : ranked.find((LongColumn) batch.column(0));
+    if (keyCount > 0 && ranked == null) {
       keys.find(batch, Vectors.ascending(found.length), found.length, found);
     }
     for (int row = 0; row < found.length; row++) {
@@ -106,7 +150,7 @@ final class JoinTable {
 
   /** How many different keys its rows have. */
   int keys() {
-    return keyCount == 0 ? 1 : keys.size();
+    return keyCount == 0 ? 1 : ranked == null ? keys.size() : ranked.size();
   }
 
   /** For each row, the first that has its key. One that can match nothing is its own. */

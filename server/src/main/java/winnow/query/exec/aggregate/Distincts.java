@@ -144,6 +144,10 @@ public final class Distincts {
     if (values.isEmpty()) {
       return inOrder(aggregate, calls);
     }
+    if (calls.size() == 1 && DistinctBits.suits(calls)) {
+      return TwoLevels.plan(
+          new Plan.Aggregate(aggregate.input(), aggregate.keys(), calls, Plan.Phase.COMPLETE));
+    }
     List<Expr> inner = Stream.concat(aggregate.keys().stream(), values.stream()).toList();
     List<Expr> columns = Expr.refs(Expr.types(inner));
     List<AggregateCall> plain = new ArrayList<>();

@@ -37,13 +37,22 @@ final class LongFold implements Accumulator {
   public void grow(int capacity) {
     int before = held.length;
     held = Arrays.copyOf(held, capacity);
-    Arrays.fill(held, before, capacity, step == Step.MIN ? Long.MAX_VALUE : Long.MIN_VALUE);
+    if (step == Step.MIN || step == Step.MAX) {
+      Arrays.fill(held, before, capacity, step == Step.MIN ? Long.MAX_VALUE : Long.MIN_VALUE);
+    }
     seen = Arrays.copyOf(seen, capacity);
   }
 
   @Override
   public void add(Column[] inputs, int[] rows, int[] groups, int count) {
     long[] values = Vectors.longs(Decimals.narrow(inputs[0], type.scale()));
+    if (step == Step.OR) {
+      for (int i = 0; i < count; i++) {
+        held[groups[i]] |= values[rows[i]];
+        seen[groups[i]] = true;
+      }
+      return;
+    }
     if (step != Step.MIN && step != Step.MAX) {
       for (int i = 0; i < count; i++) {
         add(groups[i], values[rows[i]]);

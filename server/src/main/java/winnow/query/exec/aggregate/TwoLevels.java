@@ -59,17 +59,20 @@ final class TwoLevels {
 
   static Plan plan(Plan.Aggregate aggregate) {
     int keys = aggregate.keys().size();
+    List<AggregateCall> distinct =
+        aggregate.calls().stream().filter(AggregateCall::distinct).toList();
+    boolean inBits = DistinctBits.suits(distinct);
     Expr value =
-        aggregate.calls().stream()
-            .filter(AggregateCall::distinct)
-            .findAny()
-            .orElseThrow()
-            .arguments()
-            .getFirst();
+        inBits ? DistinctBits.word(distinct.getFirst()) : distinct.getFirst().arguments().getFirst();
     List<Expr> groups = Expr.refs(Expr.types(aggregate.keys()));
     TwoLevels levels = new TwoLevels(keys);
     List<Expr> outputs = new ArrayList<>(groups);
     for (AggregateCall call : aggregate.calls()) {
+      if (inBits && call.distinct()) {
+        int bits = levels.part(DistinctBits.bits(call));
+        outputs.add(DistinctBits.result(levels.total(DistinctBits.total(bits))));
+        continue;
+      }
       outputs.add(
           call.distinct()
               ? levels.total(
@@ -100,12 +103,17 @@ final class TwoLevels {
       return Calls.of(
           "/", plain(as("sum", call)), Coercions.toType(plain(as("count", call)), Type.INT8));
     }
+    Expr part = new Expr.Ref(part(call), call.type());
+    return total(
+        Aggregates.plain(OF_THEMSELVES.contains(call.function()) ? call.function() : "sum", part));
+  }
+
+  /** The column of the first level that holds a call. */
+  private int part(AggregateCall call) {
     if (!parts.contains(call)) {
       parts.add(call);
     }
-    Expr part = new Expr.Ref(keys + 1 + parts.indexOf(call), call.type());
-    return total(
-        Aggregates.plain(OF_THEMSELVES.contains(call.function()) ? call.function() : "sum", part));
+    return keys + 1 + parts.indexOf(call);
   }
 
   private static AggregateCall as(String function, AggregateCall call) {

@@ -143,8 +143,6 @@ public final class Compiler {
               yield apply(
                   (columns, _) -> choice.evaluate(Batch.of(columns)), call.arguments(), inner);
             }
-            case KeyFilter.FUNCTION ->
-                apply(KeyFilter.kernel(call), call.arguments().subList(0, 1), inner);
             case "= any" ->
                 throw FunctionErrors.unsupported("= ANY of an array that is not a constant");
             default -> apply(Generics.kernelFor(call, context), call.arguments(), inner);

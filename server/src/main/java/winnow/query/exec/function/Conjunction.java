@@ -48,7 +48,15 @@ public final class Conjunction {
         Comparator.comparingInt(term -> range(term) != null ? 0 : KeyFilter.isTest(term) ? 1 : 2));
     for (Expr term : conjuncts) {
       Range range = range(term);
-      if (range == null) {
+      if (term instanceof Expr.Call test && KeyFilter.isTest(test)) {
+        Evaluator operand = compiler.compile(test.arguments().getFirst());
+        terms.add(
+            (batch, rows, count, passed) -> {
+              LongColumn values = (LongColumn) operand.evaluate(batch);
+              int kept = KeyFilter.select(test, values.values(), rows, count, passed);
+              return dropNulls(values.nulls(), passed, kept);
+            });
+      } else if (range == null) {
         Selective truth = compiler.selective(term);
         terms.add(
             (batch, rows, count, passed) ->

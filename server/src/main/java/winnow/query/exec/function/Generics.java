@@ -24,6 +24,8 @@ final class Generics {
       case "is not null" -> (arguments, rows) -> Comparisons.negate(isNull(arguments[0]));
       case "is distinct from" ->
           distinct(Library.kernelFor(new Expr.Call("<>", call.arguments(), Type.BOOL), context));
+      case BitWords.WORD, BitWords.BIT, BitWords.COUNT ->
+          (arguments, rows) -> BitWords.apply(call.function(), (LongColumn) arguments[0]);
       case "greatest" -> extreme(call.type(), 1);
       case "least" -> extreme(call.type(), -1);
       case "concat" -> concat(call, context, false);

@@ -2,7 +2,6 @@ package winnow.query.exec.function;
 
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import winnow.base.row.Column;
 import winnow.base.row.LittleEndian;
 import winnow.base.row.LongColumn;
 import winnow.base.row.Type;
@@ -13,13 +12,13 @@ import winnow.query.plan.Expr;
 /**
  * A compact test that passes each of some integers or times, and few others: a bit for every value
  * in their range if that is dense enough, and otherwise a Bloom filter with one word for a value.
- * SQL cannot call it. A join puts it into the scans of its larger side.
+ * SQL cannot call it. A join makes it a term of the filter of its larger side's scans.
  *
  * @param low with {@code high}, the range of the values
  * @param atLeast how many of them differ, or a few less
  */
 public record KeyFilter(long low, long high, int atLeast, byte[] bits) {
-  public static final String FUNCTION = "among keys";
+  private static final String FUNCTION = "among keys";
 
   private static final int EXACT_BITS_PER_VALUE = 128;
   private static final int EXACT_BITS = 1 << 20;
@@ -92,35 +91,34 @@ public record KeyFilter(long low, long high, int atLeast, byte[] bits) {
     return expr instanceof Expr.Call call && call.function().equals(FUNCTION);
   }
 
-  /** The kernel takes the operand alone. */
-  static Kernel kernel(Expr.Call test) {
+  /** Lists those of the rows whose values pass a test, NULL or not, and counts them. */
+  static int select(Expr.Call test, long[] values, int[] rows, int count, int[] passed) {
     long low = ((Datum.Word) constant(test, 1)).value();
     long high = ((Datum.Word) constant(test, 2)).value();
     byte[] bits = ((Datum.Bytes) constant(test, 3)).value();
-    return (arguments, _) -> passes((LongColumn) arguments[0], low, high, bits);
+    int kept = 0;
+    if (isExact(low, high, bits)) {
+      long span = high - low;
+      for (int i = 0; i < count; i++) {
+        int row = rows[i];
+        long offset = values[row] - low;
+        int inside = (int) (~(offset | (span - offset)) >> 63);
+        passed[kept] = row;
+        kept += (bits[((int) offset & inside) >>> 3] >> ((int) offset & 7)) & 1 & inside;
+      }
+    } else {
+      for (int i = 0; i < count; i++) {
+        int row = rows[i];
+        long hash = Hashes.mix(values[row]);
+        long missing = maskOf(hash) & ~LittleEndian.getLong(bits, placeOf(hash, bits));
+        passed[kept] = row;
+        kept += (int) (~(missing | -missing) >>> 63);
+      }
+    }
+    return kept;
   }
 
   private static Datum constant(Expr.Call test, int position) {
     return ((Expr.Literal) test.arguments().get(position)).value();
-  }
-
-  private static Column passes(LongColumn column, long low, long high, byte[] bits) {
-    long[] values = column.values();
-    long[] out = new long[column.size()];
-    if (isExact(low, high, bits)) {
-      long span = high - low;
-      for (int row = 0; row < out.length; row++) {
-        long offset = values[row] - low;
-        long inside = ~(offset | (span - offset)) >> 63;
-        out[row] = (bits[(int) (offset & inside) >>> 3] >> (int) (offset & 7)) & 1 & inside;
-      }
-    } else {
-      for (int row = 0; row < out.length; row++) {
-        long hash = Hashes.mix(values[row]);
-        long missing = maskOf(hash) & ~LittleEndian.getLong(bits, placeOf(hash, bits));
-        out[row] = ~(missing | -missing) >>> 63;
-      }
-    }
-    return new LongColumn(out, column.nulls(), out.length);
   }
 }

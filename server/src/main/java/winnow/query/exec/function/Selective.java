@@ -32,8 +32,7 @@ public final class Selective {
           "is not null",
           "coalesce",
           "nullif",
-          "abs",
-          KeyFilter.FUNCTION);
+          "abs");
 
   private final Expr expr;
   private final BitSet read;

@@ -96,42 +96,104 @@ record Nearest(
    * sorted, which are no more than the pairs of the plain plan.
    *
    * @param local restates outer variables over {@code domain}, their values
+   * @param fewOuter whether the outer rows are thought to be far fewer than these
    */
-  Rel first(long count, Rel domain, UnaryOperator<Expr> local, RelVariables variables) {
+  Rel first(
+      long count, Rel domain, boolean fewOuter, UnaryOperator<Expr> local, RelVariables variables) {
     Expr time = order.getFirst().value();
-    boolean before = operator.startsWith("<");
-    Def<AggregateCall> farthest =
-        variables.define(Typing.aggregate(before ? "max" : "min", local.apply(bound)));
-    List<Def<Expr>> groups = new ArrayList<>();
-    List<Expr> reached = new ArrayList<>();
-    for (Equality key : keys) {
-      groups.add(variables.define(local.apply(key.right())));
-      reached.add(
-          new Equality(key.left(), groups.getLast().variable(), key.nullsMatch()).condition());
-    }
-    reached.add(call(operator, time, farthest.variable()));
+    boolean isScan = (rows instanceof Rel.Filter filter ? filter.input() : rows) instanceof Rel.Scan;
     Rel reachable =
-        new Rel.Join(
-            Plan.JoinKind.INNER,
-            rows,
-            new Rel.Aggregate(domain, groups, List.of(farthest)),
-            Expr.and(reached));
+        count == 1 && fewOuter && isScan && Facts.isRepeatable(rows)
+            ? lastInEachGap(domain, local, variables)
+            : upToFarthest(domain, local, variables);
+    Def<WindowCall> nearer = lag(time, count, variables);
+    Rel spans =
+        new Rel.Window(
+            reachable, keys.stream().map(Equality::left).toList(), order, List.of(nearer));
+    Expr beyond = call((isBefore() ? ">" : "<") + (isStrict() ? "=" : ""), nearer.variable(), bound);
+    return Rel.filter(spans, Rel.concat(correlated, List.of(orNull(beyond, 0))));
+  }
 
+  private boolean isBefore() {
+    return operator.startsWith("<");
+  }
+
+  private boolean isStrict() {
+    return !operator.endsWith("=");
+  }
+
+  /** A comparison that also holds where one of its sides is NULL. */
+  private static Expr orNull(Expr comparison, int side) {
+    return call("or", call("is null", comparison.operands().get(side)), comparison);
+  }
+
+  /** That each key of these rows equals its variable among those given. */
+  private List<Expr> keysEqual(List<Def<Expr>> groups) {
+    List<Expr> terms = new ArrayList<>();
+    for (Equality key : keys) {
+      terms.add(
+          new Equality(key.left(), groups.get(terms.size()).variable(), key.nullsMatch())
+              .condition());
+    }
+    return terms;
+  }
+
+  private List<Def<Expr>> outerKeys(UnaryOperator<Expr> local, RelVariables variables) {
+    return keys.stream().map(key -> variables.define(local.apply(key.right()))).toList();
+  }
+
+  private Rel upToFarthest(Rel domain, UnaryOperator<Expr> local, RelVariables variables) {
+    Def<AggregateCall> farthest =
+        variables.define(Typing.aggregate(isBefore() ? "max" : "min", local.apply(bound)));
+    List<Def<Expr>> groups = outerKeys(local, variables);
+    List<Expr> reached = keysEqual(groups);
+    reached.add(call(operator, order.getFirst().value(), farthest.variable()));
+    return new Rel.Join(
+        Plan.JoinKind.INNER,
+        rows,
+        new Rel.Aggregate(domain, groups, List.of(farthest)),
+        Expr.and(reached));
+  }
+
+  /**
+   * The bounds of each key cut time into gaps, and only the last rows in a gap can be the nearest
+   * to any bound. One reading finds their times, and a second the rows, so the many others are
+   * neither moved nor sorted.
+   */
+  private Rel lastInEachGap(Rel domain, UnaryOperator<Expr> local, RelVariables variables) {
+    Expr time = order.getFirst().value();
+    List<Def<Expr>> groups = outerKeys(local, variables);
+    Def<Expr> end = variables.define(local.apply(bound));
+    List<Def<Expr>> named = Rel.concat(groups, List.of(end));
+    Def<WindowCall> start = lag(end.variable(), 1, variables);
+    Rel gaps =
+        new Rel.Window(
+            new Rel.Extend(domain, named),
+            List.copyOf(Def.variables(groups)),
+            List.of(new SortKey(end.variable(), !isBefore(), false)),
+            List.of(start));
+    List<Expr> within = keysEqual(groups);
+    within.add(call(operator, time, end.variable()));
+    String past = (isBefore() ? ">" : "<") + (isStrict() ? "=" : "");
+    within.add(orNull(call(past, time, start.variable()), 1));
+    Def<AggregateCall> last = variables.define(Typing.aggregate(isBefore() ? "max" : "min", time));
+    Rel lasts =
+        new Rel.Aggregate(
+            new Rel.Join(Plan.JoinKind.INNER, variables.copy(rows), gaps, Expr.and(within)),
+            named.stream().map(def -> new Def<Expr>(def.variable(), def.variable())).toList(),
+            List.of(last));
+    List<Expr> wanted = keysEqual(groups);
+    wanted.add(call("=", time, last.variable()));
+    return new Rel.Join(Plan.JoinKind.SEMI, rows, lasts, Expr.and(wanted));
+  }
+
+  private static Def<WindowCall> lag(Expr value, long rows, RelVariables variables) {
     WindowCall lag =
         Typing.window(
             "lag",
-            List.of(time, Expr.Literal.of(count, Type.INT4)),
+            List.of(value, Expr.Literal.of(rows, Type.INT4)),
             Expr.Literal.TRUE,
             WindowCall.Frame.DEFAULT);
-    Expr.Ref nearer = variables.fresh(lag.type());
-    Rel spans =
-        new Rel.Window(
-            reachable,
-            keys.stream().map(Equality::left).toList(),
-            order,
-            List.of(new Def<>(nearer, lag)));
-    Expr beyond = call((before ? ">" : "<") + (operator.endsWith("=") ? "" : "="), nearer, bound);
-    Expr open = call("is null", beyond.operands().getFirst());
-    return Rel.filter(spans, Rel.concat(correlated, List.of(call("or", open, beyond))));
+    return new Def<>(variables.fresh(lag.type()), lag);
   }
 }

@@ -32,7 +32,7 @@ public final class PushDown {
       Rel rel, List<Expr> outputs, RelVariables variables, ToLongFunction<Table> tableRows) {
     Rel pushed = pass(rel, variables, tableRows);
     return Unnesting.isNeededFor(pushed)
-        ? pass(Unnesting.rewrite(pushed, outputs, variables), variables, tableRows)
+        ? pass(Unnesting.rewrite(pushed, outputs, variables, tableRows), variables, tableRows)
         : pushed;
   }
 

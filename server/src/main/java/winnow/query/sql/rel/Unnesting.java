@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import java.util.function.ToLongFunction;
+import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.query.plan.AggregateCall;
 import winnow.query.plan.Expr;
@@ -38,7 +40,10 @@ final class Unnesting {
     }
   }
 
+  private static final int FAR_FEWER = 4;
+
   private final RelVariables variables;
+  private final ToLongFunction<Table> tableRows;
   private final BitSet outer;
 
   /** The variables that nothing in the statement reads, and that need not be kept. */
@@ -46,7 +51,8 @@ final class Unnesting {
 
   private Rel left;
 
-  private Unnesting(RelVariables variables, Rel left, BitSet outer, BitSet unread) {
+  private Unnesting(RelVariables variables, Rel left, BitSet outer, BitSet unread, ToLongFunction<Table> tableRows) {
+    this.tableRows = tableRows;
     this.unread = unread;
     this.variables = variables;
     this.left = left;
@@ -75,12 +81,12 @@ final class Unnesting {
   }
 
   /** The same rows without a dependent join. The innermost go first. */
-  static Rel rewrite(Rel rel, List<Expr> outputs, RelVariables variables) {
+  static Rel rewrite(Rel rel, List<Expr> outputs, RelVariables variables, ToLongFunction<Table> tableRows) {
     BitSet unread = new BitSet();
     unread.set(0, variables.next());
     unread.andNot(Exprs.reads(outputs));
     clearReads(rel, unread);
-    return rewrite(rel, variables, unread);
+    return rewrite(rel, variables, unread, tableRows);
   }
 
   private static void clearReads(Rel rel, BitSet variables) {
@@ -88,21 +94,21 @@ final class Unnesting {
     rel.inputs().forEach(input -> clearReads(input, variables));
   }
 
-  private static Rel rewrite(Rel rel, RelVariables variables, BitSet unread) {
-    Rel below = rel.map(input -> rewrite(input, variables, unread), expr -> expr);
+  private static Rel rewrite(Rel rel, RelVariables variables, BitSet unread, ToLongFunction<Table> tableRows) {
+    Rel below = rel.map(input -> rewrite(input, variables, unread, tableRows), expr -> expr);
     return below instanceof Rel.Join join && join.isDependent()
-        ? unnest(join, variables, unread)
+        ? unnest(join, variables, unread, tableRows)
         : below;
   }
 
-  private static Rel unnest(Rel.Join join, RelVariables variables, BitSet unread) {
+  private static Rel unnest(Rel.Join join, RelVariables variables, BitSet unread, ToLongFunction<Table> tableRows) {
     JoinKind kind = join.kind();
     Rel left = join.left();
     Rel right = join.right();
     Expr condition = join.condition();
     BitSet outer = right.free();
     outer.and(left.yielded());
-    Unnesting unnesting = new Unnesting(variables, left, outer, unread);
+    Unnesting unnesting = new Unnesting(variables, left, outer, unread, tableRows);
     if (kind == JoinKind.INNER && right instanceof Rel.Aggregate total && total.keys().isEmpty()) {
       Lifted groups = unnesting.group(total);
       return Rel.filter(unnesting.padded(unnesting.left, groups), condition.conjuncts());
@@ -304,8 +310,10 @@ final class Unnesting {
     if (nearest == null) {
       return null;
     }
+    boolean fewOuter =
+        FAR_FEWER * Size.of(left, tableRows).rows() <= Size.of(nearest.rows(), tableRows).unfiltered();
     Keyed domain = domain();
-    return nearest.first(count, domain.rel(), domain::local, variables);
+    return nearest.first(count, domain.rel(), fewOuter, domain::local, variables);
   }
 
   /** A limit as a filter on row numbers, which can be taken for each outer row apart. */
