@@ -93,7 +93,10 @@ public final class PlanText {
               "Input " + input.id(),
               in.stream().map(name -> "input" + input.id() + "." + name).toList());
       case Plan.Window window -> window(window, in);
-      default -> new Step(plan.getClass().getSimpleName(), in);
+      default ->
+          new Step(
+              plan.getClass().getSimpleName(),
+              plan.types().size() == in.size() ? in : numbered(plan.types()));
     };
   }
 
