@@ -64,7 +64,9 @@ final class SmallSideJoin {
         place((Plan.Join) swapped.input(), false, summed, mayTurn), swapped.outputs());
   }
 
-  /** After the right side has shown so many rows. Only a plain scan is cheap to have begun in vain. */
+  /**
+   * After the right side has shown so many rows. Only a plain scan is cheap to have begun in vain.
+   */
   private boolean mayBeSmallerAfterAll(Plan.Join join, long rightRows) {
     return join.kind() == Plan.JoinKind.INNER
         && Plans.isPlainScan(join.right())

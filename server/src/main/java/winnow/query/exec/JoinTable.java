@@ -4,12 +4,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Column;
 import winnow.base.row.Effort;
 import winnow.base.row.Kind;
 import winnow.base.row.LongColumn;
-import org.jspecify.annotations.Nullable;
 import winnow.query.exec.vector.KeyTable;
 import winnow.query.exec.vector.RankedKeys;
 import winnow.query.exec.vector.Vectors;
@@ -138,7 +138,8 @@ final class JoinTable {
 
   /** The first right row with each row's key, or NONE. The batch starts with the keys. */
   int[] find(Batch batch) {
-    int[] found = ranked == null ? new int[batch.rows()] : ranked.find((LongColumn) batch.column(0));
+    int[] found =
+        ranked == null ? new int[batch.rows()] : ranked.find((LongColumn) batch.column(0));
     if (keyCount > 0 && ranked == null) {
       keys.find(batch, Vectors.ascending(found.length), found.length, found);
     }

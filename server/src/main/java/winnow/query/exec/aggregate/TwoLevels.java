@@ -63,7 +63,9 @@ final class TwoLevels {
         aggregate.calls().stream().filter(AggregateCall::distinct).toList();
     boolean inBits = DistinctBits.suits(distinct);
     Expr value =
-        inBits ? DistinctBits.word(distinct.getFirst()) : distinct.getFirst().arguments().getFirst();
+        inBits
+            ? DistinctBits.word(distinct.getFirst())
+            : distinct.getFirst().arguments().getFirst();
     List<Expr> groups = Expr.refs(Expr.types(aggregate.keys()));
     TwoLevels levels = new TwoLevels(keys);
     List<Expr> outputs = new ArrayList<>(groups);

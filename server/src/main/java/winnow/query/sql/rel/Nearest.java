@@ -101,7 +101,8 @@ record Nearest(
   Rel first(
       long count, Rel domain, boolean fewOuter, UnaryOperator<Expr> local, RelVariables variables) {
     Expr time = order.getFirst().value();
-    boolean isScan = (rows instanceof Rel.Filter filter ? filter.input() : rows) instanceof Rel.Scan;
+    boolean isScan =
+        (rows instanceof Rel.Filter filter ? filter.input() : rows) instanceof Rel.Scan;
     Rel reachable =
         count == 1 && fewOuter && isScan && Facts.isRepeatable(rows)
             ? lastInEachGap(domain, local, variables)
@@ -110,7 +111,8 @@ record Nearest(
     Rel spans =
         new Rel.Window(
             reachable, keys.stream().map(Equality::left).toList(), order, List.of(nearer));
-    Expr beyond = call((isBefore() ? ">" : "<") + (isStrict() ? "=" : ""), nearer.variable(), bound);
+    Expr beyond =
+        call((isBefore() ? ">" : "<") + (isStrict() ? "=" : ""), nearer.variable(), bound);
     return Rel.filter(spans, Rel.concat(correlated, List.of(orNull(beyond, 0))));
   }
 

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.query.plan.AggregateCall;
@@ -51,7 +51,12 @@ final class Unnesting {
 
   private Rel left;
 
-  private Unnesting(RelVariables variables, Rel left, BitSet outer, BitSet unread, ToLongFunction<Table> tableRows) {
+  private Unnesting(
+      RelVariables variables,
+      Rel left,
+      BitSet outer,
+      BitSet unread,
+      ToLongFunction<Table> tableRows) {
     this.tableRows = tableRows;
     this.unread = unread;
     this.variables = variables;
@@ -81,7 +86,8 @@ final class Unnesting {
   }
 
   /** The same rows without a dependent join. The innermost go first. */
-  static Rel rewrite(Rel rel, List<Expr> outputs, RelVariables variables, ToLongFunction<Table> tableRows) {
+  static Rel rewrite(
+      Rel rel, List<Expr> outputs, RelVariables variables, ToLongFunction<Table> tableRows) {
     BitSet unread = new BitSet();
     unread.set(0, variables.next());
     unread.andNot(Exprs.reads(outputs));
@@ -94,14 +100,16 @@ final class Unnesting {
     rel.inputs().forEach(input -> clearReads(input, variables));
   }
 
-  private static Rel rewrite(Rel rel, RelVariables variables, BitSet unread, ToLongFunction<Table> tableRows) {
+  private static Rel rewrite(
+      Rel rel, RelVariables variables, BitSet unread, ToLongFunction<Table> tableRows) {
     Rel below = rel.map(input -> rewrite(input, variables, unread, tableRows), expr -> expr);
     return below instanceof Rel.Join join && join.isDependent()
         ? unnest(join, variables, unread, tableRows)
         : below;
   }
 
-  private static Rel unnest(Rel.Join join, RelVariables variables, BitSet unread, ToLongFunction<Table> tableRows) {
+  private static Rel unnest(
+      Rel.Join join, RelVariables variables, BitSet unread, ToLongFunction<Table> tableRows) {
     JoinKind kind = join.kind();
     Rel left = join.left();
     Rel right = join.right();
@@ -311,7 +319,8 @@ final class Unnesting {
       return null;
     }
     boolean fewOuter =
-        FAR_FEWER * Size.of(left, tableRows).rows() <= Size.of(nearest.rows(), tableRows).unfiltered();
+        FAR_FEWER * Size.of(left, tableRows).rows()
+            <= Size.of(nearest.rows(), tableRows).unfiltered();
     Keyed domain = domain();
     return nearest.first(count, domain.rel(), fewOuter, domain::local, variables);
   }
