@@ -149,7 +149,7 @@ final class Clients {
   void review() {
     LedgerState state = world.consensus().state();
     truth.review(
-        state.extents().frozenOf(table.id()).values().stream().mapToLong(Frozen::rows).sum()
+        state.extents().sumsOf(table.id()).rows()
             + state.extents().unfrozen().values().stream()
                 .filter(extent -> extent.table() == table.id())
                 .mapToLong(Extent::rows)

@@ -199,7 +199,11 @@ class RepairTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void noRowIsLostOrDoubledUnderRandomFaults(long seed) {
-    Rig rig = new Rig(seed, 3 + 2 * (int) (seed % 3), BRISK);
+    runRandomFaults(seed, BRISK);
+  }
+
+  static Rig runRandomFaults(long seed, Map<String, String> settings) {
+    Rig rig = new Rig(seed, 3 + 2 * (int) (seed % 3), settings);
     SplittableRandom random = rig.world.random();
     rig.world.wires().setMischief(random.nextInt(3) * 0.01);
     // Only one node ever loses data, so that F is never exceeded.
@@ -226,6 +230,7 @@ class RepairTest {
     rig.world.runFor(10_000);
     rig.world.nodes().forEach(node -> rig.world.await(rig.write(node, 1)));
     rig.settleAndCheck();
+    return rig;
   }
 
   private static void heal(Rig rig) {

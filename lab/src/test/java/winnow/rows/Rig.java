@@ -1,5 +1,9 @@
 package winnow.rows;
 
+import winnow.cluster.ledger.Archive;
+import winnow.cluster.ledger.SegmentList;
+import winnow.cluster.ledger.Volume;
+import winnow.cluster.ledger.Volumes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -111,9 +115,25 @@ final class Rig {
   }
 
   List<Holding> holdings() {
-    List<Holding> holdings = new ArrayList<>();
-    Holding.forEach(state(), holdings::add);
+    List<Holding> holdings = extentsOf(state());
     holdings.removeIf(holding -> holding.rows() == 0);
+    return holdings;
+  }
+
+  /** Lots are taken apart into their segments. */
+  private List<Holding> extentsOf(LedgerState state) {
+    List<Holding> holdings = new ArrayList<>();
+    Holding.forEach(state, holdings::add);
+    holdings.removeIf(holding -> holding.form() == Holding.Form.LOT);
+    for (Archive archive : state.extents().archives().values()) {
+      for (Volume volume : archive.volumes()) {
+        SimNode node = world.nodes().stream().filter(SimNode::isResponsive).findFirst().orElseThrow();
+        SegmentList list = world.await(new Volumes(node.host(), node.ledger()).read(volume));
+        for (int i = 0; i < list.size(); i++) {
+          holdings.add(Holding.of(volume.table(), list.segment(i, archive)));
+        }
+      }
+    }
     return holdings;
   }
 
@@ -204,8 +224,7 @@ final class Rig {
     if (state.watermark() < state.order().numbered()) {
       return "uncovered rounds";
     }
-    List<Holding> holdings = new ArrayList<>();
-    Holding.forEach(state, holdings::add);
+    List<Holding> holdings = extentsOf(state);
     for (SimNode node : world.nodes().stream().filter(SimNode::isRunning).toList()) {
       List<String> expected =
           holdings.stream()

@@ -54,7 +54,8 @@ public enum Setting {
   SCRUB_BYTES_PER_SECOND("scrub.bytesPerSecond", 32 << 20),
   SCRUB_PAUSE_MILLIS("scrub.pauseMillis", 20_000),
   STORE_OPEN_SEGMENTS("store.openSegments", 2_048),
-  STORE_RESERVE_BYTES("store.reserveBytes");
+  STORE_RESERVE_BYTES("store.reserveBytes"),
+  STORE_VOLUME_SEGMENTS("store.volumeSegments", 1_024);
 
   private final String key;
   private final long usual;

@@ -50,6 +50,10 @@ public record SegmentList(long[] words) {
     return words[WIDTH * at + 1];
   }
 
+  public long checksum(int at) {
+    return words[WIDTH * at + 2];
+  }
+
   /** The segment, with the holders that its lot has in this archive. */
   public Frozen segment(int at, Archive archive) {
     int i = WIDTH * at;
@@ -60,7 +64,7 @@ public record SegmentList(long[] words) {
         (int) words[i + 3],
         words[i + 4],
         words[i + 5],
-        words[i + 2],
+        checksum(at),
         new TimeSpan((int) words[i + 6], words[i + 7], words[i + 8]));
   }
 

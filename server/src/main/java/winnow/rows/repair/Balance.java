@@ -115,7 +115,7 @@ final class Balance {
     Holding.forEach(
         state,
         holding -> {
-          Integer giver = holding.isSegment() ? giverBySet.get(holding.holders()) : null;
+          Integer giver = holding.isFrozen() ? giverBySet.get(holding.holders()) : null;
           long after = taken[0] + holding.rows();
           if (giver != null
               && taken[0] <= meanRows / STRIDE

@@ -17,7 +17,7 @@ import winnow.rows.store.LocalStore;
  * vanished.
  */
 final class Janitor {
-  private static final long GRACE_MILLIS = 30_000;
+  static final long GRACE_MILLIS = 30_000;
   private static final int MIN_SWEEPS_PER_LISTING = 5;
 
   /** Listings grow rarer as they grow longer, so that a sweep costs the same at any age. */
@@ -26,6 +26,7 @@ final class Janitor {
   private final Host host;
   private final int self;
   private final LocalStore store;
+  private final ArchiveWatch archives;
   private final Map<FileId, Long> sparedUntilMillis = new HashMap<>();
 
   /** The files that are not known to be segments which the ledger lists here. */
@@ -33,10 +34,11 @@ final class Janitor {
 
   private long sweepsUntilListing;
 
-  Janitor(Host host, int self, LocalStore store) {
+  Janitor(Host host, int self, LocalStore store, ArchiveWatch archives) {
     this.host = host;
     this.self = self;
     this.store = store;
+    this.archives = archives;
   }
 
   /** Keeps a file that is being fetched, which the ledger does not list here yet. */
@@ -62,8 +64,12 @@ final class Janitor {
     sparedUntilMillis.values().removeIf(until -> until <= host.nowMillis());
     try {
       store.shelf().trimSpares();
-      store.shelf().takeArrivals(watched::add);
       watched.removeIf(file -> settle(state, file));
+      store.shelf().takeArrivals(file -> {
+        if (!settle(state, file)) {
+          watched.add(file);
+        }
+      });
       if (sweepsUntilListing-- == 0) {
         store.shelf().findMissing();
         sweepsUntilListing =
@@ -78,6 +84,10 @@ final class Janitor {
   private boolean settle(LedgerState state, FileId file) {
     if (sparedUntilMillis.containsKey(file)) {
       return false;
+    }
+    if (ArchiveWatch.isArchived(state, file)) {
+      archives.doubt(file.table());
+      return true;
     }
     Holding holding = Holding.find(state, file.table(), file.extent());
     if (!isNeeded(state, file, holding)) {

@@ -1,5 +1,7 @@
 package winnow.rows.repair;
 
+import winnow.cluster.ledger.Lot;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -27,18 +29,25 @@ final class Mender {
 
   private static final long TIMEOUT_MILLIS = 10_000;
 
+  /** A lot is read through segment by segment, and may take this much longer for each. */
+  private static final long LOT_SEGMENT_MILLIS = 1_000;
+
   private final Host host;
   private final Ledger ledger;
   private final LocalStore store;
   private final Loop loop;
   private final Janitor janitor;
+  private final ArchiveWatch archives;
+  private final Lots lots;
 
-  Mender(Host host, Ledger ledger, LocalStore store, Loop loop, Janitor janitor) {
+  Mender(Host host, Ledger ledger, LocalStore store, Loop loop, Janitor janitor, ArchiveWatch archives, Lots lots) {
     this.host = host;
     this.ledger = ledger;
     this.store = store;
     this.loop = loop;
     this.janitor = janitor;
+    this.archives = archives;
+    this.lots = lots;
   }
 
   CompletableFuture<?> close(Holding holding) {
@@ -47,6 +56,10 @@ final class Mender {
 
   /** Fetches the copy afresh. What is left of this node's own is the last resort. */
   CompletableFuture<?> fetch(Holding holding, Throttle throttle) {
+    if (holding.form() == Holding.Form.LOT) {
+      return lots.fetch(holding, one -> store.shelf().hasSound(FileId.of(one), 0) ? completedFuture(true) : fetch(one, throttle))
+          .thenRunAsync(() -> archives.noteLacking(holding, false), loop);
+    }
     int self = ledger.self();
     List<Integer> sources = new ArrayList<>(holding.holders());
     Collections.rotate(sources, Long.hashCode(holding.extent()));
@@ -61,25 +74,33 @@ final class Mender {
 
   /** Makes this node one more holder. */
   CompletableFuture<?> join(Holding holding, List<Integer> holders, Throttle throttle) {
+    if (holding.form() == Holding.Form.LOT) {
+      archives.spare(holding);
+      return lots.fetch(holding, segment -> fetchUnlessSound(segment, throttle))
+          .thenCompose(_ -> ledger.propose(holding.moveTo(holders)))
+          .whenCompleteAsync((_, failure) -> archives.release(holding, failure == null), loop);
+    }
     FileId file = FileId.of(holding);
     janitor.spare(file);
-    // A log that is already here may never have been synced, so only a segment is taken as it is.
-    CompletableFuture<?> fetched =
-        holding.isSegment() && isSound(holding)
-            ? CompletableFuture.completedFuture(true)
-            : fetch(holding, throttle);
-    return fetched
+    return fetchUnlessSound(holding, throttle)
         .thenCompose(_ -> ledger.propose(holding.moveTo(holders)))
         .whenCompleteAsync((_, failure) -> janitor.release(file, failure == null), loop);
+  }
+
+  /** A log that is already here may never have been synced, so only a segment is taken as it is. */
+  private CompletableFuture<?> fetchUnlessSound(Holding holding, Throttle throttle) {
+    return holding.isSegment() && isSound(holding) ? completedFuture(true) : fetch(holding, throttle);
   }
 
   /** Drops the other holders, once each voucher has vouched for its copy. */
   CompletableFuture<?> keepOnly(Holding holding, RepairPlanner.Step step, long index) {
     CompletableFuture<Boolean> all = CompletableFuture.completedFuture(true);
+    Lot lot = ledger.state().extents().archiveOf(holding.table()).lots().get(holding.extent());
+    long timeoutMillis = TIMEOUT_MILLIS + (lot == null ? 0 : LOT_SEGMENT_MILLIS * lot.sums().segments());
     for (int holder : step.vouchers()) {
       var answer =
           host.network()
-              .call(holder, new Vouch(holding, index), host.patience().millis(TIMEOUT_MILLIS));
+              .call(holder, new Vouch(holding, index), host.patience().millis(timeoutMillis));
       all = all.thenCombine(answer, Boolean::logicalAnd);
     }
     return all.thenCompose(
@@ -94,7 +115,22 @@ final class Mender {
   CompletableFuture<Boolean> vouch(Vouch request) {
     return ledger
         .await(state -> state.index() >= request.index, TIMEOUT_MILLIS)
-        .thenApplyAsync(_ -> isSound(request.holding), loop);
+        .thenComposeAsync(_ -> vouchFor(request.holding), loop);
+  }
+
+  private CompletableFuture<Boolean> vouchFor(Holding holding) {
+    if (holding.form() != Holding.Form.LOT) {
+      return completedFuture(isSound(holding));
+    }
+    return lots.isSound(holding, this::isSound)
+        .thenApplyAsync(
+            sound -> {
+              if (!sound) {
+                archives.noteLacking(holding, true);
+              }
+              return sound;
+            },
+            loop);
   }
 
   private boolean isSound(Holding holding) {

@@ -59,6 +59,8 @@ public final class Repair {
   private final LocalStore store;
   private final Loop loop;
   private final Janitor janitor;
+  private final ArchiveWatch archives;
+  private final Archiver archiver;
   private final Mender mender;
   private final Throttle repairRate;
   private final Throttle balanceRate;
@@ -86,8 +88,12 @@ public final class Repair {
     this.ledger = ledger;
     this.store = store;
     this.loop = host.loop("repair");
-    this.janitor = new Janitor(host, ledger.self(), store);
-    this.mender = new Mender(host, ledger, store, loop, janitor);
+    VolumeShelf volumes = new VolumeShelf(host.disk());
+    volumes.serve(host);
+    this.archives = new ArchiveWatch(host, ledger, store, volumes, loop);
+    this.archiver = new Archiver(host, ledger, loop);
+    this.janitor = new Janitor(host, ledger.self(), store, archives);
+    this.mender = new Mender(host, ledger, store, loop, janitor, archives, new Lots(host, ledger, volumes, loop));
     this.repairRate = new Throttle(host.settings().getLong(Setting.REPAIR_BYTES_PER_SECOND));
     this.balanceRate = new Throttle(host.settings().getLong(Setting.BALANCE_BYTES_PER_SECOND));
     this.balanceRows = host.settings().getLong(Setting.BALANCE_LEAST_ROWS);
@@ -129,9 +135,12 @@ public final class Repair {
     LedgerState state = ledger.state();
     watch.advanceTo(state, holding -> noteChange(state, holding));
     janitor.sweep(state);
+    archives.survey(state);
     Balance balance = new Balance(state, balanceRows);
     planner = plannerFor(state.cluster(), balance);
+    archiver.advance(planner);
     List<Holding> lacked = lackedSegments(state);
+    lacked.addAll(archives.lackedLots(state));
     List<Holding> moves = segmentsToMove(state);
     for (Extent extent : state.extents().unfrozen().values()) {
       Holding log = Holding.of(extent);
@@ -155,6 +164,7 @@ public final class Repair {
   }
 
   private void noteChange(LedgerState state, Holding segment) {
+    archiver.noteChange(state, segment.table());
     FileId file = FileId.of(segment);
     if (!segment.holders().contains(ledger.self())
         || !state.extents().frozen().containsKey(segment.table())) {
@@ -190,7 +200,7 @@ public final class Repair {
       Holding.forEach(
           state,
           holding -> {
-            if (holding.isSegment() && sets.contains(holding.holders()) && actsOn(holding)) {
+            if (holding.isFrozen() && sets.contains(holding.holders()) && actsOn(holding)) {
               moves.add(holding);
             }
           });
@@ -223,7 +233,7 @@ public final class Repair {
   private boolean lacks(Holding holding) {
     return holding.rows() > 0
         && holding.holders().contains(ledger.self())
-        && !store.shelf().hasSound(FileId.of(holding), holding.rows());
+        && (holding.form() == Holding.Form.LOT ? archives.lacks(holding) : !store.shelf().hasSound(FileId.of(holding), holding.rows()));
   }
 
   private boolean actsOn(Holding holding) {
@@ -243,7 +253,7 @@ public final class Repair {
           || (setback != null && host.nowMillis() < setback.untilMillis)) {
         continue;
       }
-      CompletableFuture<?> work = begin(queued.table(), extent);
+      CompletableFuture<?> work = begin(queued);
       if (work != null) {
         underWay.add(extent);
         busySlots += slotsFor(queued);
@@ -253,9 +263,9 @@ public final class Repair {
   }
 
   /** Decides afresh, since the survey may be a second old. Null if there is nothing to do. */
-  private @Nullable CompletableFuture<?> begin(long table, long extent) {
+  private @Nullable CompletableFuture<?> begin(Holding queued) {
     LedgerState state = ledger.state();
-    Holding holding = Holding.find(state, table, extent);
+    Holding holding = queued.in(state);
     if (holding != null && wanted.contains(holding)) {
       return mender.join(holding, Balance.with(holding.holders(), ledger.self()), balanceRate);
     }
@@ -277,7 +287,7 @@ public final class Repair {
   }
 
   private static int slotsFor(Holding holding) {
-    return Math.clamp(holding.rows() / ROWS_PER_SLOT, 1, MAX_SLOTS_EACH);
+    return holding.form() == Holding.Form.LOT ? MAX_SLOTS_EACH : Math.clamp(holding.rows() / ROWS_PER_SLOT, 1, MAX_SLOTS_EACH);
   }
 
   private void ended(Holding holding) {

@@ -71,7 +71,7 @@ final class RepairPlanner {
     int lane = Math.floorMod(Long.hashCode(holding.extent() * 0x9E3779B97F4A7C15L), LANES);
     // A log will soon be frozen, and that chooses holders anew.
     return next(holding.holders(), lane)
-        .filter(step -> holding.isSegment() || step.kind != Kind.SHIFT);
+        .filter(step -> holding.isFrozen() || step.kind != Kind.SHIFT);
   }
 
   /** The step of the first lane. If that has none, neither has any other. */

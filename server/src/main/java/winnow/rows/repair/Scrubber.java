@@ -1,5 +1,7 @@
 package winnow.rows.repair;
 
+import winnow.cluster.ledger.LedgerState;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import winnow.base.host.Host;
@@ -24,6 +26,7 @@ final class Scrubber {
   private final long bytesPerSecond;
   private final long pauseMillis;
   private final Deque<FileId> left = new ArrayDeque<>();
+  private @Nullable FileId segment;
   private long passStartMillis;
 
   private Scrubber(Host host, Ledger ledger, Shelf shelf) {
@@ -42,20 +45,24 @@ final class Scrubber {
 
   private void beginPass() {
     passStartMillis = host.nowMillis();
-    left.addAll(shelf.files());
+    left.addAll(shelf.logs());
     next();
   }
 
   private void next() {
-    FileId file = left.poll();
+    if (left.isEmpty()) {
+      segment = shelf.segmentAfter(segment);
+    }
+    FileId file = left.isEmpty() ? segment : left.remove();
     if (file == null) {
       long rest = REST_PER_WORK * (host.nowMillis() - passStartMillis);
       loop.after(Math.max(pauseMillis, rest), this::beginPass);
       return;
     }
-    Holding holding = Holding.find(ledger.state(), file.table(), file.extent());
-    long bytes =
-        holding != null && FileId.of(holding).equals(file) ? shelf.scrub(file, holding.rows()) : 0;
+    LedgerState state = ledger.state();
+    Holding holding = Holding.find(state, file.table(), file.extent());
+    boolean listed = holding == null ? ArchiveWatch.isArchived(state, file) : FileId.of(holding).equals(file);
+    long bytes = listed ? shelf.scrub(file, holding == null ? 0 : holding.rows()) : 0;
     loop.after(1000 * Math.max(bytes, LEAST_BYTES) / bytesPerSecond, this::next);
   }
 }

@@ -89,12 +89,16 @@ public final class Shelf {
    */
   public @Nullable FileId archived(long table, long extent) {
     List<FileId> found = segments.of(table, extent);
-    return found.size() == 1 && checkedTables.contains(table) ? found.getFirst() : null;
+    return found.size() == 1 && isChecked(table) ? found.getFirst() : null;
   }
 
   /** Says that no file of an archived extent is left from a build that the ledger did not take. */
   public void noteChecked(long table) {
     checkedTables.add(table);
+  }
+
+  public boolean isChecked(long table) {
+    return checkedTables.contains(table);
   }
 
   /** The files of one extent's segment: one, unless a build was not taken. */

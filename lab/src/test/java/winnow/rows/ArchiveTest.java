@@ -1,0 +1,160 @@
+package winnow.rows;
+
+import winnow.cluster.ledger.Archive;
+import winnow.cluster.ledger.ArchiveCommand;
+import winnow.cluster.ledger.CatalogCommand;
+import winnow.base.wire.Codec;
+import winnow.base.host.Disk;
+import winnow.cluster.ledger.Extents;
+import winnow.rows.store.FileId;
+import winnow.cluster.ledger.Holding;
+import winnow.cluster.ledger.LedgerState;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.Map;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import winnow.sim.SimNode;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import winnow.rows.repair.VolumePlan;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+/** Segments that have left the ledger's state, on the real store and repair. */
+class ArchiveTest {
+  private static final int VOLUME = 4;
+  private static final Map<String, String> SETTINGS =
+      Map.of(
+          "extent.rows", "30",
+          "store.volumeSegments", "" + VOLUME,
+          "repair.downMillis", "5000",
+          "balance.leastRows", "1",
+          "scrub.pauseMillis", "1000");
+
+  @Test
+  void theStateKeepsFewSegmentsAndSurvivesItsStoredForm() {
+    Rig rig = filled(1, 3);
+    Extents extents = rig.state().extents();
+    long table = rig.table.id();
+    assertThat(extents.frozenOf(table)).hasSizeLessThan(3 * VOLUME);
+    assertThat(extents.sumsOf(table).segments())
+        .isGreaterThan(10 * VOLUME)
+        .isEqualTo(rig.holdings().stream().filter(Holding::isSegment).count());
+    Extents read = Codec.decode(LedgerState.class, Codec.encode(LedgerState.class, rig.state())).extents();
+    assertThat(read.archives()).isEqualTo(extents.archives());
+    assertThat(read.sets()).isEqualTo(extents.sets());
+  }
+
+  @Test
+  void aListThatDiffersFromTheLedgersOrHasTooFewKeepersIsRejected() {
+    LedgerState state = filled(2, 3).state();
+    long table = state.extents().frozen().firstKey();
+    VolumePlan plan = VolumePlan.next(state.extents(), table, 1);
+    var sound = (ArchiveCommand.AddVolume) plan.command(plan.holders());
+    var other = new ArchiveCommand.AddVolume(table, sound.number(), sound.ids(), sound.lots(), 7, sound.keepers());
+
+    assertThatThrownBy(() -> other.apply(state)).hasMessageContaining("differs");
+    assertThatThrownBy(() -> plan.command(plan.holders().subList(0, 1)).apply(state)).hasMessageContaining("too few");
+    assertThatThrownBy(() -> sound.apply(sound.apply(state))).hasMessageContaining("came first");
+  }
+
+  @Test
+  void damagedAndLostSegmentsAndVolumesAreFetchedAgain() {
+    Rig rig = filled(3, 3);
+    Stream.concat(Rig.files(rig.node(0)).stream(), volumeFiles(rig.node(0)).stream()).forEach(rig.node(0).disk()::flipBit);
+    Stream.concat(Rig.files(rig.node(1)).stream(), volumeFiles(rig.node(1)).stream()).forEach(rig.node(1).disk()::lose);
+    rig.world.runFor(40_000);
+    settle(rig);
+    for (String name : volumeFiles(rig.node(2))) {
+      assertThat(rig.node(0).host().disk().readAll(name)).isEqualTo(rig.node(2).host().disk().readAll(name));
+    }
+  }
+
+  @Test
+  void aFileOfAnotherBuildIsNeverReadInPlaceOfTheListedOne() {
+    Rig rig = filled(4, 3);
+    Holding segment = archived(rig).getFirst();
+    Holding another = archived(rig).getLast();
+    SimNode node = rig.node(1);
+    Disk disk = node.host().disk();
+    FileId impostor = FileId.segment(segment.table(), segment.extent(), another.checksum());
+    disk.replace(impostor.path(), disk.readAll(FileId.of(another).path()));
+    node.kill();
+    node.disk().lose(FileId.of(segment).path());
+    node.start();
+    LedgerState state = rig.state();
+    for (int waited = 0; Rig.files(node).contains(impostor.path()); waited++) {
+      assertThat(waited).isLessThan(5_000);
+      assertThatThrownBy(() -> rig.store(node).open(state, segment.table(), segment.extent())).hasMessageContaining("lacks");
+      rig.world.runFor(1);
+    }
+    settle(rig);
+  }
+
+  @Test
+  void lotsFollowReplacedNodesAndSpreadOverNewGroups() {
+    Rig rig = filled(5, 9);
+    rig.world.addNodes(16);
+    rig.world.runFor(1_000);
+    rig.reseat();
+    rig.world.runFor(60_000);
+    rig.node(2).wipe();
+    rig.node(2).start();
+    rig.world.runFor(1_000);
+    rig.reseat();
+    rig.world.runFor(40_000);
+    settle(rig);
+    List<List<Integer>> groups = rig.state().cluster().seats().groups();
+    assertThat(archived(rig).stream().map(Holding::holders).distinct()).hasSizeGreaterThan(2).isSubsetOf(groups);
+  }
+
+  @Test
+  void aDroppedTableLeavesNoFileAlsoOnANodeThatWasDown() {
+    Rig rig = filled(6, 3);
+    rig.node(2).kill();
+    rig.world.await(rig.node(0).ledger().propose(new CatalogCommand.DropTable(rig.table.id())));
+    rig.node(2).start();
+    rig.world.runFor(5_000);
+    assertThat(rig.state().extents().holderSets()).isEmpty();
+    rig.world.nodes().forEach(node -> assertThat(node.disk().names()).noneMatch(name -> name.matches(".*[.](seg|vol)")));
+  }
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("seeds", 4));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noRowIsLostOrDoubledUnderRandomFaults(long seed) {
+    Rig rig = RepairTest.runRandomFaults(seed, SETTINGS);
+    assertThat(archived(rig)).isNotEmpty();
+  }
+
+  private static List<Holding> archived(Rig rig) {
+    Extents extents = rig.state().extents();
+    return rig.holdings().stream().filter(one -> extents.mayHaveArchived(one.table(), one.extent())).toList();
+  }
+
+  private static List<String> volumeFiles(SimNode node) {
+    return node.disk().names().stream().filter(name -> name.startsWith("volumes/")).toList();
+  }
+
+  /** Each volume is on the holders of its lot, and nowhere else. */
+  private static void settle(Rig rig) {
+    rig.settleAndCheck();
+    Archive archive = rig.state().extents().archiveOf(rig.table.id());
+    for (SimNode node : rig.world.nodes()) {
+      long kept = archive.volumes().stream().filter(volume -> archive.lots().get(volume.lot()).holders().contains(node.id())).count();
+      assertThat(volumeFiles(node)).hasSize((int) kept);
+    }
+  }
+
+  private static Rig filled(long seed, int nodes) {
+    Rig rig = new Rig(seed, nodes, SETTINGS);
+    for (int statement = 0; statement < 80; statement++) {
+      rig.world.await(rig.write(rig.node(statement % 2), 30));
+    }
+    settle(rig);
+    return rig;
+  }
+}

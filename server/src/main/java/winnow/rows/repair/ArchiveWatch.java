@@ -1,0 +1,294 @@
+package winnow.rows.repair;
+
+import winnow.cluster.ledger.Archive;
+import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
+import winnow.rows.store.FileId;
+import java.util.function.Function;
+import java.util.HashMap;
+import winnow.cluster.ledger.Holding;
+import winnow.base.host.Host;
+import com.google.common.collect.Iterables;
+import java.util.Iterator;
+import com.google.common.collect.Iterators;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import winnow.rows.store.LocalStore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.base.host.Loop;
+import winnow.cluster.ledger.Lot;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import winnow.cluster.ledger.SegmentList;
+import java.util.Set;
+import com.google.common.collect.Sets;
+import winnow.rows.store.Shelf;
+import java.io.UncheckedIOException;
+import winnow.cluster.ledger.Volume;
+import winnow.cluster.ledger.Volumes;
+import winnow.base.row.WinnowException;
+import static java.util.Objects.requireNonNull;
+/**
+ * Keeps this node's archived files and the ledger's lots in step: it deletes what has moved away,
+ * and names the lots of which something is missing. The names of a table's files add up to the
+ * digests of the lots that are held here, so the volumes are read only if they do not. It lives on
+ * the repair loop.
+ */
+final class ArchiveWatch {
+  private record LotId(long table, long lot) {
+    LotId(Holding lot) {
+      this(lot.table(), lot.extent());
+    }
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(ArchiveWatch.class);
+
+  private final Host host;
+  private final Ledger ledger;
+  private final LocalStore store;
+  private final Shelf shelf;
+  private final VolumeShelf volumeShelf;
+  private final Volumes volumes;
+  private final Loop loop;
+
+  /** By table: the number of the first volume that has to be compared with the files. */
+  private final Map<Long, Integer> unchecked = new LinkedHashMap<>();
+
+  private final Set<LotId> lacking = new LinkedHashSet<>();
+  private final Map<LotId, Long> sparedUntilMillis = new HashMap<>();
+  private Set<FileId> knownDamaged = Set.of();
+  private Map<Long, Archive> seen = Map.of();
+  private Iterator<Volume> unscrubbed = Collections.emptyIterator();
+  private boolean swept;
+  private boolean checking;
+
+  ArchiveWatch(Host host, Ledger ledger, LocalStore store, VolumeShelf volumeShelf, Loop loop) {
+    this.host = host;
+    this.ledger = ledger;
+    this.store = store;
+    this.shelf = store.shelf();
+    this.volumeShelf = volumeShelf;
+    this.volumes = new Volumes(host, ledger);
+    this.loop = loop;
+  }
+
+  /** Says that some archived file of a table may be missing or unwanted. */
+  void doubt(long table) {
+    unchecked.put(table, 0);
+  }
+
+  /** Keeps the files of a lot that is being fetched, which the ledger does not list here yet. */
+  void spare(Holding lot) {
+    sparedUntilMillis.put(new LotId(lot), Long.MAX_VALUE);
+  }
+
+  /** After a failure, the entry that lists the lot may still be committed. */
+  void release(Holding lot, boolean listed) {
+    sparedUntilMillis.put(new LotId(lot), host.nowMillis() + (listed ? 0 : Janitor.GRACE_MILLIS));
+  }
+
+  boolean lacks(Holding lot) {
+    return lacking.contains(new LotId(lot));
+  }
+
+  void noteLacking(Holding lot, boolean lacked) {
+    if (lacked) {
+      lacking.add(new LotId(lot));
+    } else if (lacking.remove(new LotId(lot))) {
+      knownDamaged = Set.of();
+    }
+  }
+
+  List<Holding> lackedLots(LedgerState state) {
+    lacking.removeIf(id -> !holds(state, id));
+    return lacking.stream().map(id -> Holding.of(id.table, requireNonNull(lotOf(state, id)))).toList();
+  }
+
+  /** The state must be as new as for {@link Janitor#sweep}. */
+  void survey(LedgerState state) {
+    try {
+      noteChanges(state);
+      endSparing();
+      noteDamage(state);
+      scrubOneVolume(state);
+      if (!swept) {
+        volumeShelf.sweep(state, volume -> wants(state, new LotId(volume.table(), volume.lot())));
+        swept = true;
+      }
+    } catch (UncheckedIOException failure) {
+      store.health().failed(failure);
+    }
+    checkNext();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The ledger never changes an archive in place.
+  private void noteChanges(LedgerState state) {
+    Map<Long, Archive> before = seen;
+    seen = state.extents().archives();
+    if (seen == before) {
+      return;
+    }
+    swept = false;
+    seen.forEach(
+        (table, now) -> {
+          Archive old = before.get(table);
+          if (old == null || (old != now && hasMovedHereOrAway(old, now))) {
+            doubt(table);
+          } else if (old.volumes().size() < now.volumes().size()) {
+            unchecked.putIfAbsent(table, old.volumes().size());
+          }
+        });
+    for (long dropped : Sets.difference(before.keySet(), seen.keySet())) {
+      shelf.forEachSegment(dropped, Long.MAX_VALUE, shelf::delete);
+    }
+  }
+
+  private boolean hasMovedHereOrAway(Archive old, Archive now) {
+    int self = ledger.self();
+    return old.lots().values().stream()
+        .anyMatch(
+            lot -> lot.holders().contains(self) != requireNonNull(now.lots().get(lot.id())).holders().contains(self));
+  }
+
+  private void endSparing() {
+    for (LotId id : List.copyOf(sparedUntilMillis.keySet())) {
+      if (sparedUntilMillis.getOrDefault(id, 0L) <= host.nowMillis()) {
+        sparedUntilMillis.remove(id);
+        doubt(id.table);
+        swept = false;
+      }
+    }
+  }
+
+  private void noteDamage(LedgerState state) {
+    List<FileId> damaged = shelf.damagedFiles().stream().filter(file -> isArchived(state, file)).toList();
+    damaged.stream().filter(file -> !knownDamaged.contains(file)).forEach(file -> doubt(file.table()));
+    knownDamaged = Set.copyOf(damaged);
+  }
+
+  private void scrubOneVolume(LedgerState state) {
+    if (!unscrubbed.hasNext()) {
+      unscrubbed = Iterables.concat(Iterables.transform(seen.values(), Archive::volumes)).iterator();
+    }
+    Volume volume = Iterators.getNext(unscrubbed, null);
+    if (volume != null) {
+      LotId id = new LotId(volume.table(), volume.lot());
+      if (holds(state, id) && !volumeShelf.scrub(volume)) {
+        lacking.add(id);
+      }
+    }
+  }
+
+  /** One table at a time has its volumes read. The others need not wait for it to add up. */
+  private void checkNext() {
+    LedgerState state = ledger.state();
+    for (long table : List.copyOf(unchecked.keySet())) {
+      int first = unchecked.getOrDefault(table, 0);
+      Archive archive = state.extents().archiveOf(table);
+      if (isFetchingFor(table)) {
+        continue;
+      }
+      if (archive.volumes().isEmpty() || (first == 0 && addsUp(state, table))) {
+        unchecked.remove(table);
+        shelf.noteChecked(table);
+      } else if (!checking) {
+        unchecked.remove(table);
+        check(table, archive.volumes().subList(first, archive.volumes().size()));
+      }
+    }
+  }
+
+  /** Files arrive all the while, and the table is doubted anyway when they are in. */
+  private boolean isFetchingFor(long table) {
+    return sparedUntilMillis.entrySet().stream()
+            .anyMatch(lot -> lot.getKey().table == table && lot.getValue() == Long.MAX_VALUE)
+        && shelf.isChecked(table)
+        && knownDamaged.stream().noneMatch(file -> file.table() == table);
+  }
+
+  private boolean addsUp(LedgerState state, long table) {
+    Archive archive = state.extents().archiveOf(table);
+    long[] rest = {0};
+    for (Lot lot : archive.lots().values()) {
+      rest[0] += lot.holders().contains(ledger.self()) ? lot.digest() : 0;
+    }
+    shelf.forEachSegment(
+        table,
+        archive.lastId(),
+        file -> rest[0] -= isArchived(state, file) ? Lot.digestOf(file.extent(), file.checksum()) : 0);
+    return rest[0] == 0
+        && knownDamaged.stream().noneMatch(file -> file.table() == table)
+        && archive.volumes().stream()
+            .allMatch(volume -> !holds(state, new LotId(table, volume.lot())) || volumeShelf.hasSound(volume));
+  }
+
+  /** A volume that cannot be read is tried again later, and holds up no other. */
+  private void check(long table, List<Volume> some) {
+    checking = true;
+    boolean[] whole = {true};
+    Function<Volume, CompletableFuture<?>> step =
+        volume ->
+            volumes
+                .read(volume)
+                .thenAcceptAsync(list -> compare(volume, list), loop)
+                .exceptionallyAsync(
+                    failure -> {
+                      LOG.warn("Archived files are not checked yet: {}", WinnowException.of(failure).getMessage());
+                      whole[0] = false;
+                      unchecked.merge(table, volume.number(), Math::min);
+                      return null;
+                    },
+                    loop);
+    Steps.each(loop, some, step)
+        .thenRunAsync(
+            () -> {
+              checking = false;
+              if (whole[0]) {
+                shelf.noteChecked(table);
+              }
+            },
+            loop);
+  }
+
+  private void compare(Volume volume, SegmentList list) {
+    LedgerState state = ledger.state();
+    long table = volume.table();
+    LotId keeping = new LotId(table, volume.lot());
+    if (holds(state, keeping) && !volumeShelf.hasSound(volume)) {
+      lacking.add(keeping);
+    }
+    for (int i = 0; i < list.size(); i++) {
+      LotId lot = new LotId(table, list.lot(i));
+      FileId listed = FileId.segment(table, list.id(i), list.checksum(i));
+      for (FileId file : shelf.segmentsOf(table, listed.extent())) {
+        if (!file.equals(listed) || !wants(state, lot)) {
+          shelf.delete(file);
+        }
+      }
+      if (holds(state, lot) && !shelf.hasSound(listed, 0)) {
+        lacking.add(lot);
+      }
+    }
+  }
+
+  static boolean isArchived(LedgerState state, FileId file) {
+    return file.segment() && state.extents().mayHaveArchived(file.table(), file.extent());
+  }
+
+  private boolean wants(LedgerState state, LotId id) {
+    return holds(state, id) || sparedUntilMillis.containsKey(id);
+  }
+
+  private boolean holds(LedgerState state, LotId id) {
+    Lot lot = lotOf(state, id);
+    return lot != null && lot.holders().contains(ledger.self());
+  }
+
+  private static @Nullable Lot lotOf(LedgerState state, LotId id) {
+    return state.extents().archiveOf(id.table).lots().get(id.lot);
+  }
+}

@@ -1,0 +1,111 @@
+package winnow.rows.repair;
+
+import winnow.cluster.ledger.Archive;
+import java.util.ArrayList;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import winnow.cluster.ledger.Holding;
+import winnow.base.host.Host;
+import winnow.cluster.ledger.Ledger;
+import java.util.List;
+import winnow.base.host.Loop;
+import java.util.function.Predicate;
+import winnow.cluster.ledger.SegmentList;
+import winnow.cluster.ledger.Volume;
+import winnow.cluster.ledger.Volumes;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+/** Does to a whole lot what the {@link Mender} does to a segment. It lives on the repair loop. */
+final class Lots {
+  /** Tiny segments are mostly waiting, so this many are fetched at once. */
+  private static final int TINY_AT_ONCE = 8;
+
+  private static final int TINY_ROWS = 1 << 14;
+
+  private final Ledger ledger;
+  private final Volumes volumes;
+  private final VolumeShelf volumeShelf;
+  private final Loop loop;
+
+  Lots(Host host, Ledger ledger, VolumeShelf volumeShelf, Loop loop) {
+    this.ledger = ledger;
+    this.volumes = new Volumes(host, ledger);
+    this.volumeShelf = volumeShelf;
+    this.loop = loop;
+  }
+
+  /**
+   * Gets the lot's volumes, and each of its segments. What cannot be had fails the whole, but only
+   * after the rest is here.
+   */
+  CompletableFuture<?> fetch(Holding lot, Function<Holding, CompletableFuture<?>> fetchSegment) {
+    return walk(
+        lot,
+        (volume, list) -> {
+          if (!volumeShelf.scrub(volume)) {
+            volumeShelf.write(volume.table(), volume.number(), list);
+          }
+        },
+        fetchSegment);
+  }
+
+  /** Whether this node has read all of the lot through, its volumes included. */
+  CompletableFuture<Boolean> isSound(Holding lot, Predicate<Holding> isSegmentSound) {
+    boolean[] sound = {true};
+    return walk(
+            lot,
+            (volume, _) -> sound[0] &= volumeShelf.scrub(volume),
+            segment -> completedFuture(sound[0] &= isSegmentSound.test(segment)))
+        .thenApply(_ -> sound[0]);
+  }
+
+  /** The node's state must be no older than {@code lot}, and may show more segments in it. */
+  private CompletableFuture<?> walk(
+      Holding lot, BiConsumer<Volume, SegmentList> onVolume, Function<Holding, CompletableFuture<?>> onSegment) {
+    Archive archive = ledger.state().extents().archiveOf(lot.table());
+    Throwable[] failure = new Throwable[1];
+    BiFunction<Object, Throwable, Boolean> note =
+        (_, failed) -> {
+          failure[0] = failed == null ? failure[0] : failed;
+          return true;
+        };
+    Function<List<Holding>, CompletableFuture<?>> onBatch =
+        batch ->
+            CompletableFuture.allOf(batch.stream().map(onSegment).toArray(CompletableFuture[]::new)).handleAsync(note, loop);
+    return Steps.each(
+            loop,
+            archive.volumes(),
+            volume ->
+                volumes
+                    .read(volume)
+                    .thenComposeAsync(
+                        list -> {
+                          if (volume.lot() == lot.extent()) {
+                            onVolume.accept(volume, list);
+                          }
+                          return Steps.each(loop, batchesOf(lot, list, archive), onBatch);
+                        },
+                        loop)
+                    .handleAsync(note, loop))
+        .thenCompose(done -> failure[0] == null ? completedFuture(done) : failedFuture(failure[0]));
+  }
+
+  private static List<List<Holding>> batchesOf(Holding lot, SegmentList list, Archive archive) {
+    List<List<Holding>> batches = new ArrayList<>();
+    long rows = 0;
+    for (int i = 0; i < list.size(); i++) {
+      if (list.lot(i) == lot.extent()) {
+        Holding segment = Holding.of(lot.table(), list.segment(i, archive));
+        rows += segment.rows();
+        if (batches.isEmpty() || batches.getLast().size() == TINY_AT_ONCE || rows > TINY_ROWS) {
+          batches.add(new ArrayList<>());
+          rows = segment.rows();
+        }
+        batches.getLast().add(segment);
+      }
+    }
+    return batches;
+  }
+}

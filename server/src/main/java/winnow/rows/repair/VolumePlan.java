@@ -1,0 +1,93 @@
+package winnow.rows.repair;
+
+import winnow.cluster.ledger.Archive;
+import winnow.cluster.ledger.ArchiveCommand;
+import java.util.ArrayList;
+import winnow.cluster.ledger.Command;
+import winnow.cluster.ledger.Extents;
+import winnow.cluster.ledger.Frozen;
+import java.util.HashMap;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import java.util.List;
+import winnow.cluster.ledger.Lot;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import winnow.cluster.ledger.SegmentList;
+import winnow.cluster.ledger.Segments;
+import java.util.TreeMap;
+import static java.util.Objects.requireNonNull;
+/**
+ * A table's next volume: which of its segments leave the ledger's state, and into which lots.
+ *
+ * @param segments in order of their ids
+ * @param lots one for each segment
+ */
+public record VolumePlan(long table, int number, List<Frozen> segments, List<Long> lots) {
+  /**
+   * A lot grows to this share of what its holders have. So their lots stay few, and yet each is
+   * small enough to be moved, by many nodes at once.
+   */
+  private static final int LOTS_PER_SET = 2 * RepairPlanner.LANES;
+
+  /** Any lot may have this many rows, and as many segments as a volume. */
+  private static final long SMALL_LOT_ROWS = 8 << 20;
+
+  /**
+   * Null unless one is due. The newest {@code size} segments stay, since most reads want only those.
+   * Extents that were frozen after their neighbours were archived get volumes of their own, or each
+   * would stretch one over many others' ids. So a table keeps fewer than three volumes' worth.
+   */
+  public static @Nullable VolumePlan next(Extents extents, long table, int size) {
+    Segments newer = extents.frozenOf(table);
+    if (newer.size() < 2L * size) {
+      return null;
+    }
+    Archive archive = extents.archiveOf(table);
+    List<Frozen> oldest = ImmutableList.copyOf(Iterables.limit(newer.values(), 2 * size));
+    int late = (int) oldest.stream().filter(one -> one.id() < archive.lastId()).count();
+    int from = late >= size ? 0 : late;
+    if (newer.size() - from < 2 * size) {
+      return null;
+    }
+    List<Frozen> segments = oldest.subList(from, from + size);
+    return new VolumePlan(table, archive.volumes().size(), segments, lotsFor(extents, archive, segments));
+  }
+
+  public SegmentList list() {
+    return SegmentList.of(segments, lots);
+  }
+
+  /** Those who are to keep the list. */
+  public List<Integer> holders() {
+    return segments.getFirst().holders();
+  }
+
+  public Command command(List<Integer> keepers) {
+    return new ArchiveCommand.AddVolume(
+        table, number, segments.stream().map(Frozen::id).toList(), lots, list().checksum(), keepers);
+  }
+
+  private static List<Long> lotsFor(Extents extents, Archive archive, List<Frozen> segments) {
+    Map<List<Integer>, Map<Long, Segments.Sums>> lotsBySet = new HashMap<>();
+    for (Lot lot : archive.lots().values()) {
+      lotsBySet.computeIfAbsent(lot.holders(), _ -> new TreeMap<>()).put(lot.id(), lot.sums());
+    }
+    List<Long> chosen = new ArrayList<>();
+    for (Frozen segment : segments) {
+      Segments.Sums held = requireNonNull(extents.sets().get(segment.holders())).sums();
+      long mostRows = Math.max(SMALL_LOT_ROWS, held.rows() / LOTS_PER_SET);
+      int mostSegments = Math.max(segments.size(), held.segments() / LOTS_PER_SET);
+      Map<Long, Segments.Sums> lots = lotsBySet.computeIfAbsent(segment.holders(), _ -> new TreeMap<>());
+      long lot =
+          lots.entrySet().stream()
+              .filter(one -> one.getValue().rows() < mostRows && one.getValue().segments() < mostSegments)
+              .map(Map.Entry::getKey)
+              .findFirst()
+              .orElse(segment.id());
+      lots.merge(lot, new Segments.Sums(1, segment.rows(), segment.losers()), Segments.Sums::plus);
+      chosen.add(lot);
+    }
+    return chosen;
+  }
+}

@@ -1,0 +1,134 @@
+package winnow.rows.repair;
+
+import java.util.concurrent.ConcurrentHashMap;
+import winnow.base.host.Disk;
+import winnow.base.wire.Envelope;
+import java.util.HexFormat;
+import winnow.base.host.Host;
+import winnow.cluster.ledger.LedgerState;
+import java.util.List;
+import winnow.base.host.Loop;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.function.Predicate;
+import winnow.base.host.Request;
+import winnow.cluster.ledger.SegmentList;
+import java.util.Set;
+import winnow.base.host.Shortage;
+import winnow.base.row.SqlState;
+import java.io.UncheckedIOException;
+import winnow.cluster.ledger.Volume;
+import winnow.cluster.ledger.Volumes;
+import winnow.base.row.WinnowException;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+/**
+ * The volumes on this node's disk: {@code volumes/TABLE-NUMBER-CHECKSUM.vol}, each an {@link
+ * Envelope} of a {@link SegmentList}. Safe from any thread; calls may block on the disk.
+ */
+final class VolumeShelf {
+  /** Asks a node to keep a list that an entry is about to name. It answers once that is durable. */
+  record Keep(long table, int number, SegmentList list) implements Request<Boolean> {
+    @Override
+    public Lane lane() {
+      return Lane.BULK;
+    }
+  }
+
+  private static final String FOLDER = "volumes";
+  private static final Pattern NAME = Pattern.compile("(\\d{1,18})-(\\d{1,9})-[0-9a-f]{16}\\.vol.*");
+  private static final Envelope<SegmentList> FORMAT = new Envelope<>("volume", 1, SegmentList.class);
+
+  private final Disk disk;
+  private final Set<Volume> damaged = ConcurrentHashMap.newKeySet();
+
+  VolumeShelf(Disk disk) {
+    this.disk = disk;
+  }
+
+  /** On a loop of its own, since reads wait for it. */
+  void serve(Host host) {
+    Loop loop = host.loop("volumes");
+    host.network().serve(Volumes.Ask.class, loop, (_, ask) -> completedFuture(read(ask.volume())));
+    host.network()
+        .serve(
+            Keep.class,
+            loop,
+            (_, keep) -> {
+              write(keep.table, keep.number, keep.list);
+              return completedFuture(true);
+            });
+  }
+
+  /** Returns once the list is durable and has been read back. */
+  synchronized void write(long table, int number, SegmentList list) {
+    long checksum = list.checksum();
+    disk.replace(path(table, number, checksum), FORMAT.seal(list));
+    read(path(table, number, checksum), checksum);
+    damaged.removeIf(volume -> volume.checksum() == checksum);
+  }
+
+  /** Whether it is here, and not known to be damaged. */
+  boolean hasSound(Volume volume) {
+    return !damaged.contains(volume) && disk.exists(path(volume));
+  }
+
+  /** Reads it through. */
+  boolean scrub(Volume volume) {
+    try {
+      read(volume);
+      return true;
+    } catch (WinnowException _) {
+      return false;
+    }
+  }
+
+  /**
+   * Deletes the lists that no entry can name any more, and those of lots that this node neither
+   * holds nor is fetching.
+   */
+  synchronized void sweep(LedgerState state, Predicate<Volume> needed) {
+    for (String name : disk.list(FOLDER)) {
+      Matcher parts = NAME.matcher(name);
+      if (parts.matches()) {
+        long table = Long.parseLong(parts.group(1));
+        int number = Integer.parseInt(parts.group(2));
+        List<Volume> volumes = state.extents().archiveOf(table).volumes();
+        String path = FOLDER + "/" + name;
+        boolean kept =
+            number < volumes.size()
+                ? path.equals(path(volumes.get(number))) && needed.test(volumes.get(number))
+                : table > state.index() || state.catalog().table(table) != null;
+        if (!kept) {
+          disk.delete(path);
+        }
+      }
+    }
+  }
+
+  private SegmentList read(Volume volume) {
+    try {
+      return read(path(volume), volume.checksum());
+    } catch (WinnowException | UncheckedIOException failure) {
+      if (!Shortage.caused(failure) && disk.exists(path(volume))) {
+        damaged.add(volume);
+      }
+      throw WinnowException.of(failure);
+    }
+  }
+
+  private SegmentList read(String path, long checksum) {
+    SegmentList list = FORMAT.open(disk.readAll(path));
+    if (list.checksum() != checksum) {
+      throw new WinnowException(SqlState.DATA_CORRUPTED, path + " holds another list");
+    }
+    return list;
+  }
+
+  private static String path(Volume volume) {
+    return path(volume.table(), volume.number(), volume.checksum());
+  }
+
+  private static String path(long table, int number, long checksum) {
+    return FOLDER + "/" + table + "-" + number + "-" + HexFormat.of().toHexDigits(checksum) + ".vol";
+  }
+}
