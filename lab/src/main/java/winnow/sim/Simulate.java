@@ -1,5 +1,6 @@
 package winnow.sim;
 
+import winnow.sim.age.SimulateAge;
 import com.google.common.base.Throwables;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -12,7 +13,7 @@ import picocli.CommandLine.Option;
 /** {@code winnow simulate}. */
 @Command(
     name = "simulate",
-    subcommands = SimulateScale.class,
+    subcommands = {SimulateScale.class, SimulateAge.class},
     description = "Runs seeded simulations of a cluster under faults, and checks its invariants.",
     footer = {"%nExamples:", "  winnow simulate --seeds 10000", "  winnow simulate --from 4711"})
 public final class Simulate implements Callable<Integer> {

@@ -44,12 +44,7 @@ public record Redundancy(
         extentsBySet.merge(log.holders(), 1, Integer::sum);
       }
     }
-    RepairPlanner planner =
-        new RepairPlanner(
-            cluster,
-            new HolderPlacement(cluster),
-            RepairPlanner.Overdue.NOBODY,
-            new Balance(state, Long.MAX_VALUE));
+    RepairPlanner planner = RepairPlanner.atRest(state);
     int copies = cluster.copies();
     int extents = 0;
     int underReplicated = 0;

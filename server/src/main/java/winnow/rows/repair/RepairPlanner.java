@@ -1,5 +1,6 @@
 package winnow.rows.repair;
 
+import winnow.cluster.ledger.LedgerState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -18,7 +19,7 @@ import winnow.rows.store.HolderPlacement;
  * Says what the next change to a set of holders is. Every node works it out alike, and acts if it
  * is named. A copy is always added before another is dropped.
  */
-final class RepairPlanner {
+public final class RepairPlanner {
   /** A set's extents fall into this many lanes, which may be copied to different nodes. */
   static final int LANES = 8;
 
@@ -65,6 +66,17 @@ final class RepairPlanner {
     this.overdue = overdue;
     this.balance = balance;
     this.groups = cluster.seats().groups();
+  }
+
+  /** One that waits for every member that is down, and moves nothing for balance. */
+  public static RepairPlanner atRest(LedgerState state) {
+    Cluster cluster = state.cluster();
+    return new RepairPlanner(cluster, new HolderPlacement(cluster), Overdue.NOBODY, new Balance(state, Long.MAX_VALUE));
+  }
+
+  /** The holders after the next step, if there is one. */
+  public Optional<List<Integer>> nextHolders(Holding holding) {
+    return next(holding).map(Step::holders);
   }
 
   Optional<Step> next(Holding holding) {

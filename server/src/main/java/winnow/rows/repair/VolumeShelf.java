@@ -25,7 +25,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
  * The volumes on this node's disk: {@code volumes/TABLE-NUMBER-CHECKSUM.vol}, each an {@link
  * Envelope} of a {@link SegmentList}. Safe from any thread; calls may block on the disk.
  */
-final class VolumeShelf {
+public final class VolumeShelf {
   /** Asks a node to keep a list that an entry is about to name. It answers once that is durable. */
   record Keep(long table, int number, SegmentList list) implements Request<Boolean> {
     @Override
@@ -41,7 +41,7 @@ final class VolumeShelf {
   private final Disk disk;
   private final Set<Volume> damaged = ConcurrentHashMap.newKeySet();
 
-  VolumeShelf(Disk disk) {
+  public VolumeShelf(Disk disk) {
     this.disk = disk;
   }
 
@@ -60,7 +60,7 @@ final class VolumeShelf {
   }
 
   /** Returns once the list is durable and has been read back. */
-  synchronized void write(long table, int number, SegmentList list) {
+  public synchronized void write(long table, int number, SegmentList list) {
     long checksum = list.checksum();
     disk.replace(path(table, number, checksum), FORMAT.seal(list));
     read(path(table, number, checksum), checksum);

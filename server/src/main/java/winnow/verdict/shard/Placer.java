@@ -1,5 +1,7 @@
 package winnow.verdict.shard;
 
+import winnow.cluster.ledger.Cluster;
+import com.google.common.collect.Maps;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,14 +27,49 @@ import winnow.verdict.shard.Messages.Progress;
  * proposes their changes.
  */
 final class Placer {
+  /**
+   * The nodes that get no key range because they could not keep up. Moving a range is work, which
+   * may make the next node fall behind, so it is done only for a few nodes within a long while, and
+   * ever more rarely for the same one.
+   */
+  static final class Stragglers {
+    private record Strike(long shunMillis, long untilMillis) {}
+
+    /** How long after its shunning a node counts as a straggler, however short the period is. */
+    private static final long MEMORY_MILLIS = 600_000;
+
+    private static final int GROWTH = 4;
+
+    private final long periodMillis;
+    private final Map<Integer, Strike> strikes = new HashMap<>();
+
+    Stragglers(long periodMillis) {
+      this.periodMillis = periodMillis;
+    }
+
+    void note(int node, long nowMillis) {
+      Strike last = strikes.get(node);
+      long millis =
+          last == null
+              ? periodMillis
+              : nowMillis <= last.untilMillis
+                  ? last.shunMillis
+                  : Math.min(GROWTH * last.shunMillis, Math.max(periodMillis, MEMORY_MILLIS));
+      strikes.put(node, new Strike(millis, nowMillis + millis));
+    }
+
+    /** None if many have fallen behind, together or in turn: then the cluster is overloaded. */
+    Set<Integer> shunned(Cluster cluster, long nowMillis) {
+      strikes.values().removeIf(strike -> strike.untilMillis + MEMORY_MILLIS < nowMillis);
+      return strikes.isEmpty() || Absences.isWidespread(cluster, strikes.size())
+          ? Set.of()
+          : Set.copyOf(Maps.filterValues(strikes, strike -> strike.untilMillis >= nowMillis).keySet());
+    }
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(Placer.class);
   private static final long PERIOD_MILLIS = 250;
   private static final long READY_MILLIS = 1500;
-
-  /**
-   * A node that cannot keep up gets no shard for one replacement period more each time, up to this.
-   */
-  private static final int MAX_SHUNNED_PERIODS = 20;
 
   /** A member keeps its seat for this many replacement periods of being down. */
   private static final int SEAT_PERIODS = 20;
@@ -47,8 +84,7 @@ final class Placer {
   private final Loop loop;
   private final Map<Learner, Long> readyUntilMillis = new HashMap<>();
   private final Map<HashRange, Long> largeUntilMillis = new HashMap<>();
-  private final Map<Integer, Long> shunnedUntilMillis = new HashMap<>();
-  private final Map<Integer, Integer> strikes = new HashMap<>();
+  private final Stragglers stragglers;
   private final Absences absences = new Absences();
 
   /** What the last plan that changed nothing was made from, since planning a large map is slow. */
@@ -62,6 +98,7 @@ final class Placer {
   Placer(ShardContext context, Loop loop) {
     this.context = context;
     this.loop = loop;
+    this.stragglers = new Stragglers(context.tuning().replaceAfterMillis());
   }
 
   void start() {
@@ -76,10 +113,7 @@ final class Placer {
     }
     progress.large().forEach(range -> largeUntilMillis.put(range, context.now() + READY_MILLIS));
     if (progress.struggling()) {
-      int periods = strikes.merge(node, shunnedUntilMillis.containsKey(node) ? 0 : 1, Integer::sum);
-      long millis =
-          Math.clamp(periods, 1, MAX_SHUNNED_PERIODS) * context.tuning().replaceAfterMillis();
-      shunnedUntilMillis.put(node, context.now() + millis);
+      stragglers.note(node, context.now());
     }
   }
 
@@ -154,14 +188,9 @@ final class Placer {
   /** Every node keeps this up, so that a new leader does not start the clock again. */
   private Set<Integer> unfit(LedgerState state) {
     long now = context.now();
-    shunnedUntilMillis.values().removeIf(until -> until < now);
     absences.observe(state.cluster(), now);
     Set<Integer> unfit = new HashSet<>(absences.longerThan(context.tuning().replaceAfterMillis()));
-    // When many fall behind the cluster is overloaded, and moving copies would add to that.
-    if (!shunnedUntilMillis.isEmpty()
-        && !Absences.isWidespread(state.cluster(), shunnedUntilMillis.size())) {
-      unfit.addAll(shunnedUntilMillis.keySet());
-    }
+    unfit.addAll(stragglers.shunned(state.cluster(), now));
     return unfit;
   }
 }
