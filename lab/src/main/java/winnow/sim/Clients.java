@@ -21,7 +21,6 @@ import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.Extent;
-import winnow.cluster.ledger.Frozen;
 import winnow.cluster.ledger.LedgerState;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;

@@ -1,6 +1,5 @@
 package winnow.sim;
 
-import winnow.sim.age.SimulateAge;
 import com.google.common.base.Throwables;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -9,6 +8,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.stream.LongStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import winnow.sim.age.SimulateAge;
 
 /** {@code winnow simulate}. */
 @Command(

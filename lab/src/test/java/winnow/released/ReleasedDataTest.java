@@ -89,6 +89,27 @@ class ReleasedDataTest {
   }
 
   @Test
+  @Timeout(120)
+  void releasedSegmentsLeaveTheLedgersStateAndAreReadAsBefore() throws Exception {
+    unpack(RELEASED.resolve("0.3.0.tar.gz"));
+    try (ProcessCluster cluster = ProcessCluster.start(dir, 3, "store.volumeSegments=1");
+        Connection connection = cluster.connect(1)) {
+      String archived = "SELECT count(*) FROM sys.extents WHERE archived";
+      while (Sql.number(connection, archived) == 0) {
+        Thread.sleep(100);
+      }
+      Sql.execute(connection, "SET winnow.cache = off");
+      assertThat(Sql.rows(connection, WINNERS_AS_SENT)).containsExactly("2500|2500|2500");
+      assertThat(Sql.rows(connection, "SELECT count(*), min(copy) FROM excluded.kept"))
+          .containsExactly("200|2");
+      assertThat(Sql.rows(connection, "SELECT copy FROM kept WHERE venue = 'v1' AND id = 1"))
+          .containsExactly("1");
+      assertThat(Sql.rows(connection, "SELECT raw_rows FROM sys.tables WHERE name = 'kept'"))
+          .containsExactly("2700");
+    }
+  }
+
+  @Test
   void theFolderOf030HoldsTheFormatsThatWereNewInIt() throws IOException {
     unpack(RELEASED.resolve("0.3.0.tar.gz"));
     assertThat(files("*-33-*.seg"))

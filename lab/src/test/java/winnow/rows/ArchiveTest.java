@@ -1,25 +1,27 @@
 package winnow.rows;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import winnow.base.host.Disk;
+import winnow.base.wire.Codec;
 import winnow.cluster.ledger.Archive;
 import winnow.cluster.ledger.ArchiveCommand;
 import winnow.cluster.ledger.CatalogCommand;
-import winnow.base.wire.Codec;
-import winnow.base.host.Disk;
 import winnow.cluster.ledger.Extents;
-import winnow.rows.store.FileId;
 import winnow.cluster.ledger.Holding;
 import winnow.cluster.ledger.LedgerState;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import winnow.sim.SimNode;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import winnow.rows.repair.VolumePlan;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import winnow.rows.store.FileId;
+import winnow.sim.SimNode;
+
 /** Segments that have left the ledger's state, on the real store and repair. */
 class ArchiveTest {
   private static final int VOLUME = 4;
@@ -40,7 +42,8 @@ class ArchiveTest {
     assertThat(extents.sumsOf(table).segments())
         .isGreaterThan(10 * VOLUME)
         .isEqualTo(rig.holdings().stream().filter(Holding::isSegment).count());
-    Extents read = Codec.decode(LedgerState.class, Codec.encode(LedgerState.class, rig.state())).extents();
+    Extents read =
+        Codec.decode(LedgerState.class, Codec.encode(LedgerState.class, rig.state())).extents();
     assertThat(read.archives()).isEqualTo(extents.archives());
     assertThat(read.sets()).isEqualTo(extents.sets());
   }
@@ -51,22 +54,28 @@ class ArchiveTest {
     long table = state.extents().frozen().firstKey();
     VolumePlan plan = VolumePlan.next(state.extents(), table, 1);
     var sound = (ArchiveCommand.AddVolume) plan.command(plan.holders());
-    var other = new ArchiveCommand.AddVolume(table, sound.number(), sound.ids(), sound.lots(), 7, sound.keepers());
+    var other =
+        new ArchiveCommand.AddVolume(
+            table, sound.number(), sound.ids(), sound.lots(), 7, sound.keepers());
 
     assertThatThrownBy(() -> other.apply(state)).hasMessageContaining("differs");
-    assertThatThrownBy(() -> plan.command(plan.holders().subList(0, 1)).apply(state)).hasMessageContaining("too few");
+    assertThatThrownBy(() -> plan.command(plan.holders().subList(0, 1)).apply(state))
+        .hasMessageContaining("too few");
     assertThatThrownBy(() -> sound.apply(sound.apply(state))).hasMessageContaining("came first");
   }
 
   @Test
   void damagedAndLostSegmentsAndVolumesAreFetchedAgain() {
     Rig rig = filled(3, 3);
-    Stream.concat(Rig.files(rig.node(0)).stream(), volumeFiles(rig.node(0)).stream()).forEach(rig.node(0).disk()::flipBit);
-    Stream.concat(Rig.files(rig.node(1)).stream(), volumeFiles(rig.node(1)).stream()).forEach(rig.node(1).disk()::lose);
+    Stream.concat(Rig.files(rig.node(0)).stream(), volumeFiles(rig.node(0)).stream())
+        .forEach(rig.node(0).disk()::flipBit);
+    Stream.concat(Rig.files(rig.node(1)).stream(), volumeFiles(rig.node(1)).stream())
+        .forEach(rig.node(1).disk()::lose);
     rig.world.runFor(40_000);
     settle(rig);
     for (String name : volumeFiles(rig.node(2))) {
-      assertThat(rig.node(0).host().disk().readAll(name)).isEqualTo(rig.node(2).host().disk().readAll(name));
+      assertThat(rig.node(0).host().disk().readAll(name))
+          .isEqualTo(rig.node(2).host().disk().readAll(name));
     }
   }
 
@@ -85,7 +94,8 @@ class ArchiveTest {
     LedgerState state = rig.state();
     for (int waited = 0; Rig.files(node).contains(impostor.path()); waited++) {
       assertThat(waited).isLessThan(5_000);
-      assertThatThrownBy(() -> rig.store(node).open(state, segment.table(), segment.extent())).hasMessageContaining("lacks");
+      assertThatThrownBy(() -> rig.store(node).open(state, segment.table(), segment.extent()))
+          .hasMessageContaining("lacks");
       rig.world.runFor(1);
     }
     settle(rig);
@@ -105,7 +115,9 @@ class ArchiveTest {
     rig.world.runFor(40_000);
     settle(rig);
     List<List<Integer>> groups = rig.state().cluster().seats().groups();
-    assertThat(archived(rig).stream().map(Holding::holders).distinct()).hasSizeGreaterThan(2).isSubsetOf(groups);
+    assertThat(archived(rig).stream().map(Holding::holders).distinct())
+        .hasSizeGreaterThan(2)
+        .isSubsetOf(groups);
   }
 
   @Test
@@ -116,7 +128,11 @@ class ArchiveTest {
     rig.node(2).start();
     rig.world.runFor(5_000);
     assertThat(rig.state().extents().holderSets()).isEmpty();
-    rig.world.nodes().forEach(node -> assertThat(node.disk().names()).noneMatch(name -> name.matches(".*[.](seg|vol)")));
+    rig.world
+        .nodes()
+        .forEach(
+            node ->
+                assertThat(node.disk().names()).noneMatch(name -> name.matches(".*[.](seg|vol)")));
   }
 
   static LongStream seeds() {
@@ -132,7 +148,9 @@ class ArchiveTest {
 
   private static List<Holding> archived(Rig rig) {
     Extents extents = rig.state().extents();
-    return rig.holdings().stream().filter(one -> extents.mayHaveArchived(one.table(), one.extent())).toList();
+    return rig.holdings().stream()
+        .filter(one -> extents.mayHaveArchived(one.table(), one.extent()))
+        .toList();
   }
 
   private static List<String> volumeFiles(SimNode node) {
@@ -144,7 +162,10 @@ class ArchiveTest {
     rig.settleAndCheck();
     Archive archive = rig.state().extents().archiveOf(rig.table.id());
     for (SimNode node : rig.world.nodes()) {
-      long kept = archive.volumes().stream().filter(volume -> archive.lots().get(volume.lot()).holders().contains(node.id())).count();
+      long kept =
+          archive.volumes().stream()
+              .filter(volume -> archive.lots().get(volume.lot()).holders().contains(node.id()))
+              .count();
       assertThat(volumeFiles(node)).hasSize((int) kept);
     }
   }

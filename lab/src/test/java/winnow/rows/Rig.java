@@ -1,9 +1,5 @@
 package winnow.rows;
 
-import winnow.cluster.ledger.Archive;
-import winnow.cluster.ledger.SegmentList;
-import winnow.cluster.ledger.Volume;
-import winnow.cluster.ledger.Volumes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -24,6 +20,7 @@ import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Archive;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.Holding;
 import winnow.cluster.ledger.KeyMap;
@@ -32,6 +29,9 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.MemberCommand;
 import winnow.cluster.ledger.Round;
 import winnow.cluster.ledger.Seats;
+import winnow.cluster.ledger.SegmentList;
+import winnow.cluster.ledger.Volume;
+import winnow.cluster.ledger.Volumes;
 import winnow.rows.freeze.Freezer;
 import winnow.rows.ingest.Ingest;
 import winnow.rows.ingest.Writer;
@@ -127,7 +127,8 @@ final class Rig {
     holdings.removeIf(holding -> holding.form() == Holding.Form.LOT);
     for (Archive archive : state.extents().archives().values()) {
       for (Volume volume : archive.volumes()) {
-        SimNode node = world.nodes().stream().filter(SimNode::isResponsive).findFirst().orElseThrow();
+        SimNode node =
+            world.nodes().stream().filter(SimNode::isResponsive).findFirst().orElseThrow();
         SegmentList list = world.await(new Volumes(node.host(), node.ledger()).read(volume));
         for (int i = 0; i < list.size(); i++) {
           holdings.add(Holding.of(volume.table(), list.segment(i, archive)));

@@ -31,7 +31,13 @@ import winnow.query.engine.QueryEngine.SystemTable;
 /** The sys schema: the ledger's state as this node has it, which needs no majority. */
 final class SysTables {
   private record ExtentRow(
-      long id, String table, String state, long rows, long excluded, List<Integer> holders) {}
+      long id,
+      String table,
+      String state,
+      long rows,
+      long excluded,
+      List<Integer> holders,
+      boolean archived) {}
 
   private record TableRow(Table table, long watermark, long extents, long covered, long excluded) {}
 
@@ -101,7 +107,8 @@ final class SysTables {
             .text("state", ExtentRow::state)
             .number("raw_rows", ExtentRow::rows)
             .number("excluded", ExtentRow::excluded)
-            .text("holders", e -> list(e.holders)),
+            .text("holders", e -> list(e.holders))
+            .flag("archived", ExtentRow::archived),
         new Listing<>("columns", SysTables::columns)
             .number("table_id", c -> c.table.id())
             .text("table_name", c -> c.table.name())
@@ -189,13 +196,27 @@ final class SysTables {
     for (Table table : state.catalog().tables().values()) {
       for (Frozen f :
           WinnowException.await(volumes.overlapping(state, table.id(), 0, Long.MAX_VALUE))) {
-        rows.add(new ExtentRow(f.id(), table.name(), "frozen", f.rows(), f.losers(), f.holders()));
+        rows.add(
+            new ExtentRow(
+                f.id(),
+                table.name(),
+                "frozen",
+                f.rows(),
+                f.losers(),
+                f.holders(),
+                state.extents().mayHaveArchived(table.id(), f.id())));
       }
       for (Extent e : logsByTable.get(table.id())) {
         String form = e.closed() ? "closed" : "open";
         rows.add(
             new ExtentRow(
-                e.id(), table.name(), form, e.rows(), e.losers().getCardinality(), e.holders()));
+                e.id(),
+                table.name(),
+                form,
+                e.rows(),
+                e.losers().getCardinality(),
+                e.holders(),
+                false));
       }
     }
     return rows;

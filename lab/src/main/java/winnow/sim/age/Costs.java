@@ -1,40 +1,42 @@
 package winnow.sim.age;
 
-import winnow.cluster.ledger.Archive;
-import java.util.ArrayList;
-import winnow.base.wire.Codec;
-import winnow.base.host.Disk;
-import winnow.query.plan.Expr;
-import winnow.cluster.ledger.Extents;
-import winnow.rows.store.FileId;
-import winnow.cluster.ledger.Holding;
-import winnow.base.host.Host;
-import java.util.stream.IntStream;
-import winnow.cluster.ledger.LedgerState;
-import java.util.List;
-import winnow.rows.store.LocalStore;
+import static java.util.Objects.requireNonNull;
+
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import org.pcollections.TreePMap;
+import winnow.base.host.Disk;
+import winnow.base.host.Host;
+import winnow.base.host.Rewired;
+import winnow.base.host.Settings;
+import winnow.base.row.Table;
+import winnow.base.row.Type;
+import winnow.base.wire.Codec;
+import winnow.cluster.ledger.Archive;
+import winnow.cluster.ledger.Extents;
+import winnow.cluster.ledger.Holding;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.SegmentList;
+import winnow.cluster.ledger.Segments;
+import winnow.cluster.ledger.Volume;
+import winnow.cluster.ledger.Volumes;
+import winnow.query.exec.Typing;
+import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 import winnow.query.read.ReadPlan;
 import winnow.rows.repair.Repair;
-import winnow.base.host.Rewired;
-import winnow.cluster.ledger.SegmentList;
-import winnow.cluster.ledger.Segments;
-import winnow.base.host.Settings;
-import winnow.base.row.Table;
-import org.pcollections.TreePMap;
-import winnow.base.row.Type;
-import winnow.query.exec.Typing;
-import winnow.cluster.ledger.Volume;
 import winnow.rows.repair.VolumeShelf;
-import winnow.cluster.ledger.Volumes;
+import winnow.rows.store.FileId;
+import winnow.rows.store.LocalStore;
 import winnow.sim.World;
-import static java.util.Objects.requireNonNull;
+
 /**
- * What a cluster's age costs a member of one group, which runs the real store, repair and
- * planning. Times are of this thread's CPU, and the least of a few tries. Its segments are empty
- * files, so the scrubber, which reads at a fixed rate, is off.
+ * What a cluster's age costs a member of one group, which runs the real store, repair and planning.
+ * Times are of this thread's CPU, and the least of a few tries. Its segments are empty files, so
+ * the scrubber, which reads at a fixed rate, is off.
  *
  * @param strayHolderSets holder sets that are not a group
  * @param restartMillis to read the snapshot, list the files, and check them against the ledger
@@ -76,7 +78,9 @@ record Costs(
     List<Planned> plans = new ArrayList<>();
     int files = 0;
     for (int attempt = 0; attempt < tries; attempt++) {
-      World world = new World(1, new Settings(Map.of("scrub.pauseMillis", "" + Integer.MAX_VALUE)), (_, _) -> {});
+      World world =
+          new World(
+              1, new Settings(Map.of("scrub.pauseMillis", "" + Integer.MAX_VALUE)), (_, _) -> {});
       Host host = world.addNodes(1).getFirst().host();
       files = fillDisk(host.disk(), years, self);
       starts.add(restartAndIdle(world, host, years, snapshot, self));
@@ -109,7 +113,8 @@ record Costs(
     for (Archive archive : extents.archives().values()) {
       for (Volume volume : archive.volumes()) {
         SegmentList list = years.list(volume);
-        IntStream.range(0, list.size()).forEach(at -> segments.add(Holding.of(volume.table(), list.segment(at, archive))));
+        IntStream.range(0, list.size())
+            .forEach(at -> segments.add(Holding.of(volume.table(), list.segment(at, archive))));
         if (requireNonNull(archive.lots().get(volume.lot())).holders().contains(self)) {
           new VolumeShelf(disk).write(volume.table(), volume.number(), list);
         }
@@ -120,7 +125,8 @@ record Costs(
     return segments.size();
   }
 
-  private static Started restartAndIdle(World world, Host machine, Years years, byte[] snapshot, int self) {
+  private static Started restartAndIdle(
+      World world, Host machine, Years years, byte[] snapshot, int self) {
     long start = cpuNanos();
     LedgerState state = Codec.decode(LedgerState.class, snapshot);
     // Logs are as many at any age, and these have no files.
@@ -147,16 +153,19 @@ record Costs(
     int fetches = 0;
     for (int i = 0; i < DAYS_PLANNED; i++) {
       long day = (2L * i + 1) * years.day() / (2 * DAYS_PLANNED);
-      Expr onDay = Typing.call("=", List.of(new Expr.Ref(0, Type.DATE), Expr.Literal.of(day, Type.DATE)));
+      Expr onDay =
+          Typing.call("=", List.of(new Expr.Ref(0, Type.DATE), Expr.Literal.of(day, Type.DATE)));
       Plan.Scan scan = new Plan.Scan(table, Plan.Mode.WINNERS, List.of(1), onDay);
       Surroundings around = new Surroundings(machine, self, state, years::list);
       Volumes volumes = new Volumes(new Rewired(machine, around), around);
       long start = cpuNanos();
-      int parts = ReadPlan.of(volumes, state, 0, state.watermark(), scan).resultNow().parts().size();
+      int parts =
+          ReadPlan.of(volumes, state, 0, state.watermark(), scan).resultNow().parts().size();
       nanos += cpuNanos() - start;
       fetches = Math.max(fetches, around.fetched());
       if (parts < years.heavyExtentsEachDay()) {
-        throw new IllegalStateException("the plan for day " + day + " has only " + parts + " extents");
+        throw new IllegalStateException(
+            "the plan for day " + day + " has only " + parts + " extents");
       }
     }
     return new Planned(nanos / 1e3 / DAYS_PLANNED, fetches);

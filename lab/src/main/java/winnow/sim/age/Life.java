@@ -6,7 +6,13 @@ package winnow.sim.age;
  *
  * @param firstSeq the number of the first row
  */
-record Life(int nodes, int tables, int heavyWriters, int extentsEachDay, int volumeSegments, long firstSeq) {
+record Life(
+    int nodes,
+    int tables,
+    int heavyWriters,
+    int extentsEachDay,
+    int volumeSegments,
+    long firstSeq) {
   /** 2^40 rows take a little under ten years. */
   static final Life FULL = new Life(600, 50, 20, 15, 1024, 0);
 

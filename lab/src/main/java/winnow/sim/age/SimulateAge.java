@@ -1,14 +1,17 @@
 package winnow.sim.age;
 
-import java.util.ArrayList;
-import picocli.CommandLine.Command;
 import com.google.common.math.DoubleMath;
-import java.util.function.Function;
+import java.util.ArrayList;
 import java.util.List;
-import picocli.CommandLine.Option;
 import java.util.TreeSet;
+import java.util.function.Function;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
 /** Prints the {@link Costs} of a cluster at several ages. */
-@Command(name = "age", description = "Simulates years of 600 writers on 50 tables, with a node replaced each week.")
+@Command(
+    name = "age",
+    description = "Simulates years of 600 writers on 50 tables, with a node replaced each week.")
 public final class SimulateAge implements Runnable {
   private static final int TRIES = 7;
   private static final int YEAR = 365;
@@ -46,7 +49,8 @@ public final class SimulateAge implements Runnable {
     row(costs, "volumes fetched for it, at most", "d", Costs::planFetches);
   }
 
-  private static void row(List<Costs> costs, String name, String format, Function<Costs, Object> value) {
+  private static void row(
+      List<Costs> costs, String name, String format, Function<Costs, Object> value) {
     System.out.printf("%-36s", name);
     costs.forEach(one -> System.out.printf("%,12" + format, value.apply(one)));
     System.out.println();

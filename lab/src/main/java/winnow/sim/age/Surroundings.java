@@ -1,22 +1,24 @@
 package winnow.sim.age;
 
-import winnow.base.wire.Codec;
-import winnow.cluster.ledger.Command;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import winnow.base.host.Host;
-import winnow.cluster.ledger.Ledger;
-import winnow.cluster.ledger.LedgerState;
 import winnow.base.host.Message;
 import winnow.base.host.Network;
 import winnow.base.host.Patience;
-import winnow.cluster.ledger.Replica;
 import winnow.base.host.Request;
+import winnow.base.wire.Codec;
+import winnow.cluster.ledger.Command;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Replica;
 import winnow.cluster.ledger.SegmentList;
 import winnow.cluster.ledger.Volume;
 import winnow.cluster.ledger.Volumes;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+
 /**
  * The cluster as one holder sees it while nothing happens: a ledger that stands still, and other
  * holders that give their volumes at once.

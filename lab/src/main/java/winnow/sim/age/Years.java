@@ -1,36 +1,38 @@
 package winnow.sim.age;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.roaringbitmap.RoaringBitmap;
+import winnow.base.row.Field;
+import winnow.base.row.Type;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Command;
-import java.util.Comparator;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.ExtentCommand;
-import winnow.base.row.Field;
-import java.util.HashMap;
 import winnow.cluster.ledger.Holding;
 import winnow.cluster.ledger.LedgerState;
-import java.util.List;
-import java.util.Map;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.MemberCommand;
 import winnow.cluster.ledger.OrderCommand;
-import winnow.rows.repair.RepairPlanner;
 import winnow.cluster.ledger.RestorationCommand;
-import org.roaringbitmap.RoaringBitmap;
-import winnow.rows.store.SeatPlan;
 import winnow.cluster.ledger.SegmentList;
-import java.util.Set;
-import java.util.SplittableRandom;
 import winnow.cluster.ledger.TimeSpan;
-import winnow.base.row.Type;
 import winnow.cluster.ledger.Volume;
+import winnow.rows.repair.RepairPlanner;
 import winnow.rows.repair.VolumePlan;
-import static java.util.Objects.requireNonNull;
+import winnow.rows.store.SeatPlan;
+
 /**
- * Lives a {@link Life} on the real ledger state: every change is a real command, and the real planners
- * choose the groups, the volumes and the repairs. No row is stored.
+ * Lives a {@link Life} on the real ledger state: every change is a real command, and the real
+ * planners choose the groups, the volumes and the repairs. No row is stored.
  */
 final class Years {
   private record Slow(long extent, int firstDay) {}
@@ -60,7 +62,8 @@ final class Years {
     }
     chooseVotersAndSeats();
     commit(new Command.Restore(new RestorationCommand.Skip(life.firstSeq())));
-    List<Field> fields = List.of(new Field("id", Type.INT8, true), new Field("day", Type.DATE, false));
+    List<Field> fields =
+        List.of(new Field("id", Type.INT8, true), new Field("day", Type.DATE, false));
     for (int table = 0; table < life.tables(); table++) {
       tables.add(commit(new CatalogCommand.CreateTable("t" + table, fields, List.of(0))));
     }
@@ -105,7 +108,9 @@ final class Years {
     List<OrderCommand.Length> lengths = new ArrayList<>();
     for (int writer = life.heavyWriters(); writer < life.writers(); writer++) {
       Slow open = slow.computeIfAbsent(writer, one -> new Slow(open(one, one), day));
-      lengths.add(new OrderCommand.Length(open.extent, (day - open.firstDay + 1) * Life.SLOW_ROWS_EACH_DAY));
+      lengths.add(
+          new OrderCommand.Length(
+              open.extent, (day - open.firstDay + 1) * Life.SLOW_ROWS_EACH_DAY));
     }
     numberAndCover(lengths);
     for (int writer = life.heavyWriters(); writer < life.writers(); writer++) {
@@ -127,7 +132,8 @@ final class Years {
 
   private long open(int writer, int group) {
     List<Integer> holders = group(group);
-    return commit(new ExtentCommand.Open(tables.get(life.tableOf(writer)), holders.getFirst(), holders));
+    return commit(
+        new ExtentCommand.Open(tables.get(life.tableOf(writer)), holders.getFirst(), holders));
   }
 
   private void numberAndCover(List<OrderCommand.Length> lengths) {
@@ -146,7 +152,8 @@ final class Years {
   }
 
   private void archive(long table) {
-    for (VolumePlan plan; (plan = VolumePlan.next(state.extents(), table, life.volumeSegments())) != null; ) {
+    for (VolumePlan plan;
+        (plan = VolumePlan.next(state.extents(), table, life.volumeSegments())) != null; ) {
       commit(plan.command(plan.holders()));
       lists.put(state.extents().archiveOf(table).volumes().getLast(), plan.list());
     }
@@ -155,7 +162,9 @@ final class Years {
   /** Any node is lost, voters and relays too, and an empty one starts at its address. */
   private void replaceNode() {
     List<Member> active = state.cluster().active();
-    commit(new MemberCommand.Join(life.nodes() + replaced++, active.get(random.nextInt(active.size())).place()));
+    commit(
+        new MemberCommand.Join(
+            life.nodes() + replaced++, active.get(random.nextInt(active.size())).place()));
     chooseVotersAndSeats();
     for (boolean moved = true; moved; ) {
       RepairPlanner planner = RepairPlanner.atRest(state);

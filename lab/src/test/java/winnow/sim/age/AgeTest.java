@@ -1,9 +1,11 @@
 package winnow.sim.age;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** The quick form of {@code winnow simulate age}. It compares counts, since times are noisy. */
 class AgeTest {
   private static final int VOLUME = 32;
@@ -32,7 +34,8 @@ class AgeTest {
     assertThat(old.replaced()).isEqualTo(521);
     assertThat(old.segments()).isGreaterThan(4 * young.segments());
     assertThat(old.lots()).isLessThan(young.lots() * 3 / 2);
-    int mayGrow = 64 * (old.volumes() - young.volumes()) + 128 * (old.replaced() - young.replaced());
+    int mayGrow =
+        64 * (old.volumes() - young.volumes()) + 128 * (old.replaced() - young.replaced());
     assertThat(old.snapshotBytes() - young.snapshotBytes()).isLessThan(mayGrow);
   }
 }

@@ -1,14 +1,16 @@
 package winnow.verdict.shard;
 
-import java.util.function.LongToIntFunction;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongToIntFunction;
+import org.junit.jupiter.api.Test;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.LedgerState;
-import java.util.List;
 import winnow.cluster.ledger.Member;
-import java.util.Set;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class StragglersTest {
   private static final long PERIOD_MILLIS = 3_000;
   private static final long LOOK_MILLIS = 250;

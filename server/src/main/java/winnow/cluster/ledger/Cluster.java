@@ -9,13 +9,30 @@ import org.pcollections.TreePMap;
  *
  * @param chosenTolerance F as set by {@code --tolerate}, or {@link #AUTOMATIC}
  * @param members retired ones too
+ * @param active follows from {@code members}, so that nobody walks the retired ones
  */
 public record Cluster(
-    long id, long hashSeed, int chosenTolerance, TreePMap<Integer, Member> members, Seats seats) {
+    long id,
+    long hashSeed,
+    int chosenTolerance,
+    TreePMap<Integer, Member> members,
+    Seats seats,
+    List<Member> active) {
   public static final int AUTOMATIC = -1;
   static final Cluster UNFOUNDED = new Cluster(0, 0, AUTOMATIC, TreePMap.empty(), Seats.NONE);
   private static final int MAX_AUTOMATIC_TOLERANCE = 4;
   private static final int USUAL_COPIES = 3;
+
+  public Cluster(
+      long id, long hashSeed, int chosenTolerance, TreePMap<Integer, Member> members, Seats seats) {
+    this(
+        id,
+        hashSeed,
+        chosenTolerance,
+        members,
+        seats,
+        members.values().stream().filter(m -> m.phase() == Member.Phase.ACTIVE).toList());
+  }
 
   /** The form in snapshots of 0.3.0 and before. */
   record Stored(long id, long hashSeed, int chosenTolerance, TreePMap<Integer, Member> members) {}
@@ -47,10 +64,6 @@ public record Cluster(
   public boolean isUp(int memberId) {
     Member member = members.get(memberId);
     return member != null && member.up() && member.phase() != Member.Phase.RETIRED;
-  }
-
-  public List<Member> active() {
-    return members.values().stream().filter(m -> m.phase() == Member.Phase.ACTIVE).toList();
   }
 
   /** F: how many nodes may be lost for good. */

@@ -1,37 +1,39 @@
 package winnow.rows.repair;
 
-import winnow.cluster.ledger.Archive;
-import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
-import winnow.rows.store.FileId;
-import java.util.function.Function;
-import java.util.HashMap;
-import winnow.cluster.ledger.Holding;
-import winnow.base.host.Host;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
-import java.util.Iterator;
 import com.google.common.collect.Iterators;
-import winnow.cluster.ledger.Ledger;
-import winnow.cluster.ledger.LedgerState;
+import com.google.common.collect.Sets;
+import java.io.UncheckedIOException;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import winnow.rows.store.LocalStore;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import winnow.base.host.Host;
 import winnow.base.host.Loop;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Archive;
+import winnow.cluster.ledger.Holding;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Lot;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import winnow.cluster.ledger.SegmentList;
-import java.util.Set;
-import com.google.common.collect.Sets;
-import winnow.rows.store.Shelf;
-import java.io.UncheckedIOException;
 import winnow.cluster.ledger.Volume;
 import winnow.cluster.ledger.Volumes;
-import winnow.base.row.WinnowException;
-import static java.util.Objects.requireNonNull;
+import winnow.rows.store.FileId;
+import winnow.rows.store.LocalStore;
+import winnow.rows.store.Shelf;
+
 /**
  * Keeps this node's archived files and the ledger's lots in step: it deletes what has moved away,
  * and names the lots of which something is missing. The names of a table's files add up to the
@@ -105,7 +107,9 @@ final class ArchiveWatch {
 
   List<Holding> lackedLots(LedgerState state) {
     lacking.removeIf(id -> !holds(state, id));
-    return lacking.stream().map(id -> Holding.of(id.table, requireNonNull(lotOf(state, id)))).toList();
+    return lacking.stream()
+        .map(id -> Holding.of(id.table, requireNonNull(lotOf(state, id))))
+        .toList();
   }
 
   /** The state must be as new as for {@link Janitor#sweep}. */
@@ -151,7 +155,9 @@ final class ArchiveWatch {
     int self = ledger.self();
     return old.lots().values().stream()
         .anyMatch(
-            lot -> lot.holders().contains(self) != requireNonNull(now.lots().get(lot.id())).holders().contains(self));
+            lot ->
+                lot.holders().contains(self)
+                    != requireNonNull(now.lots().get(lot.id())).holders().contains(self));
   }
 
   private void endSparing() {
@@ -165,14 +171,18 @@ final class ArchiveWatch {
   }
 
   private void noteDamage(LedgerState state) {
-    List<FileId> damaged = shelf.damagedFiles().stream().filter(file -> isArchived(state, file)).toList();
-    damaged.stream().filter(file -> !knownDamaged.contains(file)).forEach(file -> doubt(file.table()));
+    List<FileId> damaged =
+        shelf.damagedFiles().stream().filter(file -> isArchived(state, file)).toList();
+    damaged.stream()
+        .filter(file -> !knownDamaged.contains(file))
+        .forEach(file -> doubt(file.table()));
     knownDamaged = Set.copyOf(damaged);
   }
 
   private void scrubOneVolume(LedgerState state) {
     if (!unscrubbed.hasNext()) {
-      unscrubbed = Iterables.concat(Iterables.transform(seen.values(), Archive::volumes)).iterator();
+      unscrubbed =
+          Iterables.concat(Iterables.transform(seen.values(), Archive::volumes)).iterator();
     }
     Volume volume = Iterators.getNext(unscrubbed, null);
     if (volume != null) {
@@ -219,11 +229,14 @@ final class ArchiveWatch {
     shelf.forEachSegment(
         table,
         archive.lastId(),
-        file -> rest[0] -= isArchived(state, file) ? Lot.digestOf(file.extent(), file.checksum()) : 0);
+        file ->
+            rest[0] -= isArchived(state, file) ? Lot.digestOf(file.extent(), file.checksum()) : 0);
     return rest[0] == 0
         && knownDamaged.stream().noneMatch(file -> file.table() == table)
         && archive.volumes().stream()
-            .allMatch(volume -> !holds(state, new LotId(table, volume.lot())) || volumeShelf.hasSound(volume));
+            .allMatch(
+                volume ->
+                    !holds(state, new LotId(table, volume.lot())) || volumeShelf.hasSound(volume));
   }
 
   /** A volume that cannot be read is tried again later, and holds up no other. */
@@ -237,7 +250,9 @@ final class ArchiveWatch {
                 .thenAcceptAsync(list -> compare(volume, list), loop)
                 .exceptionallyAsync(
                     failure -> {
-                      LOG.warn("Archived files are not checked yet: {}", WinnowException.of(failure).getMessage());
+                      LOG.warn(
+                          "Archived files are not checked yet: {}",
+                          WinnowException.of(failure).getMessage());
                       whole[0] = false;
                       unchecked.merge(table, volume.number(), Math::min);
                       return null;

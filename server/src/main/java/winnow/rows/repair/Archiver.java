@@ -1,23 +1,24 @@
 package winnow.rows.repair;
 
-import winnow.base.host.Callbacks;
-import java.util.concurrent.CompletableFuture;
-import winnow.cluster.ledger.Extents;
-import winnow.cluster.ledger.Frozen;
-import winnow.base.host.Host;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
-import winnow.cluster.ledger.Ledger;
-import winnow.cluster.ledger.LedgerState;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import winnow.base.host.Callbacks;
+import winnow.base.host.Host;
 import winnow.base.host.Loop;
-import winnow.cluster.ledger.Lot;
-import java.util.NavigableSet;
 import winnow.base.host.Setting;
-import java.util.stream.Stream;
-import java.util.TreeSet;
+import winnow.cluster.ledger.Extents;
+import winnow.cluster.ledger.Frozen;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Lot;
+
 /** Has the leader move old segments out of the ledger's state, one volume at a time. */
 final class Archiver {
   private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
@@ -42,7 +43,8 @@ final class Archiver {
     this.host = host;
     this.ledger = ledger;
     this.loop = loop;
-    size = Math.clamp(host.settings().getLong(Setting.STORE_VOLUME_SEGMENTS), 1, MAX_VOLUME_SEGMENTS);
+    size =
+        Math.clamp(host.settings().getLong(Setting.STORE_VOLUME_SEGMENTS), 1, MAX_VOLUME_SEGMENTS);
   }
 
   void noteChange(LedgerState state, long table) {
@@ -57,7 +59,9 @@ final class Archiver {
       return;
     }
     LedgerState state = ledger.state();
-    for (long table : ImmutableList.copyOf(Iterables.concat(large.tailSet(lastTable, false), large.headSet(lastTable, true)))) {
+    for (long table :
+        ImmutableList.copyOf(
+            Iterables.concat(large.tailSet(lastTable, false), large.headSet(lastTable, true)))) {
       VolumePlan plan = VolumePlan.next(state.extents(), table, size);
       if (plan == null) {
         large.remove(table);
@@ -91,7 +95,8 @@ final class Archiver {
             .toArray(CompletableFuture[]::new);
     Callbacks.on(
         loop,
-        CompletableFuture.allOf(kept).thenComposeAsync(_ -> ledger.propose(plan.command(keepers)), loop),
+        CompletableFuture.allOf(kept)
+            .thenComposeAsync(_ -> ledger.propose(plan.command(keepers)), loop),
         _ -> {
           busy = false;
           advance(planner);

@@ -65,11 +65,14 @@ final class Janitor {
     try {
       store.shelf().trimSpares();
       watched.removeIf(file -> settle(state, file));
-      store.shelf().takeArrivals(file -> {
-        if (!settle(state, file)) {
-          watched.add(file);
-        }
-      });
+      store
+          .shelf()
+          .takeArrivals(
+              file -> {
+                if (!settle(state, file)) {
+                  watched.add(file);
+                }
+              });
       if (sweepsUntilListing-- == 0) {
         store.shelf().findMissing();
         sweepsUntilListing =

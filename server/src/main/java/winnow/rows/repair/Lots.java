@@ -1,22 +1,24 @@
 package winnow.rows.repair;
 
-import winnow.cluster.ledger.Archive;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import winnow.cluster.ledger.Holding;
-import winnow.base.host.Host;
-import winnow.cluster.ledger.Ledger;
-import java.util.List;
-import winnow.base.host.Loop;
 import java.util.function.Predicate;
+import winnow.base.host.Host;
+import winnow.base.host.Loop;
+import winnow.cluster.ledger.Archive;
+import winnow.cluster.ledger.Holding;
+import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.SegmentList;
 import winnow.cluster.ledger.Volume;
 import winnow.cluster.ledger.Volumes;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
+
 /** Does to a whole lot what the {@link Mender} does to a segment. It lives on the repair loop. */
 final class Lots {
   /** Tiny segments are mostly waiting, so this many are fetched at once. */
@@ -63,7 +65,9 @@ final class Lots {
 
   /** The node's state must be no older than {@code lot}, and may show more segments in it. */
   private CompletableFuture<?> walk(
-      Holding lot, BiConsumer<Volume, SegmentList> onVolume, Function<Holding, CompletableFuture<?>> onSegment) {
+      Holding lot,
+      BiConsumer<Volume, SegmentList> onVolume,
+      Function<Holding, CompletableFuture<?>> onSegment) {
     Archive archive = ledger.state().extents().archiveOf(lot.table());
     Throwable[] failure = new Throwable[1];
     BiFunction<Object, Throwable, Boolean> note =
@@ -73,7 +77,8 @@ final class Lots {
         };
     Function<List<Holding>, CompletableFuture<?>> onBatch =
         batch ->
-            CompletableFuture.allOf(batch.stream().map(onSegment).toArray(CompletableFuture[]::new)).handleAsync(note, loop);
+            CompletableFuture.allOf(batch.stream().map(onSegment).toArray(CompletableFuture[]::new))
+                .handleAsync(note, loop);
     return Steps.each(
             loop,
             archive.volumes(),

@@ -1,7 +1,7 @@
 package winnow.rows.repair;
 
-import winnow.cluster.ledger.Lot;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -15,6 +15,7 @@ import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.ExtentCommand;
 import winnow.cluster.ledger.Holding;
 import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.Lot;
 import winnow.rows.store.FileId;
 import winnow.rows.store.LocalStore;
 import winnow.rows.store.Throttle;
@@ -40,7 +41,14 @@ final class Mender {
   private final ArchiveWatch archives;
   private final Lots lots;
 
-  Mender(Host host, Ledger ledger, LocalStore store, Loop loop, Janitor janitor, ArchiveWatch archives, Lots lots) {
+  Mender(
+      Host host,
+      Ledger ledger,
+      LocalStore store,
+      Loop loop,
+      Janitor janitor,
+      ArchiveWatch archives,
+      Lots lots) {
     this.host = host;
     this.ledger = ledger;
     this.store = store;
@@ -57,7 +65,12 @@ final class Mender {
   /** Fetches the copy afresh. What is left of this node's own is the last resort. */
   CompletableFuture<?> fetch(Holding holding, Throttle throttle) {
     if (holding.form() == Holding.Form.LOT) {
-      return lots.fetch(holding, one -> store.shelf().hasSound(FileId.of(one), 0) ? completedFuture(true) : fetch(one, throttle))
+      return lots.fetch(
+              holding,
+              one ->
+                  store.shelf().hasSound(FileId.of(one), 0)
+                      ? completedFuture(true)
+                      : fetch(one, throttle))
           .thenRunAsync(() -> archives.noteLacking(holding, false), loop);
     }
     int self = ledger.self();
@@ -89,14 +102,17 @@ final class Mender {
 
   /** A log that is already here may never have been synced, so only a segment is taken as it is. */
   private CompletableFuture<?> fetchUnlessSound(Holding holding, Throttle throttle) {
-    return holding.isSegment() && isSound(holding) ? completedFuture(true) : fetch(holding, throttle);
+    return holding.isSegment() && isSound(holding)
+        ? completedFuture(true)
+        : fetch(holding, throttle);
   }
 
   /** Drops the other holders, once each voucher has vouched for its copy. */
   CompletableFuture<?> keepOnly(Holding holding, RepairPlanner.Step step, long index) {
     CompletableFuture<Boolean> all = CompletableFuture.completedFuture(true);
     Lot lot = ledger.state().extents().archiveOf(holding.table()).lots().get(holding.extent());
-    long timeoutMillis = TIMEOUT_MILLIS + (lot == null ? 0 : LOT_SEGMENT_MILLIS * lot.sums().segments());
+    long timeoutMillis =
+        TIMEOUT_MILLIS + (lot == null ? 0 : LOT_SEGMENT_MILLIS * lot.sums().segments());
     for (int holder : step.vouchers()) {
       var answer =
           host.network()

@@ -10,7 +10,6 @@ import winnow.cluster.ledger.HolderSet;
 import winnow.cluster.ledger.Holding;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
-import winnow.rows.store.HolderPlacement;
 
 /**
  * How well the raw rows are copied, counted in extents of either form, as far as the ledger knows.

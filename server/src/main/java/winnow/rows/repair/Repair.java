@@ -93,7 +93,9 @@ public final class Repair {
     this.archives = new ArchiveWatch(host, ledger, store, volumes, loop);
     this.archiver = new Archiver(host, ledger, loop);
     this.janitor = new Janitor(host, ledger.self(), store, archives);
-    this.mender = new Mender(host, ledger, store, loop, janitor, archives, new Lots(host, ledger, volumes, loop));
+    this.mender =
+        new Mender(
+            host, ledger, store, loop, janitor, archives, new Lots(host, ledger, volumes, loop));
     this.repairRate = new Throttle(host.settings().getLong(Setting.REPAIR_BYTES_PER_SECOND));
     this.balanceRate = new Throttle(host.settings().getLong(Setting.BALANCE_BYTES_PER_SECOND));
     this.balanceRows = host.settings().getLong(Setting.BALANCE_LEAST_ROWS);
@@ -233,7 +235,9 @@ public final class Repair {
   private boolean lacks(Holding holding) {
     return holding.rows() > 0
         && holding.holders().contains(ledger.self())
-        && (holding.form() == Holding.Form.LOT ? archives.lacks(holding) : !store.shelf().hasSound(FileId.of(holding), holding.rows()));
+        && (holding.form() == Holding.Form.LOT
+            ? archives.lacks(holding)
+            : !store.shelf().hasSound(FileId.of(holding), holding.rows()));
   }
 
   private boolean actsOn(Holding holding) {
@@ -287,7 +291,9 @@ public final class Repair {
   }
 
   private static int slotsFor(Holding holding) {
-    return holding.form() == Holding.Form.LOT ? MAX_SLOTS_EACH : Math.clamp(holding.rows() / ROWS_PER_SLOT, 1, MAX_SLOTS_EACH);
+    return holding.form() == Holding.Form.LOT
+        ? MAX_SLOTS_EACH
+        : Math.clamp(holding.rows() / ROWS_PER_SLOT, 1, MAX_SLOTS_EACH);
   }
 
   private void ended(Holding holding) {

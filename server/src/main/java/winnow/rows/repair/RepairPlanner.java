@@ -1,6 +1,5 @@
 package winnow.rows.repair;
 
-import winnow.cluster.ledger.LedgerState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,6 +10,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Holding;
+import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.Seating;
 import winnow.rows.store.HolderPlacement;
@@ -71,7 +71,8 @@ public final class RepairPlanner {
   /** One that waits for every member that is down, and moves nothing for balance. */
   public static RepairPlanner atRest(LedgerState state) {
     Cluster cluster = state.cluster();
-    return new RepairPlanner(cluster, new HolderPlacement(cluster), Overdue.NOBODY, new Balance(state, Long.MAX_VALUE));
+    return new RepairPlanner(
+        cluster, new HolderPlacement(cluster), Overdue.NOBODY, new Balance(state, Long.MAX_VALUE));
   }
 
   /** The holders after the next step, if there is one. */

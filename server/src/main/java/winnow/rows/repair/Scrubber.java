@@ -1,14 +1,14 @@
 package winnow.rows.repair;
 
-import winnow.cluster.ledger.LedgerState;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Setting;
 import winnow.cluster.ledger.Holding;
 import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
 import winnow.rows.store.FileId;
 import winnow.rows.store.Shelf;
 
@@ -61,7 +61,8 @@ final class Scrubber {
     }
     LedgerState state = ledger.state();
     Holding holding = Holding.find(state, file.table(), file.extent());
-    boolean listed = holding == null ? ArchiveWatch.isArchived(state, file) : FileId.of(holding).equals(file);
+    boolean listed =
+        holding == null ? ArchiveWatch.isArchived(state, file) : FileId.of(holding).equals(file);
     long bytes = listed ? shelf.scrub(file, holding == null ? 0 : holding.rows()) : 0;
     loop.after(1000 * Math.max(bytes, LEAST_BYTES) / bytesPerSecond, this::next);
   }

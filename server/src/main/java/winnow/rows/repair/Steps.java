@@ -1,24 +1,30 @@
 package winnow.rows.repair;
 
-import winnow.base.host.Callbacks;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.Iterator;
+import winnow.base.host.Callbacks;
 import winnow.base.host.Loop;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+
 /** Long work in small steps, between which a loop is free for other things. */
 final class Steps {
   private Steps() {}
 
   /** Runs a step for each item, one after another. It stops at the first that fails. */
-  static <T> CompletableFuture<Boolean> each(Loop loop, Iterable<T> items, Function<T, CompletableFuture<?>> step) {
+  static <T> CompletableFuture<Boolean> each(
+      Loop loop, Iterable<T> items, Function<T, CompletableFuture<?>> step) {
     CompletableFuture<Boolean> done = new CompletableFuture<>();
     loop.execute(() -> next(loop, items.iterator(), step, done));
     return done;
   }
 
   private static <T> void next(
-      Loop loop, Iterator<T> items, Function<T, CompletableFuture<?>> step, CompletableFuture<Boolean> done) {
+      Loop loop,
+      Iterator<T> items,
+      Function<T, CompletableFuture<?>> step,
+      CompletableFuture<Boolean> done) {
     if (items.hasNext()) {
       Callbacks.on(
           loop,

@@ -1,22 +1,24 @@
 package winnow.rows.repair;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import winnow.cluster.ledger.Archive;
 import winnow.cluster.ledger.ArchiveCommand;
-import java.util.ArrayList;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.Extents;
 import winnow.cluster.ledger.Frozen;
-import java.util.HashMap;
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterables;
-import java.util.List;
 import winnow.cluster.ledger.Lot;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import winnow.cluster.ledger.SegmentList;
 import winnow.cluster.ledger.Segments;
-import java.util.TreeMap;
-import static java.util.Objects.requireNonNull;
+
 /**
  * A table's next volume: which of its segments leave the ledger's state, and into which lots.
  *
@@ -34,9 +36,10 @@ public record VolumePlan(long table, int number, List<Frozen> segments, List<Lon
   private static final long SMALL_LOT_ROWS = 8 << 20;
 
   /**
-   * Null unless one is due. The newest {@code size} segments stay, since most reads want only those.
-   * Extents that were frozen after their neighbours were archived get volumes of their own, or each
-   * would stretch one over many others' ids. So a table keeps fewer than three volumes' worth.
+   * Null unless one is due. The newest {@code size} segments stay, since most reads want only
+   * those. Extents that were frozen after their neighbours were archived get volumes of their own,
+   * or each would stretch one over many others' ids. So a table keeps fewer than three volumes'
+   * worth.
    */
   public static @Nullable VolumePlan next(Extents extents, long table, int size) {
     Segments newer = extents.frozenOf(table);
@@ -51,7 +54,8 @@ public record VolumePlan(long table, int number, List<Frozen> segments, List<Lon
       return null;
     }
     List<Frozen> segments = oldest.subList(from, from + size);
-    return new VolumePlan(table, archive.volumes().size(), segments, lotsFor(extents, archive, segments));
+    return new VolumePlan(
+        table, archive.volumes().size(), segments, lotsFor(extents, archive, segments));
   }
 
   public SegmentList list() {
@@ -65,7 +69,12 @@ public record VolumePlan(long table, int number, List<Frozen> segments, List<Lon
 
   public Command command(List<Integer> keepers) {
     return new ArchiveCommand.AddVolume(
-        table, number, segments.stream().map(Frozen::id).toList(), lots, list().checksum(), keepers);
+        table,
+        number,
+        segments.stream().map(Frozen::id).toList(),
+        lots,
+        list().checksum(),
+        keepers);
   }
 
   private static List<Long> lotsFor(Extents extents, Archive archive, List<Frozen> segments) {
@@ -78,10 +87,13 @@ public record VolumePlan(long table, int number, List<Frozen> segments, List<Lon
       Segments.Sums held = requireNonNull(extents.sets().get(segment.holders())).sums();
       long mostRows = Math.max(SMALL_LOT_ROWS, held.rows() / LOTS_PER_SET);
       int mostSegments = Math.max(segments.size(), held.segments() / LOTS_PER_SET);
-      Map<Long, Segments.Sums> lots = lotsBySet.computeIfAbsent(segment.holders(), _ -> new TreeMap<>());
+      Map<Long, Segments.Sums> lots =
+          lotsBySet.computeIfAbsent(segment.holders(), _ -> new TreeMap<>());
       long lot =
           lots.entrySet().stream()
-              .filter(one -> one.getValue().rows() < mostRows && one.getValue().segments() < mostSegments)
+              .filter(
+                  one ->
+                      one.getValue().rows() < mostRows && one.getValue().segments() < mostSegments)
               .map(Map.Entry::getKey)
               .findFirst()
               .orElse(segment.id());

@@ -1,26 +1,28 @@
 package winnow.rows.repair;
 
-import java.util.concurrent.ConcurrentHashMap;
-import winnow.base.host.Disk;
-import winnow.base.wire.Envelope;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.io.UncheckedIOException;
 import java.util.HexFormat;
-import winnow.base.host.Host;
-import winnow.cluster.ledger.LedgerState;
 import java.util.List;
-import winnow.base.host.Loop;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.function.Predicate;
+import winnow.base.host.Disk;
+import winnow.base.host.Host;
+import winnow.base.host.Loop;
 import winnow.base.host.Request;
-import winnow.cluster.ledger.SegmentList;
-import java.util.Set;
 import winnow.base.host.Shortage;
 import winnow.base.row.SqlState;
-import java.io.UncheckedIOException;
+import winnow.base.row.WinnowException;
+import winnow.base.wire.Envelope;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.SegmentList;
 import winnow.cluster.ledger.Volume;
 import winnow.cluster.ledger.Volumes;
-import winnow.base.row.WinnowException;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+
 /**
  * The volumes on this node's disk: {@code volumes/TABLE-NUMBER-CHECKSUM.vol}, each an {@link
  * Envelope} of a {@link SegmentList}. Safe from any thread; calls may block on the disk.
@@ -35,8 +37,10 @@ public final class VolumeShelf {
   }
 
   private static final String FOLDER = "volumes";
-  private static final Pattern NAME = Pattern.compile("(\\d{1,18})-(\\d{1,9})-[0-9a-f]{16}\\.vol.*");
-  private static final Envelope<SegmentList> FORMAT = new Envelope<>("volume", 1, SegmentList.class);
+  private static final Pattern NAME =
+      Pattern.compile("(\\d{1,18})-(\\d{1,9})-[0-9a-f]{16}\\.vol.*");
+  private static final Envelope<SegmentList> FORMAT =
+      new Envelope<>("volume", 1, SegmentList.class);
 
   private final Disk disk;
   private final Set<Volume> damaged = ConcurrentHashMap.newKeySet();
@@ -129,6 +133,13 @@ public final class VolumeShelf {
   }
 
   private static String path(long table, int number, long checksum) {
-    return FOLDER + "/" + table + "-" + number + "-" + HexFormat.of().toHexDigits(checksum) + ".vol";
+    return FOLDER
+        + "/"
+        + table
+        + "-"
+        + number
+        + "-"
+        + HexFormat.of().toHexDigits(checksum)
+        + ".vol";
   }
 }

@@ -1,6 +1,5 @@
 package winnow.verdict.shard;
 
-import winnow.cluster.ledger.Cluster;
 import com.google.common.collect.Maps;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,6 +9,7 @@ import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Loop;
+import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.KeyMap.Learner;
 import winnow.cluster.ledger.LedgerState;
@@ -63,7 +63,8 @@ final class Placer {
       strikes.values().removeIf(strike -> strike.untilMillis + MEMORY_MILLIS < nowMillis);
       return strikes.isEmpty() || Absences.isWidespread(cluster, strikes.size())
           ? Set.of()
-          : Set.copyOf(Maps.filterValues(strikes, strike -> strike.untilMillis >= nowMillis).keySet());
+          : Set.copyOf(
+              Maps.filterValues(strikes, strike -> strike.untilMillis >= nowMillis).keySet());
     }
   }
 
