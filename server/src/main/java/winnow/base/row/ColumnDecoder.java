@@ -53,7 +53,7 @@ public final class ColumnDecoder {
     }
 
     int valuesAt() {
-      return form == ColumnEncoder.COMPRESSED ? 0 : restAt;
+      return form == ColumnEncoder.COMPRESSED || form == ColumnEncoder.HEX ? 0 : restAt;
     }
 
     boolean isNull(byte[] bytes, int row) {
@@ -172,8 +172,13 @@ public final class ColumnDecoder {
 
   private void addPlain(byte[] bytes, Layout layout, int from, int to, byte[] values, int source) {
     int start = sink.offsets()[addLengths(bytes, layout, from, to)];
-    byte[] data = sink.data(2 * Long.BYTES);
-    System.arraycopy(values, source, data, start, sink.valueBytes() - start);
+    byte[] data = sink.data(HexValues.SLACK_BYTES);
+    int length = sink.valueBytes() - start;
+    if (layout.form == ColumnEncoder.HEX) {
+      HexValues.read(bytes, layout.restAt, source, length, data, start);
+    } else {
+      System.arraycopy(values, source, data, start, length);
+    }
   }
 
   /** Adds all of some rows but their bytes, and returns the first's place. */

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *  LONGS       packed values
  *  BYTES       packed lengths, the values end to end
  *  PLANES      packed lengths, the values as {@link WordPlanes}
+ *  HEX         packed lengths, the values as {@link HexValues}
  *  COMPRESSED  packed lengths, the values as {@link CompressedValues}
  *  DICTIONARY  packed codes, i32 entries, a BYTES column of them
  *  OBJECTS     as BYTES; a value is 0, i32 scale, unscaled bytes or 1, months, days, micros
@@ -25,6 +26,10 @@ public final class ColumnEncoder {
   static final int OBJECTS = 3;
   static final int PLANES = 4;
   static final int COMPRESSED = 5;
+
+  /** Forms 6 to 8 are those of a log's dense columns. */
+  static final int HEX = 9;
+
   static final int HAS_NULLS = 0x80;
   static final int PACKED_HEADER_BYTES = 9;
   static final byte DECIMAL = 0;

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * from {@link #size} on, and then says how many rows it {@link #added}.
  */
 public final class ColumnSink {
-  private static final int MAX_KEPT_BYTES = 1 << 20;
+  private static final int MAX_KEPT_BYTES = 2 << 20;
   private static final byte[] NO_BYTES = {};
   private static final int[] NO_INTS = {};
   private static final long[] NO_LONGS = {};

@@ -39,12 +39,18 @@ final class CompressedValues implements ValuePacking {
     if (bytes < SAMPLE_BYTES || bytes / (to - from) < LEAST_MEAN_BYTES) {
       return null;
     }
-    if (bytes > 4 * SAMPLE_BYTES
-        && !new CompressedValues(column.data(), start, SAMPLE_BYTES).pays()) {
+    if (bytes > 4 * SAMPLE_BYTES && lookRandom(column, from, to)) {
       return null;
     }
     CompressedValues all = new CompressedValues(column.data(), start, bytes);
     return all.pays() ? all : null;
+  }
+
+  /** Whether a sample of the values keeps over two thirds of its size. */
+  static boolean lookRandom(BytesColumn column, int from, int to) {
+    int start = column.offsets()[from];
+    int bytes = Math.min(SAMPLE_BYTES, column.offsets()[to] - start);
+    return !new CompressedValues(column.data(), start, bytes).pays();
   }
 
   /** All the values at {@code at}, end to end. */

@@ -229,11 +229,11 @@ final class WordPlanes implements ValuePacking {
   }
 
   /** Each hex digit's value, or with no {@code letters} just each byte's low half. */
-  private static long values(long word, long letters) {
+  static long values(long word, long letters) {
     return ((word & LOW_HALVES) + 9 * ((word >>> 6) & letters)) & LOW_HALVES;
   }
 
-  private static long digits(long values, int gap) {
+  static long digits(long values, int gap) {
     return values + '0' * ONES + gap * (((values + 6 * ONES) >>> 4) & ONES);
   }
 

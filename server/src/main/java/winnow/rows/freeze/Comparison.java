@@ -18,7 +18,7 @@ import winnow.rows.store.LogReader;
 
 /** Checks that a segment, read as queries will read it, says exactly what a log says. */
 final class Comparison {
-  private static final long READ_BYTES = 1 << 20;
+  private static final long READ_BYTES = 512 << 10;
 
   /** Each pass reads all of a log's small blocks, and each column may bring a dictionary. */
   private static final int COLUMNS_AT_ONCE = 5;

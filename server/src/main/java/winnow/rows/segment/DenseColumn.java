@@ -93,7 +93,7 @@ public final class DenseColumn {
   }
 
   private static boolean isDense(byte form) {
-    return form >= NUMBERS;
+    return form >= NUMBERS && form <= CODED;
   }
 
   private static void copy(Column values, int row, ColumnSink sink) {

@@ -14,8 +14,8 @@ import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 
 /**
- * The layout of a segment file, version 3. Version 2 does not pack long values, and version 1 also
- * has no totals. Numbers are little-endian.
+ * The layout of a segment file, version 4. Version 3 has no HEX packing of long values, version 2
+ * does not pack them at all, and version 1 also has no totals. Numbers are little-endian.
  *
  * <pre>
  * file      = column* column* totals numbers frozen footer trailer
@@ -33,7 +33,7 @@ import winnow.base.row.WinnowException;
  * are described in {@link LongBlock} and {@link BytesBlock}.
  */
 final class SegmentFormat {
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
   private static final long MAGIC = 0x4753574F4E4E4957L;
   private static final int TRAILER_BYTES = 24;
 

@@ -20,7 +20,8 @@ class ValuePackingTest {
     Random random = new Random(1);
     Set<Integer> forms = new HashSet<>();
     for (int trial = 0; trial < 3000; trial++) {
-      BytesColumn column = patterned(random, 1 + random.nextInt(400));
+      BytesColumn column =
+          trial % 10 == 0 ? longDigits(random) : patterned(random, 1 + random.nextInt(400));
       int first = random.nextInt(Math.min(3, column.size()));
       int rows = column.size() - first;
       byte[] encoded = encode(column, first);
@@ -44,7 +45,7 @@ class ValuePackingTest {
     }
     assertThat(forms)
         .containsExactlyInAnyOrder(
-            ColumnEncoder.BYTES, ColumnEncoder.PLANES, ColumnEncoder.COMPRESSED);
+            ColumnEncoder.BYTES, ColumnEncoder.PLANES, ColumnEncoder.HEX, ColumnEncoder.COMPRESSED);
   }
 
   @Test
@@ -64,6 +65,30 @@ class ValuePackingTest {
                   return new String(noise, ISO_8859_1);
                 }))
         .isLessThan(40.1);
+  }
+
+  /** Some are empty or NULL, and in some columns one byte is no digit. */
+  private static BytesColumn longDigits(Random random) {
+    HexFormat hex = random.nextBoolean() ? HexFormat.of() : HexFormat.of().withUpperCase();
+    ColumnBuilder builder = new ColumnBuilder(Type.Form.BYTES, 1);
+    int rows = 1 + random.nextInt(20);
+    for (int row = 0; row < rows; row++) {
+      byte[] bytes = new byte[400];
+      random.nextBytes(bytes);
+      String value =
+          hex.formatHex(bytes).substring(random.nextInt(9) == 0 ? 800 : random.nextInt(800));
+      if (random.nextInt(9) == 0) {
+        builder.addNull();
+      } else {
+        builder.addString(value);
+      }
+    }
+    BytesColumn column = (BytesColumn) builder.build();
+    int end = column.offsets()[rows];
+    if (end > 0 && random.nextInt(3) == 0) {
+      column.data()[random.nextBoolean() ? end - 1 : random.nextInt(end)] = (byte) random.nextInt();
+    }
+    return column;
   }
 
   private static double bytesPerRow(IntFunction<String> values) {
