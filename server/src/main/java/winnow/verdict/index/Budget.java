@@ -6,6 +6,7 @@ import java.util.List;
 record Budget(long bytes) {
 
   private static final int MAX_MEMTABLE_BYTES = 4 << 20;
+  private static final long MAX_MAXIMA_BYTES = 1 << 20;
   private static final long MIN_FILTER_BYTES = 64 << 10;
 
   /** A filter grows when it has fewer bytes a key than this, to {@link #FILTER_GROWTH} times it. */
@@ -26,6 +27,15 @@ record Budget(long bytes) {
     return wanted - wanted % Memtable.MIN_BYTES;
   }
 
+  /** It differs by the salt, or a shard's copies would all stop to write theirs at the same key. */
+  int firstMemtableBytes(long salt) {
+    return (int) (memtableBytes() * patience(salt) / 32);
+  }
+
+  long maximaBytes() {
+    return Math.min(bytes / 32, MAX_MAXIMA_BYTES);
+  }
+
   /**
    * The size the filter should have, which is the present size unless a new one is worth its build.
    */
@@ -37,7 +47,7 @@ record Budget(long bytes) {
 
   private long filterBytes(long presentBytes, long keys) {
     // One more part exists while a filter is built.
-    long room = (bytes - memtableBytes()) * Filter.PARTS / (Filter.PARTS + 1);
+    long room = (bytes - memtableBytes() - maximaBytes()) * Filter.PARTS / (Filter.PARTS + 1);
     long limit = Math.max(Long.BYTES, room & -Long.BYTES);
     boolean crowded = presentBytes < keys * FILTER_BYTES_PER_KEY && presentBytes * 5 / 4 < limit;
     if (presentBytes > 0 && presentBytes <= limit && !crowded) {
@@ -86,6 +96,10 @@ record Budget(long bytes) {
    * reach each merge at the same row.
    */
   private static double patience(Run run) {
-    return 1 + (RunEntry.scatter(run.shape().salt()) >>> 11) * 0x1p-53;
+    return patience(run.shape().salt());
+  }
+
+  private static double patience(long salt) {
+    return 1 + (RunEntry.scatter(salt) >>> 11) * 0x1p-53;
   }
 }

@@ -15,6 +15,7 @@ final class Filter {
   static final int PARTS = 1 << PART_BITS;
 
   private static final int PART_SHIFT = RunEntry.FINGERPRINT_BITS - PART_BITS;
+  private static final int TOUCHED_KEYS = 256;
   private static final int BLOCK_WORDS = 4;
   private static final int MAX_PROBES = 2 * BLOCK_WORDS;
 
@@ -47,18 +48,26 @@ final class Filter {
       probes = (1L << whole.probes) - 1;
     }
 
+    void add(long fingerprint) {
+      add(fingerprint, block(fingerprint));
+    }
+
     /** Adds the fingerprint, and tells whether it may have been there already. */
-    boolean add(long fingerprint) {
-      int block = block(fingerprint);
+    private boolean add(long fingerprint, int block) {
       long bits = RunEntry.scatter(fingerprint);
-      long missing = 0;
-      for (int i = 0; i < BLOCK_WORDS; i++) {
-        int word = block + word(bits, i);
-        long mask = mask(bits, i);
-        missing |= mask & ~words[word];
-        words[word] |= mask;
-      }
+      long missing =
+          set(block + word(bits, 0), mask(bits, 0))
+              | set(block + word(bits, 1), mask(bits, 1))
+              | set(block + word(bits, 2), mask(bits, 2))
+              | set(block + word(bits, 3), mask(bits, 3));
       return missing == 0;
+    }
+
+    /** Returns the bits that were not set before. */
+    private long set(int word, long mask) {
+      long before = words[word];
+      words[word] = before | mask;
+      return mask & ~before;
     }
 
     boolean mayContain(long fingerprint) {
@@ -69,12 +78,6 @@ final class Filter {
         missing |= mask(bits, i) & ~words[block + word(bits, i)];
       }
       return missing == 0;
-    }
-
-    /** Reads both ends of the fingerprint's block, so that many cache misses can overlap. */
-    long touch(long fingerprint) {
-      int block = block(fingerprint);
-      return words[block] ^ words[block + BLOCK_WORDS - 1];
     }
 
     void addAll(Entries entries) {
@@ -104,12 +107,21 @@ final class Filter {
   }
 
   private final Part[] parts = new Part[PARTS];
+  private final long[] fingerprints = new long[TOUCHED_KEYS];
+  private final int[] blocks = new int[TOUCHED_KEYS];
+  private boolean empty;
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping reads that warm the cache.
   private long touched;
 
   Filter() {
+    clear();
+  }
+
+  /** Gives up its memory, and lets everything pass. */
+  void clear() {
     Arrays.fill(parts, new Part(Size.NONE));
+    empty = true;
   }
 
   /** The first fingerprint of a part, or the end of the one before. */
@@ -119,6 +131,7 @@ final class Filter {
 
   void replace(int part, Part built) {
     parts[part] = built;
+    empty = false;
   }
 
   long bytes() {
@@ -127,16 +140,35 @@ final class Filter {
 
   /** Adds the fingerprints of hashes {@code [from, to)}, and notes which may have been there. */
   void screen(long[] hashes, int from, int to, int fingerprintBits, boolean[] passed) {
+    if (empty) {
+      Arrays.fill(passed, from, to, true);
+      return;
+    }
+    for (int first = from; first < to; first += TOUCHED_KEYS) {
+      int count = Math.min(TOUCHED_KEYS, to - first);
+      locate(hashes, first, count, fingerprintBits);
+      touch(count);
+      for (int i = 0; i < count; i++) {
+        passed[first + i] = partOf(fingerprints[i]).add(fingerprints[i], blocks[i]);
+      }
+    }
+  }
+
+  private void locate(long[] hashes, int first, int count, int fingerprintBits) {
+    for (int i = 0; i < count; i++) {
+      long fingerprint = RunEntry.fingerprintOfHash(hashes[first + i], fingerprintBits);
+      fingerprints[i] = fingerprint;
+      blocks[i] = partOf(fingerprint).block(fingerprint);
+    }
+  }
+
+  /** The shorter this loop is, the more of its cache misses overlap. */
+  private void touch(int count) {
     long read = 0;
-    for (int i = from; i < to; i++) {
-      long fingerprint = RunEntry.fingerprintOfHash(hashes[i], fingerprintBits);
-      read += partOf(fingerprint).touch(fingerprint);
+    for (int i = 0; i < count; i++) {
+      read += partOf(fingerprints[i]).words[blocks[i]];
     }
     touched = read;
-    for (int i = from; i < to; i++) {
-      long fingerprint = RunEntry.fingerprintOfHash(hashes[i], fingerprintBits);
-      passed[i] = partOf(fingerprint).add(fingerprint);
-    }
   }
 
   boolean mayContain(long fingerprint) {

@@ -1,14 +1,31 @@
 package winnow.verdict.index;
 
-/** A {@link KeyPiece} that waits to be judged, perhaps in the form in which it travelled. */
+/**
+ * The keys of one or more rows of one extent, which one round numbered. They wait to be judged,
+ * perhaps in the form in which they travelled.
+ */
 public interface HeldKeys {
+  long table();
+
+  long extent();
+
+  /** A row's sequence number less its offset. */
+  long seqBase();
+
   /** Puts pieces in sequence order. It is no more than the number of the first row. */
   long position();
 
   int rows();
 
+  /** The keys' total length. */
+  int keyBytes();
+
   /** About how much heap it takes as it is. */
   long sizeBytes();
 
-  KeyPiece unpack();
+  /**
+   * Writes the rows from {@code firstRow} on, and their keys from {@code starts[firstRow]} on. It
+   * may overwrite 8 bytes past the last key.
+   */
+  void unpack(byte[] keys, int[] starts, int[] offsets, int firstRow);
 }

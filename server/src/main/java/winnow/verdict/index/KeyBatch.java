@@ -1,112 +1,113 @@
 package winnow.verdict.index;
 
-import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.ToIntFunction;
 import winnow.base.row.BytesColumn;
 
-/** Pieces that are judged together, and what is known of each of their rows, in order. */
+/**
+ * Pieces that are judged together, end to end, and what is known of each of their rows. In a large
+ * cluster a piece has only a few rows, so nothing but the pieces' bounds is kept for each.
+ */
 final class KeyBatch {
   private static final int MAX_ROWS = 1 << 16;
-  private static final int MAX_BYTES = 2 << 20;
+  private static final int MAX_KEY_BYTES = 2 << 20;
 
-  /** This many rows in a row that pass the filter may be a replay. */
+  /** This many rows in a row that may be old may be a replay. */
   private static final int STREAK_ROWS = 32;
 
-  /** Rows {@code [from, to)} of a piece, whose row 0 is the batch's row {@code base}. */
-  record Chunk(KeyPiece piece, int base, int from, int to) {}
+  final List<? extends HeldKeys> pieces;
 
+  /** Where each piece's rows begin, and then where the last one's end. */
+  final int[] firstRows;
+
+  final BytesColumn keys;
+  final int[] offsets;
   final long[] hashes;
+
+  /** Whether the row's key was above its prefix's maximum, and so is new. */
+  final boolean[] rose;
 
   /** Whether the filter may have had the row's key. */
   final boolean[] passed;
 
-  private final List<KeyPiece> pieces;
-
-  /** For a row that passed, its key's number among the {@link #passers}. */
-  private int[] numbers = new int[0];
-
   private boolean hasStreak;
 
-  private KeyBatch(List<KeyPiece> pieces, int rows, KeyHash hash) {
+  private KeyBatch(List<? extends HeldKeys> pieces, int rows, int keyBytes, KeyHash hash) {
     this.pieces = pieces;
+    firstRows = new int[pieces.size() + 1];
+    keys = new BytesColumn(new byte[keyBytes + KeyBytes.SLACK], new int[rows + 1], null, rows);
+    offsets = new int[rows];
     hashes = new long[rows];
+    rose = new boolean[rows];
     passed = new boolean[rows];
-    int base = 0;
-    for (KeyPiece piece : pieces) {
-      hash.all(piece.table(), piece.keys(), hashes, base);
-      base += piece.rows();
+    for (int i = 0; i < pieces.size(); i++) {
+      HeldKeys piece = pieces.get(i);
+      firstRows[i + 1] = firstRows[i] + piece.rows();
+      piece.unpack(keys.data(), keys.offsets(), offsets, firstRows[i]);
+      hash.all(piece.table(), keys, firstRows[i], firstRows[i + 1], hashes);
     }
   }
 
   /** Unpacks pieces a batch at a time, so that little of a large round is unpacked at once. */
   static void forEach(List<? extends HeldKeys> held, KeyHash hash, Consumer<KeyBatch> work) {
-    for (Iterator<? extends HeldKeys> rest = held.iterator(); rest.hasNext(); ) {
-      List<KeyPiece> pieces = new ArrayList<>();
+    for (int first = 0, end = 0; first < held.size(); first = end) {
       int rows = 0;
-      for (long bytes = 0; rest.hasNext() && rows < MAX_ROWS && bytes < MAX_BYTES; ) {
-        KeyPiece piece = rest.next().unpack();
-        pieces.add(piece);
-        rows += piece.rows();
-        bytes += piece.sizeBytes();
+      int keyBytes = 0;
+      for (; end < held.size() && rows < MAX_ROWS && keyBytes < MAX_KEY_BYTES; end++) {
+        rows += held.get(end).rows();
+        keyBytes += held.get(end).keyBytes();
       }
-      work.accept(new KeyBatch(pieces, rows, hash));
+      work.accept(new KeyBatch(held.subList(first, end), rows, keyBytes, hash));
     }
   }
 
-  /** Passes all rows in order. The work takes one or more of a chunk, and says where it stopped. */
-  void inChunks(int maxRows, ToIntFunction<Chunk> work) {
-    int base = 0;
-    for (KeyPiece piece : pieces) {
-      for (int from = 0; from < piece.rows(); ) {
-        from =
-            work.applyAsInt(new Chunk(piece, base, from, Math.min(piece.rows(), from + maxRows)));
-      }
-      base += piece.rows();
-    }
+  int rows() {
+    return hashes.length;
   }
 
-  /** The keys of the rows that passed the filter. */
-  Wanted passers(int fingerprintBits) {
+  long seq(int piece, int row) {
+    return pieces.get(piece).seqBase() + offsets[row];
+  }
+
+  /** The piece that has a row, given one that is not after it. */
+  int pieceOf(int row, int earliest) {
+    int piece = earliest;
+    while (firstRows[piece + 1] <= row) {
+      piece++;
+    }
+    return piece;
+  }
+
+  /** Where the pieces end that have the same table as this one. */
+  int endOfTable(int first) {
+    long table = pieces.get(first).table();
+    int end = first + 1;
+    while (end < pieces.size() && pieces.get(end).table() == table) {
+      end++;
+    }
+    return end;
+  }
+
+  /** The keys that the index may have had before their rows. */
+  Wanted suspects(int fingerprintBits) {
+    int[] rows = new int[rows() + 1];
     int count = 0;
-    for (boolean passes : passed) {
-      count += passes ? 1 : 0;
+    for (int row = 0; row < passed.length; row++) {
+      rows[count] = row;
+      count += passed[row] && !rose[row] ? 1 : 0;
     }
     Wanted wanted = new Wanted(count, fingerprintBits);
-    numbers = new int[count == 0 ? 0 : passed.length];
-    int base = 0;
-    for (KeyPiece piece : pieces) {
-      for (int row = 0, streak = 0; row < piece.rows(); row++) {
-        if (passed[base + row]) {
-          numbers[base + row] = wanted.add(hashes[base + row], piece.table(), piece.keys(), row);
-          hasStreak |= ++streak >= STREAK_ROWS;
-        } else {
-          streak = 0;
-        }
-      }
-      base += piece.rows();
+    for (int i = 0, piece = 0; i < count; i++) {
+      int row = rows[i];
+      piece = pieceOf(row, piece);
+      wanted.add(hashes[row], pieces.get(piece).table(), keys, row);
+      hasStreak |= i >= STREAK_ROWS && row - rows[i - STREAK_ROWS] == STREAK_ROWS;
     }
     return wanted;
   }
 
-  /** Whether the {@link #passers} look like a replay. */
+  /** Whether the {@link #suspects} look like a replay. */
   boolean hasStreak() {
     return hasStreak;
-  }
-
-  /** The number of a row's key among the {@link #passers}, or {@link Wanted#NONE}. */
-  int numberIn(Wanted passers, KeyPiece piece, int base, int row) {
-    if (passed[base + row]) {
-      return numbers[base + row];
-    }
-    BytesColumn keys = piece.keys();
-    return passers.numberOf(
-        hashes[base + row],
-        piece.table(),
-        keys.data(),
-        keys.offsets()[row],
-        keys.offsets()[row + 1]);
   }
 }

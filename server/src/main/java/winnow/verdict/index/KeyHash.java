@@ -30,9 +30,11 @@ public final class KeyHash {
     return of(table, keys.data(), keys.offsets()[row], keys.length(row));
   }
 
-  void all(long table, BytesColumn keys, long[] into, int at) {
-    for (int row = 0; row < keys.size(); row++) {
-      into[at + row] = of(table, keys, row);
+  void all(long table, BytesColumn keys, int from, int to, long[] into) {
+    byte[] data = keys.data();
+    int[] starts = keys.offsets();
+    for (int row = from; row < to; row++) {
+      into[row] = of(table, data, starts[row], starts[row + 1] - starts[row]);
     }
   }
 

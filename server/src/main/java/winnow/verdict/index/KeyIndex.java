@@ -10,7 +10,6 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.WinnowException;
@@ -40,6 +39,7 @@ public final class KeyIndex implements AutoCloseable {
   private final KeyLog log;
   private final Runs runs;
   private final Guard guard;
+  private final Rising rising = new Rising();
   private final Upkeep upkeep;
   private final Search judging;
   private final Search fewKeys;
@@ -128,7 +128,7 @@ public final class KeyIndex implements AutoCloseable {
   }
 
   public long memoryBytes() {
-    return guard.get(runs::memoryBytes);
+    return guard.get(runs::memoryBytes) + rising.bytes();
   }
 
   /** Changes the budget, which the next {@link #tidy} keeps to. */
@@ -172,14 +172,7 @@ public final class KeyIndex implements AutoCloseable {
    */
   public void adopt(Stretch winners) {
     KeyBatch.forEach(
-        winners.pieces(),
-        hash,
-        batch ->
-            judging.inTurn(
-                () -> {
-                  screen(batch);
-                  enterAll(batch, chunk -> adopt(batch, chunk));
-                }));
+        winners.pieces(), hash, batch -> judging.inTurn(() -> guard.unlocked(() -> adopt(batch))));
     advance(winners.endSeq());
   }
 
@@ -249,8 +242,16 @@ public final class KeyIndex implements AutoCloseable {
     untidy = false;
     guard.unlocked(
         () -> {
-          upkeep.resizeFilter(budget, keys());
-          List<Run> replaced = upkeep.mergeRuns(budget, keys());
+          Budget now = budget;
+          if (rising.bytes() > now.maximaBytes()) {
+            judging.inTurn(() -> rising.shrinkTo(now.maximaBytes()));
+          }
+          if (rising.needsFilter()) {
+            upkeep.resizeFilter(now, keys());
+          } else {
+            upkeep.dropFilter();
+          }
+          List<Run> replaced = upkeep.mergeRuns(now, keys());
           merging = upkeep.isMerging();
           if (!replaced.isEmpty()) {
             untidy = true;
@@ -272,22 +273,10 @@ public final class KeyIndex implements AutoCloseable {
   /** Makes everything judged so far survive a crash. */
   public void checkpoint() {
     List<Run> named = new ArrayList<>();
-    Manifest manifest =
-        guard.get(
-            () -> {
-              log.flush();
-              Runs.Prefix kept = runs.worthKeeping();
-              named.addAll(kept.runs());
-              return new Manifest(
-                  hash.seed(),
-                  fingerprintBits,
-                  salt,
-                  judged,
-                  log.openPage(),
-                  kept.indexedPage(),
-                  named.stream().map(Run::shape).toList(),
-                  new TreeMap<>(keysByTable));
-            });
+    Manifest[] made = new Manifest[1];
+    // In turn, so that the maxima are those of the keys that it names.
+    judging.inTurn(() -> made[0] = guard.get(() -> describe(named)));
+    Manifest manifest = made[0];
     guard.unlocked(
         () -> {
           log.sync();
@@ -310,6 +299,22 @@ public final class KeyIndex implements AutoCloseable {
         });
   }
 
+  private Manifest describe(List<Run> named) {
+    log.flush();
+    Runs.Prefix kept = runs.worthKeeping();
+    named.addAll(kept.runs());
+    return new Manifest(
+        hash.seed(),
+        fingerprintBits,
+        salt,
+        judged,
+        log.openPage(),
+        kept.indexedPage(),
+        named.stream().map(Run::shape).toList(),
+        new TreeMap<>(keysByTable),
+        rising.store());
+  }
+
   private void recover(Manifest manifest) {
     runs.open(manifest.runs(), manifest.indexedPage());
     List<String> kept = new ArrayList<>(List.of(files.manifest(), files.log()));
@@ -318,90 +323,59 @@ public final class KeyIndex implements AutoCloseable {
     judged = manifest.judged();
     checkpointed = manifest.judged();
     keysByTable.putAll(manifest.keysByTable());
+    rising.recover(manifest.rising(), keysByTable.keySet());
     KeyCursor at = new KeyCursor(log);
     for (at.load(manifest.indexedPage(), RunEntry.MAX_PAGE); at.next(); ) {
-      enter(hash.of(at.table, at.key, 0, at.keyLength), at.page());
+      long fingerprint = fingerprint(hash.of(at.table, at.key, 0, at.keyLength));
+      runs.memtable().add(RunEntry.of(fingerprint, at.page()));
+      runs.entered(at.page());
       makeRoom();
     }
   }
 
   private void judge(KeyBatch batch, LongConsumer losers, Set<Long> inconsistent) {
     screen(batch);
-    Wanted wanted = batch.passers(fingerprintBits);
-    judging.find(wanted, batch.hasStreak());
-    enterAll(batch, chunk -> decide(batch, chunk, wanted, losers, inconsistent));
+    Wanted suspects = batch.suspects(fingerprintBits);
+    judging.find(suspects, batch.hasStreak());
+    enter(batch, Rulings.on(batch, suspects, judged, losers, inconsistent));
+  }
+
+  private void adopt(KeyBatch batch) {
+    if (batch.seq(0, 0) < judged) {
+      throw new IllegalStateException("a key index was given winners that it has");
+    }
+    screen(batch);
+    enter(batch, Rulings.allWin(batch));
   }
 
   private void screen(KeyBatch batch) {
-    for (int from = 0; from < batch.hashes.length; from += CHUNK_ROWS) {
+    rising.raise(batch, budget.maximaBytes());
+    for (int from = 0; from < batch.rows(); from += CHUNK_ROWS) {
       int first = from;
-      int end = Math.min(batch.hashes.length, from + CHUNK_ROWS);
+      int end = Math.min(batch.rows(), from + CHUNK_ROWS);
       guard.locked(
           () -> runs.filter().screen(batch.hashes, first, end, fingerprintBits, batch.passed));
     }
   }
 
-  /** Runs work under the lock, a chunk at a time. It stops short when the memtable is full. */
-  private void enterAll(KeyBatch batch, ToIntFunction<KeyBatch.Chunk> work) {
-    batch.inChunks(
-        CHUNK_ROWS,
-        chunk -> {
-          int end = guard.get(() -> work.applyAsInt(chunk));
-          makeRoom();
-          return end;
+  private void enter(KeyBatch batch, Rulings rulings) {
+    Entering entering = new Entering(batch, rulings, fingerprintBits);
+    while (!entering.isDone()) {
+      guard.locked(() -> entering.step(runs, log));
+      makeRoom();
+    }
+    logBytes = guard.get(log::sizeBytes);
+    advance(batch.seq(batch.pieces.size() - 1, batch.rows() - 1) + 1);
+    boolean neededFilter = rising.needsFilter();
+    rulings.count(
+        (table, risen, others) -> {
+          keysByTable.merge(table, (long) risen + others, Long::sum);
+          rising.earn(table, risen, others);
         });
-  }
-
-  /** A row that did not pass the filter is new, but a later one of the batch may repeat it. */
-  private int decide(
-      KeyBatch batch,
-      KeyBatch.Chunk chunk,
-      Wanted wanted,
-      LongConsumer losers,
-      Set<Long> inconsistent) {
-    KeyPiece piece = chunk.piece();
-    long judgedBefore = judged;
-    long added = 0;
-    int row = chunk.from();
-    for (boolean room = true; room && row < chunk.to(); row++) {
-      long seq = piece.seq(row);
-      int key = batch.numberIn(wanted, piece, chunk.base(), row);
-      boolean found = key != Wanted.NONE && wanted.isFound(key);
-      if (!found && seq >= judgedBefore) {
-        room = enter(batch.hashes[chunk.base() + row], log.append(piece, row));
-        added++;
-        if (key != Wanted.NONE) {
-          wanted.found(key, seq, piece.extent(), piece.offsets()[row]);
-        }
-      } else if (!found || wanted.winnerSeq(key) > seq) {
-        inconsistent.add(piece.table());
-      } else if (wanted.winnerSeq(key) < seq) {
-        losers.accept(seq);
-      }
+    rising.reconsiderFilter(keys());
+    if (neededFilter != rising.needsFilter()) {
+      untidy = true;
     }
-    return finish(piece, row, added);
-  }
-
-  private int adopt(KeyBatch batch, KeyBatch.Chunk chunk) {
-    if (chunk.piece().seq(chunk.from()) < judged) {
-      throw new IllegalStateException("a key index was given winners that it has");
-    }
-    int row = chunk.from();
-    for (boolean room = true; room && row < chunk.to(); row++) {
-      room = enter(batch.hashes[chunk.base() + row], log.append(chunk.piece(), row));
-    }
-    return finish(chunk.piece(), row, row - chunk.from());
-  }
-
-  private int finish(KeyPiece piece, int endRow, long added) {
-    keysByTable.merge(piece.table(), added, Long::sum);
-    logBytes = log.sizeBytes();
-    judged = Math.max(judged, piece.seq(endRow - 1) + 1);
-    return endRow;
-  }
-
-  private boolean enter(long keyHash, int page) {
-    return runs.add(RunEntry.of(fingerprint(keyHash), page));
   }
 
   /** Turns a full memtable into a run, while look-ups go on reading it. */

@@ -114,30 +114,21 @@ final class KeyLog implements AutoCloseable {
     return position(openPage());
   }
 
-  /** Appends one row of a piece, and returns the page of its block. */
-  int append(KeyPiece piece, int row) {
-    byte[] keys = piece.keys().data();
-    int from = piece.keys().offsets()[row];
-    int length = piece.keys().length(row);
-    int recordEnd = put(piece, row, keys, from, length);
-    if (recordEnd - blockStart > PAGE_BYTES && end > blockStart + HEADER_BYTES) {
-      seal();
-      recordEnd = put(piece, row, keys, from, length);
+  /**
+   * Appends the rows {@code rows[from..to)} of a batch, which are of one piece.
+   *
+   * @param pages takes the page of each one's block, at its place in {@code rows}
+   */
+  void append(KeyBatch batch, HeldKeys piece, int[] rows, int from, int to, int[] pages) {
+    for (int i = from; i < to; ) {
+      int page = openPage();
+      int next = fill(batch, piece, rows, i, to);
+      Arrays.fill(pages, i, next, page);
+      if (next < to || end - blockStart >= PAGE_BYTES) {
+        seal();
+      }
+      i = next;
     }
-    int page = openPage();
-    end = recordEnd;
-    if (lastKeys != keys) {
-      lastKeys = keys;
-    }
-    lastKeyFrom = from;
-    lastKeyLength = length;
-    lastExtent = piece.extent();
-    lastSeqBase = piece.seqBase();
-    lastOffset = piece.offsets()[row];
-    if (end - blockStart >= PAGE_BYTES) {
-      seal();
-    }
-    return page;
   }
 
   /** Ends the open block, unless it is empty. */
@@ -265,22 +256,57 @@ final class KeyLog implements AutoCloseable {
     end = HEADER_BYTES;
   }
 
-  /** Writes a record after the open block's last, and returns where it ends. */
-  private int put(KeyPiece piece, int row, byte[] keys, int from, int length) {
-    int offset = piece.offsets()[row];
-    int at = end;
-    if (piece.extent() == lastExtent && piece.seqBase() == lastSeqBase) {
-      at = putNumber(buffer, at, offset - lastOffset);
-    } else {
-      buffer[at] = 0;
-      at = putNumber(buffer, putNumber(buffer, at + 1, piece.table()), piece.extent());
-      at = putNumber(buffer, putNumber(buffer, at, piece.seq(row)), offset);
+  /** Adds records to the open block while they fit, or one if it has none. Says where it ended. */
+  private int fill(KeyBatch batch, HeldKeys piece, int[] rows, int from, int to) {
+    byte[] keys = batch.keys.data();
+    int[] starts = batch.keys.offsets();
+    byte[] before = lastKeys;
+    int beforeFrom = lastKeyFrom;
+    int beforeLength = lastKeyLength;
+    int beforeOffset = lastOffset;
+    boolean continues = piece.extent() == lastExtent && piece.seqBase() == lastSeqBase;
+    int full = blockStart + PAGE_BYTES;
+    int first = blockStart + HEADER_BYTES;
+    int filled = end;
+    int i = from;
+    for (; i < to; i++) {
+      int row = rows[i];
+      int offset = batch.offsets[row];
+      int start = starts[row];
+      int length = starts[row + 1] - start;
+      int at =
+          continues
+              ? putNumber(buffer, filled, offset - beforeOffset)
+              : putRow(filled, piece, offset);
+      int shared = KeyBytes.shared(keys, start, before, beforeFrom, Math.min(length, beforeLength));
+      at = putNumber(buffer, putNumber(buffer, at, shared), length - shared);
+      if (at + length - shared > full && filled > first) {
+        break;
+      }
+      KeyBytes.copy(keys, start + shared, buffer, at, length - shared);
+      filled = at + length - shared;
+      continues = true;
+      before = keys;
+      beforeFrom = start;
+      beforeLength = length;
+      beforeOffset = offset;
     }
-    int limit = Math.min(length, lastKeyLength);
-    int shared = KeyBytes.shared(keys, from, lastKeys, lastKeyFrom, limit);
-    at = putNumber(buffer, putNumber(buffer, at, shared), length - shared);
-    KeyBytes.copy(keys, from + shared, buffer, at, length - shared);
-    return at + length - shared;
+    if (i > from) {
+      end = filled;
+      lastKeys = before;
+      lastKeyFrom = beforeFrom;
+      lastKeyLength = beforeLength;
+      lastOffset = beforeOffset;
+      lastExtent = piece.extent();
+      lastSeqBase = piece.seqBase();
+    }
+    return i;
+  }
+
+  private int putRow(int from, HeldKeys piece, int offset) {
+    buffer[from] = 0;
+    int at = putNumber(buffer, putNumber(buffer, from + 1, piece.table()), piece.extent());
+    return putNumber(buffer, putNumber(buffer, at, piece.seqBase() + offset), offset);
   }
 
   private int checksum(CRC32C crc, byte[] bytes, int from, int length, int page) {

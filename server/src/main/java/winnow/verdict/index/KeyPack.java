@@ -143,6 +143,21 @@ public final class KeyPack {
   private record Section(Head head, int rows, int keyBytes, int start, int end)
       implements HeldKeys {
     @Override
+    public long table() {
+      return head.table;
+    }
+
+    @Override
+    public long extent() {
+      return head.extent;
+    }
+
+    @Override
+    public long seqBase() {
+      return head.seqBase;
+    }
+
+    @Override
     public long position() {
       return head.seqBase + head.baseOffset;
     }
@@ -152,37 +167,22 @@ public final class KeyPack {
       return (long) SECTION_OBJECT_BYTES + head.modelLength + end - start;
     }
 
-    /**
-     * The model goes before the first key, so that each key follows the one that it differs from.
-     */
     @Override
-    public KeyPiece unpack() {
-      byte[] keys = new byte[head.modelLength + keyBytes + KeyBytes.SLACK];
-      int[] starts = new int[rows + 1];
-      int[] offsets = new int[rows];
-      System.arraycopy(head.pack, head.modelAt, keys, 0, head.modelLength);
-      starts[0] = head.modelLength;
-      readRecords(keys, starts, offsets);
-      return new KeyPiece(
-          head.table,
-          head.extent,
-          head.seqBase,
-          offsets,
-          new BytesColumn(keys, starts, null, rows));
-    }
-
-    private void readRecords(byte[] keys, int[] starts, int[] offsets) {
+    public void unpack(byte[] keys, int[] starts, int[] offsets, int firstRow) {
       KeyBytes.Reader in = new KeyBytes.Reader(head.pack, start);
       int offset = head.baseOffset;
+      byte[] lastKeys = head.pack;
+      int last = head.modelAt;
       int length = head.modelLength;
-      int at = length;
-      for (int row = 0; row < offsets.length; row++) {
+      int at = starts[firstRow];
+      for (int row = firstRow; row < firstRow + rows; row++) {
         offset += (int) in.readNumber();
-        int last = at - length;
         int header = (int) in.readNumber();
         length = (header & 1) == 0 ? length : (int) in.readNumber();
         int rest = header >>> 1;
-        KeyBytes.copy(keys, last, keys, at, length - rest);
+        KeyBytes.copy(lastKeys, last, keys, at, length - rest);
+        lastKeys = keys;
+        last = at;
         at += length;
         KeyBytes.copy(in.bytes, in.at, keys, at - rest, rest);
         in.at += rest;

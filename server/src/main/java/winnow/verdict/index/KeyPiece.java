@@ -6,9 +6,8 @@ import java.util.stream.IntStream;
 import winnow.base.row.BytesColumn;
 
 /**
- * The keys of one or more rows of one extent, which one round numbered.
+ * Keys in the form in which they are read from raw rows or from an index.
  *
- * @param seqBase a row's sequence number less its offset
  * @param offsets ascending, one for each key
  * @param keys as {@link PackedKeys} gives them
  */
@@ -23,8 +22,18 @@ public record KeyPiece(long table, long extent, long seqBase, int[] offsets, Byt
   }
 
   @Override
-  public KeyPiece unpack() {
-    return this;
+  public int keyBytes() {
+    return keys.offsets()[rows()] - keys.offsets()[0];
+  }
+
+  @Override
+  public void unpack(byte[] into, int[] starts, int[] intoOffsets, int firstRow) {
+    int shift = starts[firstRow] - keys.offsets()[0];
+    System.arraycopy(keys.data(), keys.offsets()[0], into, starts[firstRow], keyBytes());
+    System.arraycopy(offsets, 0, intoOffsets, firstRow, rows());
+    for (int row = 1; row <= rows(); row++) {
+      starts[firstRow + row] = keys.offsets()[row] + shift;
+    }
   }
 
   @Override
@@ -48,9 +57,18 @@ public record KeyPiece(long table, long extent, long seqBase, int[] offsets, Byt
   }
 
   static KeyPiece fromWire(Wire wire) {
-    List<KeyPiece> only = new ArrayList<>(1);
-    KeyPack.open(
-        wire.pack, wire.table, wire.extent, wire.seqBase, (keys, _) -> only.add(keys.unpack()));
-    return only.getFirst();
+    List<HeldKeys> sections = new ArrayList<>(1);
+    KeyPack.open(wire.pack, wire.table, wire.extent, wire.seqBase, (keys, _) -> sections.add(keys));
+    HeldKeys only = sections.getFirst();
+    byte[] keys = new byte[only.keyBytes() + KeyBytes.SLACK];
+    int[] starts = new int[only.rows() + 1];
+    int[] offsets = new int[only.rows()];
+    only.unpack(keys, starts, offsets, 0);
+    return new KeyPiece(
+        wire.table,
+        wire.extent,
+        wire.seqBase,
+        offsets,
+        new BytesColumn(keys, starts, null, only.rows()));
   }
 }

@@ -2,6 +2,7 @@ package winnow.verdict.index;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import winnow.base.host.Disk;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -25,10 +26,28 @@ record Manifest(
     int endPage,
     int indexedPage,
     List<Run.Shape> runs,
-    Map<Long, Long> keysByTable) {
+    Map<Long, Long> keysByTable,
+    Rising.Stored rising) {
   private static final String NAME = "key-index";
-  private static final Envelope<Manifest> FORMAT = new Envelope<>(NAME, 2, Manifest.class);
+  private static final Envelope<Manifest> FORMAT = new Envelope<>(NAME, 3, Manifest.class);
+  private static final Envelope<Version2> FORMAT_2 = new Envelope<>(NAME, 2, Version2.class);
   private static final Envelope<Version1> FORMAT_1 = new Envelope<>(NAME, 1, Version1.class);
+
+  /** It has no maxima. */
+  record Version2(
+      long hashSeed,
+      int fingerprintBits,
+      long salt,
+      long judged,
+      int endPage,
+      int indexedPage,
+      List<Run.Shape> runs,
+      Map<Long, Long> keysByTable) {
+    Manifest with(Rising.Stored rising) {
+      return new Manifest(
+          hashSeed, fingerprintBits, salt, judged, endPage, indexedPage, runs, keysByTable, rising);
+    }
+  }
 
   /** Its runs have no sieves, and are otherwise the same. */
   record Version1(
@@ -40,9 +59,9 @@ record Manifest(
       int indexedPage,
       List<Shape1> runs,
       Map<Long, Long> keysByTable) {
-    Manifest upgrade() {
+    Version2 upgrade() {
       List<Run.Shape> shapes = runs.stream().map(Shape1::upgrade).toList();
-      return new Manifest(
+      return new Version2(
           hashSeed, fingerprintBits, salt, judged, endPage, indexedPage, shapes, keysByTable);
     }
   }
@@ -56,13 +75,21 @@ record Manifest(
 
   static Manifest read(Disk disk, String name) {
     byte[] bytes = disk.readAll(name);
+    return openOr(
+        FORMAT,
+        bytes,
+        () ->
+            openOr(FORMAT_2, bytes, () -> FORMAT_1.open(bytes).upgrade()).with(Rising.Stored.NONE));
+  }
+
+  private static <T> T openOr(Envelope<T> format, byte[] bytes, Supplier<T> older) {
     try {
-      return FORMAT.open(bytes);
+      return format.open(bytes);
     } catch (WinnowException refusal) {
       if (!refusal.state().equals(SqlState.NOT_SUPPORTED)) {
         throw refusal;
       }
-      return FORMAT_1.open(bytes).upgrade();
+      return older.get();
     }
   }
 

@@ -20,6 +20,9 @@ final class Memtable {
   private int count;
   private boolean full;
 
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping reads that warm the cache.
+  private long touched;
+
   Memtable(int bytes) {
     sizes = new char[Math.max(1, bytes / MIN_BYTES)];
     slots = new long[sizes.length * STRIDE];
@@ -38,10 +41,28 @@ final class Memtable {
   }
 
   void add(long entry) {
-    int bucket = bucket(RunEntry.fingerprint(entry));
-    slots[bucket * STRIDE + sizes[bucket]] = entry;
-    full = ++sizes[bucket] == BUCKET_SLOTS;
+    slots[take(RunEntry.fingerprint(entry))] = entry;
+  }
+
+  /** Takes the slot for an entry, which must be {@link #set} before the table is read. */
+  int take(long fingerprint) {
+    int bucket = bucket(fingerprint);
+    int size = sizes[bucket]++;
+    full = size + 1 == BUCKET_SLOTS;
     count++;
+    return bucket * STRIDE + size;
+  }
+
+  /** Reads the slots first: many reads can miss the cache at once, and writes only a few. */
+  void set(int[] taken, long[] entries, int entryCount) {
+    long read = 0;
+    for (int i = 0; i < entryCount; i++) {
+      read += slots[taken[i]];
+    }
+    touched = read;
+    for (int i = 0; i < entryCount; i++) {
+      slots[taken[i]] = entries[i];
+    }
   }
 
   /** Reads the fingerprint's bucket, so that many cache misses can overlap. */

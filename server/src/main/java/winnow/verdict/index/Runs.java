@@ -36,7 +36,7 @@ final class Runs implements AutoCloseable {
   Runs(IndexFiles files, long salt, Budget budget) {
     this.files = files;
     this.salt = salt;
-    this.memtable = new Memtable(budget.memtableBytes() / 16);
+    this.memtable = new Memtable(budget.firstMemtableBytes(salt));
   }
 
   void open(List<Run.Shape> shapes, int endPage) {
@@ -78,11 +78,9 @@ final class Runs implements AutoCloseable {
     return memtable;
   }
 
-  /** Adds an entry, which the filter must have. Returns whether there is room for another. */
-  boolean add(long entry) {
-    memtable.add(entry);
-    lastPage = RunEntry.page(entry);
-    return !memtable.isFull();
+  /** Notes that the memtable has entries up to this page, which the filter must have too. */
+  void entered(int page) {
+    lastPage = page;
   }
 
   /** Writes the run that stands for the memtable. Needs no lock, so long as nothing is added. */

@@ -50,6 +50,13 @@ final class Upkeep implements AutoCloseable {
     filterBudget = budget;
   }
 
+  /** The next {@link #resizeFilter} builds it again at once. */
+  void dropFilter() {
+    guard.locked(runs.filter()::clear);
+    filterSize = Filter.Size.NONE;
+    filterBudget = new Budget(0);
+  }
+
   boolean isMerging() {
     return merges.areUnderWay();
   }

@@ -8,16 +8,19 @@ import winnow.base.row.BytesColumn;
 final class Wanted {
   static final int NONE = -1;
 
-  /** Most keys that are tested are absent. In a sparse table they seldom cost a missed branch. */
-  private static final int SPARSE_SLOTS_PER_KEY = 64;
+  /** Most keys that are tested are absent. Against so sparse marks they seldom miss a branch. */
+  private static final int MARK_WORDS_PER_KEY = 2;
 
-  private static final int MAX_SPARSE_SLOTS = 1 << 14;
+  private static final int MAX_MARK_WORDS = 1 << 12;
   private static final int SLOTS_PER_KEY = 4;
 
   private final int fingerprintBits;
 
   /** A key's number plus one, or zero. */
   private final int[] slots;
+
+  /** A bit for each key, by its hash. */
+  private final long[] marks;
 
   private final long[] fingerprints;
   private final long[] tables;
@@ -31,8 +34,11 @@ final class Wanted {
 
   Wanted(int capacity, int fingerprintBits) {
     this.fingerprintBits = fingerprintBits;
-    int sparse = Math.clamp((long) capacity * SPARSE_SLOTS_PER_KEY, 1, MAX_SPARSE_SLOTS);
-    slots = new int[Integer.highestOneBit(Math.max(sparse, capacity * SLOTS_PER_KEY))];
+    slots = new int[Integer.highestOneBit(Math.max(1, capacity * SLOTS_PER_KEY))];
+    marks =
+        new long
+            [Integer.highestOneBit(
+                Math.clamp((long) capacity * MARK_WORDS_PER_KEY, 1, MAX_MARK_WORDS))];
     fingerprints = new long[capacity];
     tables = new long[capacity];
     columns = new BytesColumn[capacity];
@@ -55,9 +61,15 @@ final class Wanted {
       tables[count] = table;
       columns[count] = keys;
       rows[count] = row;
+      marks[markWord(hash)] |= 1L << hash;
       slots[slot] = ++count;
     }
     return slots[slot] - 1;
+  }
+
+  /** A quick test that never rules out one of its keys. */
+  boolean mayHave(long hash) {
+    return (marks[markWord(hash)] & 1L << hash) != 0;
   }
 
   /** The number of the key with this table and these bytes, or {@link #NONE}. */
@@ -103,6 +115,10 @@ final class Wanted {
     seqs[key] = seq;
     extents[key] = extent;
     offsets[key] = offset;
+  }
+
+  private int markWord(long hash) {
+    return (int) (hash >>> 6) & (marks.length - 1);
   }
 
   private int slot(long hash, long table, byte[] data, int from, int to) {

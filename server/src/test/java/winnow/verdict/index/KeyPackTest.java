@@ -38,13 +38,16 @@ class KeyPackTest {
           8,
           9,
           (section, label) -> {
-            KeyPiece piece = section.unpack();
-            assertThat(piece.rows()).isEqualTo(section.rows());
+            int rows = section.rows();
+            BytesColumn got =
+                new BytesColumn(new byte[section.keyBytes() + 8], new int[rows + 1], null, rows);
+            int[] offsets = new int[rows];
+            section.unpack(got.data(), got.offsets(), offsets, 0);
             assertThat(section.position()).isEqualTo(9 + FIRST_OFFSET);
-            for (int i = 0; i < piece.rows(); i++) {
-              int row = piece.offsets()[i] - FIRST_OFFSET;
+            for (int i = 0; i < rows; i++) {
+              int row = offsets[i] - FIRST_OFFSET;
               assertThat(row % labels).isEqualTo(label);
-              assertThat(piece.keys().string(i)).isEqualTo(keys[row]);
+              assertThat(got.string(i)).isEqualTo(keys[row]);
               seen.add(row);
             }
           });
