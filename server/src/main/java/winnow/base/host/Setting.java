@@ -23,6 +23,7 @@ public enum Setting {
   EXTENT_BYTES("extent.bytes", 256 << 20),
   EXTENT_ROUNDS("extent.rounds", 32_768),
   EXTENT_ROWS("extent.rows", 1 << 20),
+  FREEZE_OWN_BUILDS("freeze.ownBuilds", 0),
   INDEX_CHECKPOINT_MILLIS("index.checkpointMillis", 5000),
   INDEX_FINGERPRINT_BITS("index.fingerprintBits", Long.SIZE),
   INDEX_MEMORY_BYTES("index.memoryBytes"),
