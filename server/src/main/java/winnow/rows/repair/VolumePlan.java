@@ -30,7 +30,7 @@ public record VolumePlan(long table, int number, List<Frozen> segments, List<Lon
    * A lot grows to this share of what its holders have. So their lots stay few, and yet each is
    * small enough to be moved, by many nodes at once.
    */
-  private static final int LOTS_PER_SET = 2 * RepairPlanner.LANES;
+  private static final int LOTS_PER_SET = 4 * RepairPlanner.LANES;
 
   /** Any lot may have this many rows, and as many segments as a volume. */
   private static final long SMALL_LOT_ROWS = 8 << 20;
