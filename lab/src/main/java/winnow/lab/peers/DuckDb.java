@@ -1,11 +1,13 @@
 package winnow.lab.peers;
 
+import com.google.common.collect.Lists;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import winnow.lab.cluster.Sql;
 
@@ -14,6 +16,9 @@ import winnow.lab.cluster.Sql;
  * INSERT OR IGNORE, which costs a query nothing and gives it an index.
  */
 final class DuckDb implements Database {
+  /** Its driver ends such a time with ".0". */
+  private static final Pattern WHOLE_SECOND = Pattern.compile("(:\\d\\d)\\.0\\b");
+
   private final Connection connection;
 
   DuckDb(Path dir) throws SQLException {
@@ -52,7 +57,8 @@ final class DuckDb implements Database {
   public List<String> query(String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.setQueryTimeout(TIMEOUT_SECONDS);
-      return statement.execute(sql) ? Sql.rows(statement.getResultSet()) : List.of();
+      List<String> rows = statement.execute(sql) ? Sql.rows(statement.getResultSet()) : List.of();
+      return Lists.transform(rows, row -> WHOLE_SECOND.matcher(row).replaceAll("$1"));
     }
   }
 

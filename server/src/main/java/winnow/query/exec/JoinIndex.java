@@ -8,7 +8,7 @@ import winnow.query.plan.Expr;
 
 /**
  * Finds, among the right rows that share a left row's key, fewer that include all which can pass
- * the rest of the join's condition. The condition is still tested on each.
+ * the rest of the join's condition. The condition is still tested on each, unless they are exact.
  */
 interface JoinIndex {
   /** About what an index takes for each right row, while it is built. */
@@ -18,6 +18,11 @@ interface JoinIndex {
   interface Cursors {
     /** Takes a left row's next right row, or gives {@link JoinTable#NONE}. */
     int next(int left);
+
+    /** Whether each of them is sure to pass the join's whole condition. */
+    default boolean areExact() {
+      return false;
+    }
   }
 
   /**

@@ -121,7 +121,7 @@ final class JoinPass {
           indexed != null
               ? indexedMatches(indexed, lefts, rights)
               : table.isUnique() ? onlyMatches(lefts, rights) : chainedMatches(lefts, rights);
-      if (residual != null && count > 0) {
+      if (residual != null && count > 0 && (indexed == null || !indexed.areExact())) {
         count = test(residual, lefts, rights, count);
       }
       boolean inPlace = count == left.rows();

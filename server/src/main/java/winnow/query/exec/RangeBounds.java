@@ -34,6 +34,10 @@ final class RangeBounds {
 
   private final @Nullable Half low;
   private final @Nullable Half high;
+
+  /** Whether the two halves are all of the condition. */
+  private final boolean whole;
+
   private final Function<List<Expr>, UnaryOperator<Batch>> compiler;
   private final Map<List<Expr>, UnaryOperator<Batch>> compiled = new HashMap<>();
 
@@ -42,6 +46,8 @@ final class RangeBounds {
     this.low = halves.stream().filter(Half::isLow).findFirst().orElse(null);
     this.high = halves.stream().filter(half -> !half.isLow()).findFirst().orElse(null);
     this.compiler = compiler;
+    this.whole =
+        join.residual().conjuncts().size() == (low == null ? 0 : 1) + (high == null ? 0 : 1);
   }
 
   private static List<Half> halves(Plan.Join join) {
@@ -91,6 +97,23 @@ final class RangeBounds {
         && !low.leftOpen
         && !high.leftOpen
         && low.sides.left().equals(high.sides.left());
+  }
+
+  /**
+   * Whether comparing these values of left rows decides the condition. The ends of the range may
+   * stand for NULL, so they do not.
+   */
+  boolean decide(long[] lows, long[] highs) {
+    return whole && (low == null || hasNoEnd(lows)) && (high == null || hasNoEnd(highs));
+  }
+
+  private static boolean hasNoEnd(long[] values) {
+    for (long value : values) {
+      if (value == Long.MIN_VALUE || value == Long.MAX_VALUE) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** The right rows' lows, or the highest low that each left row accepts; null if too wide. */

@@ -30,6 +30,9 @@ final class RangeIndex {
   /** Where each key's stretch of {@link #rows} begins, and last where they all end. */
   private final int[] starts;
 
+  /** Whether each row's own high is the highest so far, so that a stretch has no other rows. */
+  private final boolean highsRise;
+
   private RangeIndex(long[] lowOf, long[] highOf, long[] orderOf, long[] firstOf) {
     List<SortKey> order =
         Expr.refs(List.of(Type.INT8, Type.INT8)).stream().map(SortKey::ascending).toList();
@@ -39,6 +42,7 @@ final class RangeIndex {
     keyOf = new int[rows.length];
     int[] begun = new int[rows.length + 1];
     int keys = 0;
+    boolean rising = true;
     for (int place = 0; place < rows.length; place++) {
       int row = rows[place];
       boolean begins = place == 0 || firstOf[rows[place - 1]] != firstOf[row];
@@ -48,7 +52,9 @@ final class RangeIndex {
       }
       lows[place] = lowOf[row];
       highs[place] = begins ? highOf[row] : Math.max(highs[place - 1], highOf[row]);
+      rising &= highs[place] == highOf[row];
     }
+    highsRise = rising;
     begun[keys] = rows.length;
     starts = Arrays.copyOf(begun, keys + 1);
   }
@@ -101,8 +107,17 @@ final class RangeIndex {
           to[row] = lastTo[key];
         }
       }
-      return row -> from[row] < to[row] ? rows[from[row]++] : JoinTable.NONE;
+      return new Stretches(rows, from, to, highsRise && bounds.decide(mostLow, leastHigh));
     };
+  }
+
+  /** Each left row's places {@code [from, to)}. */
+  private record Stretches(int[] rows, int[] from, int[] to, boolean areExact)
+      implements JoinIndex.Cursors {
+    @Override
+    public int next(int left) {
+      return from[left] < to[left] ? rows[from[left]++] : JoinTable.NONE;
+    }
   }
 
   /** The first place in {@code [from, to)} whose value is above the bound, or else {@code to}. */

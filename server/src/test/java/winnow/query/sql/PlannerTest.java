@@ -100,6 +100,33 @@ class PlannerTest {
   }
 
   @Test
+  void joinsOntoAKeyGoBeforeOneThatMultiplies() {
+    assertThat(
+            steps(
+                "select count(*) from accounts a, accounts b, trades t where a.desk = b.desk and t.account = a.account and t.id = b.account"))
+        .filteredOn(step -> step.startsWith("Hash"))
+        .hasSize(2)
+        .allMatch(step -> step.contains("account"));
+  }
+
+  @Test
+  void whatEachArmOfAnOrAsksOfATableFiltersItsScan() {
+    assertThat(
+            steps(
+                "select 1 from trades t join accounts a using (account) where desk = 1 and amount > 5 or desk = 2 and amount < 0"))
+        .contains("Scan accounts (account, desk) where ((desk = 1) or (desk = 2))");
+  }
+
+  @Test
+  void anAsOfSubqueryOfFewOuterRowsSortsOnlyTheLastRowOfEachGap() {
+    assertThat(
+            steps(
+                "select l.* from accounts a, lateral (select id from trades b where b.account = a.account and b.amount <= a.desk order by amount desc limit 1) l"))
+        .anyMatch(step -> step.startsWith("Aggregate max(amount)"))
+        .anyMatch(step -> step.startsWith("Hash semi join"));
+  }
+
+  @Test
   void hiddenColumnsShowOnlyInRawAndExcludedRows() {
     assertThat(columns("select * from accounts where _seq > 0")).containsExactly("account", "desk");
     assertThat(columns("select * from raw.accounts")).endsWith("desk", "_seq", "_excluded");

@@ -96,26 +96,43 @@ public record KeyFilter(long low, long high, int atLeast, byte[] bits) {
     long low = ((Datum.Word) constant(test, 1)).value();
     long high = ((Datum.Word) constant(test, 2)).value();
     byte[] bits = ((Datum.Bytes) constant(test, 3)).value();
+    boolean exact = isExact(low, high, bits);
     int kept = 0;
-    if (isExact(low, high, bits)) {
-      long span = high - low;
-      for (int i = 0; i < count; i++) {
-        int row = rows[i];
-        long offset = values[row] - low;
-        int inside = (int) (~(offset | (span - offset)) >> 63);
-        passed[kept] = row;
-        kept += (bits[((int) offset & inside) >>> 3] >> ((int) offset & 7)) & 1 & inside;
-      }
-    } else {
-      for (int i = 0; i < count; i++) {
-        int row = rows[i];
-        long hash = Hashes.mix(values[row]);
-        long missing = maskOf(hash) & ~LittleEndian.getLong(bits, placeOf(hash, bits));
-        passed[kept] = row;
-        kept += (int) (~(missing | -missing) >>> 63);
+    // Marks are gathered a word at a time, so that no row waits for the count of those before it.
+    for (int from = 0; from < count; from += Long.SIZE) {
+      int to = Math.min(count, from + Long.SIZE);
+      long marks =
+          exact
+              ? markExactly(values, rows, from, to, low, high - low, bits)
+              : markByHash(values, rows, from, to, bits);
+      for (; marks != 0; marks &= marks - 1) {
+        passed[kept++] = rows[from + Long.numberOfTrailingZeros(marks)];
       }
     }
     return kept;
+  }
+
+  private static long markExactly(
+      long[] values, int[] rows, int from, int to, long low, long span, byte[] bits) {
+    long marks = 0;
+    for (int i = from; i < to; i++) {
+      long offset = values[rows[i]] - low;
+      if (Long.compareUnsigned(offset, span) <= 0) {
+        marks |=
+            ((LittleEndian.getLong(bits, (int) (offset >>> 6) * Long.BYTES) >>> offset) & 1) << i;
+      }
+    }
+    return marks;
+  }
+
+  private static long markByHash(long[] values, int[] rows, int from, int to, byte[] bits) {
+    long marks = 0;
+    for (int i = from; i < to; i++) {
+      long hash = Hashes.mix(values[rows[i]]);
+      long missing = maskOf(hash) & ~LittleEndian.getLong(bits, placeOf(hash, bits));
+      marks |= (~(missing | -missing) >>> 63) << i;
+    }
+    return marks;
   }
 
   private static Datum constant(Expr.Call test, int position) {

@@ -1,5 +1,7 @@
 package winnow.query.exec.vector;
 
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -167,12 +169,12 @@ public final class Sorter {
     }
     long min = Long.MAX_VALUE;
     long max = Long.MIN_VALUE;
+    if (takeAsSorted(from, to)) {
+      return;
+    }
     for (int i = from; i < to; i++) {
       min = Math.min(min, ranks[i]);
       max = Math.max(max, ranks[i]);
-    }
-    if (min == max) {
-      return;
     }
     int shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(max - min) - RADIX_BITS);
     int[] ends = new int[(int) ((max - min) >>> shift) + 2];
@@ -192,6 +194,21 @@ public final class Sorter {
     for (int bucket = 0; shift > 0 && bucket < ends.length - 1; bucket++) {
       sortByRank(from + (bucket == 0 ? 0 : ends[bucket - 1]), from + ends[bucket]);
     }
+  }
+
+  /** Rows mostly arrive by time or by serial number, so they are often in order, or in reverse. */
+  private boolean takeAsSorted(int from, int to) {
+    boolean falling = ranks[from + 1] < ranks[from];
+    for (int i = from + 1; i < to; i++) {
+      if ((ranks[i] < ranks[i - 1]) != falling) {
+        return false;
+      }
+    }
+    if (falling) {
+      Longs.reverse(ranks, from, to);
+      Ints.reverse(rows, from, to);
+    }
+    return true;
   }
 
   private void insertionSort(int from, int to) {

@@ -168,12 +168,14 @@ record Nearest(
     Def<Expr> end = variables.define(local.apply(bound));
     List<Def<Expr>> named = Rel.concat(groups, List.of(end));
     Def<WindowCall> start = lag(end.variable(), 1, variables);
+    // Small numbers group faster than times do.
+    Def<WindowCall> number = new Def<>(variables.fresh(Type.INT8), Exprs.rowNumber());
     Rel gaps =
         new Rel.Window(
             new Rel.Extend(domain, named),
             List.copyOf(Def.variables(groups)),
             List.of(new SortKey(end.variable(), !isBefore(), false)),
-            List.of(start));
+            List.of(start, number));
     List<Expr> within = keysEqual(groups);
     within.add(call(operator, time, end.variable()));
     String past = (isBefore() ? ">" : "<") + (isStrict() ? "=" : "");
@@ -182,7 +184,9 @@ record Nearest(
     Rel lasts =
         new Rel.Aggregate(
             new Rel.Join(Plan.JoinKind.INNER, variables.copy(rows), gaps, Expr.and(within)),
-            named.stream().map(def -> new Def<Expr>(def.variable(), def.variable())).toList(),
+            Rel.concat(Def.variables(groups), List.of(number.variable())).stream()
+                .map(key -> new Def<Expr>(key, key))
+                .toList(),
             List.of(last));
     List<Expr> wanted = keysEqual(groups);
     wanted.add(call("=", time, last.variable()));
