@@ -28,7 +28,7 @@ final class RowCommit {
 
   private static final long PIECE_BYTES = 2 << 20;
   private static final int TINY_BLOCK_BYTES = 16 << 10;
-  private static final int PIECES_IN_FLIGHT = 16;
+  private static final int PIECES_IN_FLIGHT = 32;
 
   private final Sessions node;
   private final long feed;
@@ -156,7 +156,9 @@ final class RowCommit {
     long spooledBytes = 0;
     for (List<Chunk> chunks : tables.values()) {
       for (Chunk chunk : chunks) {
-        spooledBytes += chunk.spooled().isEmpty() ? 0 : chunk.bytes();
+        for (Spool.Piece piece : chunk.spooled()) {
+          spooledBytes += piece.length();
+        }
       }
     }
     MemoryPool.Claim memory = node.memory().writing().claim(0);

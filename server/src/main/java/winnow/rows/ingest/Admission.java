@@ -10,12 +10,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which statement goes next, and when. What is admitted but not yet numbered is held to
- * about what was numbered in the last half second. So under overload the queue forms here, where
- * feeds share by start-time fair queuing, and not in the logs, where a light feed would wait behind
- * a heavy one.
+ * about what is numbered in a second. So under overload the queue forms here, where feeds share by
+ * start-time fair queuing, and not in the logs, where a light feed would wait behind a heavy one.
  */
 final class Admission {
-  private static final long PERIOD_MILLIS = 500;
+  private static final long AIM_MILLIS = 1_000;
+  private static final long FORGET_MILLIS = 500;
   private static final long LEAST_WINDOW = 12 << 20;
 
   private record Waiting(long start, long arrival, PendingWrite write) {}
@@ -30,12 +30,12 @@ final class Admission {
   private long arrivals;
   private long waitingCost;
   private long admittedCost;
+  private long window;
   private long period;
-  private long numberedThisPeriod;
-  private long numberedLastPeriod;
 
   Admission(long maxWindow) {
     this.maxWindow = maxWindow;
+    window = maxWindow;
   }
 
   long waitingCost() {
@@ -57,7 +57,7 @@ final class Admission {
 
   /** The next statement, if there is room for it. It counts until it is released. */
   @Nullable PendingWrite poll(long nowMillis) {
-    roll(nowMillis);
+    forgetIdleFeeds(nowMillis);
     if (queue.isEmpty() || !hasRoom()) {
       return null;
     }
@@ -65,12 +65,23 @@ final class Admission {
     virtualTime = next.start;
     waitingCost -= next.write.cost();
     admittedCost += next.write.cost();
+    next.write.noteAdmitted(nowMillis, admittedCost);
     return next.write;
   }
 
-  void release(long cost, boolean numbered) {
+  void release(long cost) {
     admittedCost -= cost;
-    numberedThisPeriod += numbered ? cost : 0;
+  }
+
+  /**
+   * Learns the pace from a write that has been numbered, behind all that was admitted before it.
+   * Only a late one narrows the window, so a feed that sends in bursts finds it open.
+   */
+  void learn(PendingWrite write, long nowMillis) {
+    long millis = Math.max(1, nowMillis - write.admittedMillis());
+    long inTime = write.costUnderWay() * AIM_MILLIS / millis;
+    long next = millis > AIM_MILLIS ? Math.min(window, inTime) : Math.max(window, inTime);
+    window = Math.min(maxWindow, Math.max(LEAST_WINDOW, next));
   }
 
   /** Takes a table's waiting statements out of the queue. */
@@ -85,15 +96,12 @@ final class Admission {
   }
 
   private boolean hasRoom() {
-    long recent = Math.max(numberedLastPeriod, numberedThisPeriod);
-    return admittedCost < Math.min(maxWindow, Math.max(LEAST_WINDOW, recent));
+    return admittedCost < window;
   }
 
-  private void roll(long nowMillis) {
-    long current = Math.floorDiv(nowMillis, PERIOD_MILLIS);
+  private void forgetIdleFeeds(long nowMillis) {
+    long current = Math.floorDiv(nowMillis, FORGET_MILLIS);
     if (current != period) {
-      numberedLastPeriod = current == period + 1 ? numberedThisPeriod : 0;
-      numberedThisPeriod = 0;
       period = current;
       finishByFeed.values().removeIf(finish -> finish <= virtualTime);
     }

@@ -37,18 +37,19 @@ final class AdmittedWrites {
     open.add(write);
   }
 
-  void numbered(WritePart part, long endSeq) {
+  void numbered(WritePart part, long endSeq, long nowMillis) {
     PendingWrite write = part.write();
     if (!write.isNumbered()) {
       numbered.add(write);
+      admission.learn(write, nowMillis);
     }
     write.partNumbered(endSeq);
-    release(part, true);
+    release(part);
   }
 
   void failed(WritePart part, WinnowException failure) {
     part.write().partFailed(failure);
-    release(part, false);
+    release(part);
     anyRefused |= part.write().isOpen();
   }
 
@@ -82,8 +83,8 @@ final class AdmittedWrites {
     return any;
   }
 
-  private void release(WritePart part, boolean wasNumbered) {
-    admission.release(part.cost(), wasNumbered);
+  private void release(WritePart part) {
+    admission.release(part.cost());
     if (!part.write().isOpen()) {
       open.remove(part.write());
     }

@@ -302,7 +302,7 @@ final class OpenExtent implements Replication.Listener {
         end += part.rows();
         long endSeq = seqAfter.applyAsLong(end);
         context.feeds().numbered(part, id, end, endSeq);
-        context.admitted().numbered(part, endSeq);
+        context.admitted().numbered(part, endSeq, context.host().nowMillis());
       }
     }
     if (!unnumbered.isEmpty()

@@ -25,6 +25,8 @@ final class PendingWrite {
   private @Nullable WinnowException refusal;
   private int openParts;
   private long endSeq;
+  private long admittedMillis;
+  private long costUnderWay;
   private boolean impatient;
   private boolean reported;
   private boolean unobserved;
@@ -62,6 +64,20 @@ final class PendingWrite {
 
   void setImpatient(boolean isImpatient) {
     impatient = isImpatient;
+  }
+
+  void noteAdmitted(long nowMillis, long admittedCost) {
+    admittedMillis = nowMillis;
+    costUnderWay = admittedCost;
+  }
+
+  long admittedMillis() {
+    return admittedMillis;
+  }
+
+  /** Of all writes that were unnumbered when it was admitted, itself included. */
+  long costUnderWay() {
+    return costUnderWay;
   }
 
   boolean isWhole() {

@@ -217,7 +217,7 @@ public final class Writer implements Ingest {
   private void admit(PendingWrite write) {
     LedgerState latest = context.ledger().state();
     if (!write.vet(latest)) {
-      context.admission().release(write.cost(), false);
+      context.admission().release(write.cost());
       write.fail(Objects.requireNonNull(write.refusal()));
       return;
     }

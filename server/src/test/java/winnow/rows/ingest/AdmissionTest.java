@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import winnow.base.row.Batch;
 import winnow.base.row.BytesColumn;
@@ -28,7 +30,7 @@ class AdmissionTest {
     admission.offer(statement(HEAVY, 2, 10));
     PendingWrite first = admission.poll(0);
     assertThat(admission.poll(0)).isNull();
-    admission.release(first.cost(), true);
+    admission.release(first.cost());
     assertThat(admission.poll(0).rows()).isEqualTo(2);
   }
 
@@ -40,13 +42,38 @@ class AdmissionTest {
     PendingWrite first = admission.poll(0);
     admission.offer(statement(LIGHT, 11, 100));
     admission.offer(statement(LIGHT, 12, 100));
-    admission.release(first.cost(), true);
+    admission.release(first.cost());
     List<Integer> order = new ArrayList<>();
     for (PendingWrite next = admission.poll(0); next != null; next = admission.poll(0)) {
       order.add(next.rows());
-      admission.release(next.cost(), true);
+      admission.release(next.cost());
     }
     assertThat(order).containsExactly(11, 12, 2, 3, 4);
+  }
+
+  @Test
+  void aBurstIsAdmittedWholeUnlessRowsWereLatelyNumberedLate() {
+    Admission wide = new Admission(48 << 20);
+    assertThat(admitBurst(wide, 0, 600)).isEqualTo(20);
+    assertThat(admitBurst(wide, 60_000, 2_000)).isEqualTo(20);
+    assertThat(admitBurst(wide, 120_000, 400)).isEqualTo(7);
+    assertThat(admitBurst(wide, 180_000, 400)).isEqualTo(18);
+    assertThat(admitBurst(wide, 240_000, 400)).isEqualTo(20);
+  }
+
+  /** Offers 40 MB in 20 pieces, numbers those that are admitted at once, and counts them. */
+  private static int admitBurst(Admission admission, long nowMillis, long numberingMillis) {
+    for (int piece = 0; piece < 20; piece++) {
+      admission.offer(statement(HEAVY, 1, 2_000_000 / SCALE));
+    }
+    List<PendingWrite> admitted =
+        Stream.generate(() -> admission.poll(nowMillis)).takeWhile(Objects::nonNull).toList();
+    for (PendingWrite write : admitted) {
+      admission.release(write.cost());
+      admission.learn(write, nowMillis + numberingMillis);
+    }
+    admission.withdraw(TABLE.id());
+    return admitted.size();
   }
 
   /** A write of this many rows, which its first row's length brings to about this cost. */
