@@ -104,7 +104,7 @@ final class HeavyQueries {
                 && count("business_time = '" + rows.getFirst() + "'") > 0);
   }
 
-  private void history() {
+  private void history() throws SQLException {
     watch.time(
         "by day and side",
         "SELECT date_trunc('day', business_time), side, count(*), sum(amount) FROM trades GROUP BY 1, 2 ORDER BY 1, 2",
@@ -113,7 +113,14 @@ final class HeavyQueries {
                 .equals(one("SELECT count(*), sum(amount) FROM trades")));
     for (int rank : new int[] {0, 1000}) {
       String account =
-          "SELECT " + SUMS + " FROM trades WHERE account = '" + Spelling.account(rank) + "'";
+          "SELECT "
+              + SUMS
+              + " FROM trades WHERE account = '"
+              + one(
+                  "SELECT account FROM trades WHERE _seq < 1000000 GROUP BY 1 ORDER BY count(*) DESC, 1 OFFSET "
+                      + rank
+                      + " LIMIT 1")
+              + "'";
       Stopwatch.Check sidesAddUp =
           _ ->
               total(

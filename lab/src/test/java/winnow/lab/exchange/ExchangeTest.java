@@ -19,6 +19,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.cluster.Sql;
 
@@ -71,6 +72,32 @@ class ExchangeTest {
       assertThat(Sql.rows(connection, breaks)).containsExactly("102|101|100.000");
       assertThat(Sql.rows(connection, "EXPLAIN ANALYZE " + WIDE_JOIN))
           .anyMatch(line -> line.contains("rows shuffled: 200000"));
+    }
+  }
+
+  @Test
+  void manyResendsAreComparedWithTheirWinnersAcrossNodes() throws SQLException {
+    String fill =
+        "INSERT INTO sent SELECT 'v' || g %% 3, g * 0.5, nullif(g %% 50, 0), 'n' || g %s FROM generate_series(1, 60000, %d) g";
+    String differing =
+        "SELECT count(*), count(*) FILTER (WHERE _differs), sum(_winner_seq - (SELECT min(_seq) FROM sent) - (2 * id - 1)) FROM excluded.sent";
+    try (Connection connection = cluster.connect(0)) {
+      Sql.execute(
+          connection,
+          "CREATE TABLE sent (venue text, id numeric(30,1), n int, note text, PRIMARY KEY (venue, id))");
+      Sql.execute(connection, fill.formatted("", 1));
+      Sql.execute(connection, fill.formatted("", 3));
+      Sql.execute(connection, fill.formatted("|| repeat('!', g % 2)", 5));
+      while (Sql.rows(connection, "EXPLAIN ANALYZE " + differing).stream()
+          .noneMatch(line -> line.contains("Shuffle"))) {
+        Pause.millis(100);
+      }
+      assertThat(Sql.rows(connection, differing)).containsExactly("32000|6000|0.0");
+      assertThat(
+              Sql.rows(
+                  connection,
+                  "EXPLAIN ANALYZE SELECT id FROM excluded.sent WHERE _differs LIMIT 3"))
+          .noneMatch(line -> line.contains("Shuffle"));
     }
   }
 
@@ -152,9 +179,9 @@ class ExchangeTest {
   @Test
   void aJoinWithoutAnEqualityRunsAcrossNodes() throws SQLException {
     String pairs =
-        "SELECT count(*), count(b.id) FROM ours a LEFT JOIN theirs b ON b.id <= 50 AND b.amount > a.amount";
+        "SELECT count(*), count(b.id) FROM ours a LEFT JOIN theirs b ON b.id <= 600 AND b.amount > a.amount";
     try (Connection connection = cluster.connect(0)) {
-      assertThat(Sql.rows(connection, pairs)).containsExactly("101225|1275");
+      assertThat(Sql.rows(connection, pairs)).containsExactly("279701|180301");
       assertThat(Sql.rows(connection, "EXPLAIN ANALYZE " + pairs))
           .anyMatch(line -> line.contains("rows shuffled: " + ROWS));
     }

@@ -1,8 +1,6 @@
 package winnow.query.engine;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.Column;
@@ -10,16 +8,11 @@ import winnow.base.row.LongColumn;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
-import winnow.query.plan.Expr;
-import winnow.query.plan.Plan;
-import winnow.query.read.ReadPlan;
 import winnow.rows.segment.Values;
-import winnow.verdict.shard.KeyLookup;
 
 /** Compares some losers with their winners. For one use. */
 final class Differences {
   private final Batch losers;
-  private final KeyLookup.Winners winners;
 
   // The losers of each winner, as chains of their rows that end in -1.
   private final long[] seqs;
@@ -27,36 +20,34 @@ final class Differences {
   private final int[] next;
 
   /** The losers have the columns that are compared, in the table's form. */
-  Differences(Batch losers, KeyLookup.Winners winners) {
+  Differences(Batch losers, long[] winners) {
     this.losers = losers;
-    this.winners = winners;
-    seqs = Arrays.stream(winners.seqs()).sorted().distinct().toArray();
+
+    seqs = Arrays.stream(winners).sorted().distinct().toArray();
     firsts = new int[seqs.length];
     next = new int[losers.rows()];
     Arrays.fill(firsts, -1);
     for (int row = 0; row < next.length; row++) {
-      int winner = Arrays.binarySearch(seqs, winners.seqs()[row]);
+      int winner = Arrays.binarySearch(seqs, winners[row]);
       next[row] = firsts[winner];
       firsts[winner] = row;
     }
   }
 
-  /** Each page of winners is compared as it comes, so wide winners of narrow losers fit too. */
-  Column find(Query query, Table table, List<Integer> compared) {
-    List<Integer> columns = new ArrayList<>(compared);
-    columns.add(Plan.Scan.SEQ);
-    Plan.Scan scan = new Plan.Scan(table, Plan.Mode.WINNERS, columns, Expr.Literal.TRUE);
-    ReadPlan plan = query.plan(table.id(), winners);
+  /**
+   * Each page of winners is compared as it comes, so wide winners of narrow losers fit too.
+   *
+   * @param found the winners' values, and then their numbers
+   */
+  Column find(Table table, Batches found) {
     long[] differs = new long[losers.rows()];
     int paired = 0;
-    try (Batches found = new RemoteRows(query, query.fragment(scan, List.of()), plan)) {
-      for (Batch batch = found.next(); batch != null; batch = found.next()) {
-        long[] numbers = ((LongColumn) batch.columns().getLast()).values();
-        for (int winner = 0; winner < batch.rows(); winner++) {
-          for (int row = firstLoserOf(numbers[winner]); row >= 0; row = next[row]) {
-            differs[row] = differ(row, batch, winner) ? 1 : 0;
-            paired++;
-          }
+    for (Batch batch = found.next(); batch != null; batch = found.next()) {
+      long[] numbers = ((LongColumn) batch.columns().getLast()).values();
+      for (int winner = 0; winner < batch.rows(); winner++) {
+        for (int row = firstLoserOf(numbers[winner]); row >= 0; row = next[row]) {
+          differs[row] = differ(row, batch, winner) ? 1 : 0;
+          paired++;
         }
       }
     }

@@ -1,67 +1,46 @@
 package winnow.query.engine;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntFunction;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
-import winnow.base.row.Column;
-import winnow.base.row.KeyEncoding;
-import winnow.base.row.Kind;
-import winnow.base.row.LongColumn;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.query.exec.Streams;
 import winnow.query.exec.Typing;
-import winnow.query.exec.vector.Decimals;
-import winnow.query.exec.vector.VectorAppender;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 import winnow.query.plan.SortKey;
-import winnow.verdict.shard.KeyLookup;
+import winnow.query.plan.Spread;
 
-/**
- * Adds {@code _winner_seq} and {@code _differs} to losers, by finding their winners. It starts with
- * a few, since its reader may want no more, and then takes many at once, so that winners share the
- * blocks that are read for them.
- */
-final class ExcludedRows implements Batches {
-  private static final int FIRST_ROWS = 256;
-  private static final int GROWTH = 8;
-  private static final int MAX_ROWS = 1 << 17;
-  private static final long MAX_BYTES = 8 << 20;
+/** Plans the scans of losers that read {@code _winner_seq} or {@code _differs}. */
+final class ExcludedRows {
   private static final long MAX_SORTED_BYTES = 256 << 20;
-
-  /** A winner's number, extent and offset. */
-  private static final List<Type> PLACE = List.of(Type.INT8, Type.INT8, Type.INT8);
 
   private final Query query;
   private final Plan.Scan scan;
   private final Table table;
+  private final boolean compares;
 
   /** Never the key, which is the same in a loser and its winner. */
   private final List<Integer> compared;
 
-  /**
-   * The scan's own columns and the compared ones. The key, or later the winner's place, follows.
-   */
+  /** Has the scan's own columns, the compared ones and the key, and tests what needs no winner. */
+  private final Plan.Scan losers;
+
+  /** Where the key starts among those columns, and later the winner's place. */
   private final int width;
 
-  private final Batches rows;
-  private long sortedRows = FIRST_ROWS;
+  private final Expr late;
 
-  private ExcludedRows(Query query, Plan.Scan scan, Expr filter, UnaryOperator<Plan> arrange) {
+  private ExcludedRows(Query query, Plan.Scan scan) {
     this.query = query;
     this.scan = scan;
     table = scan.table();
-    boolean compares = scan.columns().contains(Plan.Scan.DIFFERS);
+    compares = scan.columns().contains(Plan.Scan.DIFFERS);
     compared =
         IntStream.range(0, compares ? table.fields().size() : 0)
             .boxed()
@@ -72,28 +51,43 @@ final class ExcludedRows implements Batches {
     columns.addAll(compared);
     width = columns.size();
     columns.addAll(table.key());
-    Plan losers = arrange.apply(new Plan.Scan(table, scan.mode(), columns, filter));
-    List<Type> placed =
-        Stream.concat(losers.types().stream().limit(width), PLACE.stream()).toList();
-    Batches located =
-        Streams.map(
-            inBulk(query.run(new PlanSplitter(query, false).split(losers)), losers.types()),
-            this::locate);
-    rows =
-        Streams.map(
-            compares && losers instanceof Plan.Scan
-                ? inBulk(byWinner(located, placed), placed)
-                : located,
-            this::complete);
+    List<Expr> terms = scan.filter().conjuncts();
+    late = Expr.and(terms.stream().filter(term -> needsWinner(scan, term)).toList());
+    Expr early = Expr.and(terms.stream().filter(term -> !needsWinner(scan, term)).toList());
+    losers = new Plan.Scan(table, scan.mode(), columns, early);
   }
 
   static boolean isNeededFor(Plan.Scan scan) {
     return scan.columns().stream().anyMatch(ExcludedRows::needsWinner);
   }
 
-  /** A plan for the coordinator. Holders test what they can of the filter. */
+  /** A plan for the coordinator, which finds winners only for the losers that are read. */
   static Plan plan(Query query, Plan.Scan scan) {
-    return plan(query, scan, UnaryOperator.identity());
+    ExcludedRows rows = new ExcludedRows(query, scan);
+    return rows.finish(rows.byRunsOfWinners(rows.locateHere(rows.losers)));
+  }
+
+  /**
+   * For when all rows will be read. If they are many, this is an open plan: losers go to buckets by
+   * their keys' shards to be located, and then by their winners' extents, so each of those is read
+   * once.
+   */
+  static Plan spread(Query query, Plan.Scan scan) {
+    ExcludedRows rows = new ExcludedRows(query, scan);
+    if (!query.shared().shuffling().isWorthSpreading(query, rows.losers)) {
+      return plan(query, scan);
+    }
+    List<Expr> columns = Expr.refs(rows.losers.types());
+    Spread byShard =
+        new Spread.ByShard(
+            rows.table.id(),
+            query.state().cluster().hashSeed(),
+            columns.subList(rows.width, columns.size()));
+    Plan located = new Plan.Locate(new Plan.Shuffle(rows.losers, byShard), rows.table);
+    return rows.finish(
+        rows.compares
+            ? rows.byWinner(new Plan.Shuffle(located, new Spread.ByHash(List.of(rows.place(1)))))
+            : located);
   }
 
   /**
@@ -114,87 +108,48 @@ final class ExcludedRows implements Batches {
         || SortKey.values(sort.keys()).stream().anyMatch(key -> needsWinner(scan, key))) {
       return null;
     }
-    return plan(
-        query,
-        scan,
-        losers -> {
-          Plan ordered = new Plan.Sort(losers, sort.keys());
-          return needsWinner(scan, scan.filter()) ? ordered : new Plan.Limit(ordered, most, null);
-        });
+    ExcludedRows rows = new ExcludedRows(query, scan);
+    Plan ordered = new Plan.Sort(rows.losers, sort.keys());
+    return rows.finish(
+        rows.locateHere(
+            needsWinner(scan, scan.filter()) ? ordered : new Plan.Limit(ordered, most, null)));
   }
 
-  private static Plan plan(Query query, Plan.Scan scan, UnaryOperator<Plan> arrange) {
-    List<Expr> early = new ArrayList<>();
-    List<Expr> late = new ArrayList<>();
-    scan.filter().conjuncts().forEach(term -> (needsWinner(scan, term) ? late : early).add(term));
-    Plan rows = query.input(scan.types(), new ExcludedRows(query, scan, Expr.and(early), arrange));
-    return late.isEmpty() ? rows : new Plan.Filter(rows, Expr.and(late));
+  private Plan locateHere(Plan rows) {
+    return new Plan.Locate(new PlanSplitter(query, false).split(rows), table);
   }
 
-  @Override
-  public @Nullable Batch next() {
-    return rows.next();
+  /** The winner's number, extent or offset. */
+  private Expr place(int part) {
+    return new Expr.Ref(width + part, Type.INT8);
   }
 
-  @Override
-  public void close() {
-    rows.close();
+  /** Resends come from all of history, so in their own order each batch would read most of it. */
+  private Plan byWinner(Plan located) {
+    return new Plan.Sort(
+        located, List.of(SortKey.ascending(place(1)), SortKey.ascending(place(2))));
   }
 
-  /**
-   * Ever larger batches. Keys are encoded and rows compared in the table's form, so they get it.
-   */
-  private Batches inBulk(Batches source, List<Type> types) {
-    int[] wantedRows = {FIRST_ROWS};
-    return Streams.closing(
-        () -> {
-          Pulled pulled = new Pulled(source, wantedRows[0], MAX_BYTES);
-          if (pulled.rows() == 0) {
-            return null;
-          }
-          wantedRows[0] = Math.min(MAX_ROWS, GROWTH * wantedRows[0]);
-          List<Column> columns =
-              new ArrayList<>(VectorAppender.concat(pulled.batches(), types).columns());
-          for (int i = scan.columns().size(); i < columns.size(); i++) {
-            if (types.get(i).kind() == Kind.NUMERIC) {
-              columns.set(i, Decimals.stored(columns.get(i), types.get(i)));
-            }
-          }
-          return new Batch((int) pulled.rows(), columns);
-        },
-        source::close);
-  }
-
-  private Batch locate(Batch losers) {
-    Batch key = Vectors.columns(losers, width, losers.columns().size());
-    KeyLookup.Winners winners = query.winners(table.id(), KeyEncoding.encode(key));
-    if (Arrays.stream(winners.seqs()).anyMatch(seq -> seq == KeyLookup.ABSENT)) {
-      throw Differences.noWinner(table);
+  /** Sorts ever longer runs, since the reader may want only the first rows. */
+  private Plan byRunsOfWinners(Plan located) {
+    if (!compares) {
+      return located;
     }
-    long[] offsets = Arrays.stream(winners.offsets()).asLongStream().toArray();
-    return Vectors.beside(
-        Vectors.columns(losers, 0, width),
-        Batch.of(
-            LongColumn.of(winners.seqs()),
-            LongColumn.of(winners.extents()),
-            LongColumn.of(offsets)));
+    Plan sort = byWinner(new Plan.Input(0, located.types()));
+    Batches rest = query.run(located);
+    long[] runRows = {Winners.FIRST_ROWS};
+    return query.input(
+        located.types(),
+        Streams.flatMap(
+            rest,
+            first -> {
+              long most = Math.min(runRows[0], MAX_SORTED_BYTES / Vectors.rowBytes(first));
+              runRows[0] = Winners.GROWTH * most;
+              return query.execution().run(sort, _ -> runFrom(first, rest, most));
+            }));
   }
 
-  /**
-   * Sorts ever longer runs of losers by their winners. Resends come from all of history, so in
-   * their own order each batch of them would read most of the table again.
-   */
-  private Batches byWinner(Batches located, List<Type> types) {
-    Plan sort =
-        new Plan.Sort(
-            new Plan.Input(0, types), List.of(SortKey.ascending(new Expr.Ref(width, Type.INT8))));
-    return Streams.flatMap(
-        located, first -> query.execution().run(sort, _ -> runFrom(first, located)));
-  }
-
-  private Batches runFrom(Batch first, Batches rest) {
-    long most = Math.min(sortedRows, MAX_SORTED_BYTES / Vectors.rowBytes(first));
-    sortedRows = GROWTH * most;
+  private static Batches runFrom(Batch first, Batches rest, long most) {
     long[] taken = {0};
     return () -> {
       Batch batch = taken[0] == 0 ? first : taken[0] > most ? null : rest.next();
@@ -203,28 +158,21 @@ final class ExcludedRows implements Batches {
     };
   }
 
-  private Batch complete(Batch losers) {
-    int own = scan.columns().size();
-    List<Column> columns = new ArrayList<>(losers.columns().subList(0, own));
-    for (int i = 0; i < own; i++) {
-      if (scan.columns().get(i) == Plan.Scan.WINNER_SEQ) {
-        columns.set(i, losers.column(width));
-      } else if (scan.columns().get(i) == Plan.Scan.DIFFERS) {
-        Differences differences =
-            new Differences(Vectors.columns(losers, own, width), winnersOf(losers));
-        columns.set(i, differences.find(query, table, compared));
-      }
+  /** The scan's rows, from located losers. */
+  private Plan finish(Plan located) {
+    Plan all = compares ? new Plan.Compare(located, table, compared) : located;
+    List<Expr> columns = Expr.refs(all.types());
+    List<Expr> outputs = new ArrayList<>();
+    for (int column : scan.columns()) {
+      outputs.add(
+          switch (column) {
+            case Plan.Scan.WINNER_SEQ -> place(0);
+            case Plan.Scan.DIFFERS -> columns.getLast();
+            default -> columns.get(outputs.size());
+          });
     }
-    return new Batch(losers.rows(), columns);
-  }
-
-  private KeyLookup.Winners winnersOf(Batch losers) {
-    IntFunction<LongStream> place =
-        i -> Arrays.stream(Vectors.longs(losers.column(width + i)), 0, losers.rows());
-    return new KeyLookup.Winners(
-        place.apply(0).toArray(),
-        place.apply(1).toArray(),
-        place.apply(2).mapToInt(Math::toIntExact).toArray());
+    Plan rows = new Plan.Project(all, outputs);
+    return late.equals(Expr.Literal.TRUE) ? rows : new Plan.Filter(rows, late);
   }
 
   private static boolean needsWinner(int column) {

@@ -57,7 +57,7 @@ final class Explanation {
         case OneRow row ->
             lines.add(
                 input + "one row of " + row.scan().table().name() + ", through the key index");
-        case ExcludedRows _ -> lines.add(input + "input " + (id - 1) + ", with each row's winner");
+
         case Pulled side ->
             lines.add(
                 input

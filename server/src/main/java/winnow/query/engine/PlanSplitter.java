@@ -30,12 +30,16 @@ final class PlanSplitter {
   private final boolean mayRun;
   private final Map<Integer, List<Batch>> smallSides = new HashMap<>();
   private final SharedRows sharedRows;
+  private final SmallSideJoin joins;
 
   /**
    * Whether the rows being placed go straight into an aggregate. Only then does one request to a
    * holder cover enough of them to pay for a large side, which every request carries.
    */
   private boolean summed;
+
+  /** Whether a LIMIT may stop pulling the rows being placed, so that work ahead would be lost. */
+  private boolean limited;
 
   /** If it may run parts of the plan, it runs the smaller side of each join to learn its size. */
   PlanSplitter(Query query, boolean mayRun) {
@@ -46,6 +50,12 @@ final class PlanSplitter {
     this.sharedRows = sharedRows;
     this.query = query;
     this.mayRun = mayRun;
+    this.joins =
+        new SmallSideJoin(
+            query,
+            (side, isSummed) -> place(side, isSummed || side instanceof Plan.Aggregate),
+            this::seal,
+            smallSides);
   }
 
   Plan split(Plan plan) {
@@ -68,8 +78,14 @@ final class PlanSplitter {
 
   private Plan place(Plan plan, boolean isSummed) {
     boolean outer = summed;
+    boolean outerLimited = limited;
     summed = isSummed;
+    limited =
+        plan instanceof Plan.Limit limit
+            ? !(limit.input() instanceof Plan.Sort)
+            : limited && !(plan instanceof Plan.Aggregate || plan instanceof Plan.Sort);
     Plan placed = placeOperator(plan);
+    limited = outerLimited;
     summed = outer;
     return placed;
   }
@@ -79,12 +95,13 @@ final class PlanSplitter {
       return placeVolatile(plan);
     }
     return switch (plan) {
-      case Plan.Scan scan when ExcludedRows.isNeededFor(scan) -> ExcludedRows.plan(query, scan);
+      case Plan.Scan scan when ExcludedRows.isNeededFor(scan) ->
+          mayRun && !limited ? ExcludedRows.spread(query, scan) : ExcludedRows.plan(query, scan);
       case Plan.Scan scan -> OneRow.plan(query, scan);
       case Plan.Filter _, Plan.Project _ -> plan.mapChildren(this::place);
       case Plan.Aggregate aggregate -> placeAggregate(aggregate);
       case Plan.Limit limit -> placeLimit(limit);
-      case Plan.Join join when mayRun && Plans.hasScan(join) -> placeJoin(join);
+      case Plan.Join join when mayRun && Plans.hasScan(join) -> joins.place(join, summed);
       case Plan.Window window when mayRun -> placeWindow(window);
       case Plan.Union union -> placeUnion(union);
       case Plan.Sort sort when mayRun ->
@@ -159,6 +176,9 @@ final class PlanSplitter {
               sort.mapChildren(
                   rows -> shuffling().byKey(query, placeRows(rows), aggregate.keys(), this::seal)));
     }
+    if (mayRun && Extremes.areSoughtApart(query, aggregate)) {
+      return Extremes.apart(aggregate, this::place);
+    }
     Plan input = place(aggregate.input());
     if (!Plans.hasScan(input)) {
       return aggregate.as(aggregate.phase(), input);
@@ -232,67 +252,6 @@ final class PlanSplitter {
     return value instanceof Expr.Literal(Datum.Word(long number), _) && number <= Long.MAX_VALUE / 2
         ? number
         : -1;
-  }
-
-  /**
-   * Runs the side that looks smaller. If it is small, its keys narrow the other side's scan, and it
-   * is sent to the holders.
-   */
-  private Plan placeJoin(Plan.Join join) {
-    boolean leftIsSmaller =
-        2 * Plans.estimateRows(join.left(), query.state())
-            < Plans.estimateRows(join.right(), query.state());
-    if (leftIsSmaller && join.kind().yieldsRight()) {
-      Plan.Project swapped = Joins.swapSides(join);
-      return new Plan.Project(placeJoin((Plan.Join) swapped.input(), false), swapped.outputs());
-    }
-    return placeJoin(join, leftIsSmaller);
-  }
-
-  private Plan placeJoin(Plan.Join join, boolean leftIsSmaller) {
-    Plan smaller = leftIsSmaller ? join.left() : join.right();
-    Plan larger = leftIsSmaller ? join.right() : join.left();
-
-    Plan open = placeRows(smaller);
-    boolean mayBroadcast = !leftIsSmaller && !join.kind().keepsRight();
-    Pulled rows =
-        shuffling().pullSide(query, seal(open), smaller, mayBroadcast && summed ? larger : null);
-    List<Batch> batches = rows.batches();
-    Plan.Input small = query.input(smaller.types(), rows);
-    if (rows.isWhole()
-        && rows.rows() == 1
-        && !leftIsSmaller
-        && join.kind() == Plan.JoinKind.INNER) {
-      return place(Joins.withOneRow(join, batches, query.execution()));
-    }
-    boolean broadcast = false;
-    if (rows.isWhole()) {
-      smallSides.put(small.id(), batches);
-      SmallSide side = new SmallSide(query, join, leftIsSmaller, batches);
-      broadcast = mayBroadcast && side.hasFewMatches();
-      larger = side.narrow(larger, broadcast);
-    }
-    Plan large = place(larger);
-    Plan shuffled =
-        rows.isWhole()
-            ? null
-            : Shuffling.join(join, leftIsSmaller ? open : large, leftIsSmaller ? large : open);
-    if (shuffled != null) {
-      rows.close();
-      return shuffled;
-    }
-    if (!broadcast) {
-      large =
-          rows.isWhole() && mayBroadcast
-              ? shuffling().inParts(query, large, this::seal)
-              : seal(large);
-    }
-    return new Plan.Join(
-        join.kind(),
-        leftIsSmaller ? small : large,
-        leftIsSmaller ? large : small,
-        join.keys(),
-        join.residual());
   }
 
   private Plan seal(Plan plan) {

@@ -1,22 +1,18 @@
 package winnow.query.engine;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.LedgerState;
 import winnow.query.exec.Execution;
-import winnow.query.plan.Datum;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 
 /** Questions about whole plans. */
 final class Plans {
-  private static final double SELECTIVITY = 0.1;
-  private static final double SMALL_ROWS = 100;
-
   private Plans() {}
 
   /** Whether it only filters and computes from the stored columns of one table. */
@@ -35,12 +31,14 @@ final class Plans {
     return operator.test(plan) || plan.children().stream().anyMatch(child -> has(child, operator));
   }
 
-  static Set<Long> tables(Plan plan) {
+  static Stream<Plan.Scan> scans(Plan plan) {
     return plan instanceof Plan.Scan scan
-        ? Set.of(scan.table().id())
-        : plan.children().stream()
-            .flatMap(child -> tables(child).stream())
-            .collect(Collectors.toUnmodifiableSet());
+        ? Stream.of(scan)
+        : plan.children().stream().flatMap(Plans::scans);
+  }
+
+  static Set<Long> tables(Plan plan) {
+    return scans(plan).map(scan -> scan.table().id()).collect(Collectors.toUnmodifiableSet());
   }
 
   static boolean calls(Plan plan, String function) {
@@ -67,48 +65,6 @@ final class Plans {
               Expr.and(List.of(scan.filter(), execution.foldIfSafe(condition))));
       default -> new Plan.Filter(plan, condition);
     };
-  }
-
-  /** Whether it is sure that no two rows have the same values of these expressions. */
-  static boolean isUnique(Plan plan, List<Expr> values) {
-    List<Expr> columns = Expr.refs(plan.types());
-    return switch (plan) {
-      case Plan.Scan scan ->
-          scan.mode() == Plan.Mode.WINNERS
-              && scan.table().key().stream()
-                  .map(scan.columns()::indexOf)
-                  .allMatch(at -> at >= 0 && values.contains(columns.get(at)));
-      case Plan.Aggregate aggregate ->
-          values.containsAll(columns.subList(0, aggregate.keys().size()));
-      case Plan.Project project -> isUnique(project.input(), project.beneath(values));
-      case Plan.Filter filter -> isUnique(filter.input(), values);
-      default -> false;
-    };
-  }
-
-  /** A guess, good enough to tell a large side of a join from a small one. */
-  static double estimateRows(Plan plan, LedgerState state) {
-    double[] inputs =
-        plan.children().stream().mapToDouble(child -> estimateRows(child, state)).toArray();
-    return switch (plan) {
-      case Plan.Scan scan -> {
-        if (KeySearch.keysOf(scan) != null) {
-          yield 1;
-        }
-        double share = scan.mode() == Plan.Mode.EXCLUDED ? SELECTIVITY * SELECTIVITY : 1;
-        yield tableRows(scan.table().id(), state) * share * selectivity(scan.filter());
-      }
-      case Plan.Filter filter -> inputs[0] * selectivity(filter.condition());
-      case Plan.Aggregate aggregate -> aggregate.keys().isEmpty() ? 1 : inputs[0] * SELECTIVITY;
-      case Plan.Limit(_, Expr.Literal(Datum.Word(long count), _), _) ->
-          Math.min(inputs[0], (double) count);
-      case Plan.Join join -> join.kind().yieldsRight() ? Math.max(inputs[0], inputs[1]) : inputs[0];
-      default -> inputs.length == 0 ? SMALL_ROWS : Arrays.stream(inputs).sum();
-    };
-  }
-
-  private static double selectivity(Expr condition) {
-    return Math.pow(SELECTIVITY, condition.columns().cardinality());
   }
 
   static double tableRows(long table, LedgerState state) {

@@ -64,6 +64,12 @@ final class Pulled implements Batches {
     return rows;
   }
 
+  /** Gives up the start and its memory, and leaves the stream open. */
+  List<Batch> takeStart() {
+    memory.close();
+    return batches();
+  }
+
   List<Batch> batches() {
     return List.copyOf(start);
   }

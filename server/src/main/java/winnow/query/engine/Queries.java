@@ -24,6 +24,7 @@ import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Stamps;
+import winnow.door.session.Prepared;
 import winnow.query.exchange.Exchanges;
 import winnow.query.exec.PlanWeight;
 import winnow.query.exec.Workspace;
@@ -110,6 +111,7 @@ public final class Queries implements QueryEngine {
     long cacheBytes =
         host.settings().getLong(Setting.QUERY_CACHE_BYTES, HeapShare.AGGREGATE_CACHE.of(host));
     Reads reads = Reads.start(host, ledger, store, workspace);
+    workspace.findWinnersWith(new Winners(ledger, keys, reads));
     Shared shared =
         new Shared(
             workspace,

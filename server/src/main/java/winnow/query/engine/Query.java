@@ -1,7 +1,9 @@
 package winnow.query.engine;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,7 @@ final class Query {
   private final Bindings bindings;
   private final Execution execution;
   private final QueryTask task;
+  private final Map<Plan.Scan, RowEstimate> estimates = new HashMap<>();
 
   /** By the id of their {@link Plan.Input}. */
   private final List<Batches> inputs = new ArrayList<>();
@@ -98,6 +101,10 @@ final class Query {
   ReadPlan plan(long fromSeq, Plan.Scan scan) {
     return WinnowException.await(
         ReadPlan.of(shared.reads().volumes(), state(), fromSeq, watermark(), scan));
+  }
+
+  RowEstimate estimate(Plan.Scan scan) {
+    return estimates.computeIfAbsent(scan, _ -> RowEstimate.of(this, scan));
   }
 
   /** The rows that the key shards named. */

@@ -1,17 +1,11 @@
 package winnow.query.engine;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.BytesColumn;
-import winnow.base.row.WinnowException;
 import winnow.query.exec.memory.QueryTask;
-import winnow.query.exec.memory.Reservation;
-import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Plan;
 import winnow.query.read.Fragment;
 import winnow.query.read.Pushdown;
@@ -25,21 +19,17 @@ final class RemoteRows implements Batches {
   /** A read of more rows than this waits for a seat before it starts. */
   private static final long FEW_ROWS = 1 << 17;
 
-  private static final long SMALL_PAGE_BYTES = 512 << 10;
-  private static final long UNCOUNTED_BYTES = 32 << 10;
-
   private final Query query;
-  private final Reservation memory;
+
   private final Fragment fragment;
   private final @Nullable BytesColumn keys;
   private @Nullable ReadPlan plan;
-  private @Nullable Read read;
+  private @Nullable PagedRows paged;
   private @Nullable Batches rows;
-  private int pages;
 
   RemoteRows(Query query, Fragment fragment) {
     this.query = query;
-    this.memory = query.execution().scratch().reserve();
+
     this.fragment = fragment;
     this.keys = KeySearch.keysOf(fragment.scan());
   }
@@ -68,15 +58,15 @@ final class RemoteRows implements Batches {
    * After the last pull: the planned extents in which any row passed the filter, if any was read.
    */
   @Nullable ReadPlan fruitfulPlan() {
-    return read == null ? null : read.fruitfulPlan();
+    return paged == null ? null : paged.read().fruitfulPlan();
   }
 
   ScanStats scanned() {
-    return read == null ? ScanStats.ZERO : read.progress().scanned();
+    return paged == null ? ScanStats.ZERO : paged.read().progress().scanned();
   }
 
   Read.@Nullable Progress progress() {
-    return read == null ? null : read.progress();
+    return paged == null ? null : paged.read().progress();
   }
 
   @Override
@@ -87,9 +77,8 @@ final class RemoteRows implements Batches {
 
   @Override
   public void close() {
-    memory.close();
-    if (read != null) {
-      read.close();
+    if (paged != null) {
+      paged.close();
     }
   }
 
@@ -116,34 +105,9 @@ final class RemoteRows implements Batches {
     if (planned.rows() > FEW_ROWS && Pushdown.of(fragment.scan()).firstSeq() == 0) {
       QueryTask.noteLarge();
     }
-    read = query.shared().reads().open(planned, fragment);
-    ArrayDeque<Batch> page = new ArrayDeque<>();
-    return () -> {
-      while (page.isEmpty()) {
-        if (!fetch(planned, page)) {
-          return null;
-        }
-      }
-      return page.poll();
-    };
-  }
-
-  /** False at the end. */
-  private boolean fetch(ReadPlan planned, ArrayDeque<Batch> page) {
-    memory.shrinkTo(0);
-    boolean found =
-        WinnowException.await(requireNonNull(read).next()).map(page::addAll).isPresent();
-    long bytes = page.stream().mapToLong(Vectors::heapBytes).sum();
-    if (pages++ == 0 && bytes > SMALL_PAGE_BYTES && !QueryTask.tryNoteLarge()) {
-      // A few rows turned out large. It must not hold them while it waits, so it reads them again.
-      page.clear();
-      read.close();
-      QueryTask.noteLarge();
-      read = query.shared().reads().open(planned, fragment);
-    } else if (bytes > UNCOUNTED_BYTES) {
-      memory.require(bytes, "a page of rows");
-    }
-    read.pageIsReserved();
-    return found;
+    paged =
+        new PagedRows(
+            () -> query.shared().reads().open(planned, fragment), query.execution().scratch());
+    return paged;
   }
 }

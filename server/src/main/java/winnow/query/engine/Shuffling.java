@@ -13,7 +13,6 @@ import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.query.exchange.Exchanges;
 import winnow.query.exec.Typing;
-import winnow.query.exec.memory.Reservation;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.AggregateCall;
 import winnow.query.plan.Expr;
@@ -32,14 +31,12 @@ final class Shuffling {
 
   private static final int SMALL_SIDE_ROWS = 1 << 16;
   private static final long SMALL_SIDE_BYTES = 4 << 20;
-  private static final int BROADCAST_ROWS = 1 << 20;
-  private static final long BROADCAST_BYTES = 32 << 20;
-
-  /** What a row costs each node that it is broadcast to, in rows that are shuffled. */
-  private static final int BROADCAST_COST = 3;
 
   /** With fewer rows than this to a partial group, making the group costs more than it saves. */
   private static final double ROWS_PER_GROUP = 2;
+
+  /** What finding a loser's winner costs, in rows that are only passed on. */
+  private static final int LOSER_COST = 8;
 
   private final Exchanges exchanges;
   private final long minRows;
@@ -69,7 +66,21 @@ final class Shuffling {
 
   /** The rows of a sealed plan that has shuffles. */
   Batches open(Query query, Fragment fragment) {
-    return exchanges.open(query.state(), fragment, query.execution());
+    long rows =
+        Plans.scans(fragment.plan()).mapToLong(scan -> query.estimate(scan).rows()).max().orElse(0);
+    return exchanges.open(query.state(), fragment, query.execution(), rows);
+  }
+
+  /** Whether losers are too many for one node to find their winners. */
+  boolean isWorthSpreading(Query query, Plan.Scan losers) {
+    if (!mayShuffle(losers)) {
+      return false;
+    }
+    long most = minRows / LOSER_COST;
+    long rows = query.estimate(losers).rows();
+    long frozen = query.state().extents().sumsOf(losers.table().id()).losers();
+    return (query.plan(0, losers).rows() > RowEstimate.FEW_ROWS ? rows : Math.min(rows, frozen))
+        >= most;
   }
 
   /**
@@ -141,7 +152,7 @@ final class Shuffling {
         && !hasShuffle(partial)
         && mayShuffle(partial)
         && !reduces(query, partial, seal)) {
-      return partial.as(Plan.Phase.COMPLETE, byHash(partial.input(), partial.keys()));
+      return ShuffledColumns.byKeys(partial);
     }
     return partial.as(Plan.Phase.FINAL, states);
   }
@@ -195,6 +206,7 @@ final class Shuffling {
     if (minRows == 0 || large.getIfPresent(shapeOf(open)) != null) {
       return null;
     }
+
     Pulled rows = pull(query, seal.apply(open), most);
     if (rows.isWhole()) {
       return query.input(open.types(), rows);
@@ -206,38 +218,6 @@ final class Shuffling {
 
   private static Pulled pull(Query query, Plan sealed, long most) {
     return new Pulled(query.run(sealed), most, most * BYTES_PER_ROW);
-  }
-
-  /**
-   * The start of a join's smaller side: all of it if it is small, or if sending it to every node
-   * costs less than shuffling the other side.
-   *
-   * @param larger null unless more than a small side can be broadcast
-   */
-  Pulled pullSide(Query query, Plan sealed, Plan smaller, @Nullable Plan larger) {
-    long worthwhile =
-        larger == null
-            ? 0
-            : (long)
-                Math.min(
-                    BROADCAST_ROWS,
-                    Plans.estimateRows(larger, query.state())
-                        / BROADCAST_COST
-                        / query.state().cluster().active().size());
-    Pulled rows =
-        new Pulled(query.run(sealed), Math.min(SMALL_SIDE_ROWS, minRows), SMALL_SIDE_BYTES);
-    if (rows.isWhole()
-        || minRows < SMALL_SIDE_ROWS
-        || Plans.estimateRows(smaller, query.state()) > 2.0 * (double) worthwhile) {
-      return rows;
-    }
-    // It stays reserved while the query runs, so that few such tables are on the nodes at once.
-    Reservation memory = query.execution().scratch().reserve();
-    if (memory.tryResizeIfPlenty(worthwhile * BYTES_PER_ROW)) {
-      rows.pull(worthwhile, Math.min(BROADCAST_BYTES, worthwhile * BYTES_PER_ROW / 2));
-      memory.tryResize(rows.isWhole() ? rows.rows() * BYTES_PER_ROW : 0);
-    }
-    return rows;
   }
 
   /** Whether a side that was pulled whole is more than a small one. */

@@ -2,6 +2,8 @@ package winnow.query.engine;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.math.LongMath;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +34,12 @@ import winnow.query.read.Sketch;
 final class TopGroups {
   private static final int MAX_WANTED = 2048;
   private static final int FIRST_BITS = 19;
-  private static final int MAX_BITS = 21;
+  private static final int MAX_BITS = 22;
+
+  /** The first sketch serves so many rows. Sums that cancel grow as the root of the rows. */
+  private static final long FIRST_ROWS = 24 << 20;
+
+  private static final int POOL_PER_COUNTER = 32;
   private static final int FIRST_SHARE = 16;
   private static final int LAST_SHARE = 4;
   private static final int SPARE_COUNTERS = 1024;
@@ -66,7 +73,8 @@ final class TopGroups {
     }
   }
 
-  private record Grouping(long table, List<Integer> columns, List<Expr> keys, AggregateCall call) {}
+  private record Grouping(
+      long table, List<Integer> columns, List<Expr> keys, AggregateCall call, int firstBits) {}
 
   private final Query query;
   private final Plan.Limit top;
@@ -126,19 +134,27 @@ final class TopGroups {
   }
 
   private @Nullable List<Batch> find(Fragment whole) {
+    int maxBits =
+        Math.clamp(
+            LongMath.log2(
+                query.shared().workspace().memoryBytes() / POOL_PER_COUNTER, RoundingMode.FLOOR),
+            FIRST_BITS,
+            MAX_BITS);
+    int firstBits = Math.min(maxBits, firstBits(whole.scan()));
     Grouping grouping =
-        new Grouping(whole.scan().table().id(), whole.scan().columns(), aggregate.keys(), call);
+        new Grouping(
+            whole.scan().table().id(), whole.scan().columns(), aggregate.keys(), call, firstBits);
     Cache<Grouping, Hint> hints = query.shared().hints().known;
     Hint hint = hints.getIfPresent(grouping);
     if (hint == null
         && aggregate.keys().size() > 1
-        && query.state().cluster().members().size() > MANY_NODES) {
+        && (query.state().cluster().members().size() > MANY_NODES || firstBits > FIRST_BITS)) {
       // Each of many coordinators meets a query rarely, and all holders would send their groups.
-      hint = Hint.of(FIRST_BITS);
+      hint = Hint.of(firstBits);
     } else if (Hint.FEW.equals(hint)) {
       hint = null;
     }
-    if (hint == null || hint.bits > MAX_BITS) {
+    if (hint == null || hint.bits > maxBits) {
       long few = query.shared().hints().fewGroups;
       RemoteRows made = query.remote(whole);
       try (Pulled states = new Pulled(made, few, FEW_GROUPS_BYTES)) {
@@ -149,7 +165,7 @@ final class TopGroups {
         } else if (states.isWhole()) {
           if (hint == null
               && states.rows() > Math.max(few, scanned.rowsPassed()) / ROWS_WORTH_A_GROUP) {
-            hints.put(grouping, Hint.of(FIRST_BITS));
+            hints.put(grouping, Hint.of(firstBits));
           }
           return finish(states);
         } else if (hint != null) {
@@ -158,7 +174,7 @@ final class TopGroups {
       }
     }
     SortKey key = sort.keys().getFirst();
-    Hint tried = hint == null ? Hint.of(FIRST_BITS) : hint;
+    Hint tried = hint == null ? Hint.of(firstBits) : hint;
     Sketch sketch = new Sketch(tried.bits, !key.descending(), key.nullsFirst(), null);
     List<Expr> outputs = new ArrayList<>(aggregate.keys());
     outputs.add(
@@ -184,12 +200,24 @@ final class TopGroups {
     } else if (prunes) {
       hints.put(grouping, new Hint(tried.bits, needed + needed / 3 + SPARE_COUNTERS));
     } else {
-      hints.put(grouping, Hint.of(tried.bits + 2));
+      hints.put(
+          grouping,
+          Hint.of(tried.bits < maxBits ? Math.min(maxBits, tried.bits + 2) : maxBits + 1));
     }
     if (last > bound || !prunes) {
       return prunes ? rows : null;
     }
     return finish(query.remote(whole.with(sketch.above(counters, Math.nextDown(last))), extents));
+  }
+
+  /** Twice the counters for each four times the rows. */
+  private int firstBits(Plan.Scan scan) {
+    if (aggregate.keys().size() == 1
+        || Plans.tableRows(scan.table().id(), query.state()) <= (double) FIRST_ROWS) {
+      return FIRST_BITS;
+    }
+    long times = Math.max(1, Math.ceilDiv(query.estimate(scan).rows(), FIRST_ROWS));
+    return FIRST_BITS + Math.ceilDiv(LongMath.log2(times, RoundingMode.CEILING), 2);
   }
 
   private List<Batch> finish(Batches states) {

@@ -13,9 +13,14 @@ import winnow.base.row.BatchCodec;
 import winnow.base.row.Batches;
 import winnow.base.row.WinnowException;
 
-/** One bucket of a finished stage, from every node that holds some of it. */
+/** A span of a finished stage's buckets, from every node that holds some of it. */
 final class Bucket implements Batches {
-  private static final int FETCHES_AT_ONCE = 4;
+  /** With hundreds of sources each answer is small, and the round trips would add up. */
+  private static final int FETCHES_AT_ONCE = 32;
+
+  private static final int POOL_PER_ASKED_BYTE = 64;
+  private static final int LEAST_FETCH_BYTES = 16 << 10;
+  private static final int MAX_FETCH_BYTES = 1 << 20;
   private static final long FETCH_TIMEOUT_MILLIS = 5000;
 
   private record Asked(int node, Step.Fetch fetch, CompletableFuture<Step.Blocks> answer) {}
@@ -26,11 +31,19 @@ final class Bucket implements Batches {
   private final Deque<Asked> asked = new ArrayDeque<>();
   private final Deque<byte[]> blocks = new ArrayDeque<>();
 
-  Bucket(Network network, long job, int stage, int bucket, List<Integer> nodes) {
+  Bucket(Network network, long job, int stage, Span span, List<Integer> nodes, long poolBytes) {
+    int atOnce = Math.clamp(nodes.size(), 1, FETCHES_AT_ONCE);
     this.network = network;
-    this.first = new Step.Fetch(job, stage, bucket, 0);
+    this.first =
+        new Step.Fetch(
+            job,
+            stage,
+            span,
+            0,
+            Math.clamp(
+                poolBytes / POOL_PER_ASKED_BYTE / atOnce, LEAST_FETCH_BYTES, MAX_FETCH_BYTES));
     List<Integer> order = new ArrayList<>(nodes);
-    Collections.rotate(order, bucket);
+    Collections.rotate(order, span.from());
     this.unasked = new ArrayDeque<>(order);
   }
 
@@ -52,8 +65,9 @@ final class Bucket implements Batches {
             new Step.Fetch(
                 first.job(),
                 first.stage(),
-                first.bucket(),
-                oldest.fetch.from() + answer.blocks().size()));
+                first.span(),
+                oldest.fetch.from() + answer.blocks().size(),
+                first.bytes()));
       }
     }
     return BatchCodec.decode(blocks.remove());

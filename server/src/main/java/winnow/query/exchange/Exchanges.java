@@ -14,14 +14,33 @@ import winnow.query.read.Reads;
 public final class Exchanges {
   private static final int MAX_DEFAULT_THREADS = 6;
   private static final long ROWS_PER_BUCKET = 200_000;
-  private static final int MAX_BUCKETS = 256;
+
+  /** Past this many, buckets grow instead, or the blocks that go into them would be tiny. */
+  private static final int MANY_BUCKETS = 1024;
+
+  private static final long MAX_ROWS_PER_BUCKET = 1_000_000;
+  private static final int MAX_BUCKETS = 4096;
+
+  /** More nodes than this get buckets only if each has enough rows to repay its messages. */
+  static final int FEW_NODES = 32;
+
+  private static final long ROWS_PER_NODE = 100_000;
 
   /** What all of a node's exchanges use. */
-  record Shared(Host host, Ledger ledger, int threads, Counter retries) {
+  record Shared(
+      Host host, Ledger ledger, Reads reads, int threads, long poolBytes, Counter retries) {
+    /** Equally many for each thread of the nodes that are used, of these. */
+    int bucketsFor(long rows, int nodes) {
+      long all = threads * Math.min(nodes, Math.max(FEW_NODES, rows / ROWS_PER_NODE));
+      long wanted =
+          Math.max(
+              Math.min(rows / ROWS_PER_BUCKET, MANY_BUCKETS),
+              Math.min(rows / MAX_ROWS_PER_BUCKET, MAX_BUCKETS));
+      return Math.toIntExact(Math.max(1, Math.ceilDiv(wanted, all)) * all);
+    }
+
     int bucketsFor(long rows) {
-      long all = (long) new Partners(ledger, host.network()).reducers(0).size() * threads;
-      return (int)
-          Math.min(MAX_BUCKETS, Math.max(1, Math.ceilDiv(rows, ROWS_PER_BUCKET * all)) * all);
+      return bucketsFor(rows, new Partners(ledger, host.network()).reducers(0).size());
     }
   }
 
@@ -37,10 +56,18 @@ public final class Exchanges {
         Math.max(
             1,
             host.settings()
-                .getInt(Setting.EXCHANGE_THREADS, Math.min(host.cores() / 2, MAX_DEFAULT_THREADS)));
+                .getInt(
+                    Setting.EXCHANGE_THREADS,
+                    Math.min(Reads.coresForQueries(host), MAX_DEFAULT_THREADS)));
     new Worker(host, ledger, reads, workspace, threads).serve();
     return new Exchanges(
-        new Shared(host, ledger, threads, host.meters().counter("winnow.exchange.retries")));
+        new Shared(
+            host,
+            ledger,
+            reads,
+            threads,
+            workspace.memoryBytes(),
+            host.meters().counter("winnow.exchange.retries")));
   }
 
   /** Enough buckets for every thread, and for each to fit in memory. */
@@ -51,8 +78,11 @@ public final class Exchanges {
   /**
    * The rows of a fragment in which every scan lies under a {@link Plan.Shuffle}, and no expression
    * is volatile. A shuffle by range must be the only one in it. Its first pull starts the work.
+   *
+   * @param likelyRows about how many rows its largest scan yields
    */
-  public ShuffledRows open(LedgerState state, Fragment fragment, Execution execution) {
-    return new ShuffledRows(shared, state, fragment, execution);
+  public ShuffledRows open(
+      LedgerState state, Fragment fragment, Execution execution, long likelyRows) {
+    return new ShuffledRows(shared, state, fragment, execution, likelyRows);
   }
 }

@@ -2,6 +2,8 @@ package winnow.query.exchange;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,8 +12,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import winnow.base.host.Network;
 import winnow.base.row.BatchCodec;
 import winnow.base.row.Batches;
@@ -27,6 +27,13 @@ final class Job implements AutoCloseable {
 
   private static final long KEEP_EVERY_MILLIS = 2000;
 
+  /** The outputs that come with the last stage's answers take at most this part of the pool. */
+  private static final int POOL_PER_SMALL_OUTPUT = 8;
+
+  private static final int MAX_SMALL_BYTES = 1 << 20;
+
+  private record Placed(Span span, int node) {}
+
   private final Exchanges.Shared shared;
   private final Partners partners;
   private final Network network;
@@ -36,10 +43,14 @@ final class Job implements AutoCloseable {
   private final List<Integer> reducers;
   private final Map<Integer, List<Integer>> sources = new HashMap<>();
   private final Set<Integer> involved = new TreeSet<>();
+  private final List<Long> stageRows = new ArrayList<>();
+
+  /** Those of the latest stage that read buckets, by their first bucket. */
+  private final Map<Integer, Placed> spans = new HashMap<>();
+
   private Map<Integer, Step.Status> last = Map.of();
   private int lastStage;
   private long keptMillis;
-  private long shuffledRows;
 
   Job(Exchanges.Shared shared, Partners partners, long id, Fragment fragment, int bucketCount) {
     this.shared = shared;
@@ -53,60 +64,66 @@ final class Job implements AutoCloseable {
   }
 
   /** Runs all stages, for the buckets from one on. */
-  void run(List<Stage> stages, Function<Plan.Scan, ReadPlan> scans, int firstBucket) {
-    for (int number = 0; number < stages.size(); number++) {
-      Stage stage = stages.get(number);
+  void run(
+      List<Stage> stages, Function<Plan.Scan, ReadPlan> scans, int firstBucket, long ledgerIndex) {
+    for (Stage stage : stages) {
+      lastStage = stageRows.size();
       Fragment own = new Fragment(stage.plan(), fragment.bindings(), fragment.inputs());
-      Map<Integer, Step.Start> starts = new TreeMap<>();
-      lastStage = number;
+      Map<Integer, Step.Work> shares = new TreeMap<>();
       if (stage.scan() == null) {
-        IntStream.range(stage.spread() == null ? firstBucket : 0, bucketCount)
-            .boxed()
-            .collect(Collectors.groupingBy(this::reducerOf))
-            .forEach(
-                (node, buckets) ->
-                    starts.put(
-                        node,
-                        new Step.Start(
-                            id,
-                            lastStage,
-                            own,
-                            null,
-                            buckets,
-                            Map.copyOf(sources),
-                            stage.spread(),
-                            bucketCount)));
+        shares.putAll(divide(stage, stage.spread() == null ? firstBucket : 0));
       } else {
         partners
             .shares(scans.apply(stage.scan()))
-            .forEach(
-                (node, rows) ->
-                    starts.put(
-                        node,
-                        new Step.Start(
-                            id,
-                            lastStage,
-                            own,
-                            rows,
-                            List.of(),
-                            Map.of(),
-                            stage.spread(),
-                            bucketCount)));
+            .forEach((node, rows) -> shares.put(node, new Step.OnRows(rows)));
       }
-      last = complete(starts);
+      int smallBytes =
+          Math.clamp(
+              shared.poolBytes() / POOL_PER_SMALL_OUTPUT / Math.max(1, shares.size()),
+              1,
+              MAX_SMALL_BYTES);
+      last =
+          complete(
+              Maps.transformValues(
+                  shares,
+                  work ->
+                      new Step.Start(
+                          id,
+                          lastStage,
+                          ledgerIndex,
+                          own,
+                          work,
+                          stage.spread(),
+                          bucketCount,
+                          smallBytes)));
       sources.put(
-          number,
-          last.entrySet().stream()
-              .filter(status -> status.getValue().rows() > 0)
-              .map(Map.Entry::getKey)
-              .toList());
-      shuffledRows +=
-          stage.spread() == null ? 0 : last.values().stream().mapToLong(Step.Status::rows).sum();
+          lastStage, List.copyOf(Maps.filterValues(last, status -> status.rows() > 0).keySet()));
+      stageRows.add(last.values().stream().mapToLong(Step.Status::rows).sum());
     }
   }
 
-  private int reducerOf(int bucket) {
-    return reducers.get(bucket % reducers.size());
+  /** Buckets were counted by an estimate. Now the rows are known, and thin buckets are joined. */
+  private Map<Integer, Step.OnBuckets> divide(Stage stage, int firstBucket) {
+    Set<Integer> inputs = stage.inputs();
+    long rows = inputs.stream().mapToLong(stageRows::get).max().orElse(0);
+    List<Span> all =
+        new Span(firstBucket, bucketCount).split(shared.bucketsFor(rows, reducers.size()));
+    int nodes =
+        Math.min(
+            reducers.size(),
+            Math.max(Math.min(all.size(), Exchanges.FEW_NODES), all.size() / shared.threads()));
+    Map<Integer, List<Integer>> read = Map.copyOf(Maps.filterKeys(sources, inputs::contains));
+    Map<Integer, Step.OnBuckets> shares = new TreeMap<>();
+    spans.clear();
+    for (Span span : all) {
+      int node = reducers.get(spans.size() % nodes);
+      spans.put(span.from(), new Placed(span, node));
+      shares
+          .computeIfAbsent(node, _ -> new Step.OnBuckets(new ArrayList<>(), read))
+          .spans()
+          .add(span);
+    }
+    return shares;
   }
 
   private Map<Integer, Step.Status> complete(Map<Integer, Step.Start> starts) {
@@ -143,14 +160,20 @@ final class Job implements AutoCloseable {
     }
   }
 
-  /** One bucket of the last stage's output. */
-  Batches bucket(int bucket) {
+  /** The buckets that the last stage took together with this one, which is the first of them. */
+  Span spanFrom(int bucket) {
+    return requireNonNull(spans.get(bucket)).span;
+  }
+
+  /** Part of the last stage's output. */
+  Batches rowsOf(Span span) {
     keep();
-    int node = reducerOf(bucket);
+    int node = requireNonNull(spans.get(span.from())).node;
     Map<Integer, List<byte[]>> small = requireNonNull(last.get(node)).small();
     return small == null
-        ? new Bucket(network, id, lastStage, bucket, List.of(node))
-        : Batches.of(requireNonNull(small.get(bucket)).stream().map(BatchCodec::decode).toList());
+        ? new Bucket(network, id, lastStage, span, List.of(node), shared.poolBytes())
+        : Batches.of(
+            requireNonNull(small.get(span.from())).stream().map(BatchCodec::decode).toList());
   }
 
   Set<Integer> involved() {
@@ -158,7 +181,7 @@ final class Job implements AutoCloseable {
   }
 
   long shuffledRows() {
-    return shuffledRows;
+    return stageRows.stream().limit(lastStage).mapToLong(Long::longValue).sum();
   }
 
   @Override

@@ -1,6 +1,9 @@
 package winnow.query.exchange;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -17,7 +20,6 @@ import winnow.query.exec.memory.SpillFile;
  * What one node made in one stage: encoded batches by bucket, in memory or on disk. Thread-safe.
  */
 final class Output {
-  private static final int FETCH_BYTES = 1 << 20;
 
   private final Scratch scratch;
   private final Reservation memory;
@@ -66,25 +68,25 @@ final class Output {
     return rows;
   }
 
-  /** All of these buckets, if one answer can carry them. */
-  synchronized @Nullable Map<Integer, List<byte[]>> ifSmall(List<Integer> wanted) {
-    return bytes >= FETCH_BYTES
+  /** All of these spans, by their first buckets, if that is less than so many bytes. */
+  synchronized @Nullable Map<Integer, List<byte[]>> ifSmall(List<Span> wanted, int smallBytes) {
+    return bytes >= smallBytes
         ? null
         : wanted.stream()
-            .collect(Collectors.toMap(bucket -> bucket, bucket -> read(bucket, 0).blocks()));
+            .collect(Collectors.toMap(Span::from, span -> read(span, 0, smallBytes).blocks()));
   }
 
-  Step.Blocks read(int bucket, int from) {
-    List<Supplier<byte[]>> all;
+  /** At least one block, if any is left. */
+  Step.Blocks read(Span span, int from, int mostBytes) {
+    Iterator<Supplier<byte[]>> rest;
     synchronized (this) {
-      all = buckets.get(bucket);
+      rest = Iterables.concat(buckets.subList(span.from(), span.to())).iterator();
     }
+    Iterators.advance(rest, from);
     List<byte[]> blocks = new ArrayList<>();
-    for (long size = 0;
-        size < FETCH_BYTES && from + blocks.size() < all.size();
-        size += blocks.getLast().length) {
-      blocks.add(all.get(from + blocks.size()).get());
+    for (long size = 0; size < mostBytes && rest.hasNext(); size += blocks.getLast().length) {
+      blocks.add(rest.next().get());
     }
-    return new Step.Blocks(blocks, from + blocks.size() < all.size());
+    return new Step.Blocks(blocks, rest.hasNext());
   }
 }

@@ -14,6 +14,7 @@ import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.Routes;
+import winnow.cluster.ledger.Seating;
 import winnow.query.read.ReadPlan;
 import winnow.query.read.Shares;
 
@@ -25,7 +26,7 @@ import winnow.query.read.Shares;
  */
 final class Partners {
   private static final long READY_MILLIS = 1000;
-  private static final int MAX_REDUCERS = 32;
+
   private static final int MAX_UNEXPLAINED_FAILURES = 2;
 
   private final Ledger ledger;
@@ -38,19 +39,19 @@ final class Partners {
     this.network = network;
   }
 
-  /** Healthy nodes, and different ones for different jobs in a large cluster. */
+  /** The healthy nodes that work on rows, with different ones first for different jobs. */
   List<Integer> reducers(long job) {
     Cluster cluster = ledger.state().cluster();
+    Seating seating = Seating.of(cluster);
     List<Integer> nodes =
         new ArrayList<>(
             cluster.active().stream()
                 .map(Member::id)
+                .filter(node -> !seating.isSpared(node))
                 .filter(node -> mayUse(node) && Routes.seemsUp(cluster, network, node))
                 .toList());
     Collections.rotate(nodes, (int) job);
-    return nodes.isEmpty()
-        ? List.of(ledger.self())
-        : nodes.subList(0, Math.min(MAX_REDUCERS, nodes.size()));
+    return nodes.isEmpty() ? List.of(ledger.self()) : nodes;
   }
 
   /** Every part of a scan in exactly one node's share. */

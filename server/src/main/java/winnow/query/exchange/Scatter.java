@@ -1,101 +1,93 @@
 package winnow.query.exchange;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import winnow.base.row.Batch;
+import winnow.base.row.BytesColumn;
+import winnow.base.row.KeyEncoding;
 import winnow.base.row.Type;
 import winnow.query.exec.Execution;
+import winnow.query.exec.Streams;
+import winnow.query.exec.vector.Dealer;
 import winnow.query.exec.vector.Dictionaries;
 import winnow.query.exec.vector.HeldVectors;
 import winnow.query.exec.vector.Partitioner;
 import winnow.query.exec.vector.RangePartitioner;
-import winnow.query.exec.vector.VectorAppender;
-import winnow.query.exec.vector.Vectors;
+import winnow.query.exec.vector.StoredForm;
 import winnow.query.plan.Expr;
 import winnow.query.plan.SortKey;
 import winnow.query.plan.Spread;
+import winnow.verdict.index.KeyHash;
+import winnow.verdict.index.PackedKeys;
 
 /**
- * One thread's way into an output. It splits as many rows at once as stay in the processor's cache,
- * and gathers each bucket's pieces until they make a fair block.
+ * One thread's way into an output. It holds rows until each bucket can have a fair block of them,
+ * or its buffer is full.
  */
 final class Scatter {
-  private static final int SPLIT_ROWS_PER_BUCKET = 48;
-  private static final int SPLIT_BYTES = 512 << 10;
+  private static final int ROWS_PER_BLOCK = 2048;
 
   private final Output output;
+  private final int buckets;
+  private final long maxHeldBytes;
+  private final Function<Batch, int[]> splitter;
+  private final HeldVectors held;
   private final List<Type> types;
-  private final long blockBytes;
-  private final Function<Batch, int[][]> splitter;
-  private final HeldVectors unsplit;
-  private final List<List<Batch>> pieces;
-  private final int[] rows;
-  private final long[] bytes;
+  private final List<int[]> parts = new ArrayList<>();
 
-  Scatter(Step.Start stage, Spread spread, Execution execution, Output output, long maxHeldBytes) {
-    int buckets = stage.bucketCount();
+  Scatter(Step.Start stage, Spread spread, Execution execution, Output output, long bufferBytes) {
+    this.buckets = stage.bucketCount();
     this.output = output;
-    this.types = stage.fragment().plan().types();
-    this.blockBytes = maxHeldBytes / buckets;
+    // Dealing copies them.
+    this.maxHeldBytes = bufferBytes / 2;
     this.splitter =
         switch (spread) {
           // Operators split again with seeds from 0 up when they spill, so this one must differ.
           case Spread.ByHash(List<Expr> keys) ->
               execution
                   .projection(keys)
-                  .andThen(new Partitioner(Expr.types(keys), buckets, -1)::split);
+                  .andThen(new Partitioner(Expr.types(keys), buckets, -1)::partsOf);
           case Spread.ByRange ranges ->
               execution
                   .projection(SortKey.values(ranges.order()))
-                  .andThen(new RangePartitioner(ranges)::split);
+                  .andThen(new RangePartitioner(ranges)::partsOf);
+          case Spread.ByShard shards ->
+              execution.projection(shards.key()).andThen(keys -> splitByShard(shards, keys));
         };
-    this.unsplit = new HeldVectors(types);
-    this.pieces = Stream.<List<Batch>>generate(ArrayList::new).limit(buckets).toList();
-    this.rows = new int[buckets];
-    this.bytes = new long[buckets];
+    this.types = stage.fragment().plan().types();
+    this.held = new HeldVectors(types);
+  }
+
+  private int[] splitByShard(Spread.ByShard shards, Batch keys) {
+    BytesColumn packed =
+        PackedKeys.of(KeyEncoding.encode(StoredForm.of(keys, Expr.types(shards.key()))));
+    KeyHash hash = new KeyHash(shards.seed());
+    int[] parts = new int[keys.rows()];
+    Arrays.setAll(
+        parts, row -> (int) ((hash.place(shards.table(), packed, row) * buckets) >>> Integer.SIZE));
+    return parts;
   }
 
   void add(Batch batch) {
-    unsplit.add(batch);
-    if (unsplit.rows() >= rows.length * SPLIT_ROWS_PER_BUCKET
-        || unsplit.sizeBytes() >= SPLIT_BYTES) {
-      split();
-    }
-  }
-
-  private void split() {
-    Batch all = unsplit.take();
-    long rowBytes = Vectors.rowBytes(all);
-    int[][] chosen = splitter.apply(all);
-    for (int bucket = 0; bucket < rows.length; bucket++) {
-      int count = chosen[bucket].length;
-      if (count > 0) {
-        pieces.get(bucket).add(Dictionaries.gather(all, chosen[bucket]));
-        rows[bucket] += count;
-        bytes[bucket] += count * rowBytes;
-      }
-      if (rows[bucket] >= Vectors.BATCH_ROWS || bytes[bucket] > blockBytes) {
-        emit(bucket);
-      }
-    }
-  }
-
-  private void emit(int bucket) {
-    if (rows[bucket] > 0) {
-      output.add(bucket, Dictionaries.compact(VectorAppender.concat(pieces.get(bucket), types)));
-      pieces.get(bucket).clear();
-      rows[bucket] = 0;
-      bytes[bucket] = 0;
+    held.add(batch);
+    parts.add(splitter.apply(batch));
+    if (held.rows() >= buckets * ROWS_PER_BLOCK || held.sizeBytes() >= maxHeldBytes) {
+      flush();
     }
   }
 
   void flush() {
-    if (unsplit.rows() > 0) {
-      split();
+    if (held.rows() == 0) {
+      return;
     }
-    IntStream.range(0, rows.length).forEach(this::emit);
+    List<Batch> dealt = Dealer.deal(held.takeEach(), types, parts, buckets);
+    parts.clear();
+    for (int bucket = 0; bucket < buckets; bucket++) {
+      int number = bucket;
+      Streams.drain(
+          Streams.of(dealt.get(bucket)), block -> output.add(number, Dictionaries.compact(block)));
+    }
   }
 }

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
@@ -29,21 +30,25 @@ import winnow.query.exec.memory.Reservation;
 import winnow.query.plan.Plan;
 import winnow.query.plan.Spread;
 import winnow.query.read.Read;
+import winnow.query.read.ReadPlan;
 import winnow.query.read.Reads;
 
 /** One node's share of one stage, which several threads work on together. */
 final class Share {
   /** What a thread holds of blocks on their way in and out. */
-  private static final long BUFFER_BYTES = 8 << 20;
+  private static final long MAX_BUFFER_BYTES = 16 << 20;
 
-  private final long bufferBytes;
+  private static final long BUFFER_BYTES_PER_BUCKET = 64 << 10;
+
+  private final long poolBytes;
+  private final Step.OnBuckets onBuckets;
   private final Step.Start stage;
   private final Execution execution;
   private final Network network;
   private final Output output;
   private final CompletableFuture<Step.Status> result = new CompletableFuture<>();
   private final @Nullable Read read;
-  private final Queue<Integer> buckets;
+  private final Queue<Span> spans;
   private final ReentrantLock pulling = new ReentrantLock();
   private final Deque<Batch> pulled = new ArrayDeque<>();
   private final Set<Thread> running = new HashSet<>();
@@ -51,18 +56,25 @@ final class Share {
   private int unfinished;
 
   Share(Step.Start stage, Execution execution, Network network, Reads reads, long poolBytes) {
-    this.bufferBytes = Math.min(BUFFER_BYTES, poolBytes / 64);
+    this.poolBytes = poolBytes;
     this.stage = stage;
     this.execution = execution;
     this.network = network;
     this.output = new Output(stage.bucketCount(), execution.scratch(), poolBytes / 6);
-    this.read = stage.rows() == null ? null : reads.open(stage.rows(), stage.fragment());
+    this.read =
+        stage.work() instanceof Step.OnRows(ReadPlan rows)
+            ? reads.open(rows, stage.fragment())
+            : null;
+    this.onBuckets =
+        stage.work() instanceof Step.OnBuckets given
+            ? given
+            : new Step.OnBuckets(List.of(), Map.of());
 
-    this.buckets = new LinkedBlockingQueue<>(stage.buckets());
+    this.spans = new LinkedBlockingQueue<>(onBuckets.spans());
   }
 
   synchronized void start(Executor threads, int count) {
-    unfinished = read == null ? Math.clamp(stage.buckets().size(), 1, count) : count;
+    unfinished = read == null ? Math.clamp(spans.size(), 1, count) : count;
     for (int i = unfinished; i > 0; i--) {
       threads.execute(this::work);
     }
@@ -86,7 +98,9 @@ final class Share {
               new Step.Status(
                   true,
                   output.rows(),
-                  stage.spread() == null ? output.ifSmall(stage.buckets()) : null));
+                  stage.spread() == null
+                      ? output.ifSmall(onBuckets.spans(), stage.smallBytes())
+                      : null));
         }
       }
     } catch (RuntimeException | StackOverflowError failure) {
@@ -117,12 +131,18 @@ final class Share {
       execution.scratch().reserve().require(stage.fragment().sizeBytes(), "the plan of a shuffle");
     }
     Spread spread = stage.spread();
+    long least = Math.min(MAX_BUFFER_BYTES / 4, poolBytes / 64);
+    buffers.require(least, "a shuffle");
     if (spread == null) {
-      buffers.require(bufferBytes / 4, "a shuffle");
+
       runBuckets(bucket -> batch -> output.add(bucket, batch));
       return;
     }
-    buffers.require(bufferBytes, "a shuffle");
+    long wanted =
+        Math.min(
+            Math.min(MAX_BUFFER_BYTES, poolBytes / 16),
+            BUFFER_BYTES_PER_BUCKET * stage.bucketCount());
+    long bufferBytes = wanted > least && buffers.tryResizeIfPlenty(wanted) ? wanted : least;
     Scatter scatter = new Scatter(stage, spread, execution, output, bufferBytes);
     if (read != null) {
       Streams.drain(() -> pull(read), scatter::add);
@@ -132,11 +152,10 @@ final class Share {
   }
 
   private void runBuckets(IntFunction<Consumer<Batch>> sinks) {
-    for (Integer next; (next = buckets.poll()) != null; ) {
-      int bucket = next;
-      Batches rows =
-          execution.run(stage.fragment().plan(), leaf -> open((Plan.Input) leaf, bucket));
-      Streams.drain(rows, sinks.apply(bucket));
+    for (Span next; (next = spans.poll()) != null; ) {
+      Span span = next;
+      Batches rows = execution.run(stage.fragment().plan(), leaf -> open((Plan.Input) leaf, span));
+      Streams.drain(rows, sinks.apply(span.from()));
     }
   }
 
@@ -156,13 +175,18 @@ final class Share {
     }
   }
 
-  private Batches open(Plan.Input input, int bucket) {
+  private Batches open(Plan.Input input, Span span) {
     if (input.id() >= 0) {
       return Batches.of(stage.fragment().inputs().get(input.id()));
     }
     int source = Stage.inputId(input.id());
     return new Bucket(
-        network, stage.job(), source, bucket, requireNonNull(stage.sources().get(source)));
+        network,
+        stage.job(),
+        source,
+        span,
+        requireNonNull(onBuckets.sources().get(source)),
+        poolBytes);
   }
 
   /** Ends the work, unless it has ended. */

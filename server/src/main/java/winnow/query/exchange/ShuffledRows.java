@@ -1,7 +1,5 @@
 package winnow.query.exchange;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -11,11 +9,9 @@ import winnow.base.row.Batches;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.Volumes;
 import winnow.query.exec.Execution;
 import winnow.query.exec.RowSpool;
 import winnow.query.exec.Streams;
-import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 import winnow.query.plan.Spread;
 import winnow.query.read.Fragment;
@@ -36,6 +32,7 @@ public final class ShuffledRows implements Batches {
   private final Fragment fragment;
   private final Execution execution;
   private final List<Stage> stages;
+  private final long likelyRows;
   private final Batches rows = Streams.chain(this::nextBucket);
   private @Nullable Job job;
   private int bucketCount;
@@ -43,7 +40,13 @@ public final class ShuffledRows implements Batches {
   private int retries;
   private long shuffledRows;
 
-  ShuffledRows(Exchanges.Shared shared, LedgerState state, Fragment fragment, Execution execution) {
+  ShuffledRows(
+      Exchanges.Shared shared,
+      LedgerState state,
+      Fragment fragment,
+      Execution execution,
+      long likelyRows) {
+    this.likelyRows = likelyRows;
     this.shared = shared;
     this.partners = new Partners(shared.ledger(), shared.host().network());
     this.state = state;
@@ -69,26 +72,13 @@ public final class ShuffledRows implements Batches {
 
   private ReadPlan rowsOf(Plan.Scan scan) {
     return WinnowException.await(
-        ReadPlan.of(
-            new Volumes(shared.host(), shared.ledger()),
-            state,
-            0,
-            fragment.bindings().watermark(),
-            scan));
+        ReadPlan.of(shared.reads().volumes(), state, 0, fragment.bindings().watermark(), scan));
   }
 
-  /** The size of a scan is known only if it has no filter. */
   private int chooseBucketCount() {
-    if (stages.getFirst().spread() instanceof Spread.ByRange ranges) {
-      return ranges.bounds().size() + 1;
-    }
-    return shared.bucketsFor(
-        stages.stream()
-            .map(Stage::scan)
-            .filter(scan -> scan != null && scan.filter().equals(Expr.Literal.TRUE))
-            .mapToLong(scan -> rowsOf(requireNonNull(scan)).rows())
-            .max()
-            .orElse(0));
+    return stages.getFirst().spread() instanceof Spread.ByRange ranges
+        ? ranges.bounds().size() + 1
+        : shared.bucketsFor(likelyRows);
   }
 
   private @Nullable Batches nextBucket() {
@@ -96,10 +86,12 @@ public final class ShuffledRows implements Batches {
     while (taken < bucketCount) {
       RowSpool whole = new RowSpool(fragment.plan().types(), execution.scratch());
       try {
-        int end = hasMiddleStage() ? bucketCount : taken + 1;
-        for (int bucket = taken; bucket < end; bucket++) {
-          Streams.drain(finishedJob().bucket(bucket), whole::add);
-        }
+        int end = taken;
+        do {
+          Span span = finishedJob().spanFrom(end);
+          Streams.drain(finishedJob().rowsOf(span), whole::add);
+          end = span.to();
+        } while (end < bucketCount && hasMiddleStage());
         taken = end;
         return Streams.closing(whole.read(), whole::close);
       } catch (WinnowException failure) {
@@ -130,7 +122,7 @@ public final class ShuffledRows implements Batches {
     if (job == null) {
       job =
           new Job(shared, partners, ThreadLocalRandom.current().nextLong(), fragment, bucketCount);
-      job.run(stages, this::rowsOf, taken);
+      job.run(stages, this::rowsOf, taken, state.index());
       shuffledRows += job.shuffledRows();
     }
     return job;

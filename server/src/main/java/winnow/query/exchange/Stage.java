@@ -3,6 +3,9 @@ package winnow.query.exchange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.query.plan.Plan;
 import winnow.query.plan.Spread;
@@ -45,6 +48,17 @@ record Stage(Plan plan, @Nullable Spread spread, Plan.@Nullable Scan scan) {
             .filter(Objects::nonNull)
             .findFirst()
             .orElse(null);
+  }
+
+  /** The numbers of the stages that it reads. */
+  Set<Integer> inputs() {
+    return inputsOf(plan).collect(Collectors.toSet());
+  }
+
+  private static Stream<Integer> inputsOf(Plan plan) {
+    return plan instanceof Plan.Input(int id, _) && id < 0
+        ? Stream.of(inputId(id))
+        : plan.children().stream().flatMap(Stage::inputsOf);
   }
 
   /** Stages are inputs with negative ids, beside a fragment's own. This is its own inverse. */

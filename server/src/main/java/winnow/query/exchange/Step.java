@@ -11,25 +11,32 @@ import winnow.query.read.ReadPlan;
 
 /** The messages of an exchange. A job is one attempt at a fragment, named by its coordinator. */
 interface Step {
+  /** A node's share of what a stage reads. */
+  sealed interface Work {}
+
+  record OnRows(ReadPlan rows) implements Work {}
+
+  /** The sources are the nodes that hold each earlier stage's output, by the stage's number. */
+  record OnBuckets(List<Span> spans, Map<Integer, List<Integer>> sources) implements Work {}
+
   /**
    * Gives a node its share of one stage. Sending it again starts nothing more.
    *
    * @param fragment reads either a scan or the buckets of earlier stages, which are inputs with the
    *     ids that {@link Stage#inputId} gives
-   * @param rows the node's share of the scan, if the stage has one
-   * @param buckets the node's share of the buckets, if not
-   * @param sources the nodes that hold each earlier stage's output, by the stage's number
+   * @param ledgerIndex an entry at which the watermark was reached, which the node applies first
    * @param spread how the output is split; null for the last stage, which keeps its buckets
+   * @param smallBytes the last stage's output comes with its status if it is less than this
    */
   record Start(
       long job,
       int stage,
+      long ledgerIndex,
       Fragment fragment,
-      @Nullable ReadPlan rows,
-      List<Integer> buckets,
-      Map<Integer, List<Integer>> sources,
+      Work work,
       @Nullable Spread spread,
-      int bucketCount)
+      int bucketCount,
+      int smallBytes)
       implements Request<Status> {
     @Override
     public Lane lane() {
@@ -48,12 +55,13 @@ interface Step {
   /**
    * How a node's share of a stage stands.
    *
-   * @param small the last stage's whole output by bucket, if it is small enough to come at once
+   * @param small the last stage's whole output by the first bucket of each span, if it is small
+   *     enough to come at once
    */
   record Status(boolean done, long rows, @Nullable Map<Integer, List<byte[]>> small) {}
 
-  /** Asks for a bucket of a finished stage, from one of its blocks on. */
-  record Fetch(long job, int stage, int bucket, int from) implements Request<Blocks> {
+  /** Asks for about so many bytes of a finished stage's buckets, from one of their blocks on. */
+  record Fetch(long job, int stage, Span span, int from, int bytes) implements Request<Blocks> {
     @Override
     public Lane lane() {
       return Lane.BULK;

@@ -43,6 +43,9 @@ final class Worker {
   private final Loop loop;
   private final int threads;
 
+  /** Reads blocks, which may be on disk. */
+  private final Loop fetches;
+
   /** Shares block on the network, so they cannot run on loops. */
   private final ExecutorService pool =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("exchange-", 0).factory());
@@ -72,6 +75,7 @@ final class Worker {
     this.threads = threads;
     this.maxBusyShares = Math.max(MAX_YOUNG_SHARES, workspace.memoryBytes() / MEMORY_PER_SHARE);
     this.loop = host.loop("exchange");
+    this.fetches = host.loop("exchange-fetch");
   }
 
   void serve() {
@@ -80,8 +84,7 @@ final class Worker {
         Step.Start.class,
         loop,
         (_, stage) ->
-            caughtUp(stage.rows() == null ? 0 : stage.rows().ledgerIndex())
-                .thenComposeAsync(_ -> statusSoon(start(stage)), loop));
+            caughtUp(stage.ledgerIndex()).thenComposeAsync(_ -> statusSoon(start(stage)), loop));
     network.serve(Step.Ready.class, loop, (_, ready) -> caughtUp(ready.ledgerIndex()));
     network.serve(Step.Poll.class, loop, (_, poll) -> statusSoon(share(poll.job(), poll.stage())));
     network.serve(Step.Fetch.class, loop, (_, fetch) -> fetch(fetch));
@@ -182,7 +185,7 @@ final class Worker {
       throw lost();
     }
     return CompletableFuture.supplyAsync(
-        () -> share.output().read(fetch.bucket(), fetch.from()), pool);
+        () -> share.output().read(fetch.span(), fetch.from(), fetch.bytes()), fetches);
   }
 
   private void expire(long id) {

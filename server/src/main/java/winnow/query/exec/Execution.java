@@ -23,10 +23,14 @@ public final class Execution implements AutoCloseable {
   private final Compiler compiler;
   private final Constants constants;
   private final Scratch scratch;
+  private final WinnerSource winners;
+  private final long watermark;
   private final JoinTables tables = new JoinTables();
   private final AtomicInteger sharedIds = new AtomicInteger();
 
-  Execution(CallContext context, Scratch scratch) {
+  Execution(CallContext context, Scratch scratch, WinnerSource winners) {
+    this.winners = winners;
+    this.watermark = context.bindings().watermark();
     this.compiler = new Compiler(context);
     this.constants = new Constants(compiler);
     this.scratch = scratch;
@@ -68,7 +72,13 @@ public final class Execution implements AutoCloseable {
    * plan is run again, its inputs must give the same rows, except those with negative ids.
    */
   public Batches run(Plan plan, Function<Plan.Leaf, Batches> leaves) {
-    return new PlanRun(compiler, scratch, tables, leaves).start(plan);
+    return new PlanRun(
+            compiler,
+            scratch,
+            tables,
+            leaves,
+            (operator, losers) -> winners.run(operator, losers, this))
+        .start(plan);
   }
 
   public RowFilter filter(Expr condition) {
@@ -83,6 +93,10 @@ public final class Execution implements AutoCloseable {
   /** An aggregate that is fed by its caller. Its plan's input is not run. */
   public Aggregation aggregation(Plan.Aggregate aggregate) {
     return new HashAggregation(aggregate, compiler, scratch, 0);
+  }
+
+  public long watermark() {
+    return watermark;
   }
 
   public Scratch scratch() {

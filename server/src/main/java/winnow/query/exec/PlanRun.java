@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -28,10 +29,16 @@ final class PlanRun {
   private final Scratch scratch;
   private final JoinTables tables;
   private final Function<Plan.Leaf, Batches> leaves;
+  private final BiFunction<Plan.OnWinners, Batches, Batches> winners;
   private final Map<Integer, RowSpool> shared = new HashMap<>();
 
   PlanRun(
-      Compiler compiler, Scratch scratch, JoinTables tables, Function<Plan.Leaf, Batches> leaves) {
+      Compiler compiler,
+      Scratch scratch,
+      JoinTables tables,
+      Function<Plan.Leaf, Batches> leaves,
+      BiFunction<Plan.OnWinners, Batches, Batches> winners) {
+    this.winners = winners;
     this.compiler = compiler;
     this.scratch = scratch;
     this.tables = tables;
@@ -74,6 +81,7 @@ final class PlanRun {
                   Streams.concat(union.inputs().size(), i -> open(union.inputs().get(i)));
               case Plan.Window window -> window(window);
               case Plan.Shuffle shuffle -> open(shuffle.input());
+              case Plan.OnWinners operator -> winners.apply(operator, open(operator.input()));
               case Plan.Shared once -> spool(once).read();
             });
   }

@@ -27,6 +27,8 @@ public final class Workspace {
   private final Commons commons;
   private LongFunction<@Nullable Stamp> stamps = _ -> null;
 
+  private volatile WinnerSource winners = WinnerSource.NONE;
+
   public Workspace(Host host, Stamps times) {
     this(host);
     stamps = times::ofRow;
@@ -61,13 +63,18 @@ public final class Workspace {
     meters.gauge("winnow.exec.spilled.bytes", folder, SpillFolder::writtenBytes);
   }
 
+  /** The source itself reads through this workspace, so it comes later. */
+  public void findWinnersWith(WinnerSource source) {
+    winners = source;
+  }
+
   public long memoryBytes() {
     return shareBytes;
   }
 
   /** Starts one query's work on this node. It never blocks. */
   public Execution open(Bindings bindings) {
-    return new Execution(new CallContext(bindings, stamps), scratch());
+    return new Execution(new CallContext(bindings, stamps), scratch(), winners);
   }
 
   /** For work that computes no expression, such as planning. */

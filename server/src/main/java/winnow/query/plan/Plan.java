@@ -266,6 +266,40 @@ public sealed interface Plan {
     }
   }
 
+  /** An operator on losers that consults their winners, and so waits for other nodes. */
+  sealed interface OnWinners extends Plan {
+    Plan input();
+  }
+
+  /**
+   * Replaces the last columns, which are the table's key, by its winner's number, extent and
+   * offset.
+   */
+  record Locate(Plan input, Table table) implements OnWinners {
+    public static final List<Type> PLACE = List.of(Type.INT8, Type.INT8, Type.INT8);
+
+    /** How many columns come before the key, and so before the place. */
+    public int kept() {
+      return input.types().size() - table.key().size();
+    }
+
+    @Override
+    public List<Type> types() {
+      return Stream.concat(input.types().stream().limit(kept()), PLACE.stream()).toList();
+    }
+  }
+
+  /**
+   * Adds whether a located loser differs from its winner. The input ends with the loser's values of
+   * these columns of the table, and then the place.
+   */
+  record Compare(Plan input, Table table, List<Integer> columns) implements OnWinners {
+    @Override
+    public List<Type> types() {
+      return Stream.concat(input.types().stream(), Stream.of(Type.BOOL)).toList();
+    }
+  }
+
   default List<Plan> children() {
     List<Plan> children = new ArrayList<>();
     mapChildren(
@@ -330,6 +364,8 @@ public sealed interface Plan {
               expr.apply(p.residual));
       case Shared p -> new Shared(p.id, child.apply(p.input));
       case Shuffle p -> new Shuffle(child.apply(p.input), p.spread.map(expr));
+      case Locate p -> new Locate(child.apply(p.input), p.table);
+      case Compare p -> new Compare(child.apply(p.input), p.table, p.columns);
       case Union p -> new Union(p.inputs.stream().map(child).toList());
       case Window p ->
           new Window(

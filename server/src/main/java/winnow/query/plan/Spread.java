@@ -15,6 +15,18 @@ public sealed interface Spread {
   }
 
   /**
+   * Buckets that are stretches of the key index, so that each finds its winners in few shards.
+   *
+   * @param seed the cluster's, for hashing keys
+   */
+  record ByShard(long table, long seed, List<Expr> key) implements Spread {
+    @Override
+    public Spread map(UnaryOperator<Expr> change) {
+      return new ByShard(table, seed, Expr.map(key, change));
+    }
+  }
+
+  /**
    * Buckets that follow one another in an order.
    *
    * @param bounds the keys at which each bucket but the first starts, in that order

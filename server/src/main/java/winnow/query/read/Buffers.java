@@ -84,13 +84,15 @@ final class Buffers {
 
   /**
    * Pages of rows start small, since many readers want only the first few. Pages of groups start
-   * large, since each one repeats the common groups.
+   * large, since each one repeats the common groups. So do those for which a join's table is built
+   * anew.
    */
-  int pageBytes(int turn, boolean aggregates) {
+  int pageBytes(int turn, Fragment fragment) {
+    int steps = fragment.inputs().isEmpty() ? Math.min(turn, 3) : 3;
     int wanted =
-        aggregates
+        fragment.aggregates()
             ? MAX_GROUP_PAGE_BYTES
-            : Math.min(rowPageBytes, FIRST_PAGE_BYTES << (2 * Math.min(turn, 3)));
+            : Math.min(rowPageBytes, FIRST_PAGE_BYTES << (2 * steps));
     long free = budgetBytes - heldBytes - expectedBytes / 2;
     return Math.clamp(free / PAGES_IN_BUDGET, FIRST_PAGE_BYTES, wanted);
   }

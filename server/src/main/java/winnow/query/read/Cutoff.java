@@ -1,54 +1,83 @@
 package winnow.query.read;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import winnow.base.row.LongColumn;
+import winnow.base.row.Column;
 import winnow.base.row.Type;
+import winnow.query.plan.AggregateCall;
 import winnow.query.plan.Datum;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 import winnow.query.plan.SortKey;
+import winnow.rows.segment.Condition;
+import winnow.rows.segment.Segment;
 import winnow.rows.segment.Selection;
-import winnow.rows.segment.Supply;
 
 /**
  * Drops rows that cannot be among a top-N by their first sort key, before their other columns are
- * decoded. Each worker has its own, since its rows count only together.
+ * decoded. A minimum or maximum is a top-1. The bound that one worker finds serves all of a turn's,
+ * since the rows that beat it exist, whoever accounts for them. Safe from any thread.
  */
-final class Cutoff {
+public final class Cutoff {
+  private static final int SEED_ROWS = 2 * Segment.WINDOW_ROWS;
+
+  /** One worker's best rows so far. */
+  interface Best {
+    /** Those of the rows with these values that tie with the N-th best so far, or beat it. */
+    Selection select(Column values, Selection rows);
+  }
+
   private final int place;
   private final SortKey key;
-  private final Supply supply = Supply.reusing();
-
-  /** The best ranks so far, with the worst of them first. */
-  private final long[] heap;
-
-  private int size;
+  private final int wanted;
+  private final AtomicLong rank = new AtomicLong(Long.MIN_VALUE);
+  private final AtomicReference<byte @Nullable []> text = new AtomicReference<>();
 
   private Cutoff(int place, SortKey key, int wanted) {
     this.place = place;
     this.key = key;
-    this.heap = new long[wanted];
+    this.wanted = wanted;
   }
 
-  /** Null unless the plan is a top-N of a scan, first by a column of longs. */
+  /** Null unless the plan is a top-N of a scan, first by a column of longs or of plain bytes. */
   static @Nullable Cutoff of(Plan plan) {
-    if (!(plan instanceof Plan.Limit(Plan.Sort sort, Expr.Literal(Datum.Word(long wanted), _), _))
-        || wanted == 0
-        || sort.keys().isEmpty()) {
-      return null;
+    if (plan instanceof Plan.Limit(Plan.Sort sort, Expr.Literal(Datum.Word(long wanted), _), _)
+        && wanted > 0
+        && !sort.keys().isEmpty()) {
+      return of(sort.input(), sort.keys().getFirst(), Math.toIntExact(wanted));
     }
-    SortKey key = sort.keys().getFirst();
+    if (plan instanceof Plan.Aggregate(Plan input, List<Expr> keys, List<AggregateCall> calls, _)
+        && keys.isEmpty()
+        && calls.size() == 1) {
+      SortKey extreme = orderOf(calls.getFirst());
+      return extreme == null ? null : of(input, extreme, 1);
+    }
+    return null;
+  }
+
+  /** The order whose first row a call gives, if it is a minimum or a maximum of all rows. */
+  public static @Nullable SortKey orderOf(AggregateCall call) {
+    boolean greatest = call.function().equals("max");
+    return (greatest || call.function().equals("min")) && call.filter().equals(Expr.Literal.TRUE)
+        ? new SortKey(call.arguments().getFirst(), greatest, false)
+        : null;
+  }
+
+  private static @Nullable Cutoff of(Plan rows, SortKey key, int wanted) {
     Expr value = key.value();
-    Plan input = sort.input();
+    Plan input = rows;
     while (input instanceof Plan.Project project && value instanceof Expr.Ref column) {
       value = project.outputs().get(column.index());
       input = project.input();
     }
     return input instanceof Plan.Scan
             && value instanceof Expr.Ref(int place, Type type)
-            && type.form() == Type.Form.LONG
-            && !type.kind().isFloat()
-        ? new Cutoff(place, key, Math.toIntExact(wanted))
+            && (type.form() == Type.Form.LONG ? !type.kind().isFloat() : TextRange.suits(type))
+        ? new Cutoff(place, key, wanted)
         : null;
   }
 
@@ -57,74 +86,49 @@ final class Cutoff {
     return place;
   }
 
-  /** Arrays for one batch of the sort key. */
-  Supply supply() {
-    supply.takeBack();
-    return supply;
+  boolean takesNullsFirst() {
+    return key.nullsFirst();
   }
 
-  /** Those of the rows with these values that tie with the N-th best so far, or beat it. */
-  Selection select(LongColumn values, Selection selection) {
-    if (!mayChange(values)) {
-      return Selection.NONE;
-    }
-    int rows = values.size();
-
-    for (int i = 0; i < rows; i++) {
-      // Times tend to ascend, and the heap works least when the best come first.
-      long rank = rank(values, key.descending() ? rows - 1 - i : i);
-      if (size < heap.length || rank > heap[0]) {
-        offer(rank);
-      }
-    }
-    int[] places = new int[rows];
-    int count = 0;
-    for (int row = 0; row < rows; row++) {
-      if (size < heap.length || rank(values, row) >= heap[0]) {
-        places[count++] = row;
-      }
-    }
-    return selection.pick(places, count);
+  Best forWorker() {
+    return key.value().type().form() == Type.Form.LONG
+        ? new BestLongs(key, wanted, rank)
+        : new BestTexts(key, wanted, text);
   }
 
-  /** A quick test that most batches fail. */
-  private boolean mayChange(LongColumn column) {
-    if (size < heap.length || column.nulls() != null) {
-      return true;
+  /**
+   * What the values that are not NULL now have to meet, if they are longs and anything is known.
+   */
+  @Nullable Condition condition(int column) {
+    long least = rank.get();
+    if (least == Long.MIN_VALUE) {
+      return null;
     }
-    long[] values = column.values();
-    long flip = key.descending() ? 0 : -1;
-    long best = Long.MIN_VALUE;
-    for (int row = 0, rows = column.size(); row < rows; row++) {
-      best = Math.max(best, values[row] ^ flip);
-    }
-    return best >= heap[0];
+    return key.descending()
+        ? new Condition.Between(column, least, Long.MAX_VALUE)
+        : new Condition.Between(column, Long.MIN_VALUE, ~least);
   }
 
-  /** Greater for an earlier row. NULL may tie with a value, which only keeps more rows. */
-  private long rank(LongColumn values, int row) {
-    if (values.isNull(row)) {
-      return key.nullsFirst() ? Long.MAX_VALUE : Long.MIN_VALUE;
-    }
-    return key.descending() ? values.values()[row] : ~values.values()[row];
+  /** The same for text. */
+  TextRange range() {
+    return key.descending() ? new TextRange(text.get(), null) : new TextRange(null, text.get());
   }
 
-  private void offer(long rank) {
-    int at;
-    if (size < heap.length) {
-      for (at = size++; at > 0 && heap[(at - 1) / 2] > rank; at = (at - 1) / 2) {
-        heap[at] = heap[(at - 1) / 2];
-      }
-    } else {
-      at = 0;
-      for (int child = 1; child < size; at = child, child = 2 * at + 1) {
-        child += child + 1 < size && heap[child + 1] < heap[child] ? 1 : 0;
-        if (heap[child] >= rank) {
-          break;
-        }
-        heap[at] = heap[child];
-      }
+  /**
+   * Times and numbers tend to rise, so the greatest are sought in the newest pieces first, and each
+   * one's last rows go before it. The bound is then high from the start.
+   */
+  List<ReadPiece> arrange(List<ReadPiece> pieces) {
+    if (!key.descending()) {
+      return pieces;
     }
-    heap[at] = rank;
+    List<ReadPiece> arranged = new ArrayList<>();
+    for (ReadPiece piece : pieces.reversed()) {
+      int cut = piece.rows() > 2 * SEED_ROWS ? ExtentScan.windowOf(piece.end() - SEED_ROWS / 2) : 0;
+      Stream.of(piece.within(cut, piece.end()), piece.within(0, cut))
+          .filter(part -> !part.isEmpty())
+          .forEach(arranged::add);
+    }
+    return arranged;
   }
 }

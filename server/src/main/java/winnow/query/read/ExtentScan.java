@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,11 +51,13 @@ final class ExtentScan implements AutoCloseable {
 
   private final Store store;
   private final Tails tails;
+  private final KeyRanges keyRanges;
   private final LedgerState state;
   private final ScanRequest request;
   private final Pipeline pipeline;
   private final ReadPiece piece;
   private final long table;
+  private final boolean isFirstOfExtent;
   private @Nullable Copy copy;
   private @Nullable Source source;
   private int workers;
@@ -66,9 +69,12 @@ final class ExtentScan implements AutoCloseable {
       LedgerState state,
       ScanRequest request,
       Pipeline pipeline,
-      ReadPiece piece) {
+      ReadPiece piece,
+      boolean isFirstOfExtent) {
+    this.isFirstOfExtent = isFirstOfExtent;
     this.store = shared.store();
     this.tails = shared.tails();
+    this.keyRanges = shared.keyRanges();
     this.state = state;
     this.request = request;
     this.pipeline = pipeline;
@@ -142,7 +148,7 @@ final class ExtentScan implements AutoCloseable {
     }
     int end = to >= limit ? piece.end() : to;
     next = end;
-    boolean pruned = start == piece.start() && from >= limit;
+    boolean pruned = start == piece.start() && from >= limit && isFirstOfExtent;
     return new Morsel(
         this, source, pipeline, piece.within(start, end), from, Math.min(to, limit), pruned);
   }
@@ -226,7 +232,7 @@ final class ExtentScan implements AutoCloseable {
     Copy opened = copy();
     int from = firstRow(opened);
     int to = endRow(opened);
-    List<Condition> conditions = pipeline.pushdown().conditions();
+    List<Condition> conditions = conditionsFor(opened.rows());
     if (conditions.stream().anyMatch(condition -> rulesOut(condition, opened.rows()))) {
       return new Source(opened, Sieve.plain(opened.rows(), List.of()), from, from);
     }
@@ -238,6 +244,17 @@ final class ExtentScan implements AutoCloseable {
     } else {
       sieve = tails.sieve(state, piece.extent(), opened, conditions);
     }
+    if (pipeline.pagesByKey()
+        && opened.rows() instanceof Segment segment
+        && Morsel.isNarrow(segment)) {
+      sieve =
+          keyRanges.sieve(
+              piece.extent(),
+              segment,
+              pipeline.scan().table().key().getFirst(),
+              pipeline::wantedKeys,
+              sieve);
+    }
     int likely = 0;
     int end = Math.min(to, piece.end());
     for (int at = windowOf(Math.max(from, piece.start())); at < end; at += Segment.WINDOW_ROWS) {
@@ -245,6 +262,23 @@ final class ExtentScan implements AutoCloseable {
     }
     likelyRows = likely;
     return new Source(opened, sieve, from, to);
+  }
+
+  /** The filter's, and a top-N's bound so far, unless that would drop NULLs that come first. */
+  private List<Condition> conditionsFor(Rows rows) {
+    List<Condition> conditions = pipeline.pushdown().conditions();
+    Cutoff cutoff = pipeline.cutoff();
+    int column = cutoff == null ? -1 : pipeline.scan().columns().get(cutoff.place());
+    Condition bound =
+        cutoff == null || column < 0 || column >= rows.columnCount()
+            ? null
+            : cutoff.condition(column);
+    boolean keepsNulls = cutoff != null && cutoff.takesNullsFirst();
+    if (bound == null
+        || (keepsNulls && !(rows instanceof Segment segment && !segment.hasNulls(column)))) {
+      return conditions;
+    }
+    return Stream.concat(Stream.of(bound), conditions.stream()).toList();
   }
 
   /** A column that was added later is NULL here, so no row passes. */

@@ -28,7 +28,7 @@ final class Holder {
   private static final int MAX_DEFAULT_THREADS = 16;
 
   /** What all of a holder's turns use. */
-  record Shared(Host host, Store store, Workspace workspace, Tails tails) {}
+  record Shared(Host host, Store store, Workspace workspace, Tails tails, KeyRanges keyRanges) {}
 
   private final Shared shared;
   private final Ledger ledger;
@@ -41,7 +41,14 @@ final class Holder {
   private final Cache<Long, Boolean> cancelled;
 
   private Holder(Host host, Ledger ledger, Store store, Workspace workspace) {
-    this.shared = new Shared(host, store, workspace, new Tails(HeapShare.LOG_SUMMARIES.of(host)));
+    long summaryBytes = HeapShare.LOG_SUMMARIES.of(host);
+    this.shared =
+        new Shared(
+            host,
+            store,
+            workspace,
+            new Tails(summaryBytes * 3 / 4),
+            new KeyRanges(summaryBytes / 4));
     this.ledger = ledger;
     cancelled =
         Caffeine.newBuilder()
@@ -51,7 +58,8 @@ final class Holder {
             .build();
     int threads =
         host.settings()
-            .getInt(Setting.READ_THREADS, Math.clamp(host.cores() / 2, 1, MAX_DEFAULT_THREADS));
+            .getInt(
+                Setting.READ_THREADS, Math.min(Reads.coresForQueries(host), MAX_DEFAULT_THREADS));
     scans = new Scheduler(host, "scan", Math.max(1, threads));
     lookups = new Scheduler(host, "lookup", Math.max(1, threads / 2));
     tails = new Scheduler(host, "tail", Math.max(1, threads / 2));

@@ -49,11 +49,13 @@ final class Homes {
     if (segments.size() <= MAX_CHOSEN_SEGMENTS && extents.archiveOf(table).volumes().isEmpty()) {
       return segment -> requireNonNull(KNOWN.get(segments, Homes::choose).get(segment.id()));
     }
-    return segment -> {
-      int hash = Long.hashCode(segment.id() * 0x9E3779B97F4A7C15L);
-      return whole(
-          segment, startingAt(Math.floorMod(hash, segment.holders().size()), segment.holders()));
-    };
+    return segment -> whole(segment, byHash(segment.id(), segment.holders()));
+  }
+
+  /** An extent's holders, with the first that is its home in a table of very many segments. */
+  static List<Integer> byHash(long extent, List<Integer> holders) {
+    return startingAt(
+        Math.floorMod(Long.hashCode(extent * 0x9E3779B97F4A7C15L), holders.size()), holders);
   }
 
   private static ReadPlan.Part whole(Frozen segment, List<Integer> holders) {

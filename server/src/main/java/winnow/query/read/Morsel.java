@@ -10,7 +10,6 @@ import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.Column;
 import winnow.base.row.Effort;
-import winnow.base.row.LongColumn;
 import winnow.base.row.Type;
 import winnow.query.exec.RowFilter;
 import winnow.query.exec.Stride;
@@ -48,8 +47,9 @@ final class Morsel implements Batches {
   private final Losers losers;
   private final int[] tested;
   private BooleanSupplier pageIsFull = () -> false;
-  private @Nullable Cutoff cutoff;
+  private Cutoff.@Nullable Best best;
   private Supply supply = Supply.FRESH;
+  private final Supply keySupply = Supply.reusing();
   private @Nullable RowFilter residual;
 
   private Selection pending = Selection.NONE;
@@ -92,11 +92,12 @@ final class Morsel implements Batches {
   }
 
   /** Its rows, for a worker. They end early when the page is full. */
-  Batches until(BooleanSupplier full, @Nullable Cutoff best, Supply arrays, BatchPace ifCostly) {
+  Batches until(
+      BooleanSupplier full, Cutoff.@Nullable Best soFar, Supply arrays, BatchPace ifCostly) {
     pace = pipeline.isCostly() ? ifCostly : null;
     supply = arrays;
     pageIsFull = full;
-    cutoff = best;
+    best = soFar;
     return this;
   }
 
@@ -165,11 +166,13 @@ final class Morsel implements Batches {
     return Arrays.stream(pipeline.yielded()).allMatch(i -> types.get(i).form() == Type.Form.LONG);
   }
 
+  static boolean isNarrow(Segment segment) {
+    return segment.sizeBytes() / segment.rows() < WIDE_ROW_BYTES;
+  }
+
   /** A log's widths are unknown until some rows are read. */
   private boolean mayBeWide() {
-    boolean narrow =
-        source.copy().rows() instanceof Segment segment
-            && segment.sizeBytes() / segment.rows() < WIDE_ROW_BYTES;
+    boolean narrow = source.copy().rows() instanceof Segment segment && isNarrow(segment);
     return !narrow && pipeline.scan().types().stream().anyMatch(t -> t.form() == Type.Form.BYTES);
   }
 
@@ -214,7 +217,7 @@ final class Morsel implements Batches {
   private @Nullable Batch readWanted(Selection rows) {
     Selection left = rows;
     if (pipeline.scan().mode() == Plan.Mode.WINNERS) {
-      if (pushed && mayReorder && rows.end() - rows.first() == rows.count()) {
+      if (pushed && best == null && mayReorder && rows.end() - rows.first() == rows.count()) {
         Batch winners = losers.dropFrom(read(pipeline.yielded(), rows), rows);
         excluded += rows.count() - winners.rows();
         return winners.rows() == 0 ? null : winners;
@@ -229,13 +232,16 @@ final class Morsel implements Batches {
   }
 
   private @Nullable Batch readPassed(Selection rows) {
-    Selection best = rows;
-    if (cutoff != null) {
-      Batch keys = extent.read(source, new int[] {cutoff.place()}, rows, cutoff.supply());
-      best = cutoff.select((LongColumn) keys.column(0), rows);
-      batchRows = best.count() == 0 ? Math.min(2 * batchRows, Segment.WINDOW_ROWS) : batchRows;
+    Selection kept = rows;
+    Cutoff cutoff = pipeline.cutoff();
+    if (best != null && cutoff != null) {
+      keySupply.takeBack();
+      Batch keys = extent.read(source, new int[] {cutoff.place()}, rows, keySupply);
+      kept = best.select(keys.column(0), rows);
+      boolean grows = kept.count() == 0 && 2 * keys.sizeBytes() <= BATCH_BYTES;
+      batchRows = grows ? Math.min(2 * batchRows, Segment.WINDOW_ROWS) : batchRows;
     }
-    return best.count() == 0 ? null : read(pipeline.yielded(), best);
+    return kept.count() == 0 ? null : read(pipeline.yielded(), kept);
   }
 
   private @Nullable Batch readFiltered(Selection rows) {
@@ -257,7 +263,7 @@ final class Morsel implements Batches {
     if (count == 0) {
       return null;
     }
-    if (cutoff != null) {
+    if (best != null) {
       return readPassed(rows.pick(places, count));
     }
     int[] rest =

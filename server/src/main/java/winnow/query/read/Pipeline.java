@@ -26,6 +26,13 @@ final class Pipeline {
   private final Plan plan;
   private final @Nullable Totaling totaling;
   private final boolean costly;
+  private final @Nullable Cutoff cutoff;
+
+  /** Where the key's first column is among the scan's, and what the filter allows of it. */
+  private final int keyPlace;
+
+  private final TextRange allowedKeys;
+
   private int[] yielded = {};
 
   Pipeline(Fragment fragment, Execution execution) {
@@ -35,6 +42,9 @@ final class Pipeline {
     pushdown = Pushdown.of(scan);
     plan = narrow(fragment.plan());
     totaling = Totaling.of(fragment, pushdown, execution);
+    cutoff = fragment.sketch() == null ? Cutoff.of(fragment.plan()) : null;
+    keyPlace = scan.columns().indexOf(scan.table().key().getFirst());
+    allowedKeys = TextRange.implied(pushdown.residual(), keyPlace);
     costly = Stride.isNeededFor(List.of(pushdown.residual())) || isCostly(plan);
   }
 
@@ -46,6 +56,24 @@ final class Pipeline {
   /** Whether a few rows may take much memory or time. */
   boolean isCostly() {
     return costly;
+  }
+
+  @Nullable Cutoff cutoff() {
+    return cutoff;
+  }
+
+  /** Whether it wants only winners in a stretch of keys that start with text, or the first few. */
+  boolean pagesByKey() {
+    return scan.mode() == Plan.Mode.WINNERS
+        && keyPlace >= 0
+        && TextRange.suits(scan.types().get(keyPlace))
+        && (allowedKeys.isStretch() || (cutoff != null && cutoff.place() == keyPlace));
+  }
+
+  TextRange wantedKeys() {
+    return cutoff != null && cutoff.place() == keyPlace
+        ? allowedKeys.and(cutoff.range())
+        : allowedKeys;
   }
 
   @Nullable Totaling totaling() {

@@ -103,8 +103,7 @@ public record Pushdown(long firstSeq, long endSeq, List<Condition> conditions, E
   }
 
   private static @Nullable Condition anyOf(Expr operand, List<Expr> list, List<Integer> columns) {
-    Expr bare = operand instanceof Expr.Cast cast && keepsValues(cast) ? cast.operand() : operand;
-    if (!(bare instanceof Expr.Ref ref) || ref.type().kind().isFloat()) {
+    if (!(bare(operand) instanceof Expr.Ref ref) || ref.type().kind().isFloat()) {
       return null;
     }
     TreeSet<Long> longs = new TreeSet<>();
@@ -127,6 +126,11 @@ public record Pushdown(long firstSeq, long endSeq, List<Condition> conditions, E
     return isLong
         ? new Condition.AnyLong(column, longs.stream().mapToLong(Long::longValue).toArray())
         : new Condition.AnyBytes(column, List.copyOf(strings));
+  }
+
+  /** Without a cast that changes no value. */
+  static Expr bare(Expr operand) {
+    return operand instanceof Expr.Cast cast && keepsValues(cast) ? cast.operand() : operand;
   }
 
   private static boolean keepsValues(Expr.Cast cast) {

@@ -326,9 +326,7 @@ public final class Read implements AutoCloseable {
             ? shared.sizes().expectedBytes(fragment)
             : Integer.MAX_VALUE;
     int pageBytes =
-        Math.min(
-            buffers.pageBytes(attempt.turn, fragment.aggregates()),
-            PageSizes.allowedBytes(usualBytes));
+        Math.min(buffers.pageBytes(attempt.turn, fragment), PageSizes.allowedBytes(usualBytes));
     ScanRequest request =
         new ScanRequest(
             id,

@@ -26,11 +26,11 @@ public record ReadPiece(long extent, int[] ranges) {
     return new ReadPiece(extent, Arrays.copyOf(ranges, size));
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return ranges.length == 0;
   }
 
-  int start() {
+  public int start() {
     return ranges[0];
   }
 
@@ -38,7 +38,7 @@ public record ReadPiece(long extent, int[] ranges) {
     return ranges[ranges.length - 1];
   }
 
-  int rows() {
+  public int rows() {
     int rows = 0;
     for (int i = 0; i < ranges.length; i += 2) {
       rows += ranges[i + 1] - ranges[i];
@@ -50,7 +50,7 @@ public record ReadPiece(long extent, int[] ranges) {
     return other.minus(this).isEmpty();
   }
 
-  ReadPiece within(int from, int to) {
+  public ReadPiece within(int from, int to) {
     return merge(of(extent, from, to), (mine, theirs) -> mine && theirs);
   }
 
@@ -58,7 +58,7 @@ public record ReadPiece(long extent, int[] ranges) {
     return merge(other, (mine, theirs) -> mine && !theirs);
   }
 
-  ReadPiece plus(ReadPiece other) {
+  public ReadPiece plus(ReadPiece other) {
     return merge(other, (mine, theirs) -> mine || theirs);
   }
 

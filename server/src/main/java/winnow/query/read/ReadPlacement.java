@@ -17,6 +17,7 @@ final class ReadPlacement {
 
   private static final long SUSPECT = Long.MAX_VALUE / 2;
   private static final int FEW_NODES = 5;
+  private static final int SCATTERED_RANGES = 64;
   private static final int JOINED_EXTENTS = 4;
 
   /** In a large cluster, one node of a group is asked for up to this many times the small rows. */
@@ -26,12 +27,17 @@ final class ReadPlacement {
   static final class Need {
     final long extent;
     final int rows;
+
+    /** Few rows in many blocks cost as much as a scan, so they want the home's page cache. */
+    final boolean scattered;
+
     final List<Integer> failedOn = new ArrayList<>(0);
     List<Integer> holders;
 
     Need(ReadPlan.Part part) {
       extent = part.piece().extent();
       rows = part.piece().rows();
+      scattered = part.piece().ranges().length > 2 * SCATTERED_RANGES;
       holders = part.holders();
     }
 
@@ -75,10 +81,12 @@ final class ReadPlacement {
     }
     long groupRows = GROUP_EXTENTS * (long) smallRows;
     for (Need need : needs) {
-      if (rowsByGroup.getOrDefault(groupOf(need, seats), Long.MAX_VALUE) <= groupRows) {
+      if (!need.scattered
+          && rowsByGroup.getOrDefault(groupOf(need, seats), Long.MAX_VALUE) <= groupRows) {
         need.holders = placement.withOwnChoiceFirst(need.holders, groupOf(need, seats));
       }
-      boolean joins = need.rows <= smallRows && placement.placed.size() >= FEW_NODES;
+      boolean joins =
+          !need.scattered && need.rows <= smallRows && placement.placed.size() >= FEW_NODES;
       int node = placement.choose(need, local, joins ? JOINED_EXTENTS * (long) smallRows : 0);
       placement.placed.computeIfAbsent(node, _ -> new ArrayList<>()).add(need);
       if (node != Network.NOBODY) {

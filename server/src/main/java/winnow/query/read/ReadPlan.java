@@ -87,7 +87,12 @@ public record ReadPlan(
   /** The part of this plan in some extents. */
   public ReadPlan only(Set<Long> extents) {
     List<Part> kept = parts.stream().filter(part -> extents.contains(part.piece.extent())).toList();
-    return new ReadPlan(ledgerIndex, firstSeq, watermark, table, kept);
+    return with(kept);
+  }
+
+  /** The same read, of other rows. */
+  public ReadPlan with(List<Part> others) {
+    return new ReadPlan(ledgerIndex, firstSeq, watermark, table, others);
   }
 
   /** The rows that the key shards named. */
@@ -120,8 +125,8 @@ public record ReadPlan(
                 "the key index names extent " + extent + ", which is unknown");
           }
           int[] sorted = listed.stream().mapToInt(Integer::intValue).sorted().toArray();
-          int home = (int) (extent % holders.size());
-          parts.add(new Part(ReadPiece.at(extent, sorted), Homes.startingAt(home, holders)));
+
+          parts.add(new Part(ReadPiece.at(extent, sorted), Homes.byHash(extent, holders)));
         });
     return parts;
   }

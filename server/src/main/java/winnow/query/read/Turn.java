@@ -26,6 +26,11 @@ final class Turn {
   /** A turn ends after this much work for each thread, so an abandoned read soon stops. */
   private static final long TURN_MILLIS = 250;
 
+  /**
+   * Each page repeats the common groups or a whole sketch. A relay waits a little longer than this.
+   */
+  private static final long GROUPS_TURN_MILLIS = 500;
+
   /** It also ends at this age, before its coordinator would turn to another holder. */
   private static final long MAX_AGE_MILLIS = 1500;
 
@@ -49,7 +54,8 @@ final class Turn {
     final Sink sink = pipeline.sink(request.pageBytes());
     final BatchPace pace = new BatchPace(shared.host()::nowMillis, sink);
     final Supply supply = pipeline.supply();
-    final @Nullable Cutoff cutoff = Cutoff.of(request.fragment().plan());
+    final Cutoff.@Nullable Best best =
+        pipeline.cutoff() == null ? null : pipeline.cutoff().forWorker();
     final List<ReadPiece> covered = new ArrayList<>();
     final Set<Long> fruitful = new HashSet<>();
     ScanStats stats = ScanStats.ZERO;
@@ -87,6 +93,7 @@ final class Turn {
   private final ScanRequest request;
   private final Execution execution;
   private final Pipeline pipeline;
+  private final List<ReadPiece> pieces;
   private final CompletableFuture<Page> result = new CompletableFuture<>();
   private final AtomicLong pageBytes = new AtomicLong();
   private final long arrivalMillis;
@@ -114,6 +121,8 @@ final class Turn {
     ReadPlan.requireReadable(state, request.watermark(), request.fragment().scan().table().id());
     execution = shared.workspace().open(request.fragment().bindings());
     pipeline = new Pipeline(request.fragment(), execution);
+    pieces =
+        pipeline.cutoff() == null ? request.pieces() : pipeline.cutoff().arrange(request.pieces());
     long requestBytes = request.fragment().sizeBytes();
     if (requestBytes > SMALL_REQUEST_BYTES
         && !execution.scratch().reserve().tryRequire(requestBytes)) {
@@ -222,7 +231,7 @@ final class Turn {
     if (real) {
       enlist();
       pipeline.feed(
-          morsel.until(worker::mustStop, worker.cutoff, worker.supply, worker.pace), worker.sink);
+          morsel.until(worker::mustStop, worker.best, worker.supply, worker.pace), worker.sink);
     }
     worker.account(morsel.covered(), morsel.stats());
     return real;
@@ -250,9 +259,10 @@ final class Turn {
   }
 
   private @Nullable ExtentScan nextExtent() {
-    if (started.size() < request.pieces().size()) {
-      ReadPiece piece = request.pieces().get(started.size());
-      started.add(new ExtentScan(shared, state, request, pipeline, piece));
+    if (started.size() < pieces.size()) {
+      ReadPiece piece = pieces.get(started.size());
+      boolean first = started.isEmpty() || started.getLast().piece().extent() != piece.extent();
+      started.add(new ExtentScan(shared, state, request, pipeline, piece, first));
       return started.getLast();
     }
     ExtentScan longest = null;
@@ -273,7 +283,7 @@ final class Turn {
       return;
     }
     long likelyRows = 0;
-    boolean hasWork = started.size() < request.pieces().size();
+    boolean hasWork = started.size() < pieces.size();
     for (ExtentScan extent : started) {
       likelyRows += extent.likelyRows();
       hasWork |= extent.rowsLeft() > 0;
@@ -296,7 +306,8 @@ final class Turn {
 
     stopping |=
         full
-            || busyMillis >= TURN_MILLIS * scheduler.threads()
+            || busyMillis
+                >= (pipeline.aggregates() ? GROUPS_TURN_MILLIS : TURN_MILLIS) * scheduler.threads()
             || now - arrivalMillis >= MAX_AGE_MILLIS;
     return !stopping;
   }

@@ -138,6 +138,10 @@ public final class Segment implements Rows, AutoCloseable {
             .mayPass(onLongs);
   }
 
+  public boolean hasNulls(int position) {
+    return column(position).index().blocks().stream().anyMatch(ColumnIndex.Block::hasNulls);
+  }
+
   private List<Totals> openTotals() {
     Chunk list = footer.totals();
     return list == null ? List.of() : Totals.open(in, list, columns);

@@ -18,17 +18,9 @@ public final class Dictionaries {
 
   private Dictionaries() {}
 
-  /** Some rows of a batch, which keep no large dictionary alive. */
-  public static Batch gather(Batch batch, int[] rows) {
-    List<Column> columns = new ArrayList<>(batch.columns().size());
-    for (Column column : batch.columns()) {
-      Column picked = column.gather(rows, rows.length);
-      columns.add(
-          picked instanceof DictColumn coded && coded.dictionary().size() > SMALL
-              ? DictColumn.plain(coded)
-              : picked);
-    }
-    return new Batch(rows.length, columns);
+  /** Whether its codes are worth sending in place of its values. */
+  static boolean isSmall(DictColumn column) {
+    return column.dictionary().size() <= SMALL;
   }
 
   /** The batch with small dictionaries, for sending. */

@@ -29,27 +29,34 @@ public final class Partitioner {
 
   /** The rows of each part, ascending. The batch starts with the keys. */
   public int[][] split(Batch keys) {
+    return rowsByPart(partsOf(keys), parts);
+  }
+
+  /** The part of each row. The batch starts with the keys. */
+  public int[] partsOf(Batch keys) {
     long[] hashes = new long[keys.rows()];
     Arrays.fill(hashes, seed);
     for (int k = 0; k < types.size(); k++) {
       Column column = Canonical.of(keys.column(k), types.get(k));
       Hashes.fold(hashes, words(k, column), Vectors.nulls(column));
     }
+    int[] partOf = new int[hashes.length];
     for (int row = 0; row < hashes.length; row++) {
-      hashes[row] = ((hashes[row] >>> 32) * parts) >>> 32;
+      partOf[row] = (int) (((hashes[row] >>> 32) * parts) >>> 32);
     }
-    return rowsByPart(hashes, parts);
+    return partOf;
   }
 
-  static int[][] rowsByPart(long[] partOf, int parts) {
+  /** The rows of each part, ascending, given the part of each row. */
+  static int[][] rowsByPart(int[] partOf, int parts) {
     int[] counts = new int[parts];
-    for (long part : partOf) {
-      counts[(int) part]++;
+    for (int part : partOf) {
+      counts[part]++;
     }
     int[][] rows = new int[parts][];
     Arrays.setAll(rows, part -> new int[counts[part]]);
     for (int row = partOf.length - 1; row >= 0; row--) {
-      int part = (int) partOf[row];
+      int part = partOf[row];
       rows[part][--counts[part]] = row;
     }
     return rows;

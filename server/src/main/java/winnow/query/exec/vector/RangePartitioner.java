@@ -45,16 +45,16 @@ public final class RangePartitioner {
             : null;
   }
 
-  /** The rows of each part, ascending, given the values of their keys. */
-  public int[][] split(Batch keys) {
-    long[] parts = new long[keys.rows()];
+  /** The part of each row, given the values of its keys. */
+  public int[] partsOf(Batch keys) {
+    int[] parts = new int[keys.rows()];
     LongColumn first =
         firstBounds != null && keys.column(0) instanceof LongColumn longs ? longs : null;
     for (int row = 0; row < parts.length; row++) {
       int part = first == null || first.isNull(row) ? -1 : byFirstKey(first.values()[row] ^ flip);
       parts[row] = part >= 0 ? part : byAllKeys(keys, row);
     }
-    return Partitioner.rowsByPart(parts, bounds.rows() + 1);
+    return parts;
   }
 
   /** Negative if the value equals a bound's, so that later keys decide. */

@@ -1,0 +1,45 @@
+package winnow.query.engine;
+
+import java.util.List;
+import java.util.function.UnaryOperator;
+import winnow.query.plan.Expr;
+import winnow.query.plan.Plan;
+import winnow.query.read.Cutoff;
+
+/**
+ * Finds several minimums and maximums of a large table one by one, since each alone skips nearly
+ * all rows.
+ */
+final class Extremes {
+  private static final int MAX_CALLS = 2;
+  private static final int LEAST_TIMES_FEW_ROWS = 16;
+
+  private Extremes() {}
+
+  /** A filter might cost more than the values, and would be tested for each. */
+  static boolean areSoughtApart(Query query, Plan.Aggregate aggregate) {
+    return aggregate.keys().isEmpty()
+        && aggregate.calls().size() == MAX_CALLS
+        && aggregate.input() instanceof Plan.Scan scan
+        && Plans.isPlainScan(scan)
+        && scan.filter().equals(Expr.Literal.TRUE)
+        && aggregate.calls().stream()
+            .map(Cutoff::orderOf)
+            .allMatch(order -> order != null && order.value() instanceof Expr.Ref)
+        && Plans.tableRows(scan.table().id(), query.state())
+            >= (double) (LEAST_TIMES_FEW_ROWS * query.shared().shuffling().minRows());
+  }
+
+  static Plan apart(Plan.Aggregate aggregate, UnaryOperator<Plan> place) {
+    List<Plan> each =
+        aggregate.calls().stream()
+            .map(
+                call ->
+                    place.apply(
+                        new Plan.Aggregate(
+                            aggregate.input(), List.of(), List.of(call), aggregate.phase())))
+            .toList();
+    return new Plan.Join(
+        Plan.JoinKind.INNER, each.getFirst(), each.getLast(), List.of(), Expr.Literal.TRUE);
+  }
+}
