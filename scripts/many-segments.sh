@@ -39,7 +39,7 @@ for segments in "$@"; do
   have=$(sql "SELECT count(*) FROM t0")
   printf '%s\n' "INSERT INTO t:client_id VALUES (:n, date '2020-01-01' + :n / 100, 1);" '\set n :n + 1' >"$dir/script"
   [ "$have" -ge $each ] || pgbench -n -f "$dir/script" -D "n=$have" -c $tables -t $((each - have)) "$url" >/dev/null
-  until [ "$(sql "SELECT count(*) FROM sys.extents WHERE state <> 'frozen' AND rows > 0")" = 0 ]; do sleep 1; done
+  until [ "$(sql "SELECT count(*) FROM sys.extents WHERE state <> 'frozen' AND raw_rows > 0")" = 0 ]; do sleep 1; done
   down
   echo "$segments segments"
   start=$(millis)
