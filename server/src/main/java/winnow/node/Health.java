@@ -98,7 +98,7 @@ final class Health {
   /** Copies of extents and key shards that should be on nodes that are up, and are not. */
   long missingCopies(LedgerState state) {
     Cluster cluster = state.cluster();
-    int wanted = cluster.copies();
+    int wanted = RangePlacement.copies(cluster, host.settings());
     long missing = redundancy(state).missingCopies();
     for (KeyMap.Range range : state.keyMap().ranges()) {
       missing += Math.max(0, wanted - range.copies().stream().filter(cluster::isUp).count());
@@ -128,7 +128,7 @@ final class Health {
   }
 
   /** Whether voters and key shards are up where they belong, so that F nodes may fail. */
-  static boolean isSettled(Outlook outlook) {
+  boolean isSettled(Outlook outlook) {
     LedgerState state = outlook.state();
     Cluster cluster = state.cluster();
     return outlook.serves()
@@ -138,7 +138,7 @@ final class Health {
         && state.keyMap().ranges().stream()
             .flatMap(r -> r.copies().stream())
             .allMatch(cluster::isUp)
-        && RangePlacement.isSettled(state);
+        && RangePlacement.isSettled(state, RangePlacement.copies(cluster, host.settings()));
   }
 
   String alarms(Outlook outlook) {

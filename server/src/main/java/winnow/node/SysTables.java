@@ -85,7 +85,7 @@ final class SysTables {
             .number("repairing", o -> o.serves() ? health.redundancy(o.state()).repairing() : 0)
             .number("copies", o -> o.state().cluster().copies())
             .number("missing_copies", o -> health.missingCopies(o.state()))
-            .flag("settled", Health::isSettled)
+            .flag("settled", health::isSettled)
             .text("held_back_by", health::heldBackBy)
             .text("alarms", health::alarms),
         new Listing<>("tables", SysTables::tables)

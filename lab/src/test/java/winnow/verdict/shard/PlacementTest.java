@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.roaringbitmap.RoaringBitmap;
+import winnow.base.host.Settings;
 import winnow.base.row.Field;
 import winnow.base.row.Type;
 import winnow.cluster.ledger.CatalogCommand;
@@ -32,6 +33,8 @@ import winnow.rows.store.SeatPlan;
 
 class PlacementTest {
   private LedgerState state = LedgerState.EMPTY;
+
+  private Settings settings = new Settings(Map.of());
 
   /** How much of the hash space has been learned, counting each copy. */
   private long learned;
@@ -71,6 +74,22 @@ class PlacementTest {
     assertThat((double) learned / KeyMap.HASH_SPACE / state.cluster().copies())
         .isLessThan(2.5 * share);
     assertSpread(zones, 1.4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12,false", "60,false", "60,true"})
+  void rangesCanHaveFewerCopiesThanRowsAndGetThemBack(int nodes, boolean fromTheStart) {
+    Settings fewer = new Settings(Map.of("judge.copies", "3"));
+    settings = fromTheStart ? fewer : settings;
+    settled(nodes, 3);
+    settings = fewer;
+    join(nodes, nodes + 5, 3);
+    replan();
+    assertThat(copySets()).allMatch(copies -> copies.size() == 3);
+    assertThat(copySets().stream().flatMap(List::stream).distinct()).hasSize(nodes + 5);
+    settings = new Settings(Map.of());
+    replan();
+    assertThat(copySets()).allMatch(copies -> copies.size() == 5);
   }
 
   @Test
@@ -166,7 +185,7 @@ class PlacementTest {
     for (ShardCommand.Remap remap;
         (remap =
                 RangePlacement.next(
-                    state, Set.copyOf(state.keyMap().learners()), Set.of(), Set.of()))
+                    state, copies(), Set.copyOf(state.keyMap().learners()), Set.of(), Set.of()))
             != null; ) {
       for (KeyMap.Learner learner : remap.learners()) {
         learned += learner.to() - learner.from();
@@ -174,8 +193,12 @@ class PlacementTest {
       apply(remap);
       assertThat(++steps).isLessThan(200);
     }
-    assertThat(RangePlacement.isSettled(state)).isTrue();
+    assertThat(RangePlacement.isSettled(state, copies())).isTrue();
     return steps;
+  }
+
+  private int copies() {
+    return RangePlacement.copies(state.cluster(), settings);
   }
 
   private void assertSpread(int zones, double mostOverMean) {
@@ -200,7 +223,11 @@ class PlacementTest {
   }
 
   private void join(int nodes, int zones) {
-    for (int node = 1; node < nodes; node++) {
+    join(1, nodes, zones);
+  }
+
+  private void join(int first, int nodes, int zones) {
+    for (int node = first; node < nodes; node++) {
       apply(new MemberCommand.Join(node, place(node, zones)));
     }
   }
@@ -208,7 +235,9 @@ class PlacementTest {
   private void addRow() {
     apply(
         new CatalogCommand.CreateTable("t", List.of(new Field("id", Type.TEXT, true)), List.of(0)));
-    apply(new ExtentCommand.Open(state.index(), 1, state.keyMap().ranges().getFirst().copies()));
+    List<Integer> holders =
+        state.cluster().active().stream().map(Member::id).limit(state.cluster().copies()).toList();
+    apply(new ExtentCommand.Open(state.index(), 1, holders));
     apply(new OrderCommand.Advance(List.of(), List.of(new OrderCommand.Length(state.index(), 1))));
     apply(
         new OrderCommand.Advance(

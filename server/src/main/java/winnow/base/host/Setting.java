@@ -31,6 +31,13 @@ public enum Setting {
   INGEST_LINGER_MILLIS("ingest.lingerMillis", 8),
   INGEST_SLOW_MILLIS("ingest.slowMillis", 400),
   INGEST_TIMEOUT_MILLIS("ingest.timeoutMillis", 8_000),
+  /**
+   * The most copies of a key range, or 0 for as many as rows have. Three in place of five save two
+   * fifths of the keys' traffic, processor time, memory and disk. It is off because a range whose
+   * three nodes are lost stops the watermark until it is rebuilt from raw rows, where five outlive
+   * any four. Turn it on where that risk is worth the saving: journal/packed-keys.md.
+   */
+  JUDGE_COPIES("judge.copies", 0),
   JUDGE_DIRECT_NODES("judge.directNodes"),
   JUDGE_INBOX_BYTES("judge.inboxBytes"),
   JUDGE_OVERDUE_MILLIS("judge.overdueMillis", 150),

@@ -153,7 +153,8 @@ final class Placer {
       propose(new MemberCommand.Reseat(state.cluster().seats(), seats));
       return;
     }
-    Remap remap = RangePlacement.next(state, ready, unfit, large);
+    int copies = RangePlacement.copies(state.cluster(), context.host().settings());
+    Remap remap = RangePlacement.next(state, copies, ready, unfit, large);
     if (remap == null) {
       settledInputs = inputs;
       return;

@@ -15,6 +15,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import winnow.base.host.Setting;
+import winnow.base.host.Settings;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.KeyMap.Learner;
@@ -42,6 +44,7 @@ public final class RangePlacement {
   /** Keeps a shard's key log, and the disk that one merge needs, well within their limits. */
   private static final long MAX_ROWS_PER_RANGE = 250_000_000;
 
+  private static final int LEAST_COPIES = 3;
   private static final int MAX_LEARNERS_PER_NODE = 4;
 
   private final LedgerState state;
@@ -65,10 +68,10 @@ public final class RangePlacement {
 
   private final Map<Integer, Integer> learning = new HashMap<>();
 
-  private RangePlacement(LedgerState state, Set<Learner> ready, Set<Integer> unfit) {
+  private RangePlacement(LedgerState state, int copies, Set<Learner> ready, Set<Integer> unfit) {
     this.state = state;
     this.cluster = state.cluster();
-    this.wantedCopies = cluster.copies();
+    this.wantedCopies = copies;
     this.ready = ready;
     this.unfit = unfit;
     this.seating = Seating.of(cluster);
@@ -78,12 +81,23 @@ public final class RangePlacement {
     byLoad.forEach(node -> zones.add(member(node).place().zone()));
   }
 
-  /** Whether every range has its copies where they should be, and none is on the move. */
+  /** How many copies a range should have. Fewer than three could not outvote a wrong one. */
+  public static int copies(Cluster cluster, Settings settings) {
+    int most = settings.getInt(Setting.JUDGE_COPIES);
+    return most <= 0 ? cluster.copies() : Math.min(cluster.copies(), Math.max(LEAST_COPIES, most));
+  }
+
+  /** As {@link #isSettled(LedgerState, int)}, with as many copies as rows have. */
   public static boolean isSettled(LedgerState state) {
+    return isSettled(state, state.cluster().copies());
+  }
+
+  /** Whether every range has its copies where they should be, and none is on the move. */
+  public static boolean isSettled(LedgerState state, int copies) {
     return !state.keyMap().ranges().isEmpty()
         && state.keyMap().learners().isEmpty()
         && SeatPlan.next(state, Set.of()).equals(state.cluster().seats())
-        && next(state, Set.of(), Set.of(), Set.of()) == null;
+        && next(state, copies, Set.of(), Set.of(), Set.of()) == null;
   }
 
   /**
@@ -94,8 +108,8 @@ public final class RangePlacement {
    * @param large ranges to split whatever their width
    */
   static @Nullable Remap next(
-      LedgerState state, Set<Learner> ready, Set<Integer> unfit, Set<HashRange> large) {
-    RangePlacement plan = new RangePlacement(state, ready, unfit);
+      LedgerState state, int copies, Set<Learner> ready, Set<Integer> unfit, Set<HashRange> large) {
+    RangePlacement plan = new RangePlacement(state, copies, ready, unfit);
     KeyMap map = state.keyMap();
     if (plan.byLoad.isEmpty()) {
       return null;
@@ -117,7 +131,7 @@ public final class RangePlacement {
 
   private int wantedRanges() {
     long rows = state.extents().holderSets().stream().mapToLong(set -> set.sums().rows()).sum();
-    int nodes = homes.apply() ? homes.groups().size() * wantedCopies : byLoad.size();
+    int nodes = homes.apply() ? homes.groups().size() * cluster.copies() : byLoad.size();
     return (int) Math.max(Math.max(MIN_RANGES, nodes), rows / MAX_ROWS_PER_RANGE);
   }
 
@@ -127,10 +141,9 @@ public final class RangePlacement {
     for (int i = 0; i < count; i++) {
       List<Integer> copies = new ArrayList<>();
       if (homes.apply()) {
-        homes.groups().get(i / wantedCopies).stream()
-            .filter(this::isFit)
-            .limit(wantedCopies)
-            .forEach(copies::add);
+        List<Integer> group = new ArrayList<>(homes.groups().get(i / cluster.copies()));
+        Collections.rotate(group, wantedCopies < cluster.copies() ? i : 0);
+        group.stream().filter(this::isFit).limit(wantedCopies).forEach(copies::add);
       }
       for (Integer node;
           copies.size() < wantedCopies && (node = best(_ -> true, copies)) != null; ) {
@@ -164,8 +177,8 @@ public final class RangePlacement {
     if (learners.isEmpty() && homes.apply()) {
       homes.level(
           ranges,
-          group -> group.size() == wantedCopies && group.stream().allMatch(this::isAble),
-          this::gather);
+          group -> group.size() == cluster.copies() && group.stream().allMatch(this::isAble),
+          (range, group) -> gather(range, team(range, group)));
     } else if (learners.isEmpty()) {
       ranges.forEach(this::balance);
     }
@@ -218,10 +231,11 @@ public final class RangePlacement {
   private void makeUp(Range range) {
     List<Integer> kept = new ArrayList<>(range.copies());
     kept.removeIf(node -> !isFit(node));
-    gather(range, homes.of(range));
+    List<Integer> home = team(range, homes.of(range));
+    gather(range, home);
     kept.addAll(nodesOf(learners, range.from(), range.to()));
     // A member of the home group that is busy learning is worth waiting for.
-    for (int node : homes.of(range)) {
+    for (int node : home) {
       if (!kept.contains(node) && isFit(node) && member(node).takesCopies()) {
         kept.add(node);
       }
@@ -231,6 +245,22 @@ public final class RangePlacement {
       kept.add(node);
       enlist(node, range.from(), range.to());
     }
+  }
+
+  /** Those of a group who should be a range's copies, which may be fewer than all. */
+  private List<Integer> team(Range range, List<Integer> group) {
+    if (group.size() <= wantedCopies) {
+      return group;
+    }
+    return group.stream()
+        .sorted(
+            Comparator.comparing((Integer node) -> !isFit(node))
+                .thenComparing(node -> !range.copies().contains(node))
+                .thenComparing(
+                    node -> !learners.contains(new Learner(node, range.from(), range.to())))
+                .thenComparingLong(this::load))
+        .limit(wantedCopies)
+        .toList();
   }
 
   /** Has the members of a group learn a range, as far as they are able. */
