@@ -32,6 +32,27 @@ class WritingTest {
   }
 
   @Test
+  void holdersThatBuildTheirOwnSegmentsSendFewerBytesForTheSameCopies() {
+    assertThat(bytesToFreeze(true)).isLessThan(bytesToFreeze(false) * 2 / 3);
+  }
+
+  private static long bytesToFreeze(boolean ownBuilds) {
+    Rig rig =
+        new Rig(1, 3, Map.of("extent.rows", "40000", "freeze.ownBuilds", ownBuilds ? "1" : "0"));
+    rig.world.await(rig.write(rig.node(0), 39_999));
+    long before = bytesSent(rig);
+    rig.world.await(rig.write(rig.node(0), 1));
+    rig.world.runUntil(() -> rig.holdings().getFirst().isSegment(), 15_000);
+    long sent = bytesSent(rig) - before;
+    rig.settleAndCheck();
+    return sent;
+  }
+
+  private static long bytesSent(Rig rig) {
+    return rig.world.nodes().stream().mapToLong(node -> node.host().network().bytes()).sum();
+  }
+
+  @Test
   void acknowledgedRowsSurviveAPowerLossOfEveryNode() {
     for (int seed = 0; seed < 20; seed++) {
       Rig rig = new Rig(seed, 3, TINY_EXTENTS);

@@ -4,7 +4,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import winnow.base.host.Setting;
+import winnow.base.host.Settings;
+import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
 import winnow.rows.store.FileId;
 import winnow.rows.store.LocalStore;
 
@@ -19,7 +23,15 @@ final class Adoptions {
   private final SegmentWorkers workshop;
   private final Map<Work, CompletableFuture<Boolean>> underWay = new HashMap<>();
 
-  Adoptions(Ledger ledger, LocalStore store, SegmentWorkers workshop) {
+  /**
+   * Whether a holder other than the writer builds the segment from its own log in place of pulling
+   * it, which takes most segments off the links. It is off because building takes more CPU than
+   * pulling; turn it on where links are scarcer than cores. See journal/rows-once.md.
+   */
+  private final boolean buildsOwn;
+
+  Adoptions(Settings settings, Ledger ledger, LocalStore store, SegmentWorkers workshop) {
+    buildsOwn = settings.getLong(Setting.FREEZE_OWN_BUILDS) != 0;
     this.ledger = ledger;
     this.store = store;
     this.workshop = workshop;
@@ -33,15 +45,40 @@ final class Adoptions {
 
   private CompletableFuture<Boolean> adopt(int builder, Adopt request) {
     FileId file = request.segment().file();
+    CompletableFuture<Boolean> here =
+        store.shelf().hasSound(file, 0) ? CompletableFuture.completedFuture(true) : build(request);
     CompletableFuture<Boolean> durable =
-        store.shelf().hasSound(file, 0)
-            ? CompletableFuture.completedFuture(true)
-            : store.transfers().fetch(file, 0, List.of(builder), Long.MAX_VALUE);
+        here.thenCompose(
+            done ->
+                done ? here : store.transfers().fetch(file, 0, List.of(builder), Long.MAX_VALUE));
     if (!request.check()) {
       return durable.thenApply(_ -> false);
     }
     return durable
-        .thenCompose(_ -> ledger.await(state -> state.index() >= request.index(), CATCH_UP_MILLIS))
+        .thenCompose(_ -> stateFor(request))
         .thenCompose(state -> workshop.check(state, request.segment()));
+  }
+
+  /** Whether this node has built the very same file from its own log. */
+  private CompletableFuture<Boolean> build(Adopt request) {
+    if (!buildsOwn || workshop.isBehind()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    FileId file = request.segment().file();
+    return stateFor(request)
+        .thenCompose(
+            state -> {
+              Extent extent = state.extents().unfrozen().get(file.extent());
+              return extent != null
+                      && extent.writer() != ledger.self()
+                      && store.shelf().has(FileId.log(file.table(), file.extent()))
+                  ? workshop.buildFile(state, extent).thenApply(file::equals)
+                  : CompletableFuture.completedFuture(false);
+            })
+        .exceptionally(_ -> false);
+  }
+
+  private CompletableFuture<LedgerState> stateFor(Adopt request) {
+    return ledger.await(state -> state.index() >= request.index(), CATCH_UP_MILLIS);
   }
 }

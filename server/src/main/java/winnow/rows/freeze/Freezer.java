@@ -84,7 +84,8 @@ public final class Freezer {
   public static void start(Host host, Ledger ledger, LocalStore store) {
     Freezer freezer = new Freezer(host, ledger, store);
     Loop loop = freezer.loop;
-    host.network().serve(Adopt.class, loop, new Adoptions(ledger, store, freezer.workshop)::answer);
+    Adoptions adoptions = new Adoptions(host.settings(), ledger, store, freezer.workshop);
+    host.network().serve(Adopt.class, loop, adoptions::answer);
     host.network()
         .serve(
             Intends.class,

@@ -15,6 +15,7 @@ import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.LedgerState;
+import winnow.rows.segment.Rows;
 import winnow.rows.segment.Segment;
 import winnow.rows.segment.SegmentWriter;
 import winnow.rows.store.Copy;
@@ -45,37 +46,47 @@ final class SegmentWorkers {
     return workers.size();
   }
 
+  /** Whether new work would wait behind more than one other task. */
+  boolean isBehind() {
+    return workers.stream().allMatch(worker -> worker.tasks.get() > 1);
+  }
+
   /** Builds a finished extent's segment from this node's log, and makes it durable. */
   CompletableFuture<Built> build(LedgerState state, Extent extent) {
     return run(
         () -> {
-          store.health().reserve(0);
-          try (Copy log = store.open(state, extent.table(), extent.id());
-              Draft draft = store.shelf().draft()) {
-            Table table = state.catalog().table(extent.table());
-            List<Type> types = table == null ? List.of() : table.types();
-            long checksum =
-                SegmentWriter.write(
-                    log.rows() instanceof LogReader reader ? reader.onePass() : log.rows(),
-                    extent.rows(),
-                    types,
-                    extent.key(),
-                    log.seqs(),
-                    log.losers(),
-                    draft);
-            FileId file = FileId.segment(extent.table(), extent.id(), checksum);
-            store.shelf().install(draft, file);
-            try (Copy segment = store.open(file)) {
-              return Built.of(file, segment, table);
-            }
-          } catch (UncheckedIOException failure) {
-            store.health().failed(failure);
-            throw failure;
-          } catch (WinnowException failure) {
-            findDamage(FileId.log(extent.table(), extent.id()), extent, failure);
-            throw failure;
+          FileId file = write(state, extent);
+          try (Copy segment = store.open(file)) {
+            return Built.of(file, segment, state.catalog().table(extent.table()));
           }
         });
+  }
+
+  /** As {@link #build}, for a holder that need not describe it. */
+  CompletableFuture<FileId> buildFile(LedgerState state, Extent extent) {
+    return run(() -> write(state, extent));
+  }
+
+  private FileId write(LedgerState state, Extent extent) {
+    store.health().reserve(0);
+    try (Copy log = store.open(state, extent.table(), extent.id());
+        Draft draft = store.shelf().draft()) {
+      Table table = state.catalog().table(extent.table());
+      List<Type> types = table == null ? List.of() : table.types();
+      Rows rows = log.rows() instanceof LogReader reader ? reader.onePass() : log.rows();
+      long checksum =
+          SegmentWriter.write(
+              rows, extent.rows(), types, extent.key(), log.seqs(), log.losers(), draft);
+      FileId file = FileId.segment(extent.table(), extent.id(), checksum);
+      store.shelf().install(draft, file);
+      return file;
+    } catch (UncheckedIOException failure) {
+      store.health().failed(failure);
+      throw failure;
+    } catch (WinnowException failure) {
+      findDamage(FileId.log(extent.table(), extent.id()), extent, failure);
+      throw failure;
+    }
   }
 
   /**
