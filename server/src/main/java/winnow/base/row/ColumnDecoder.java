@@ -70,6 +70,14 @@ public final class ColumnDecoder {
     this.sink = sink;
   }
 
+  /** Whether the column that starts at {@code at} has a {@link ValuePacking}. */
+  public static boolean isPacked(byte[] bytes, int at) {
+    int form = bytes[at] & (ColumnEncoder.HAS_NULLS - 1);
+    return form == ColumnEncoder.PLANES
+        || form == ColumnEncoder.COMPRESSED
+        || form == ColumnEncoder.HEX;
+  }
+
   /** Rows {@code [from, to)} of the column of {@code rows} rows that starts at {@code at}. */
   public static Column decode(byte[] bytes, int at, int rows, int from, int to) {
     Layout layout = Layout.of(bytes, at, rows);

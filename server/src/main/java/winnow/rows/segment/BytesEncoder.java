@@ -13,6 +13,8 @@ final class BytesEncoder {
   /** Packing takes two more copies, which one huge value must not cost. */
   private static final int MAX_PACKED_BYTES = 1 << 20;
 
+  private static final int LEAST_ADOPTED_BYTES = 64 << 10;
+
   private final LongEncoder lengthEncoder;
   private final long[] numbers = new long[Segment.WINDOW_ROWS];
 
@@ -44,6 +46,18 @@ final class BytesEncoder {
     if (words > MAX_WORDS ? !putPacked(column, limit, out) : out.position() >= limit) {
       putRaw(column, out.position(start));
     }
+  }
+
+  /** Appends long values that a log has packed already. */
+  void encodePacked(BytesColumn column, byte[] packed, ByteBuffer out) {
+    encodeLengths(column, out);
+    out.put(BytesBlock.PACKED).put(packed);
+  }
+
+  /** Whether {@link #encode} would pack them as a log does, and they fill a fair block. */
+  static boolean areLong(BytesColumn column) {
+    int bytes = payloadBytes(column);
+    return bytes >= LEAST_ADOPTED_BYTES && bytes / column.size() > MAX_WORDS * Long.BYTES;
   }
 
   /** Packs long values as a log does, if they then end before the limit. */

@@ -40,6 +40,7 @@ final class ColumnWriter {
   private @Nullable ValueFilter filter;
   private int codedBlocks;
   private int written;
+  private boolean afterLongValues;
 
   private ColumnWriter(
       Rows source,
@@ -73,6 +74,9 @@ final class ColumnWriter {
   private Chunk write() {
     boolean isBytes = false;
     while (written < rows) {
+      if (afterLongValues && adoptPacked()) {
+        continue;
+      }
       Column values = source.readWithin(column, written, windowEnd(), BLOCK_BYTES).column(0);
       isBytes = !(values instanceof LongColumn);
       if (isBytes) {
@@ -134,11 +138,34 @@ final class ColumnWriter {
       codedBlocks++;
     } else {
       bytes.encode(values, buffer);
-      for (int row = 0; role != Role.WHOLE_KEY && row < values.size(); row++) {
-        filter().add(ValueFilter.hash(values.data(), values.offsets()[row], values.length(row)));
-      }
+      addToFilter(values);
+      afterLongValues |= BytesEncoder.areLong(values);
     }
     addBlock(buffer, values.size());
+  }
+
+  /** Takes over a log's block of long values as it is, since packing them is most of their cost. */
+  private boolean adoptPacked() {
+    Rows.Packed packed = source.packedFrom(column[0], written);
+    if (packed == null || packed.end() > windowEnd()) {
+      return false;
+    }
+    BytesColumn values = (BytesColumn) source.read(column, written, packed.end()).column(0);
+    if (!BytesEncoder.areLong(values) || !isTidy(values)) {
+      afterLongValues = false;
+      return false;
+    }
+    ByteBuffer buffer = out.scratch(LongEncoder.MAX_BYTES + 1 + packed.bytes().length);
+    bytes.encodePacked(values, packed.bytes(), buffer);
+    addToFilter(values);
+    addBlock(buffer, values.size());
+    return true;
+  }
+
+  private void addToFilter(BytesColumn values) {
+    for (int row = 0; role != Role.WHOLE_KEY && row < values.size(); row++) {
+      filter().add(ValueFilter.hash(values.data(), values.offsets()[row], values.length(row)));
+    }
   }
 
   private void addBlock(ByteBuffer content, int count) {
@@ -163,16 +190,21 @@ final class ColumnWriter {
   /** Plain bytes in which a NULL has none, so that equal rows give equal files. */
   private static BytesColumn normalized(Column values) {
     BytesColumn plain = DictColumn.plain(values);
-    boolean tidy = true;
-    for (int row = 0; plain.nulls() != null && tidy && row < plain.size(); row++) {
-      tidy = !plain.isNull(row) || plain.length(row) == 0;
-    }
-    if (tidy) {
+    if (isTidy(plain)) {
       return plain;
     }
     ColumnBuilder builder = new ColumnBuilder(Type.Form.BYTES, plain.size());
     builder.addAll(plain, 0, plain.size());
     return (BytesColumn) builder.build();
+  }
+
+  private static boolean isTidy(BytesColumn values) {
+    for (int row = 0; values.nulls() != null && row < values.size(); row++) {
+      if (values.isNull(row) && values.length(row) > 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static BytesColumn slice(BytesColumn values, int from, int to) {

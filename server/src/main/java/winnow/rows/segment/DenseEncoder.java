@@ -82,13 +82,15 @@ public final class DenseEncoder {
   }
 
   private boolean addCoded(BytesColumn values) {
-    DictionaryBuilder dictionary =
-        new DictionaryBuilder(Math.min(MAX_ENTRIES, rows / ROWS_PER_ENTRY));
+    int most = Math.min(MAX_ENTRIES, rows / ROWS_PER_ENTRY);
+    DictionaryBuilder dictionary = new DictionaryBuilder();
+    dictionary.limit(Math.min(most, SAMPLE_ROWS / 2));
     BytesColumn sample =
         new BytesColumn(values.data(), values.offsets(), values.nulls(), SAMPLE_ROWS);
-    if (!dictionary.add(sample, new long[SAMPLE_ROWS]) || dictionary.size() > SAMPLE_ROWS / 2) {
+    if (!dictionary.add(sample, numbers)) {
       return false;
     }
+    dictionary.limit(most);
     if (!dictionary.add(values, numbers) || dictionary.size() == 0) {
       return false;
     }

@@ -28,21 +28,18 @@ final class DictionaryBuilder {
    * For each slot, the value's first 8 bytes and then, under its code + 1, 40 bits that stand for
    * the rest. They are the rest itself for a value of up to 12 bytes, which so needs no comparison.
    */
-  private long[] slots = new long[256 * SLOT_LONGS];
+  private long[] slots = new long[128 * SLOT_LONGS];
 
-  private int[] offsets = new int[256];
-  private byte[] data = new byte[4096];
+  private int[] offsets = new int[32];
+  private byte[] data = new byte[512];
   private int[] misses = {};
   private int size;
   private long rowsSeen;
-  private final int maxEntries;
+  private int maxEntries = MAX_ENTRIES;
 
-  DictionaryBuilder() {
-    this(MAX_ENTRIES);
-  }
-
-  DictionaryBuilder(int maxEntries) {
-    this.maxEntries = maxEntries;
+  /** Lowers or raises the most entries that it takes. */
+  void limit(int entries) {
+    maxEntries = entries;
   }
 
   /**

@@ -1,5 +1,6 @@
 package winnow.rows.segment;
 
+import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 
 /**
@@ -24,6 +25,14 @@ public interface Rows {
    */
   default Batch readWithin(int[] columns, int from, int to, long bytes) {
     return read(columns, from, to);
+  }
+
+  /** Rows up to {@code end}, as {@link winnow.base.row.ColumnEncoder#tight} packed them. */
+  record Packed(int end, byte[] bytes) {}
+
+  /** What a log has packed in a block that begins at this row, or else null. */
+  default @Nullable Packed packedFrom(int column, int from) {
+    return null;
   }
 
   /** The rows at {@code offsets[0..count)}, which ascend. */

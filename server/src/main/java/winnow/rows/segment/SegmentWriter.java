@@ -12,8 +12,9 @@ public final class SegmentWriter {
 
   /**
    * Writes the source's first rows to an empty file, which the caller syncs and closes. Equal rows
-   * give equal bytes, however the source holds them. It reads one column at a time, and needs about
-   * 16 MB at most, and a byte a row.
+   * give equal bytes, except that blocks of long values follow those of a log, which are the same
+   * on every holder. It reads one column at a time, and needs about 16 MB at most, a byte a row,
+   * and three times the widest value.
    *
    * @param types of the table's columns, which decide what gets {@link Totals}
    * @param key positions of the table's key columns

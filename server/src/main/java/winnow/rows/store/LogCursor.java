@@ -2,8 +2,10 @@ package winnow.rows.store;
 
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import winnow.base.host.DiskFile;
 import winnow.base.host.Shortage;
+import winnow.base.row.ColumnDecoder;
 import winnow.base.row.ColumnSink;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -103,6 +105,18 @@ final class LogCursor {
     int start = load(column);
     decoder.pick(sink, current, start, block.rows(), offsets, from, to, block.firstRow());
     current = NOTHING;
+  }
+
+  /** A column of this block, unless its values lie there as they are, or are huge. */
+  byte @Nullable [] copyIfPacked(int column) {
+    int length = block.columnEnd(column) - block.columnStart(column);
+    if (length > LogBlock.MAX_BYTES) {
+      return null;
+    }
+    int start = load(column);
+    return ColumnDecoder.isPacked(current, start)
+        ? Arrays.copyOfRange(current, start, start + length)
+        : null;
   }
 
   /** This block, in an array of its own. */

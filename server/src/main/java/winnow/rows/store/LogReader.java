@@ -91,6 +91,15 @@ public final class LogReader implements Rows {
     return batch(sinks, count);
   }
 
+  @Override
+  public @Nullable Packed packedFrom(int column, int from) {
+    LogCursor cursor = take(from + 1);
+    LogBlock block = cursor.seek(from);
+    byte[] bytes = block.firstRow() == from ? cursor.copyIfPacked(column) : null;
+    idle.set(cursor);
+    return bytes == null ? null : new Packed(block.endRow(), bytes);
+  }
+
   private LogCursor take(int rows) {
     LogCursor cursor = idle.getAndSet(null);
     return cursor != null && cursor.rows() >= rows ? cursor : log.cursor();
