@@ -123,10 +123,14 @@ final class Feed {
       sent.waits = phase.waitsOf(feed, rows.rows());
       unseen.add(sent);
       long failures = client.failures();
+      long sentNanos = System.nanoTime();
       long acknowledged = client.insisting(connection -> attempt(way, connection, table));
       sent.acknowledgedNanos = System.nanoTime();
       acknowledgedWinners.set(feed, sent.winnersAfter);
       sent.waits.forEach(w -> sent.recordSinceDue(w.dueToAcknowledged, sent.acknowledgedNanos));
+      if (count <= Waits.SMALL_ROWS) {
+        sent.waits.forEach(w -> w.smallStatements.record(sent.acknowledgedNanos - sentNanos, 1));
+      }
       figures.rowsSentAgain.add((client.failures() - failures) * sent.rows);
       figures.statements.increment();
       if (acknowledged != sent.rows) {

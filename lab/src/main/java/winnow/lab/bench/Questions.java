@@ -46,6 +46,7 @@ final class Questions {
   private final int[] feeds;
   private final Queue<Answer> answers = new ConcurrentLinkedQueue<>();
   private Tail.Cut base;
+  private Oracle oracle;
 
   Questions(
       Workload workload, IntToLongFunction readableWinners, Figures figures, int parts, int part) {
@@ -59,6 +60,13 @@ final class Questions {
             .filter(f -> workload.tableOf(f) == 0)
             .toArray();
     base = new Tail.Cut(0, new long[workload.shape().feeds()]);
+    oracle = new Oracle(workload, base.winners(), _ -> false);
+  }
+
+  /** The job works out the answers for the history, and is meant to run while that is loaded. */
+  Crew.Job expectHistory(long rows) {
+    oracle = new Oracle(workload, workload.winnersBefore(rows), day -> day % parts == part);
+    return oracle::prepare;
   }
 
   /** No question is asked before this, so the checks need not count the history again. */
@@ -179,7 +187,7 @@ final class Questions {
       long[] seen = cuts.getOrDefault(answer.watermark(), cut);
       questions.add(new Oracle.Question(answer.report(), answer.argument(), seen));
     }
-    Map<Oracle.Question, Digest> expected = Oracle.answer(workload, questions);
+    Map<Oracle.Question, Digest> expected = oracle.answer(questions);
     for (int i = 0; i < kept.size(); i++) {
       Answer answer = kept.get(i);
       String what =

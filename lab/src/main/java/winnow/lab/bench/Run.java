@@ -114,6 +114,7 @@ final class Run {
     play(
         () -> {
           if (traffic.history > 0) {
+            crew.start("oracle", questions.expectHistory(traffic.history));
             send(traffic.historyPhase(), false);
             questions.beginAt(tails.getFirst().seen());
           }

@@ -11,11 +11,16 @@ import winnow.lab.larchmere.Report;
 /** How long rows and reports took in one stretch of a run. */
 final class Waits {
   static final long PROMISE_MILLIS = 5000;
+  static final int SMALL_ROWS = 200;
   private static final double HELD_PERCENT = 99.9;
 
   final Latency dueToAcknowledged = new Latency();
   final Latency acknowledgedToReadable = new Latency();
   final Latency dueToReadable = new Latency();
+
+  /** From sent to acknowledged, once for each statement of up to {@link #SMALL_ROWS} rows. */
+  final Latency smallStatements = new Latency();
+
   private final List<Latency> reports = Stream.of(Report.values()).map(_ -> new Latency()).toList();
 
   /** Rows that were due over 5 s ago and were not seen, whether or not they were ever sent. */
@@ -38,7 +43,7 @@ final class Waits {
 
   private List<Latency> all() {
     List<Latency> all = new ArrayList<>(reports);
-    all.addAll(List.of(dueToAcknowledged, acknowledgedToReadable, dueToReadable));
+    all.addAll(List.of(dueToAcknowledged, acknowledgedToReadable, dueToReadable, smallStatements));
     return all;
   }
 
@@ -67,6 +72,10 @@ final class Waits {
       if (of(report).count() > 0) {
         Figures.label(report.title()).printf("%s (%d)%n", of(report), of(report).count());
       }
+    }
+    if (paced && smallStatements.count() > 0) {
+      Figures.label("a small statement")
+          .printf("%s (%d)%n", smallStatements, smallStatements.count());
     }
     Figures.label(paced ? "due to acknowledged" : "sent to acknowledged")
         .printf("%s%n", dueToAcknowledged);

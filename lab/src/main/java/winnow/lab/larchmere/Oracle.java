@@ -6,10 +6,14 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * The generator's own answers to R1, R2, R3 and R5.
@@ -34,42 +38,100 @@ public final class Oracle {
    */
   public record Question(Report report, int argument, long[] cut) {}
 
-  private Oracle() {}
+  private record WholeDay(int day, Report report) {}
+
+  private final Workload workload;
+  private final long[] history;
+  private final long[] historyTotals = newTotals();
+  private final Map<WholeDay, Digest> wholeDays = new ConcurrentHashMap<>();
+  private final Queue<ForkJoinTask<?>> unbegun = new ConcurrentLinkedQueue<>();
+  private final List<ForkJoinTask<?>> groundwork = new ArrayList<>();
+
+  /**
+   * @param history winners of each feed that every question will see
+   * @param likelyDays the days of the history that are worth working out before they are asked for
+   */
+  public Oracle(Workload workload, long[] history, IntPredicate likelyDays) {
+    this.workload = workload;
+    this.history = history;
+    for (Piece piece : pieces(new long[history.length], history)) {
+      groundwork.add(ForkJoinTask.adapt(() -> addToHistory(piece)));
+    }
+    int days =
+        IntStream.range(0, history.length).map(f -> workload.dayOf(f, history[f])).min().orElse(0);
+    IntStream.range(0, days)
+        .filter(likelyDays)
+        .forEach(day -> groundwork.add(ForkJoinTask.adapt(() -> addWholeDay(day))));
+    unbegun.addAll(groundwork);
+  }
+
+  public static Map<Question, Digest> answer(Workload workload, List<Question> questions) {
+    return new Oracle(workload, new long[workload.shape().feeds()], _ -> false).answer(questions);
+  }
+
+  /** Sweeps the history, which is work that {@link #answer} then has less of. Any thread may. */
+  public void prepare() {
+    for (ForkJoinTask<?> task = unbegun.poll(); task != null; task = unbegun.poll()) {
+      task.quietlyInvoke();
+    }
+  }
+
+  private void addToHistory(Piece piece) {
+    long[] totals = newTotals();
+    add(
+        piece.feed(),
+        piece.from(),
+        Math.min(history[piece.feed()], piece.from() + PIECE_ROWS),
+        totals);
+    synchronized (historyTotals) {
+      Arrays.setAll(historyTotals, i -> historyTotals[i] + totals[i]);
+    }
+  }
+
+  private void addWholeDay(int day) {
+    DayTotals totals = new DayTotals(workload, day, true);
+    totals.advanceTo(history);
+    for (Report report : List.of(Report.R2, Report.R3)) {
+      wholeDays.put(new WholeDay(day, report), totals.answer(report));
+    }
+  }
 
   /** The cuts must form a chain: of any two, one is nowhere shorter than the other. */
-  public static Map<Question, Digest> answer(Workload workload, List<Question> questions) {
+  public Map<Question, Digest> answer(List<Question> questions) {
+    IntStream.range(0, daysAtOnce()).parallel().forEach(_ -> prepare());
+    groundwork.forEach(ForkJoinTask::join);
+    Map<Question, Digest> answers = new ConcurrentHashMap<>();
     Map<Question, Long> sizes = new HashMap<>();
     questions.forEach(question -> sizes.put(question, Arrays.stream(question.cut()).sum()));
     List<Question> overHistory = new ArrayList<>();
     Map<Integer, List<Question>> byDay = new HashMap<>();
     for (Question question :
         sizes.keySet().stream().sorted(Comparator.comparing(sizes::get)).toList()) {
-      if (question.report().isForOneDay()) {
+      Digest known = wholeDays.get(new WholeDay(question.argument(), question.report()));
+      if (known != null) {
+        answers.put(question, known);
+      } else if (question.report().isForOneDay()) {
         byDay.computeIfAbsent(question.argument(), _ -> new ArrayList<>()).add(question);
       } else {
         overHistory.add(question);
       }
     }
-    Map<Question, Digest> answers = new ConcurrentHashMap<>();
-    sweepHistory(workload, overHistory, answers);
-    Runtime runtime = Runtime.getRuntime();
-    long fitting =
-        runtime.maxMemory()
-            / 2
-            / Math.min(workload.shape().rowsPerDay(), DayTotals.ROWS_WITH_ALL_PAIRS)
-            / BYTES_PER_ROW_OF_DAY;
-    int daysAtOnce = Math.clamp(fitting, 1, runtime.availableProcessors());
-    try (ForkJoinPool pool = new ForkJoinPool(daysAtOnce)) {
-      pool.submit(
-              () ->
-                  byDay.values().parallelStream().forEach(day -> sweepDay(workload, day, answers)))
+    sweepHistory(overHistory, answers);
+    try (ForkJoinPool pool = new ForkJoinPool(daysAtOnce())) {
+      pool.submit(() -> byDay.values().parallelStream().forEach(day -> sweepDay(day, answers)))
           .join();
     }
     return answers;
   }
 
-  private static void sweepDay(
-      Workload workload, List<Question> day, Map<Question, Digest> answers) {
+  private int daysAtOnce() {
+    Runtime runtime = Runtime.getRuntime();
+    long rows = Math.min(workload.shape().rowsPerDay(), DayTotals.ROWS_WITH_ALL_PAIRS);
+    long fitting = runtime.maxMemory() / 2 / rows / BYTES_PER_ROW_OF_DAY;
+    return Math.clamp(fitting, 1, runtime.availableProcessors());
+  }
+
+  private void sweepDay(List<Question> day, Map<Question, Digest> answers) {
     boolean netting = day.stream().anyMatch(question -> question.report() == Report.R3);
     DayTotals totals = new DayTotals(workload, day.getFirst().argument(), netting);
     for (Question question : day) {
@@ -78,19 +140,24 @@ public final class Oracle {
     }
   }
 
-  private static void sweepHistory(
-      Workload workload, List<Question> questions, Map<Question, Digest> answers) {
-    AtomicLongArray sums = new AtomicLongArray(3 * questions.size());
+  private static List<Piece> pieces(long[] from, long[] to) {
     List<Piece> pieces = new ArrayList<>();
-    long[] longest = questions.isEmpty() ? new long[0] : questions.getLast().cut();
-    for (int feed = 0; feed < longest.length; feed++) {
-      for (long from = 0; from < longest[feed]; from += PIECE_ROWS) {
-        pieces.add(new Piece(feed, from));
+    for (int feed = 0; feed < to.length; feed++) {
+      for (long first = from[feed]; first < to[feed]; first += PIECE_ROWS) {
+        pieces.add(new Piece(feed, first));
       }
     }
+    return pieces;
+  }
+
+  private void sweepHistory(List<Question> questions, Map<Question, Digest> answers) {
+    AtomicLongArray sums = new AtomicLongArray(3 * questions.size());
+    for (int i = 0; i < questions.size(); i++) {
+      credit(questions, i, historyTotals, sums);
+    }
     // A parallel stream would give all the first feed's pieces to one thread.
-    pieces.stream()
-        .map(piece -> ForkJoinTask.adapt(() -> sweep(workload, piece, questions, sums)).fork())
+    pieces(history, questions.isEmpty() ? history : questions.getLast().cut()).stream()
+        .map(piece -> ForkJoinTask.adapt(() -> sweep(piece, questions, sums)).fork())
         .toList()
         .forEach(ForkJoinTask::join);
     for (int i = 0; i < questions.size(); i++) {
@@ -102,26 +169,39 @@ public final class Oracle {
     }
   }
 
-  /** Adds the piece's count, quantity and amount to each question's three sums. */
-  private static void sweep(
-      Workload workload, Piece piece, List<Question> questions, AtomicLongArray sums) {
-    int allAccounts = Workload.ACCOUNTS;
-    long[] totals = new long[3 * (allAccounts + 1)];
-    Trade trade = new Trade();
-    int feed = piece.feed();
+  private void sweep(Piece piece, List<Question> questions, AtomicLongArray sums) {
+    long[] totals = newTotals();
     long ordinal = piece.from();
     for (int i = 0; i < questions.size(); i++) {
-      Question question = questions.get(i);
-      long end = Math.min(question.cut()[feed], piece.from() + PIECE_ROWS);
-      for (; ordinal < end; ordinal++) {
-        workload.terms(feed, ordinal, 0, trade);
-        DayTotals.add(totals, trade.account, trade);
-        DayTotals.add(totals, allAccounts, trade);
+      long end = Math.min(questions.get(i).cut()[piece.feed()], piece.from() + PIECE_ROWS);
+      if (end > piece.from()) {
+        add(piece.feed(), ordinal, end, totals);
+        ordinal = end;
+        credit(questions, i, totals, sums);
       }
-      int account = question.report() == Report.R1 ? allAccounts : question.argument();
-      for (int sum = 0; sum < 3 && ordinal > piece.from(); sum++) {
-        sums.addAndGet(3 * i + sum, totals[3 * account + sum]);
-      }
+    }
+  }
+
+  /** Count, quantity and amount for each account, and last for all of them. */
+  private static long[] newTotals() {
+    return new long[3 * (Workload.ACCOUNTS + 1)];
+  }
+
+  private void add(int feed, long from, long to, long[] totals) {
+    Trade trade = new Trade();
+    for (long ordinal = from; ordinal < to; ordinal++) {
+      workload.terms(feed, ordinal, 0, trade);
+      DayTotals.add(totals, trade.account, trade);
+      DayTotals.add(totals, Workload.ACCOUNTS, trade);
+    }
+  }
+
+  /** Adds what one question asks for to its three sums. */
+  private static void credit(List<Question> questions, int i, long[] totals, AtomicLongArray sums) {
+    Question question = questions.get(i);
+    int account = question.report() == Report.R1 ? Workload.ACCOUNTS : question.argument();
+    for (int sum = 0; sum < 3; sum++) {
+      sums.addAndGet(3 * i + sum, totals[3 * account + sum]);
     }
   }
 }

@@ -132,8 +132,13 @@ public final class Workload {
 
   /** Each feed's winners once the whole run is sent. */
   public long[] finalWinners() {
+    return winnersBefore(shape.rows());
+  }
+
+  /** Each feed's winners among the run's first rows. */
+  public long[] winnersBefore(long position) {
     return IntStream.range(0, shape.feeds())
-        .mapToLong(feed -> winnersAmong(feed, rowsBefore(feed, shape.rows())))
+        .mapToLong(feed -> winnersAmong(feed, rowsBefore(feed, position)))
         .toArray();
   }
 

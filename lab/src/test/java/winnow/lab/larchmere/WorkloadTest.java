@@ -101,6 +101,23 @@ class WorkloadTest {
         });
   }
 
+  @Test
+  void anOracleThatKnowsTheHistoryGivesTheSameAnswers() {
+    long history = 5_100_000;
+    Workload workload =
+        new Workload(Shape.standard(7, ROWS, Shape.Keys.VENUE).spread(1, history, 300));
+    long[] cut = workload.winnersBefore(history + ROWS);
+    List<Question> questions =
+        List.of(
+            new Question(Report.R1, 0, cut),
+            new Question(Report.R2, 0, cut),
+            new Question(Report.R2, 1, cut),
+            new Question(Report.R5, 7919, cut));
+
+    assertThat(new Oracle(workload, workload.winnersBefore(history), _ -> true).answer(questions))
+        .isEqualTo(Oracle.answer(workload, questions));
+  }
+
   private static List<String> netting(List<String[]> day) {
     List<String> groups =
         groups(
