@@ -1,10 +1,11 @@
 package winnow.door.copy;
 
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.BytesColumn;
@@ -39,7 +40,7 @@ public final class Target {
     this.verb = verb;
     this.table = table;
     int width = table.fields().size();
-    positions = names.isEmpty() ? IntStream.range(0, width).toArray() : find(table, names);
+    positions = names.isEmpty() ? all(width) : find(table, names);
     inKey = new boolean[width];
     for (int position : table.key()) {
       inKey[position] = true;
@@ -49,6 +50,12 @@ public final class Target {
       bytes += Long.BYTES + (field.type().kind() == Kind.CHAR ? field.type().precision() : 0);
     }
     overheadBytes = bytes;
+  }
+
+  private static int[] all(int width) {
+    int[] positions = new int[width];
+    Arrays.setAll(positions, at -> at);
+    return positions;
   }
 
   private static int[] find(Table table, List<String> names) {
@@ -108,7 +115,7 @@ public final class Target {
   }
 
   public List<String> names() {
-    return Arrays.stream(positions).mapToObj(at -> table.fields().get(at).name()).toList();
+    return Lists.transform(Ints.asList(positions), at -> table.fields().get(at).name());
   }
 
   /** The most that a stored row takes beyond the length of its input. */

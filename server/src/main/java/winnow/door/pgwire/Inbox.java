@@ -188,7 +188,7 @@ final class Inbox implements AutoCloseable {
   private ByteBuf buffer(long limitMillis) {
     if (buffer == null) {
       beforeWaiting.run();
-      buffer = (ByteBuf) pipe.take(limitMillis);
+      buffer = (ByteBuf) pipe.take(limitMillis, unread);
     }
     return buffer;
   }

@@ -57,6 +57,7 @@ final class Replication {
 
   private final WriterContext context;
   private final Listener listener;
+  private final List<Integer> holders;
   private final List<Link> links = new ArrayList<>();
   private final Deque<Sent> pending = new ArrayDeque<>();
   private boolean stopped;
@@ -64,6 +65,7 @@ final class Replication {
   Replication(WriterContext context, List<Integer> holders, Listener listener) {
     this.context = context;
     this.listener = listener;
+    this.holders = holders;
     for (int holder : holders) {
       // A holder that was chosen although it is shunned has no replacement.
       int factor = context.holders().shuns(holder) ? PATIENCE_WITH_LAST_RESORT : 1;
@@ -74,7 +76,6 @@ final class Replication {
   void send(Append append, int endRow) {
     Sent sent = new Sent(append, endRow, now());
     pending.add(sent);
-    List<Integer> holders = links.stream().map(link -> link.holder).toList();
     long bytes = append.blocks().stream().mapToLong(block -> block.length).sum();
     var answers = context.host().network().callAll(holders, append, bytes, timeoutMillis());
     AtomicInteger awaited = new AtomicInteger(links.size());

@@ -41,6 +41,8 @@ public final class Door implements AutoCloseable {
   private static final int HEAP_PER_CONNECTION = 64 << 10;
 
   private static final int MAX_READ_BYTES = 128 << 10;
+  private static final int LEAST_READ_AHEAD_BYTES = 512 << 10;
+  private static final int READ_AHEAD_SHARE = 8;
   private static final int CROWDED_READ_BYTES = 4 << 10;
 
   /** One protocol. */
@@ -57,6 +59,7 @@ public final class Door implements AutoCloseable {
   private final long loginMillis;
   private final long stallMillis;
   private final long inputBudget;
+  private final int mostReadAheadBytes;
   private final PausedReaders pausedReaders;
   private final AtomicLong inputBytes = new AtomicLong();
   private final SequencedSet<Channel> strangers = new LinkedHashSet<>();
@@ -86,6 +89,7 @@ public final class Door implements AutoCloseable {
     loginMillis = host.settings().getLong(Setting.CLIENT_LOGIN_MILLIS);
     stallMillis = host.settings().getLong(Setting.CLIENT_STALL_MILLIS);
     inputBudget = host.memoryBytes() / 50;
+    mostReadAheadBytes = LEAST_READ_AHEAD_BYTES * Math.min(host.cores(), READ_AHEAD_SHARE);
     // What they hold is reserved as their queries', and must leave room for those that run.
     pausedReaders =
         new PausedReaders(
@@ -195,8 +199,16 @@ public final class Door implements AutoCloseable {
   }
 
   /** Whether so much input is queued that connections may read only when they wait for it. */
-  boolean crowded() {
+  private boolean crowded() {
     return inputBytes.get() > inputBudget;
+  }
+
+  /** How much input one connection may have queued. Several cores parse it in next to no time. */
+  int readAheadBytes() {
+    long free = inputBudget - inputBytes.get();
+    return free < 0
+        ? 0
+        : Math.clamp(free / READ_AHEAD_SHARE, LEAST_READ_AHEAD_BYTES, mostReadAheadBytes);
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.ReferenceCountUtil;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -37,7 +38,6 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
 
   private static final Logger LOG = LoggerFactory.getLogger(Pipe.class);
   private static final long FAREWELL_MILLIS = 500;
-  private static final int READ_AHEAD_BYTES = 512 << 10;
   private static final int WAKING_BYTES = 128 << 10;
   private static final int UNWEIGHED_BYTES = 16 << 10;
 
@@ -51,6 +51,10 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
   private final Thread thread;
   private final Queue<Object> arrived = new ConcurrentLinkedQueue<>();
   private final AtomicInteger queuedBytes = new AtomicInteger();
+
+  /** How many bytes must still arrive before the thread is worth waking. */
+  private final AtomicInteger missingBytes = new AtomicInteger();
+
   private volatile boolean ended;
   private volatile boolean abandoned;
   private volatile Runnable onHangUp = () -> {};
@@ -59,6 +63,8 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
   private int takenBytes;
   private int lastCopyBytes;
   private @Nullable ChannelFuture lastWrite;
+  private @Nullable Future<?> alarm;
+  private long alarmNanos;
 
   Pipe(Door door, Channel channel, Consumer<Pipe> conversation) {
     this.door = door;
@@ -117,10 +123,20 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
 
   /** The next thing that arrived, which the caller releases. An interrupt cancels the wait. */
   public Object take(long limitMillis) {
+    return take(limitMillis, 0);
+  }
+
+  /** The same for a client that has announced so many bytes, which come in fewer wake-ups. */
+  public Object take(long limitMillis, int announcedBytes) {
     count(-takenBytes);
     takenBytes = 0;
     if (arrived.isEmpty()) {
-      await(this::hasNews, limitMillis, queryBytes.getAsLong());
+      missingBytes.set(announcedBytes);
+      try {
+        await(this::hasNews, limitMillis, queryBytes.getAsLong());
+      } finally {
+        missingBytes.set(0);
+      }
     }
     requireNotExpelled();
     Object message = arrived.poll();
@@ -197,19 +213,39 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
         if (Thread.interrupted()) {
           throw new WinnowException(SqlState.CANCELED, "canceling statement");
         }
-        if (limitMillis == FOREVER) {
-          LockSupport.park();
-        } else if (System.nanoTime() - start < limitNanos) {
-          LockSupport.parkNanos(limitNanos - (System.nanoTime() - start));
-        } else {
+        if (limitMillis != FOREVER && !wakeBy(start + limitNanos)) {
           channel.close();
           throw closed();
         }
+        LockSupport.park();
       }
     } finally {
       if (weighed) {
         door.pausedReaders().remove(this);
       }
+    }
+  }
+
+  /**
+   * Sees to a wake-up by the deadline, unless that has passed. One alarm serves many waits, whereas
+   * a timed park wakes the scheduler's timer thread as it begins and as it ends.
+   */
+  private boolean wakeBy(long deadlineNanos) {
+    long now = System.nanoTime();
+    if (deadlineNanos - now <= 0) {
+      return false;
+    }
+    if (alarm == null || alarmNanos - now <= 0 || deadlineNanos - alarmNanos < 0) {
+      cancelAlarm();
+      alarmNanos = deadlineNanos;
+      alarm = channel.eventLoop().schedule(this::wake, deadlineNanos - now, TimeUnit.NANOSECONDS);
+    }
+    return true;
+  }
+
+  private void cancelAlarm() {
+    if (alarm != null) {
+      alarm.cancel(false);
     }
   }
 
@@ -232,17 +268,23 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
     } catch (WinnowException unsent) {
       LOG.debug("A client left before its last answer", unsent);
     }
+    cancelAlarm();
     channel.close();
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     int queued = count(size(message));
+    int length = message instanceof ByteBuf bytes ? bytes.readableBytes() : 0;
     arrived.add(message);
+    if (missingBytes.get() > 0) {
+      missingBytes.addAndGet(-length);
+    }
     if (abandoned) {
       dropInput();
     } else if (queued > room()) {
       channel.config().setAutoRead(false);
+      missingBytes.set(0);
     }
     if (queued >= WAKING_BYTES) {
       LockSupport.unpark(thread);
@@ -252,7 +294,9 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
   /** A short statement often takes several reads, and waking the thread costs more than one. */
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    LockSupport.unpark(thread);
+    if (missingBytes.get() <= 0) {
+      LockSupport.unpark(thread);
+    }
   }
 
   @Override
@@ -269,7 +313,7 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
   }
 
   private int room() {
-    return door.crowded() ? 0 : READ_AHEAD_BYTES;
+    return door.readAheadBytes();
   }
 
   private int count(int bytes) {
