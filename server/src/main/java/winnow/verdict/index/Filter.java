@@ -18,6 +18,7 @@ final class Filter {
   private static final int TOUCHED_KEYS = 256;
   private static final int BLOCK_WORDS = 4;
   private static final int MAX_PROBES = 2 * BLOCK_WORDS;
+  private static final long ALL_PROBES = (1L << MAX_PROBES) - 1;
 
   /** With an array's header, these keep a large part's blocks from straddling cache lines. */
   private static final int SKIPPED_WORDS = 2;
@@ -55,6 +56,13 @@ final class Filter {
     /** Adds the fingerprint, and tells whether it may have been there already. */
     private boolean add(long fingerprint, int block) {
       long bits = RunEntry.scatter(fingerprint);
+      if (probes == ALL_PROBES) {
+        return (set(block, both(bits, 0))
+                | set(block + 1, both(bits, 1))
+                | set(block + 2, both(bits, 2))
+                | set(block + 3, both(bits, 3)))
+            == 0;
+      }
       long missing =
           set(block + word(bits, 0), mask(bits, 0))
               | set(block + word(bits, 1), mask(bits, 1))
@@ -95,8 +103,13 @@ final class Filter {
     }
 
     /** Keys start at different words, so that any number of probes fills them evenly. */
-    private static int word(long bits, int i) {
-      return ((int) (bits >>> 62) + i) & (BLOCK_WORDS - 1);
+    private int word(long bits, int i) {
+      return probes == ALL_PROBES ? i : ((int) (bits >>> 62) + i) & (BLOCK_WORDS - 1);
+    }
+
+    /** What {@link #mask} gives when every probe is made, as it is while memory is plentiful. */
+    private static long both(long bits, int i) {
+      return 1L << (bits >>> (14 + 12 * i)) | 1L << (bits >>> (20 + 12 * i));
     }
 
     /** Probes i and i + 4. A shift takes the low six bits of its distance. */

@@ -1,5 +1,6 @@
 package winnow.verdict.index;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import winnow.base.row.BytesColumn;
@@ -13,7 +14,7 @@ final class KeyBatch {
   private static final int MAX_KEY_BYTES = 2 << 20;
 
   /** This many rows in a row that may be old may be a replay. */
-  private static final int STREAK_ROWS = 32;
+  private static final int STREAK_ROWS = 8;
 
   final List<? extends HeldKeys> pieces;
 
@@ -30,7 +31,7 @@ final class KeyBatch {
   /** Whether the filter may have had the row's key. */
   final boolean[] passed;
 
-  private boolean hasStreak;
+  private int[] replayed = {};
 
   private KeyBatch(List<? extends HeldKeys> pieces, int rows, int keyBytes, KeyHash hash) {
     this.pieces = pieces;
@@ -97,17 +98,26 @@ final class KeyBatch {
       count += passed[row] && !rose[row] ? 1 : 0;
     }
     Wanted wanted = new Wanted(count, fingerprintBits);
-    for (int i = 0, piece = 0; i < count; i++) {
+    int[] streaks = new int[count];
+    int kept = 0;
+    int end = 0;
+    for (int i = 0, piece = 0, streak = 0; i < count; i++) {
       int row = rows[i];
       piece = pieceOf(row, piece);
-      wanted.add(hashes[row], pieces.get(piece).table(), keys, row);
-      hasStreak |= i >= STREAK_ROWS && row - rows[i - STREAK_ROWS] == STREAK_ROWS;
+      streak = i > 0 && row == rows[i - 1] + 1 ? streak + 1 : 1;
+      end = streak == 1 ? kept : end;
+      int fresh = wanted.count();
+      if (wanted.add(hashes[row], pieces.get(piece).table(), keys, row) == fresh) {
+        streaks[end++] = fresh;
+      }
+      kept = streak >= STREAK_ROWS ? end : kept;
     }
+    replayed = Arrays.copyOf(streaks, kept);
     return wanted;
   }
 
-  /** Whether the {@link #suspects} look like a replay. */
-  boolean hasStreak() {
-    return hasStreak;
+  /** The numbers of those {@link #suspects} that came in a row, as a replay's do. */
+  int[] replayed() {
+    return replayed;
   }
 }

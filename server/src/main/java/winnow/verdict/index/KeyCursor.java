@@ -51,6 +51,11 @@ final class KeyCursor extends KeyBytes.Reader {
     return page;
   }
 
+  /** The page of the block after this one. */
+  int nextPage() {
+    return nextPage;
+  }
+
   /**
    * Moves to before the first record of the block at this page.
    *
@@ -142,6 +147,23 @@ final class KeyCursor extends KeyBytes.Reader {
       }
     }
     return false;
+  }
+
+  /** Passes the next records of the block for as long as they begin with this much of the key. */
+  void skipAllSharing(int least) {
+    while (skipSharing(least)) {
+      int start = at;
+      int offsetBefore = offset;
+      readRow();
+      if (readNumber() < least) {
+        // A row that is written in full is read again, and sets the same fields.
+        at = start;
+        offset = offsetBefore;
+        return;
+      }
+      int rest = (int) readNumber();
+      at += rest;
+    }
   }
 
   /**

@@ -199,7 +199,7 @@ public final class KeyIndex implements AutoCloseable {
           }
         });
     Search search = to - from <= FEW_KEYS ? fewKeys : manyKeys;
-    search.inTurn(() -> guard.unlocked(() -> search.find(wanted, false)));
+    search.inTurn(() -> guard.unlocked(() -> search.find(wanted)));
     List<@Nullable Winner> winners = new ArrayList<>(numbers.length);
     for (int number : numbers) {
       winners.add(number == Wanted.NONE ? null : wanted.winner(number));
@@ -336,7 +336,7 @@ public final class KeyIndex implements AutoCloseable {
   private void judge(KeyBatch batch, LongConsumer losers, Set<Long> inconsistent) {
     screen(batch);
     Wanted suspects = batch.suspects(fingerprintBits);
-    judging.find(suspects, batch.hasStreak());
+    judging.find(suspects, batch.replayed());
     enter(batch, Rulings.on(batch, suspects, judged, losers, inconsistent));
   }
 

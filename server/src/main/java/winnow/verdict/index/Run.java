@@ -96,17 +96,18 @@ final class Run implements AutoCloseable {
     }
   }
 
-  /** Adds the blocks of the key log that the fingerprints of the first keys nominate. */
-  void nominate(Wanted wanted, int[] keys, int count, Nominations into) {
+  /**
+   * Adds the blocks of the key log that the fingerprints of the first keys nominate. Returns
+   * whether it seemed to wait for the disk.
+   */
+  boolean nominate(Wanted wanted, int[] keys, int count, Nominations into) {
     int[] passed = keys;
     int passers = count;
     if (sieve.count() > 0 && !hasMost(wanted, keys, count)) {
       passed = new int[count];
       passers = sift(wanted, keys, count, passed);
     }
-    if (passers > 0) {
-      probe(wanted, passed, passers, into);
-    }
+    return passers > 0 && probe(wanted, passed, passers, into);
   }
 
   /** The entries of fingerprints {@code [from, to)}, checked as they are read, for any thread. */
@@ -161,7 +162,7 @@ final class Run implements AutoCloseable {
     return passers[0];
   }
 
-  private void probe(Wanted wanted, int[] keys, int count, Nominations into) {
+  private boolean probe(Wanted wanted, int[] keys, int count, Nominations into) {
     IntToLongFunction home = i -> homeBlock(wanted.fingerprint(keys[i]));
     boolean cold = slots.areCold(count, home);
     Probe probe = new Probe(cold);
@@ -171,6 +172,7 @@ final class Run implements AutoCloseable {
         count,
         home,
         i -> probe.nominate(wanted.fingerprint(keys[i]), keys[i], into));
+    return cold;
   }
 
   private static void readingAhead(

@@ -31,12 +31,18 @@ final class Search {
   /** Sampling goes on while each sample finds this many keys. */
   private static final int WORTHWHILE_FINDS = 3;
 
+  /** Fewer samples say too little to stop at. */
+  private static final int TELLING_SAMPLES = 8;
+
   private final Guard guard;
   private final Runs runs;
   private final KeyLog log;
   private final KeyHash hash;
   private final KeyCursor at;
   private final ReentrantLock turn = new ReentrantLock(true);
+
+  /** Whether the last sample's files seemed to be out of the page cache. */
+  private boolean waited;
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping reads that warm the cache.
   private long touched;
@@ -59,33 +65,57 @@ final class Search {
     }
   }
 
+  void find(Wanted wanted) {
+    find(wanted, new int[0]);
+  }
+
   /**
-   * @param neighbours whether the keys may be a replay. The block of one then has its neighbours
-   *     too, so most need no search of their own. Only the thread that judges may pass true.
+   * @param replayed keys that may be a replay, in their order. A few of them are searched for, and
+   *     the others looked for around those. Only the thread that judges may pass any.
    */
-  void find(Wanted wanted, boolean neighbours) {
-    int[] missing = new int[wanted.count()];
-    Arrays.setAll(missing, key -> key);
-    int count = missing.length;
-    for (int level = 0; neighbours && level < SAMPLE_STEPS.length; level++) {
+  void find(Wanted wanted, int[] replayed) {
+    int[] left = replayed.clone();
+    int count = left.length;
+    for (int level = 0; count > 0 && level < SAMPLE_STEPS.length; level++) {
       int step = SAMPLE_STEPS[level];
-      int[] sample = new int[Math.ceilDiv(count, step)];
-      Arrays.setAll(sample, i -> missing[i * step]);
-      find(wanted, sample, sample.length, true, true);
+      int last = count - 1;
+      int[] sampled = new int[Math.ceilDiv(last, step) + 1];
+      Arrays.setAll(sampled, i -> Math.min(last, i * step));
+      waited = false;
+      find(wanted, Arrays.stream(sampled).map(i -> left[i]).toArray(), true, true);
+      follow(wanted, new Trail(wanted, left, count, sampled, waited));
       int before = count;
-      count = keepMissing(wanted, missing, count);
-      if (before - count < WORTHWHILE_FINDS * sample.length) {
+      count = keepMissing(wanted, left, count);
+      if (sampled.length >= TELLING_SAMPLES && before - count < WORTHWHILE_FINDS * sampled.length) {
         break;
       }
     }
-    find(wanted, missing, count, false, neighbours);
+    int[] all = new int[wanted.count()];
+    Arrays.setAll(all, key -> key);
+    int[] missing = Arrays.copyOf(all, keepMissing(wanted, all, all.length));
+    find(wanted, missing, false, 2 * replayed.length > wanted.count());
+  }
+
+  private void follow(Wanted wanted, Trail trail) {
+    at.cached = false;
+    for (int i = 0; i < trail.count(); i++) {
+      int last = trail.lastPage(i);
+      for (int page = trail.firstPage(i), fetched = page; page < last; page = at.nextPage()) {
+        if (waited && fetched <= last && fetched - page < FETCHED_PAGES) {
+          log.willRead(fetched, Math.min(last, fetched + FETCHED_PAGES - 1));
+          fetched += FETCHED_PAGES;
+        }
+        at.load(page, last);
+        matchBlock(wanted);
+      }
+    }
   }
 
   /**
    * @param old whether to try the newest entries last. None may leave the memtable meanwhile.
    */
-  private void find(Wanted wanted, int[] keys, int keyCount, boolean wholeBlocks, boolean old) {
-    int count = keyCount;
+  private void find(Wanted wanted, int[] keys, boolean wholeBlocks, boolean old) {
+    int count = keys.length;
     if (!old) {
       confirm(wanted, nominateRecent(wanted, keys, count), wholeBlocks);
       count = keepMissing(wanted, keys, count);
@@ -94,7 +124,7 @@ final class Search {
     for (Run run : guard.get(runs::list)) {
       if (count > 0) {
         Nominations nominated = new Nominations();
-        run.nominate(wanted, keys, count, nominated);
+        waited |= run.nominate(wanted, keys, count, nominated);
         confirm(wanted, nominated, wholeBlocks);
         count = keepMissing(wanted, keys, count);
       }
@@ -137,6 +167,7 @@ final class Search {
   private void confirm(Wanted wanted, Nominations nominated, boolean wholeBlocks) {
     int blocks = nominated.sort();
     boolean cold = blocks > 0 && log.isCold(nominated, blocks);
+    waited |= cold;
     at.cached = !cold && blocks >= MAPPED_BLOCKS;
     for (int i = 0, started = 0, nearEnd = 0; i < blocks; i++) {
       while (cold && started < Math.min(blocks, i + FETCHED_PAGES)) {
@@ -155,7 +186,7 @@ final class Search {
       if (wholeBlocks || key == Nominations.MANY) {
         matchBlock(wanted);
       } else if (wanted.isIn(at, key)) {
-        wanted.found(key, at.seq(), at.extent, at.offset);
+        wanted.found(key, at);
       }
     }
   }
@@ -172,15 +203,19 @@ final class Search {
   }
 
   private void matchBlock(Wanted wanted) {
-    Endings endings = wanted.endings();
+    Outlines outlines = wanted.outlines();
     while (at.nextInBlock()) {
-      if (!endings.mayHave(at.key, 0, at.keyLength)) {
+      if (!outlines.mayBegin(at.key, at.keyLength)) {
+        at.skipAllSharing(outlines.beginningBytes);
+        continue;
+      }
+      if (!outlines.mayEnd(at.key, at.keyLength)) {
         continue;
       }
       long keyHash = hash.of(at.table, at.key, 0, at.keyLength);
       int key = wanted.numberOf(keyHash, at.table, at.key, 0, at.keyLength);
       if (key != Wanted.NONE) {
-        wanted.found(key, at.seq(), at.extent, at.offset);
+        wanted.found(key, at);
       }
     }
   }

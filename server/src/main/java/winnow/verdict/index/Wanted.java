@@ -29,8 +29,9 @@ final class Wanted {
   private final long[] seqs;
   private final long[] extents;
   private final int[] offsets;
+  private final int[] pages;
   private int count;
-  private @Nullable Endings endings;
+  private @Nullable Outlines outlines;
 
   Wanted(int capacity, int fingerprintBits) {
     this.fingerprintBits = fingerprintBits;
@@ -46,6 +47,7 @@ final class Wanted {
     seqs = new long[capacity];
     extents = new long[capacity];
     offsets = new int[capacity];
+    pages = new int[capacity];
     Arrays.fill(seqs, NONE);
   }
 
@@ -78,15 +80,19 @@ final class Wanted {
   }
 
   /** No key may be added after this. */
-  Endings endings() {
-    if (endings == null) {
-      endings = new Endings(count);
+  Outlines outlines() {
+    if (outlines == null) {
+      byte[][] data = new byte[count][];
+      int[] starts = new int[count];
+      int[] ends = new int[count];
       for (int key = 0; key < count; key++) {
-        int[] starts = columns[key].offsets();
-        endings.add(columns[key].data(), starts[rows[key]], starts[rows[key] + 1]);
+        data[key] = columns[key].data();
+        starts[key] = columns[key].offsets()[rows[key]];
+        ends[key] = columns[key].offsets()[rows[key] + 1];
       }
+      outlines = new Outlines(data, starts, ends);
     }
-    return endings;
+    return outlines;
   }
 
   long fingerprint(int key) {
@@ -109,6 +115,16 @@ final class Wanted {
 
   @Nullable Winner winner(int key) {
     return isFound(key) ? new Winner(seqs[key], extents[key], offsets[key]) : null;
+  }
+
+  /** Of the block in which a key was found. */
+  int page(int key) {
+    return pages[key];
+  }
+
+  void found(int key, KeyCursor record) {
+    found(key, record.seq(), record.extent, record.offset);
+    pages[key] = record.page();
   }
 
   void found(int key, long seq, long extent, int offset) {

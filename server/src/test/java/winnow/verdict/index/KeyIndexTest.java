@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -85,6 +86,33 @@ class KeyIndexTest {
         assertThat(index.find(TABLE, asked, 0, keys.size()).stream().map(Winner::seq).toList())
             .isEqualTo(keys.stream().map(winners::get).toList());
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"feed%d-%09d", "%d/%d", "%02d-a-long-way-to-the-count-%05d-and-on"})
+  void someFeedsResentInOrderFindTheirWinnersAmongTheOthers(String format) {
+    IndexFiles files = new IndexFiles(new LocalDisk(folder), "a");
+    try (KeyIndex index = KeyIndex.open(files, HASH, 64, 32 * MEMORY, 99)) {
+      List<String> resent = new ArrayList<>();
+      for (int count = 0; count < 1500; count += 5) {
+        for (int feed = 0; feed < 30; feed++) {
+          List<String> keys = new ArrayList<>();
+          for (int row = count; row < count + 5; row++) {
+            keys.add(format.formatted(feed, row));
+          }
+          judgeAndCheck(index, keys);
+          if (feed == 1 || feed == 17) {
+            resent.addAll(keys);
+            resent.add(count % 100 == 0 ? format.formatted(feed, 9000 + count) : keys.getFirst());
+          }
+        }
+        index.tidy();
+      }
+      Lists.partition(resent, 700).forEach(keys -> judgeAndCheck(index, keys));
+      BytesColumn asked = BytesColumn.of(resent.toArray(String[]::new));
+      assertThat(index.find(TABLE, asked, 0, resent.size()).stream().map(Winner::seq).toList())
+          .isEqualTo(resent.stream().map(winners::get).toList());
     }
   }
 
