@@ -90,7 +90,7 @@ final class Simulation {
     LedgerState state = world.consensus().state();
     Redundancy copies = Redundancy.of(state);
     if (state.watermark() != state.order().numbered()) {
-      return "the watermark is stuck at " + state.order().uncovered().getFirst();
+      return "the watermark is stuck at " + state.order().uncovered().stream().limit(1).toList();
     } else if (copies.underReplicated() + copies.repairing() > 0) {
       return "rows lack copies: " + copies;
     } else if (!RangePlacement.isSettled(state)) {

@@ -12,11 +12,14 @@ import org.roaringbitmap.RoaringBitmap;
 import winnow.base.host.Settings;
 import winnow.base.row.Field;
 import winnow.base.row.Type;
+import winnow.base.wire.Codec;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.ExtentCommand;
 import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Order;
+import winnow.cluster.ledger.Round;
 import winnow.cluster.ledger.ShardCommand;
 import winnow.verdict.round.Outvoted;
 import winnow.verdict.round.Report;
@@ -33,7 +36,7 @@ class SequencerTest {
   private final World world =
       new World(
           1,
-          new Settings(Map.of("order.windowRows", "100")),
+          new Settings(Map.of("order.windowRows", "100", "order.paceMillis", "50")),
           (host, ledger) -> {
             reports.put(host.id(), Sequencer.start(host, ledger));
             host.network().listen(Outvoted.class, Runnable::run, (_, _) -> outvoted.add(host.id()));
@@ -103,6 +106,53 @@ class SequencerTest {
     answer(3, 0, 6, 5);
     assertThat(outvoted).containsExactly(1);
     assertThat(state().order().doubted()).containsEntry(table, 0L);
+  }
+
+  @Test
+  void aLateWrongAnswerIsOutvotedAfterItsSiblingsHaveAgreed() {
+    submit(2, new Report.Durable(extent, new int[] {10}));
+    ALL.forEach(node -> answer(node, HALF, 4));
+    answer(1, 0, 6);
+    answer(2, 0, 6);
+    answer(3, 0, 6, 5);
+    assertThat(outvoted).containsExactly(3);
+    assertThat(state().order().doubted()).isEmpty();
+  }
+
+  @Test
+  void rowsAreNumberedBetweenRoundsInTheOrderOfTheirCutsAndJudgedAsOne() {
+    long other = world.consensus().commit(new ExtentCommand.Open(table, 3, ALL));
+    cut(extent, 2);
+    long index = state().index();
+    cut(extent, 4);
+    cut(other, 2);
+    cut(extent, 6);
+    assertThat(extent(extent).seqs().seqs(0, 6)).containsExactly(0, 1, 2, 3, 6, 7);
+    assertThat(state().index()).isEqualTo(index);
+    assertThat(state().order().tail()).hasSize(3);
+    assertThat(Codec.decode(Order.class, Codec.encode(Order.class, state().order())).tail())
+        .containsExactlyElementsOf(state().order().tail());
+
+    world.runFor(100);
+    assertThat(state().order().uncovered()).extracting(Round::rows).containsExactly(2, 6);
+  }
+
+  @Test
+  void aNewLeaderMakesARoundOfTheTailThatItFinds() {
+    cut(extent, 2);
+    cut(extent, 4);
+    world.member(1).kill();
+    assertThat(state().order().tail()).hasSize(1);
+    world.runFor(2_000);
+    assertThat(state().order().uncovered()).extracting(Round::endSeq).containsExactly(2L, 4L);
+  }
+
+  /** Reports a length, and returns as soon as it is numbered. */
+  private void cut(long id, int rows) {
+    reports.get(1).submit(new Report.Durable(id, new int[] {rows}));
+    while (extent(id).rows() < rows) {
+      world.runFor(1);
+    }
   }
 
   private void answer(int node, long hashFrom, int rows, int... losers) {

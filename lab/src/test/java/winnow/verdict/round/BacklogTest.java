@@ -57,6 +57,22 @@ class BacklogTest {
   }
 
   @Test
+  void aRowThatWasAcknowledgedBetweenRoundsIsNotJudgedWithABurstBehindIt() {
+    World world = new World(1, new Settings(Map.of("order.paceMillis", "200")), this::start);
+    Ledger ledger = world.addNodes(1).getFirst().ledger();
+    Table table = createTable(world, ledger);
+    world.await(ingest.write(0, table, Batch.of(LongColumn.of(1))));
+    long sentMillis = world.nowMillis();
+    long endSeq = world.await(ingest.write(0, table, Batch.of(LongColumn.of(2))));
+    assertThat(world.nowMillis() - sentMillis).isLessThan(20);
+
+    var burst = ingest.write(1, table, Batch.of(LongColumn.of(new long[150_000])));
+    world.runFor(1_000);
+    assertThat(ledger.state().watermark()).isEqualTo(endSeq);
+    assertThat(world.await(burst)).isEqualTo(endSeq + 150_000);
+  }
+
+  @Test
   void theSmallestWindowStillNumbersRows() {
     World world = new World(1, new Settings(Map.of("order.windowRows", "1")), this::start);
     Ledger ledger = world.addNodes(1).getFirst().ledger();

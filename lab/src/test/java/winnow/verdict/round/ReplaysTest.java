@@ -72,7 +72,7 @@ class ReplaysTest {
     replayedTable = replayed.id();
     oldPercent = percent;
     Table fresh = create("fresh");
-    sendPieces(replayed, new SlowStart(host, ledger), new ArrayDeque<>());
+    sendPieces(replayed, new ArrayDeque<>());
     long longestMillis = 0;
     for (long end = host.nowMillis() + MILLIS; host.nowMillis() < end; ) {
       long startMillis = host.nowMillis();
@@ -89,7 +89,7 @@ class ReplaysTest {
   void aLargeTransactionAloneKeepsTheShardsBusy(boolean cold) {
     Table table = create("large");
     replayedTable = cold ? table.id() : 0;
-    sendPieces(table, new SlowStart(host, ledger), new ArrayDeque<>());
+    sendPieces(table, new ArrayDeque<>());
     world.runFor(MILLIS / 4);
     int keysPerMilli = cold ? COLD_KEYS_PER_MILLI : NEW_KEYS_PER_MILLI;
     assertThat(rowsByFeed[0]).isGreaterThan(MILLIS / 4 * keysPerMilli * 3 / 4);
@@ -98,9 +98,9 @@ class ReplaysTest {
   @Test
   void newKeysLoseOnlyOneRoundsTimeWhereRoundsAreLong() {
     travelMillis = 600;
-    sendPieces(create("large"), new SlowStart(host, ledger), new ArrayDeque<>());
+    sendPieces(create("large"), new ArrayDeque<>());
     world.runFor(travelMillis + MILLIS / 4);
-    long withSlowStart = rowsByFeed[0];
+    long inPieces = rowsByFeed[0];
 
     ReplaysTest plain = new ReplaysTest();
     plain.travelMillis = travelMillis;
@@ -109,24 +109,36 @@ class ReplaysTest {
       plain.feed(0, table);
     }
     plain.world.runFor(MILLIS / 4);
-    assertThat(withSlowStart).isGreaterThan(plain.rowsByFeed[0] * 95 / 100);
+    assertThat(inPieces).isGreaterThan(plain.rowsByFeed[0] * 95 / 100);
+  }
+
+  @Test
+  void aFeedOfNewKeysStartsItsNextTransactionAtFullSpeed() {
+    travelMillis = 600;
+    Table table = create("large");
+    world.await(ingest.write(0, table, rows(1000)));
+    world.runFor(2 * travelMillis);
+    assertThat(ingest.pieceRows(0)).isGreaterThan(1_000_000);
+    ingest.write(0, table, rows(STATEMENT_ROWS));
+    var second = ingest.write(0, table, rows(STATEMENT_ROWS));
+    world.runFor(travelMillis / 4);
+    assertThat(ledger.state().order().numbered()).isEqualTo(1000 + 2 * STATEMENT_ROWS);
+    assertThat(second).isCompleted();
   }
 
   /** One endless transaction of feed 0, sent as a session does. */
-  private void sendPieces(Table table, SlowStart start, Deque<CompletableFuture<Long>> inFlight) {
+  private void sendPieces(Table table, Deque<CompletableFuture<Long>> inFlight) {
     CompletableFuture<Long> oldest =
         inFlight.size() < PIECES_IN_FLIGHT
             ? CompletableFuture.completedFuture(0L)
             : inFlight.remove();
     oldest
-        .thenCompose(_ -> start.room())
-        .thenAccept(
-            room -> {
-              int rows = (int) Math.min(room, STATEMENT_ROWS);
+        .thenRun(
+            () -> {
+              int rows = (int) Math.min(ingest.pieceRows(0), STATEMENT_ROWS);
               inFlight.add(ingest.write(0, table, rows(rows)));
-              start.sent(rows, inFlight.getLast());
               inFlight.getLast().thenRun(() -> rowsByFeed[0] += rows);
-              sendPieces(table, start, inFlight);
+              sendPieces(table, inFlight);
             });
   }
 

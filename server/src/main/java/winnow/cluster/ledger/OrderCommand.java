@@ -150,9 +150,27 @@ public sealed interface OrderCommand extends Command {
         RoaringBitmap added =
             RoaringBitmap.addOffset(
                 losers.selectRange(start, start + slice.rows()), slice.from() - start);
-        extents = extents.with(extent.withLosers(RoaringBitmap.or(extent.losers(), added)));
+        extents = extents.with(extent.withLosers(append(extent.losers(), added)));
       }
     }
     return state.with(extents).with(state.order().coverFirst(losers.getCardinality()));
+  }
+
+  /**
+   * A live set with some later offsets. It shares the containers before them, since copying every
+   * live set in each round would cost every node more than its share of the rows does.
+   */
+  private static RoaringBitmap append(RoaringBitmap set, RoaringBitmap later) {
+    RoaringBitmap all = new RoaringBitmap();
+    RoaringBitmap touched = new RoaringBitmap();
+    int firstKey = later.first() >>> Character.SIZE;
+    for (var at = set.getContainerPointer(); at.getContainer() != null; at.advance()) {
+      (at.key() < firstKey ? all : touched).append(at.key(), at.getContainer());
+    }
+    RoaringBitmap end = RoaringBitmap.or(touched, later);
+    for (var at = end.getContainerPointer(); at.getContainer() != null; at.advance()) {
+      all.append(at.key(), at.getContainer());
+    }
+    return all;
   }
 }

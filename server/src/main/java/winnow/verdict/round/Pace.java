@@ -18,6 +18,8 @@ import winnow.cluster.ledger.Round;
 public record Pace(long cutMillis, long leastMillis, long mostMillis, boolean large) {
   private static final int LARGEST_SMALL_CLUSTER = 16;
 
+  private static final int NODES_PER_CUT_MILLI = 12;
+  private static final int LONGEST_CUT_MILLIS = 10;
   private static final int SHORTEST_MILLIS = 2;
   private static final int LONGEST_MILLIS = 200;
   private static final int LOADED_MILLIS = 16;
@@ -33,7 +35,7 @@ public record Pace(long cutMillis, long leastMillis, long mostMillis, boolean la
     int nodes = cluster.active().size();
     long leastMillis = settings.getLong(Setting.ORDER_PACE_MILLIS, millis(cluster));
     return new Pace(
-        settings.getLong(Setting.ORDER_CUT_MILLIS, 0),
+        settings.getLong(Setting.ORDER_CUT_MILLIS, Math.clamp(nodes / NODES_PER_CUT_MILLI, 1, LONGEST_CUT_MILLIS)),
         leastMillis,
         Math.max(leastMillis, Math.clamp(2L * nodes, LOADED_MILLIS, LONGEST_MILLIS)),
         nodes > LARGEST_SMALL_CLUSTER);

@@ -59,7 +59,8 @@ public final class Sequencer {
   private final Cutter cutter;
   private final TreeMap<Long, Entry> rounds = new TreeMap<>();
   private LedgerState state;
-  private @Nullable Order seen;
+  private long firstUncovered;
+  private long nextRound;
   private long nextEntryMillis;
   private @Nullable CompletableFuture<Long> proposal;
   private long proposedMillis;
@@ -130,6 +131,12 @@ public final class Sequencer {
       raiseAlarm(round, entry.tally.misjudged(verdict.hashFrom()));
     }
     entry.tally.takeOutvoted(verdict.hashFrom()).forEach(this::orderRebuild);
+    if (round != null && round.number() < firstUncovered) {
+      KeyMap.Range range = round.keyMap().exactly(verdict.hashFrom(), verdict.hashTo());
+      if (range != null) {
+        entry.tally.forgetIfAgreed(range);
+      }
+    }
   }
 
   /** Copies forget a dropped table's keys at different times, so their answers may differ. */
@@ -168,14 +175,19 @@ public final class Sequencer {
   }
 
   private void refresh() {
-    LedgerState latest = ledger.state();
-    boolean same = latest.order() == seen;
-    state = latest;
-    seen = latest.order();
-    if (same) {
+    state = ledger.state();
+    Order order = state.order();
+    if (order.nextRound() == nextRound && order.firstUncoveredRound() == firstUncovered) {
       return;
     }
-    for (Round round : state.order().uncovered()) {
+    for (Entry covered : rounds.subMap(firstUncovered, order.firstUncoveredRound()).values()) {
+      if (covered.round != null) {
+        covered.tally.forgetAgreed(covered.round);
+      }
+    }
+    firstUncovered = order.firstUncoveredRound();
+    nextRound = order.nextRound();
+    for (Round round : order.uncovered()) {
       entry(round.number()).round = round;
     }
     while (!rounds.isEmpty()

@@ -58,6 +58,24 @@ final class VerdictTally {
     return losers;
   }
 
+  /** Once the round is covered, keeps only what a later answer could still be compared with. */
+  void forgetAgreed(Round round) {
+    losers = null;
+    round.keyMap().ranges().forEach(this::forgetIfAgreed);
+  }
+
+  /** The same for one range. */
+  void forgetIfAgreed(KeyMap.Range range) {
+    List<Verdict> ofRange = answers.getOrDefault(range.from(), List.of());
+    Verdict committed = proposed.get(range.from());
+    if (committed != null
+        && ofRange.size() >= range.copies().size()
+        && ofRange.stream().allMatch(answer -> agree(answer, committed))) {
+      answers.remove(range.from());
+      proposed.remove(range.from());
+    }
+  }
+
   boolean isAnswered(long hashFrom) {
     return majority(hashFrom) != null;
   }

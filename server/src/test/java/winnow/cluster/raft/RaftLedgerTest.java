@@ -21,6 +21,15 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.base.host.Settings;
+import winnow.cluster.ledger.Sight;
+import winnow.cluster.ledger.OrderCommand.Step;
+import winnow.cluster.ledger.OrderCommand.Numbering;
+import winnow.cluster.ledger.OrderCommand.Length;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.ExtentCommand;
+import winnow.cluster.ledger.CatalogCommand;
+import winnow.base.row.Type;
+import winnow.base.row.Field;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Cluster;
@@ -54,6 +63,7 @@ class RaftLedgerTest {
               .filter(node -> tree.parentOf(node.id(), leader.id()) != leader.id())
               .findAny()
               .orElseThrow();
+      assertQuietEntriesCostOnlyTheirWriters(cluster, leaf);
       int relay = tree.parentOf(leaf.id(), leader.id());
       cluster.cut((from, to) -> from == relay || to == relay);
       long version = write(leader, 1);
@@ -61,6 +71,30 @@ class RaftLedgerTest {
       assertThat(version(leaf)).isEqualTo(version);
       assertThat(awaitState(leaf, s -> !s.cluster().isUp(relay)).cluster().isUp(leaf.id()))
           .isTrue();
+    }
+  }
+
+  private static void assertQuietEntriesCostOnlyTheirWriters(TestCluster cluster, TestNode writer) {
+    Ledger leader = cluster.leader().ledger();
+    List<Field> fields = List.of(new Field("k", Type.INT8, true));
+    long table = retry(() -> leader.propose(new CatalogCommand.CreateTable("t", fields, List.of(0))));
+    List<Integer> holders = cluster.nodes.stream().map(TestNode::id).limit(3).toList();
+    long extent = retry(() -> leader.propose(new ExtentCommand.Open(table, writer.id(), holders)));
+    long current = 0;
+    int cuts = 50;
+    for (int rows = 1; rows <= cuts; rows++) {
+      var numbering = new Numbering(List.of(new Length(extent, rows)), List.of(), extent);
+      retry(() -> leader.propose(new Step(List.of(), numbering, false, new Sight(0, 0, 0))));
+      long numbered = rows;
+      awaitState(writer, state -> state.order().numbered() == numbered);
+      current += cluster.nodes.stream().filter(n -> n.ledger().state().order().numbered() == numbered).count();
+    }
+    // The leader, a relay and the writer have each cut at once. Others have it only after a beat.
+    assertThat(current).isLessThan(cuts * cluster.nodes.size() / 2L);
+    for (TestNode reader : cluster.nodes) {
+      retry(reader.ledger()::read);
+      LedgerState fresh = retry(() -> reader.ledger().replica().awaitCommitted(5_000));
+      assertThat(fresh.order().numbered()).isEqualTo(cuts);
     }
   }
 
