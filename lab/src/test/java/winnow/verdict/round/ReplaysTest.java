@@ -132,14 +132,13 @@ class ReplaysTest {
         inFlight.size() < PIECES_IN_FLIGHT
             ? CompletableFuture.completedFuture(0L)
             : inFlight.remove();
-    oldest
-        .thenRun(
-            () -> {
-              int rows = (int) Math.min(ingest.pieceRows(0), STATEMENT_ROWS);
-              inFlight.add(ingest.write(0, table, rows(rows)));
-              inFlight.getLast().thenRun(() -> rowsByFeed[0] += rows);
-              sendPieces(table, inFlight);
-            });
+    oldest.thenRun(
+        () -> {
+          int rows = (int) Math.min(ingest.pieceRows(0), STATEMENT_ROWS);
+          inFlight.add(ingest.write(0, table, rows(rows)));
+          inFlight.getLast().thenRun(() -> rowsByFeed[0] += rows);
+          sendPieces(table, inFlight);
+        });
   }
 
   private static Batch rows(int count) {

@@ -23,6 +23,11 @@ final class Cutter {
   /** Each slice costs every node a little, so beyond this many, rows wait for the round. */
   private static final double SLICES_PER_MILLI = 2.5;
 
+  /** Cuts are extra work, so for a while after a round has taken this long, there are none. */
+  private static final long SLOW_ROUND_MILLIS = 750;
+
+  private static final long CAUTION_MILLIS = 3_000;
+
   /** What an entry does besides covering rounds. */
   record Cut(Numbering rows, boolean seal) {}
 
@@ -31,6 +36,8 @@ final class Cutter {
   private long roundMillis = Long.MIN_VALUE / 2;
   private long spacingMillis;
   private boolean lastHadTail;
+  private boolean hasCovered;
+  private long slowAtMillis = Long.MIN_VALUE / 2;
 
   /**
    * Whether rows wait for a round of their own. No others are cut meanwhile, or they would starve.
@@ -40,6 +47,23 @@ final class Cutter {
   Cutter(Intake intake, Grants grants) {
     this.intake = intake;
     this.grants = grants;
+  }
+
+  /** Notes how long a round took until it had all its verdicts. */
+  void covered(long tookMillis, long now) {
+    hasCovered = true;
+    noteWait(tookMillis, now);
+  }
+
+  /** Whether entries may come between rounds. A large cluster must first show that it has time. */
+  boolean isQuick(Pace pace, long now) {
+    return pace.cutMillis() > 0
+        && (hasCovered || !pace.large())
+        && now - slowAtMillis > CAUTION_MILLIS;
+  }
+
+  private void noteWait(long millis, long now) {
+    slowAtMillis = millis > SLOW_ROUND_MILLIS ? now : slowAtMillis;
   }
 
   /**
@@ -57,7 +81,8 @@ final class Cutter {
     long count = Intake.rows(rows, state);
     // A tail is begun only with room to grow, or most would end early, each in an extra round.
     long room = watermark + grants.promptRows(state) / (hasTail ? 1 : 2) - order.numbered();
-    boolean fits = pace.cutMillis() > 0 && count <= room;
+    noteWait(waitedMillis, now);
+    boolean fits = isQuick(pace, now) && count <= room;
     blocked = !intake.isEmpty() && (blocked || !fits);
     if (now < roundDueMillis(state, open) || (pace.large() && open.size() >= OPEN_ROUNDS)) {
       boolean full = order.tail().size() >= SLICES_PER_MILLI * pace.mostMillis();

@@ -35,7 +35,9 @@ public record Pace(long cutMillis, long leastMillis, long mostMillis, boolean la
     int nodes = cluster.active().size();
     long leastMillis = settings.getLong(Setting.ORDER_PACE_MILLIS, millis(cluster));
     return new Pace(
-        settings.getLong(Setting.ORDER_CUT_MILLIS, Math.clamp(nodes / NODES_PER_CUT_MILLI, 1, LONGEST_CUT_MILLIS)),
+        settings.getLong(
+            Setting.ORDER_CUT_MILLIS,
+            Math.clamp(nodes / NODES_PER_CUT_MILLI, 1, LONGEST_CUT_MILLIS)),
         leastMillis,
         Math.max(leastMillis, Math.clamp(2L * nodes, LOADED_MILLIS, LONGEST_MILLIS)),
         nodes > LARGEST_SMALL_CLUSTER);

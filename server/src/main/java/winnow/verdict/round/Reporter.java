@@ -43,6 +43,7 @@ final class Reporter implements Reports {
   private List<Report> relayed = new ArrayList<>();
   private Loop.Timer relayTimer = () -> {};
   private long relayAtMillis;
+  private long relayedAtEntry;
   private @Nullable Cluster cluster;
 
   private Pace pace;
@@ -185,12 +186,17 @@ final class Reporter implements Reports {
     host.network().send(routes.seemsUp(relay) ? relay : ledger.self(), new Bundle.ToRelay(reports));
   }
 
-  /** Writers wait for their reports, so those are gathered only for a part of a cut's time. */
+  /**
+   * Writers wait for their reports, so those go on at once, but only once for each entry that
+   * arrives. A leader that is slow to make entries so gets few messages.
+   */
   private void relay(List<Report> reports) {
-    boolean awaited =
-        pace().cutMillis() > 0 && reports.stream().anyMatch(r -> !(r instanceof Report.Verdict));
-    long waitMillis =
-        Math.min(GATHER_MILLIS, (awaited ? pace.cutMillis() : pace.leastMillis()) / 4);
+    boolean hurried =
+        pace().cutMillis() > 0
+            && ledger.replica().position() > relayedAtEntry
+            && reports.stream().anyMatch(report -> !(report instanceof Report.Verdict));
+    relayedAtEntry = hurried ? ledger.replica().position() : relayedAtEntry;
+    long waitMillis = hurried ? 0 : Math.min(GATHER_MILLIS, pace.leastMillis() / 4);
     if (relayed.isEmpty() || host.nowMillis() + waitMillis < relayAtMillis) {
       relayTimer.cancel();
       relayAtMillis = host.nowMillis() + waitMillis;

@@ -35,6 +35,7 @@ public final class Sequencer {
   private static final long TIE_MILLIS = 2_000;
   private static final long COMPARE_MILLIS = 10_000;
   private static final long PROPOSAL_PATIENCE_MILLIS = 500;
+  private static final int GAP_PER_COMMIT = 3;
   private static final long RECHECK_MILLIS = 20;
 
   /** How often the leader looks for work that no report will tell it of. */
@@ -224,6 +225,10 @@ public final class Sequencer {
       intake.clear();
       return;
     }
+    if (now < nextEntryMillis) {
+      wakeAt(nextEntryMillis);
+      return;
+    }
     long patienceMillis = host.patience().millis(PROPOSAL_PATIENCE_MILLIS);
     if (proposal != null && !proposal.isDone() && now < proposedMillis + patienceMillis) {
       wakeAt(proposedMillis + patienceMillis);
@@ -246,7 +251,8 @@ public final class Sequencer {
     }
     Pace pace = grants.pace(state);
     proposedMillis = now;
-    nextEntryMillis = now + (pace.cutMillis() > 0 ? pace.cutMillis() : pace.millisAfter(uncovered));
+    nextEntryMillis =
+        now + (cutter.isQuick(pace, now) ? pace.cutMillis() : pace.millisAfter(uncovered));
     proposal =
         ledger.propose(
             new OrderCommand.Step(
@@ -254,8 +260,18 @@ public final class Sequencer {
                 cut == null ? OrderCommand.Numbering.NONE : cut.rows(),
                 cut != null && cut.seal(),
                 sightings.now()));
-    proposal.whenComplete((_, _) -> loop.execute(() -> wakeAt(nextEntryMillis)));
+    proposal.whenComplete((_, _) -> loop.execute(() -> rest(pace)));
     wakeAt(now + patienceMillis);
+  }
+
+  /** A large cluster's leader sends each entry to many relays, and must keep time to spare. */
+  private void rest(Pace pace) {
+    if (pace.large()) {
+      long tookMillis = host.nowMillis() - proposedMillis;
+      long gapMillis = Math.min(pace.leastMillis(), GAP_PER_COMMIT * tookMillis);
+      nextEntryMillis = Math.max(nextEntryMillis, proposedMillis + gapMillis);
+    }
+    wakeAt(nextEntryMillis);
   }
 
   private List<OrderCommand.Coverage> finishedRounds(long now) {
@@ -269,6 +285,7 @@ public final class Sequencer {
         }
         break;
       }
+      cutter.covered(now - entry.sinceMillis, now);
       coverage.add(new OrderCommand.Coverage(round.number(), losers));
     }
     return coverage;

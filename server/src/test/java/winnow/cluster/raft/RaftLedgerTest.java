@@ -21,24 +21,24 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.base.host.Settings;
-import winnow.cluster.ledger.Sight;
-import winnow.cluster.ledger.OrderCommand.Step;
-import winnow.cluster.ledger.OrderCommand.Numbering;
-import winnow.cluster.ledger.OrderCommand.Length;
-import winnow.cluster.ledger.Ledger;
-import winnow.cluster.ledger.ExtentCommand;
-import winnow.cluster.ledger.CatalogCommand;
-import winnow.base.row.Type;
 import winnow.base.row.Field;
 import winnow.base.row.SqlState;
+import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Command;
+import winnow.cluster.ledger.ExtentCommand;
 import winnow.cluster.ledger.KeyMap;
+import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.MemberCommand;
+import winnow.cluster.ledger.OrderCommand.Length;
+import winnow.cluster.ledger.OrderCommand.Numbering;
+import winnow.cluster.ledger.OrderCommand.Step;
 import winnow.cluster.ledger.ShardCommand;
+import winnow.cluster.ledger.Sight;
 
 /** Reads, proposals and membership, on real Ratis servers. */
 class RaftLedgerTest {
@@ -77,7 +77,8 @@ class RaftLedgerTest {
   private static void assertQuietEntriesCostOnlyTheirWriters(TestCluster cluster, TestNode writer) {
     Ledger leader = cluster.leader().ledger();
     List<Field> fields = List.of(new Field("k", Type.INT8, true));
-    long table = retry(() -> leader.propose(new CatalogCommand.CreateTable("t", fields, List.of(0))));
+    long table =
+        retry(() -> leader.propose(new CatalogCommand.CreateTable("t", fields, List.of(0))));
     List<Integer> holders = cluster.nodes.stream().map(TestNode::id).limit(3).toList();
     long extent = retry(() -> leader.propose(new ExtentCommand.Open(table, writer.id(), holders)));
     long current = 0;
@@ -87,7 +88,10 @@ class RaftLedgerTest {
       retry(() -> leader.propose(new Step(List.of(), numbering, false, new Sight(0, 0, 0))));
       long numbered = rows;
       awaitState(writer, state -> state.order().numbered() == numbered);
-      current += cluster.nodes.stream().filter(n -> n.ledger().state().order().numbered() == numbered).count();
+      current +=
+          cluster.nodes.stream()
+              .filter(n -> n.ledger().state().order().numbered() == numbered)
+              .count();
     }
     // The leader, a relay and the writer have each cut at once. Others have it only after a beat.
     assertThat(current).isLessThan(cuts * cluster.nodes.size() / 2L);
