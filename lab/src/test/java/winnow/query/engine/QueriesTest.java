@@ -1,5 +1,7 @@
 package winnow.query.engine;
 
+import winnow.lab.cluster.Pause;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -76,6 +78,18 @@ class QueriesTest {
         "SELECT * FROM trades",
         "SELECT count(*), sum(amount), min(at), avg(wide), count(DISTINCT account) FROM trades",
         "SELECT count(*), sum(amount) FROM trades WHERE false",
+        "SELECT max(at) FROM trades",
+        "SELECT min(amount) FROM trades WHERE flag",
+        "SELECT max(account) FROM trades WHERE id % 5 = 0",
+        "SELECT min(venue) FROM trades WHERE id < 0",
+        "SELECT * FROM trades ORDER BY at DESC, venue, id LIMIT 30",
+        "SELECT * FROM trades ORDER BY at DESC NULLS LAST, venue, id LIMIT 30",
+        "SELECT * FROM trades ORDER BY amount DESC, venue, id LIMIT 9000",
+        "SELECT * FROM trades ORDER BY amount NULLS FIRST, venue, id LIMIT 30",
+        "SELECT * FROM trades WHERE id < 20000 ORDER BY id DESC, venue LIMIT 30",
+        "SELECT * FROM trades ORDER BY account DESC, venue, id LIMIT 30",
+        "SELECT * FROM trades ORDER BY account, venue, id LIMIT 30",
+        "SELECT * FROM trades ORDER BY venue DESC, id LIMIT 30",
         "SELECT account, count(*), sum(amount) FROM trades GROUP BY 1",
         "SELECT count(*), count(amount), avg(amount), sum(amount), count(id) FROM trades",
         "SELECT count(*), sum(amount) FROM trades WHERE account = 'a4'",
@@ -244,6 +258,24 @@ class QueriesTest {
         .isEqualTo(Sql.rows(sql, losers).subList(3, 23));
     assertThat(Sql.rows(sql, "EXPLAIN " + losers + " LIMIT 20"))
         .satisfies(lines -> assertThat(lines.get(1)).doesNotContain("Sort"));
+  }
+
+  @Test
+  void pagesByKeySkipOtherKeysOnceTheirRangesAreKnown() throws SQLException {
+    String fill = "INSERT INTO paged SELECT 'k' || (100000 + g), g FROM generate_series(%d, %d, %d) g";
+    Sql.execute(sql, "CREATE TABLE paged (id text PRIMARY KEY, n int)");
+    for (int from = 0; from < 45_000; from += 9000) {
+      Sql.execute(sql, fill.formatted(from, from + 8999, 1) + " UNION ALL SELECT 'k100000', -1");
+    }
+    String page = "SELECT n FROM paged WHERE id %s 'k%d' ORDER BY id %s LIMIT 2";
+    // Only segments have ranges, and freezing takes a moment.
+    while (Sql.rows(sql, "EXPLAIN ANALYZE " + page.formatted(">", 140_000, "")).stream().noneMatch(line -> line.matches(".*Rows skipped: [23]\\d{4},.*"))) {
+      Pause.millis(100);
+    }
+    for (int after : new int[] {2, 4094, 4095, 8999, 20_000, 44_997}) {
+      assertThat(Sql.rows(sql, page.formatted(">", 100_000 + after, ""))).containsExactly("" + (after + 1), "" + (after + 2));
+      assertThat(Sql.rows(sql, page.formatted("<", 100_000 + after, "DESC"))).containsExactly("" + (after - 1), "" + (after - 2));
+    }
   }
 
   @Test
