@@ -1,7 +1,5 @@
 package winnow.query.engine;
 
-import winnow.lab.cluster.Pause;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.cluster.Sql;
 
@@ -262,19 +261,23 @@ class QueriesTest {
 
   @Test
   void pagesByKeySkipOtherKeysOnceTheirRangesAreKnown() throws SQLException {
-    String fill = "INSERT INTO paged SELECT 'k' || (100000 + g), g FROM generate_series(%d, %d, %d) g";
+    String fill =
+        "INSERT INTO paged SELECT 'k' || (100000 + g), g FROM generate_series(%d, %d, %d) g";
     Sql.execute(sql, "CREATE TABLE paged (id text PRIMARY KEY, n int)");
     for (int from = 0; from < 45_000; from += 9000) {
       Sql.execute(sql, fill.formatted(from, from + 8999, 1) + " UNION ALL SELECT 'k100000', -1");
     }
     String page = "SELECT n FROM paged WHERE id %s 'k%d' ORDER BY id %s LIMIT 2";
     // Only segments have ranges, and freezing takes a moment.
-    while (Sql.rows(sql, "EXPLAIN ANALYZE " + page.formatted(">", 140_000, "")).stream().noneMatch(line -> line.matches(".*Rows skipped: [23]\\d{4},.*"))) {
+    while (Sql.rows(sql, "EXPLAIN ANALYZE " + page.formatted(">", 140_000, "")).stream()
+        .noneMatch(line -> line.matches(".*Rows skipped: [23]\\d{4},.*"))) {
       Pause.millis(100);
     }
     for (int after : new int[] {2, 4094, 4095, 8999, 20_000, 44_997}) {
-      assertThat(Sql.rows(sql, page.formatted(">", 100_000 + after, ""))).containsExactly("" + (after + 1), "" + (after + 2));
-      assertThat(Sql.rows(sql, page.formatted("<", 100_000 + after, "DESC"))).containsExactly("" + (after - 1), "" + (after - 2));
+      assertThat(Sql.rows(sql, page.formatted(">", 100_000 + after, "")))
+          .containsExactly("" + (after + 1), "" + (after + 2));
+      assertThat(Sql.rows(sql, page.formatted("<", 100_000 + after, "DESC")))
+          .containsExactly("" + (after - 1), "" + (after - 2));
     }
   }
 

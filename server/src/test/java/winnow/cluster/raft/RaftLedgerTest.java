@@ -94,7 +94,7 @@ class RaftLedgerTest {
               .count();
     }
     // The leader, a relay and the writer have each cut at once. Others have it only after a beat.
-    assertThat(current).isLessThan(cuts * cluster.nodes.size() / 2L);
+    assertThat(current).isLessThan((long) cuts * cluster.nodes.size() / 2);
     for (TestNode reader : cluster.nodes) {
       retry(reader.ledger()::read);
       LedgerState fresh = retry(() -> reader.ledger().replica().awaitCommitted(5_000));
