@@ -261,11 +261,13 @@ class QueriesTest {
 
   @Test
   void pagesByKeySkipOtherKeysOnceTheirRangesAreKnown() throws SQLException {
-    String fill =
-        "INSERT INTO paged SELECT 'k' || (100000 + g), g FROM generate_series(%d, %d, %d) g";
     Sql.execute(sql, "CREATE TABLE paged (id text PRIMARY KEY, n int)");
     for (int from = 0; from < 45_000; from += 9000) {
-      Sql.execute(sql, fill.formatted(from, from + 8999, 1) + " UNION ALL SELECT 'k100000', -1");
+      Sql.execute(
+          sql,
+          "INSERT INTO paged SELECT 'k' || (100000 + g), g FROM generate_series(%d, %d) g"
+                  .formatted(from, from + 8999)
+              + " UNION ALL SELECT 'k100000', -1");
     }
     String page = "SELECT n FROM paged WHERE id %s 'k%d' ORDER BY id %s LIMIT 2";
     // Only segments have ranges, and freezing takes a moment.
