@@ -12,7 +12,7 @@ import winnow.query.plan.AggregateCall;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 
-/** A join's smaller side, which has been read whole, into one batch unless it has no rows. */
+/** A join's smaller side, which has been read whole. */
 record SmallSide(Query query, Plan.Join join, boolean isLeft, List<Batch> rows) {
   /** Finding a row through the key index costs as much as scanning this many. */
   static final int ROWS_PER_LOOKUP = 1000;
@@ -20,8 +20,8 @@ record SmallSide(Query query, Plan.Join join, boolean isLeft, List<Batch> rows) 
   /** Bounds what one batch of scanned rows can grow to on a holder. */
   private static final int MAX_BROADCAST_MATCHES = 16;
 
-  /** Pairs that an aggregate takes at once cost only time, of which a turn has little. */
-  private static final int MAX_SUMMED_MATCHES = 512;
+  /** Pairs that go straight into an aggregate are not held, though each may start a group. */
+  private static final int MAX_SUMMED_MATCHES = 64;
 
   Plan plan() {
     return isLeft ? join.left() : join.right();
@@ -57,8 +57,7 @@ record SmallSide(Query query, Plan.Join join, boolean isLeft, List<Batch> rows) 
     for (Batch batch : aggregate(keys, List.of(Typing.aggregate("count")))) {
       long[] counts = Vectors.longs(batch.columns().getLast());
       if (Arrays.stream(counts, 0, batch.rows()).anyMatch(count -> count > most)) {
-        return summed
-            && JoinFanOut.rangesKeepItWithin(most, join, rows.getFirst(), query.execution());
+        return summed && rows.size() == 1 && JoinFanOut.rangesKeepItWithin(most, join, rows.getFirst(), query.execution());
       }
     }
     return true;

@@ -7,7 +7,7 @@ import java.util.function.UnaryOperator;
 import winnow.base.row.Batch;
 import winnow.query.engine.SmallSideChoice.Guess;
 import winnow.query.exec.memory.Reservation;
-import winnow.query.exec.vector.VectorAppender;
+import winnow.query.exec.vector.HeldVectors;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 
@@ -85,16 +85,13 @@ final class SmallSideJoin {
       rows.close();
       return swapped(join, summed, false);
     }
-    // Each request to a holder would otherwise join the pieces again.
     List<Batch> batches =
-        rows.isWhole() && rows.rows() > 0
-            ? List.of(VectorAppender.concat(rows.batches(), smaller.types()))
-            : List.of();
+        rows.isWhole() && mayBroadcast ? inOnePiece(rows.batches(), smaller) : rows.batches();
     Plan.Input small = query.input(smaller.types(), rows);
     if (rows.isWhole()
         && rows.rows() == 1
         && !leftIsSmaller
-        && join.kind() == Plan.JoinKind.INNER) {
+        && join.kind() == Plan.JoinKind.INNER && (join.keys().isEmpty() || Plans.isPlainScan(larger))) {
       return placing.place(Joins.withOneRow(join, batches, query.execution()), summed);
     }
     boolean broadcast = false;
@@ -136,6 +133,13 @@ final class SmallSideJoin {
         leftIsSmaller ? large : small,
         join.keys(),
         join.residual());
+  }
+
+  /** Each request to a holder would otherwise join the pieces again. */
+  private static List<Batch> inOnePiece(List<Batch> batches, Plan side) {
+    HeldVectors held = new HeldVectors(side.types());
+    batches.forEach(held::add);
+    return batches.size() < 2 || held.sizeBytes() > MOST_BYTES ? batches : List.of(held.take());
   }
 
   private long minRows() {

@@ -33,6 +33,9 @@ record SmallSideKeys(Query query, SmallSide side, SmallSideChoice choice, double
   /** Values that fill more of their range than this are tested by the range alone. */
   private static final double DENSE = 0.75;
 
+  /** How far a key is passed on. Else a chain of joins on one key would square their filters. */
+  private static final int MAX_JOINS = 12;
+
   /** The larger side, narrowed if the join drops its rows that match nothing. */
   Plan narrow(Plan larger, boolean broadcast) {
     boolean keepsUnmatched =
@@ -74,6 +77,7 @@ record SmallSideKeys(Query query, SmallSide side, SmallSideChoice choice, double
     private final Supplier<List<Batch>> values;
     private final Supplier<KeyFilter> filter;
     private final Supplier<List<Expr>> list;
+    private int joinsPassed;
 
     Key(SmallSideKeys of, Expr known, boolean broadcast, int source) {
       this.source = source;
@@ -111,8 +115,8 @@ record SmallSideKeys(Query query, SmallSide side, SmallSideChoice choice, double
           Expr below = project.beneath(tested);
           yield below == null ? plan : plan.mapChildren(input -> push(input, below));
         }
-        case Plan.Join join when !join.kind().keepsRight() -> push(join, tested);
-        case Plan.Scan scan -> filtered(scan, Expr.and(List.of(scan.filter(), test(scan, tested))));
+        case Plan.Join join when !join.kind().keepsRight() && joinsPassed++ < MAX_JOINS -> push(join, tested);
+        case Plan.Scan scan -> filtered(scan, Expr.and(Stream.of(scan.filter(), test(scan, tested)).flatMap(part -> part.conjuncts().stream()).distinct().toList()));
         default -> plan;
       };
     }

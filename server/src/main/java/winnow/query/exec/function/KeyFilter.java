@@ -21,7 +21,7 @@ public record KeyFilter(long low, long high, int atLeast, byte[] bits) {
   private static final String FUNCTION = "among keys";
 
   private static final int EXACT_BITS_PER_VALUE = 128;
-  private static final int EXACT_BITS = 1 << 20;
+  private static final int EXACT_BITS = 1 << 18;
   private static final int MAX_EXACT_BITS = 1 << 24;
 
   /** With three bits set for each value, this lets about 1% of other values pass. */
