@@ -265,3 +265,10 @@ SELECT venue, id FROM u WHERE (venue, id) > ('ab', 40) ORDER BY venue, id LIMIT 
 SELECT count(*), sum(b.k) FROM t a JOIN t b ON a.i8 = b.i8 WHERE a.id % 5 > 0 AND a.k IS NOT NULL
 SELECT count(*), sum(b.id) FROM t a JOIN t b ON a.ts = b.ts WHERE a.id < 1700
 SELECT count(*) FROM t WHERE edge IN (SELECT coalesce(edge, i8) FROM t WHERE id % 9 > 0 UNION ALL SELECT i8 FROM t WHERE id > 10)
+
+-- Bounds with more decimals than the column has, and texts that begin alike.
+SELECT count(*) FILTER (WHERE amount > 2.999), count(*) FILTER (WHERE amount >= -2.001), count(*) FILTER (WHERE amount < -0.001), count(*) FILTER (WHERE 3.0001 >= amount), count(*) FILTER (WHERE k < 7.5), count(*) FILTER (WHERE i2 >= -0.5), count(*) FILTER (WHERE i2 < 99999.5), count(*) FILTER (WHERE wide <= 1e-20), count(*) FILTER (WHERE edge > -9223372036854775808.5) FROM t
+SELECT count(*) FROM t WHERE amount > (SELECT avg(amount) FROM t WHERE amount BETWEEN -3 AND 12) AND k <= (SELECT avg(k) FROM t)
+SELECT count(*) FILTER (WHERE 'shared prefix ' || s < 'shared prefix ' || v), count(*) FILTER (WHERE s >= v), count(*) FILTER (WHERE bin < '\x0000'), count(*) FILTER (WHERE bin >= '\x00'), count(*) FILTER (WHERE uid > '80000000-0000-0000-0000-000000000000') FROM t
+SELECT a.s || b.s FROM t a, w b ORDER BY 1 DESC NULLS LAST LIMIT 40;
+SELECT a.uid FROM t a, w b ORDER BY 1 NULLS FIRST LIMIT 900;

@@ -67,6 +67,8 @@ final class Comparisons {
         compareLongs(a.values(), b.values(), equality, negated, out);
       } else if (equality && type.form() == Type.Form.BYTES && type.kind() != Kind.CHAR) {
         equalBytes(left, right, negated, out);
+      } else if (RowOrder.ordersAsBytes(type)) {
+        lessBytes(type, left, right, negated, out);
       } else {
         for (int row = 0; row < rows; row++) {
           int sign =
@@ -112,6 +114,18 @@ final class Comparisons {
                   ? 1
                   : 0)
               ^ negated;
+    }
+  }
+
+  private static void lessBytes(Type type, Column left, Column right, int negated, long[] out) {
+    long[] a = RowOrder.prefixes(left).values();
+    long[] b = RowOrder.prefixes(right).values();
+    for (int row = 0; row < out.length; row++) {
+      int less =
+          a[row] != b[row]
+              ? less(a[row], b[row])
+              : RowOrder.compare(type, left, row, right, row) >>> 31;
+      out[row] = less ^ negated;
     }
   }
 

@@ -1,5 +1,7 @@
 package winnow.query.exec.function;
 
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
@@ -115,8 +117,25 @@ public final class Constants {
           return new Expr.Call(operator, List.of(operand, same), Type.BOOL);
         }
       }
+      Expr.Literal below = operator.matches("[<>]=?") ? below(literal, uncast(left).type()) : null;
+      if (below != null) {
+        return new Expr.Call(
+            operator.startsWith("<") ? "<=" : ">", List.of(uncast(left), below), Type.BOOL);
+      }
     }
     return new Expr.Call(operator, List.of(left, right), Type.BOOL);
+  }
+
+  /** The greatest value of a type under a numeric that has more decimals, such as an average. */
+  private Expr.@Nullable Literal below(Expr.Literal literal, Type type) {
+    int scale = type.kind().isInteger() ? 0 : type.kind() == Kind.NUMERIC ? type.scale() : Type.ANY;
+    if (scale == Type.ANY || literal.type().kind() != Kind.NUMERIC || literal.isNull()) {
+      return null;
+    }
+    BigDecimal value =
+        Decimals.get(Vectors.constant(literal.value(), literal.type(), 1), 0, literal.type().scale());
+    BigDecimal floor = value.setScale(scale, RoundingMode.FLOOR);
+    return floor.compareTo(value) < 0 ? convert(Expr.Literal.of(floor), type) : null;
   }
 
   /** Whether the type is a timestamp whose days are all 24 hours long. */

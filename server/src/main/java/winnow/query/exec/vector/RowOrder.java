@@ -34,8 +34,9 @@ public final class RowOrder {
    * look at the first key, and counts them.
    */
   public int notAfter(Batch values, Batch limit, int[] rows) {
-    if (!(values.column(0) instanceof LongColumn first)
-        || !(limit.column(0) instanceof LongColumn last)
+    boolean bytes = ordersAsBytes(types[0]);
+    if (!((bytes ? prefixes(values.column(0)) : values.column(0)) instanceof LongColumn first)
+        || !((bytes ? prefixes(limit.column(0)) : limit.column(0)) instanceof LongColumn last)
         || last.isNull(0)) {
       Arrays.setAll(rows, row -> row);
       return values.rows();
@@ -51,6 +52,26 @@ public final class RowOrder {
       }
     }
     return count;
+  }
+
+  /** Whether values order as all of their bytes do. */
+  public static boolean ordersAsBytes(Type type) {
+    return type.form() == Type.Form.BYTES && type.kind() != Kind.CHAR && type.kind() != Kind.NUMERIC;
+  }
+
+  /** Each value's first eight bytes, as longs that order as the values do unless they are equal. */
+  public static LongColumn prefixes(Column column) {
+    BytesColumn bytes = Vectors.bytes(column);
+    int[] entries = Vectors.entries(column);
+    long[] prefixes = new long[column.size()];
+    for (int row = 0; row < prefixes.length; row++) {
+      int entry = entries[row];
+      long word =
+          ByteRanges.word(
+              bytes.data(), bytes.offsets()[entry], Math.min(Long.BYTES, bytes.length(entry)));
+      prefixes[row] = Long.reverseBytes(word) ^ Long.MIN_VALUE;
+    }
+    return new LongColumn(prefixes, Vectors.nulls(column), prefixes.length);
   }
 
   public int compare(Batch left, int i, Batch right, int j) {
