@@ -115,7 +115,7 @@ record SmallSideKeys(Query query, SmallSide side, SmallSideChoice choice, double
           Expr below = project.beneath(tested);
           yield below == null ? plan : plan.mapChildren(input -> push(input, below));
         }
-        case Plan.Join join when !join.kind().keepsRight() && joinsPassed++ < MAX_JOINS -> push(join, tested);
+        case Plan.Join join when !join.kind().keepsRight() && joinsPassed < MAX_JOINS -> push(join, tested);
         case Plan.Scan scan -> filtered(scan, Expr.and(Stream.of(scan.filter(), test(scan, tested)).flatMap(part -> part.conjuncts().stream()).distinct().toList()));
         default -> plan;
       };
@@ -123,6 +123,7 @@ record SmallSideKeys(Query query, SmallSide side, SmallSideChoice choice, double
 
     /** It goes to the side that has the column, and to what the other side must equal it with. */
     private Plan push(Plan.Join join, Expr tested) {
+      joinsPassed++;
       int width = join.left().types().size();
       boolean onLeft = tested.columns().length() <= width;
       if (!onLeft && (join.kind() != JoinKind.INNER || tested.columns().nextSetBit(0) < width)) {
