@@ -35,14 +35,6 @@ record SmallSide(Query query, Plan.Join join, boolean isLeft, List<Batch> rows) 
     return isLeft ? key.right() : key.left();
   }
 
-  boolean hasFewMatches() {
-    return hasFewMatches(false);
-  }
-
-  Plan narrow(Plan larger, boolean broadcast) {
-    return new SmallSideKeys(query, this, new SmallSideChoice(query), 1).narrow(larger, broadcast);
-  }
-
   /** Whether a batch of the other side has to be tried with only a few of these rows. */
   boolean hasFewMatches(boolean summed) {
     List<Expr> keys = join.keys().stream().map(this::own).toList();

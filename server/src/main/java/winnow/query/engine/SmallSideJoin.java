@@ -180,7 +180,10 @@ final class SmallSideJoin {
     }
     // It stays reserved while the query runs, so that few such tables are on the nodes at once.
     Reservation memory = query.execution().scratch().reserve();
-    if (memory.tryResizeIfPlenty(most * BYTES_PER_ROW)) {
+    while (most > rows.rows() && !memory.tryResizeIfPlenty(most * BYTES_PER_ROW)) {
+      most = most * 3 / 4;
+    }
+    if (most > rows.rows()) {
       rows.pull(most, Math.min(MOST_BYTES, most * BYTES_PER_ROW));
       memory.tryResize(rows.isWhole() ? rows.rows() * BYTES_PER_ROW : 0);
     }
