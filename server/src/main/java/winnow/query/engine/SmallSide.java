@@ -49,7 +49,9 @@ record SmallSide(Query query, Plan.Join join, boolean isLeft, List<Batch> rows) 
     for (Batch batch : aggregate(keys, List.of(Typing.aggregate("count")))) {
       long[] counts = Vectors.longs(batch.columns().getLast());
       if (Arrays.stream(counts, 0, batch.rows()).anyMatch(count -> count > most)) {
-        return summed && rows.size() == 1 && JoinFanOut.rangesKeepItWithin(most, join, rows.getFirst(), query.execution());
+        return summed
+            && rows.size() == 1
+            && JoinFanOut.rangesKeepItWithin(most, join, rows.getFirst(), query.execution());
       }
     }
     return true;

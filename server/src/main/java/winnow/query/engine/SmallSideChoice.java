@@ -5,6 +5,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import winnow.base.row.BytesColumn;
+import winnow.query.exec.Typing;
 import winnow.query.plan.Datum;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
@@ -14,6 +15,7 @@ import winnow.query.plan.Selectivity;
 final class SmallSideChoice {
   private static final double EXCLUDED_SHARE = 0.01;
   private static final double COMPUTED_ROWS = 100;
+  private static final double LEAST_SAMPLED = 1e-5;
 
   /** The keys of one join's small side, and the share of rows that they are expected to keep. */
   record Narrowing(int source, double share) {}
@@ -50,6 +52,8 @@ final class SmallSideChoice {
   private final Query query;
   private final IdentityHashMap<Expr, Narrowing> narrowings = new IdentityHashMap<>();
 
+  private final Map<Plan.Scan, Double> sampled = new HashMap<>();
+
   SmallSideChoice(Query query) {
     this.query = query;
   }
@@ -57,6 +61,27 @@ final class SmallSideChoice {
   /** Says where a condition that was added to a scan came from. */
   void note(Expr condition, Narrowing narrowing) {
     condition.conjuncts().forEach(term -> narrowings.put(term, narrowing));
+  }
+
+  /** Asks the holders what share each large scan's own filter keeps. It costs a round trip each. */
+  void sample(Plan plan) {
+    plan.children().forEach(this::sample);
+    if (plan instanceof Plan.Scan scan
+        && Plans.isPlainScan(scan)
+        && !Typing.isVolatile(scan.filter())
+        && KeySearch.keysOf(scan) == null) {
+      Plan.Scan own = withOwnFilter(scan);
+      double rows = Plans.tableRows(scan.table().id(), query.state());
+      if (rows > RowEstimate.FEW_ROWS && !own.filter().equals(Expr.Literal.TRUE)) {
+        sampled.put(own, Math.clamp((double) query.estimate(own).rows() / rows, LEAST_SAMPLED, 1));
+      }
+    }
+  }
+
+  private Plan.Scan withOwnFilter(Plan.Scan scan) {
+    List<Expr> own =
+        scan.filter().conjuncts().stream().filter(term -> !narrowings.containsKey(term)).toList();
+    return new Plan.Scan(scan.table(), scan.mode(), scan.columns(), Expr.and(own));
   }
 
   Guess guess(Plan plan) {
@@ -88,10 +113,14 @@ final class SmallSideChoice {
   private Guess scanned(Plan.Scan scan) {
     Guess table = Guess.of(Plans.tableRows(scan.table().id(), query.state()));
     BytesColumn keys = KeySearch.keysOf(scan);
-    return keys != null
-        ? table.atMost(Math.max(1, keys.size()))
-        : filtered(
+    if (keys != null) {
+      return table.atMost(Math.max(1, keys.size()));
+    }
+    Guess guess =
+        filtered(
             table.times(scan.mode() == Plan.Mode.EXCLUDED ? EXCLUDED_SHARE : 1), scan.filter());
+    Double share = sampled.isEmpty() ? null : sampled.get(withOwnFilter(scan));
+    return share == null ? guess : new Guess(guess.unfiltered, share, guess.narrowed);
   }
 
   private Guess filtered(Guess input, Expr condition) {

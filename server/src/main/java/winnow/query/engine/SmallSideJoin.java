@@ -51,6 +51,9 @@ final class SmallSideJoin {
   }
 
   Plan place(Plan.Join join, boolean summed) {
+    if (join.children().stream().allMatch(side -> choice.guess(side).rows() > MOST_ROWS)) {
+      choice.sample(join);
+    }
     boolean leftIsSmaller =
         2 * choice.guess(join.left()).rows() < choice.guess(join.right()).rows();
     return leftIsSmaller && join.kind().yieldsRight()
@@ -91,7 +94,8 @@ final class SmallSideJoin {
     if (rows.isWhole()
         && rows.rows() == 1
         && !leftIsSmaller
-        && join.kind() == Plan.JoinKind.INNER && (join.keys().isEmpty() || Plans.isPlainScan(larger))) {
+        && join.kind() == Plan.JoinKind.INNER
+        && (join.keys().isEmpty() || Plans.isPlainScan(larger))) {
       return placing.place(Joins.withOneRow(join, batches, query.execution()), summed);
     }
     boolean broadcast = false;
@@ -159,7 +163,7 @@ final class SmallSideJoin {
     boolean mayBroadcast = !leftIsSmaller && !join.kind().keepsRight();
     boolean useful =
         mayBroadcast
-            ? summed || choice.guess(join).rows() <= MOST_ROWS
+            ? summed || choice.guess(join).rows() <= (double) minRows()
             : join.kind() != Plan.JoinKind.FULL
                 && smaller.rows() <= SELECTIVE * smaller.unfiltered();
     Guess larger = choice.guess(leftIsSmaller ? join.right() : join.left());

@@ -115,8 +115,16 @@ record SmallSideKeys(Query query, SmallSide side, SmallSideChoice choice, double
           Expr below = project.beneath(tested);
           yield below == null ? plan : plan.mapChildren(input -> push(input, below));
         }
-        case Plan.Join join when !join.kind().keepsRight() && joinsPassed < MAX_JOINS -> push(join, tested);
-        case Plan.Scan scan -> filtered(scan, Expr.and(Stream.of(scan.filter(), test(scan, tested)).flatMap(part -> part.conjuncts().stream()).distinct().toList()));
+        case Plan.Join join when !join.kind().keepsRight() && joinsPassed < MAX_JOINS ->
+            push(join, tested);
+        case Plan.Scan scan ->
+            filtered(
+                scan,
+                Expr.and(
+                    Stream.of(scan.filter(), test(scan, tested))
+                        .flatMap(part -> part.conjuncts().stream())
+                        .distinct()
+                        .toList()));
         default -> plan;
       };
     }

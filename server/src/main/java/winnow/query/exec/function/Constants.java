@@ -133,7 +133,8 @@ public final class Constants {
       return null;
     }
     BigDecimal value =
-        Decimals.get(Vectors.constant(literal.value(), literal.type(), 1), 0, literal.type().scale());
+        Decimals.get(
+            Vectors.constant(literal.value(), literal.type(), 1), 0, literal.type().scale());
     BigDecimal floor = value.setScale(scale, RoundingMode.FLOOR);
     return floor.compareTo(value) < 0 ? convert(Expr.Literal.of(floor), type) : null;
   }

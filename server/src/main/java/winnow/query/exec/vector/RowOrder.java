@@ -56,7 +56,9 @@ public final class RowOrder {
 
   /** Whether values order as all of their bytes do. */
   public static boolean ordersAsBytes(Type type) {
-    return type.form() == Type.Form.BYTES && type.kind() != Kind.CHAR && type.kind() != Kind.NUMERIC;
+    return type.form() == Type.Form.BYTES
+        && type.kind() != Kind.CHAR
+        && type.kind() != Kind.NUMERIC;
   }
 
   /** Each value's first eight bytes, as longs that order as the values do unless they are equal. */
