@@ -68,7 +68,7 @@ record Frame(Kind kind, long call, int tag, long cluster, int from, int to) {
   private static final Kind[] KINDS = Kind.values();
   private static final Message.Lane[] LANES = Message.Lane.values();
   private static final int LEAST_BYTES = 256;
-  private static final int MOST_PRESIZED_BYTES = 512 << 10;
+  private static final int MOST_PRESIZED_BYTES = 1100 << 10;
 
   /** The size of the last frame of each type, so that the next is not copied as it grows. */
   private static final Map<Type, AtomicInteger> USUAL_BYTES = new ConcurrentHashMap<>();

@@ -20,7 +20,7 @@ import winnow.door.session.Session;
 /**
  * Warms a node of a large cluster up while no rows flow. There the first rows wait for the slowest
  * of hundreds of nodes to load, link and compile the data path. Nothing depends on it: it ends as
- * soon as the cluster numbers a row, and a failure is only logged.
+ * soon as a load begins, and a failure is only logged.
  */
 public final class Rehearsal {
   /** Of its folder and all its threads. */
@@ -41,6 +41,9 @@ public final class Rehearsal {
   /** Bounds the scratch folder, at about 100 MB. */
   private static final long MAX_KEYS = 1_000_000;
 
+  /** A few rows are someone trying the cluster out, and not yet its load. */
+  private static final long TRIAL_ROWS = 100;
+
   private final Host host;
   private final Path folder;
   private final CompletableFuture<String> ended = new CompletableFuture<>();
@@ -52,7 +55,7 @@ public final class Rehearsal {
     this.folder = nodeFolder.resolve(NAME);
   }
 
-  /** Rehearses once, if the cluster is or becomes large before it numbers another row. */
+  /** Rehearses once, if the cluster is or becomes large before a load begins. */
   public static void whenDue(Host host, Ledger ledger, Path nodeFolder) {
     Rehearsal rehearsal = new Rehearsal(host, nodeFolder);
     rehearsal.clear();
@@ -64,7 +67,7 @@ public final class Rehearsal {
   }
 
   private void watch(Loop loop, Ledger ledger, Routes routes, long numbered) {
-    if (ledger.state().order().numbered() != numbered) {
+    if (ledger.state().order().numbered() - numbered > TRIAL_ROWS) {
       ended.complete("rows have come");
     } else if (!begun && !routes.isDirect()) {
       begun = true;
