@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -133,6 +134,36 @@ class ArchiveTest {
         .forEach(
             node ->
                 assertThat(node.disk().names()).noneMatch(name -> name.matches(".*[.](seg|vol)")));
+  }
+
+  /** It wakes to a state that no longer shows its extent, and must not send those rows again. */
+  @Test
+  void aWriterThatSleptWhileItsExtentWasArchivedLearnsThatItsRowsWereNumbered() {
+    Rig rig =
+        new Rig(
+            7,
+            5,
+            Map.of(
+                "extent.rows", "30", "store.volumeSegments", "1", "ingest.timeoutMillis", "60000"));
+    SimNode sleeper =
+        rig.world.nodes().stream()
+            .filter(node -> node != rig.world.consensus().leader())
+            .toList()
+            .getLast();
+    rig.world.await(rig.write(sleeper, 1));
+    long numbered = rig.state().order().numbered();
+    long extent = rig.state().extents().unfrozen().lastKey();
+    CompletableFuture<Long> ack = rig.write(sleeper, 1);
+    rig.world.runUntil(() -> rig.world.consensus().state().order().numbered() > numbered, 1_000);
+    rig.world.wires().isolate(sleeper);
+    for (int statement = 0; statement < 80; statement++) {
+      rig.world.await(rig.write(rig.node(0), 30));
+    }
+    rig.world.runUntil(() -> rig.state().extents().mayHaveArchived(rig.table.id(), extent), 10_000);
+    assertThat(ack).isNotDone();
+    rig.world.wires().heal();
+    rig.world.await(ack);
+    rig.settleAndCheck();
   }
 
   static LongStream seeds() {

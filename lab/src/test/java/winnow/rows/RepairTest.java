@@ -3,6 +3,7 @@ package winnow.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -200,6 +201,14 @@ class RepairTest {
   @MethodSource("seeds")
   void noRowIsLostOrDoubledUnderRandomFaults(long seed) {
     runRandomFaults(seed, BRISK);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void norWhenHoldersBuildTheirOwnSegments(long seed) {
+    Map<String, String> settings = new HashMap<>(BRISK);
+    settings.put("freeze.ownBuilds", "1");
+    runRandomFaults(seed, settings);
   }
 
   static Rig runRandomFaults(long seed, Map<String, String> settings) {
