@@ -21,19 +21,11 @@ public final class BatchCodec {
   private BatchCodec() {}
 
   public static byte[] encode(Batch batch) {
-    return encode(batch, false);
-  }
-
-  /** If tight, it spends more time to make fewer bytes, as {@link ColumnEncoder#tight} does. */
-  public static byte[] encode(Batch batch, boolean tight) {
     List<ColumnEncoder> encoders = new ArrayList<>(batch.columns().size());
     int start = HEADER_BYTES + Integer.BYTES * batch.columns().size();
     int size = start;
     for (Column column : batch.columns()) {
-      encoders.add(
-          tight
-              ? ColumnEncoder.tight(column, 0, batch.rows())
-              : ColumnEncoder.of(column, 0, batch.rows()));
+      encoders.add(ColumnEncoder.of(column, 0, batch.rows()));
       size = Math.addExact(size, encoders.getLast().sizeBytes());
     }
     byte[] bytes = new byte[size];
