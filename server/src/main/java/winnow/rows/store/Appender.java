@@ -2,49 +2,52 @@ package winnow.rows.store;
 
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.row.WinnowException;
 
-/** Answers {@link Append}s for some of the logs, with one fsync for all that have queued up. */
+/** Answers {@link Append}s, with one fsync for all of a log's that have queued up. */
 final class Appender {
-  private static final int MAX_LOOPS = 31;
-  private static final long HEAP_PER_LOOP = 32 << 20;
-
   private record Unsynced(SharedFile.Lease lease, List<CompletableFuture<Append.Stored>> answers) {}
 
-  private final Loop loop;
+  private static final int MAX_LOOPS = 31;
+  private static final int LEAST_CORES = 2;
+  private static final long HEAP_PER_LOOP = 32 << 20;
+
+  private final LogLoops loops;
   private final Shelf shelf;
   private final DiskHealth health;
-  private final Map<FileId, Unsynced> unsynced = new LinkedHashMap<>();
+  private final Map<FileId, Unsynced> unsynced = new ConcurrentHashMap<>();
 
-  private Appender(Loop loop, Shelf shelf, DiskHealth health) {
-    this.loop = loop;
+  private Appender(LogLoops loops, Shelf shelf, DiskHealth health) {
+    this.loops = loops;
     this.shelf = shelf;
     this.health = health;
   }
 
-  /** Several run side by side, so that the fsyncs of different logs overlap. */
+  /** Several loops run side by side, so that the fsyncs of different logs overlap. */
   static void start(Host host, Shelf shelf, DiskHealth health) {
-    long affordable = Math.min(4L * host.cores(), host.memoryBytes() / HEAP_PER_LOOP);
-    Appender[] appenders = new Appender[Math.clamp(affordable, 2, MAX_LOOPS)];
-    for (int i = 0; i < appenders.length; i++) {
-      appenders[i] = new Appender(host.loop("log-" + i), shelf, health);
-    }
+    long affordable =
+        Math.min(4L * Math.max(LEAST_CORES, host.cores()), host.memoryBytes() / HEAP_PER_LOOP);
+    List<Loop> loops =
+        IntStream.range(0, Math.clamp(affordable, 2, MAX_LOOPS))
+            .mapToObj(i -> host.loop("log-" + i))
+            .toList();
+    Appender appender = new Appender(new LogLoops(loops), shelf, health);
     host.network()
         .serve(
             Append.class,
             Runnable::run,
             (_, append) -> {
-              Appender appender = appenders[Math.floorMod(append.extent(), appenders.length)];
               CompletableFuture<Append.Stored> answer = new CompletableFuture<>();
               long arrivalMillis = host.nowMillis();
               answer.thenRun(() -> health.appended(arrivalMillis));
-              appender.loop.execute(() -> appender.write(append, answer));
+              appender.loops.execute(append.extent(), () -> appender.write(append, answer));
               return answer;
             });
   }
@@ -57,7 +60,7 @@ final class Appender {
       if (group == null) {
         group = new Unsynced(shelf.leaseOrCreateLog(id), new ArrayList<>());
         unsynced.put(id, group);
-        loop.execute(() -> sync(id));
+        loops.execute(id.extent(), () -> sync(id));
       }
       group.lease.log().append(append.blocks());
       group.answers.add(answer);

@@ -1,0 +1,30 @@
+package winnow.rows.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import winnow.base.host.LocalDisk;
+
+class SparesTest {
+  @ParameterizedTest
+  @CsvSource({"2, 10", "40, 40", "500, 10"})
+  void aFinishedLogWaitsAsLongAsItLivedUnlessItsFeedIsSlow(
+      int lived, int waited, @TempDir Path folder) {
+    LocalDisk disk = new LocalDisk(folder);
+    Spares spares = new Spares(disk);
+    FileId log = FileId.log(1, 2);
+    assertThat(spares.renameTo(log)).isFalse();
+    disk.create(log.path()).close();
+    for (int sweep = 0; sweep < lived; sweep++) {
+      spares.expire();
+    }
+    assertThat(spares.offer(log, new SharedFile(disk, new OpenSegments(1), log, null))).isTrue();
+    for (int sweep = 0; sweep < waited; sweep++) {
+      assertThat(spares.expire()).isEmpty();
+    }
+    assertThat(spares.expire()).hasSize(1);
+  }
+}
