@@ -33,7 +33,7 @@ final class Shuffling {
   private static final long SMALL_SIDE_BYTES = 4 << 20;
 
   /** With fewer rows than this to a partial group, making the group costs more than it saves. */
-  private static final double ROWS_PER_GROUP = 2;
+  private static final double ROWS_PER_GROUP = 3;
 
   /** What finding a loser's winner costs, in rows that are only passed on. */
   private static final int LOSER_COST = 8;

@@ -70,7 +70,7 @@ final class Bucket implements Batches {
                 first.bytes()));
       }
     }
-    return BatchCodec.decode(blocks.remove());
+    return BlockCodec.decode(blocks.remove());
   }
 
   private void ask(int node, Step.Fetch fetch) {

@@ -94,8 +94,7 @@ final class Job implements AutoCloseable {
                           own,
                           work,
                           stage.spread(),
-                          bucketCount,
-                          smallBytes)));
+                          bucketCount, smallBytes, reducers.size() > 1)));
       sources.put(
           lastStage, List.copyOf(Maps.filterValues(last, status -> status.rows() > 0).keySet()));
       stageRows.add(last.values().stream().mapToLong(Step.Status::rows).sum());
@@ -173,7 +172,7 @@ final class Job implements AutoCloseable {
     return small == null
         ? new Bucket(network, id, lastStage, span, List.of(node), shared.poolBytes())
         : Batches.of(
-            requireNonNull(small.get(span.from())).stream().map(BatchCodec::decode).toList());
+            requireNonNull(small.get(span.from())).stream().map(BlockCodec::decode).toList());
   }
 
   Set<Integer> involved() {

@@ -23,14 +23,14 @@ final class Output {
 
   private final Scratch scratch;
   private final Reservation memory;
-  private final long maxMemoryBytes;
+  private final long maxMemoryBytes; private final boolean packs;
   private final List<List<Supplier<byte[]>>> buckets = new ArrayList<>();
   private @Nullable SpillFile file;
   private long memoryBytes;
   private long bytes;
   private long rows;
 
-  Output(int bucketCount, Scratch scratch, long maxMemoryBytes) {
+  Output(int bucketCount, Scratch scratch, long maxMemoryBytes, boolean packs) { this.packs = packs;
     this.scratch = scratch;
     this.memory = scratch.reserve();
     this.maxMemoryBytes = maxMemoryBytes;
@@ -38,7 +38,7 @@ final class Output {
   }
 
   void add(int bucket, Batch batch) {
-    byte[] block = BatchCodec.encode(batch);
+    byte[] block = BlockCodec.encode(batch, packs);
     SpillFile disk = admit(block.length, batch.rows());
     Supplier<byte[]> kept = () -> block;
     if (disk != null) {

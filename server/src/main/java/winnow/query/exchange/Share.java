@@ -60,7 +60,7 @@ final class Share {
     this.stage = stage;
     this.execution = execution;
     this.network = network;
-    this.output = new Output(stage.bucketCount(), execution.scratch(), poolBytes / 6);
+    this.output = new Output(stage.bucketCount(), execution.scratch(), poolBytes / 6, stage.packs());
     this.read =
         stage.work() instanceof Step.OnRows(ReadPlan rows)
             ? reads.open(rows, stage.fragment())

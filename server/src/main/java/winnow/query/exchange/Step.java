@@ -27,6 +27,7 @@ interface Step {
    * @param ledgerIndex an entry at which the watermark was reached, which the node applies first
    * @param spread how the output is split; null for the last stage, which keeps its buckets
    * @param smallBytes the last stage's output comes with its status if it is less than this
+   * @param packs whether blocks are made smaller, which does not repay within one node
    */
   record Start(
       long job,
@@ -36,7 +37,7 @@ interface Step {
       Work work,
       @Nullable Spread spread,
       int bucketCount,
-      int smallBytes)
+      int smallBytes, boolean packs)
       implements Request<Status> {
     @Override
     public Lane lane() {
@@ -68,7 +69,7 @@ interface Step {
     }
   }
 
-  /** Batches in {@link BatchCodec}'s layout. */
+  /** Batches in {@link BlockCodec}'s layout. */
   record Blocks(List<byte[]> blocks, boolean more) {}
 
   /** Asks whether a node has started, and has applied this entry of the ledger. */

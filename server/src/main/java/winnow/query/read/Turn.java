@@ -347,7 +347,7 @@ final class Turn {
       if (failure != null) {
         throw failure;
       }
-      List<Batch> rows = contributors > 1 ? pipeline.combine(batches) : batches;
+      List<Batch> rows = contributors > 1 ? pipeline.combine(batches, stats.rowsPassed()) : batches;
       long[] extents = fruitful.stream().mapToLong(Long::longValue).toArray();
       result.complete(new Page(List.copyOf(covered.values()), extents, rows, lacking, stats));
     } catch (RuntimeException error) {

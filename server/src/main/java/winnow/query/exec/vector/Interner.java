@@ -28,7 +28,9 @@ final class Interner {
   /** For each entry of the dictionary, UNSEEN or its id plus SHIFT. */
   private int[] known = {};
 
-  private int[] missed = {};
+  private final ShortValues recent = new ShortValues();
+private long plainRows;
+private int[] missed = {};
   private int[] missedIds = {};
 
   Interner() {
@@ -53,6 +55,8 @@ final class Interner {
     boolean[] nulls = Vectors.nulls(column);
     if (column instanceof DictColumn coded && remember(coded.dictionary(), count, add)) {
       numberCodes(coded, rows, count, ids, add);
+    } else if (column instanceof BytesColumn plain && nulls == null && repeatsShortValues(plain, count)) {
+      numberShort(plain, rows, count, ids, add);
     } else {
       numberValues(
           Vectors.bytes(column),
@@ -62,6 +66,35 @@ final class Interner {
           count,
           ids,
           add);
+    }
+  }
+
+  private boolean repeatsShortValues(BytesColumn column, int count) {
+    plainRows += count;
+    return plainRows > Math.max(Vectors.BATCH_ROWS, 2L * size) && size <= 2 * ShortValues.MAX_SLOTS && ShortValues.suits(column);
+  }
+
+  private void numberShort(BytesColumn column, int[] rows, int count, int[] ids, boolean add) {
+    makeRoomForMisses(count);
+    recent.expect(size);
+    int misses = recent.find(column, rows, count, ids, missed);
+    int[] missedRows = new int[misses];
+    for (int m = 0; m < misses; m++) {
+      missedRows[m] = rows[missed[m]];
+    }
+    numberValues(column, null, null, missedRows, misses, missedIds, add);
+    for (int m = 0; m < misses; m++) {
+      ids[missed[m]] = missedIds[m];
+      if (missedIds[m] != KeyTable.ABSENT) {
+        recent.put(column, missedRows[m], missedIds[m]);
+      }
+    }
+  }
+
+  private void makeRoomForMisses(int count) {
+    if (missed.length <= count) {
+      missed = new int[count + 1];
+      missedIds = new int[count];
     }
   }
 
@@ -87,12 +120,7 @@ final class Interner {
   }
 
   /** Looks up the rows with NULLs or new entries together, so that their cache misses overlap. */
-  private void numberMissed(DictColumn column, int[] rows, int count, int[] ids, boolean add) {
-    if (missed.length <= count) {
-      missed = new int[count + 1];
-      missedIds = new int[count];
-    }
-    boolean[] nulls = column.nulls();
+  private void numberMissed(DictColumn column, int[] rows, int count, int[] ids, boolean add) { makeRoomForMisses(count); boolean[] nulls = column.nulls();
     for (int i = 0; nulls != null && i < count; i++) {
       ids[i] = nulls[rows[i]] ? (nullId == KeyTable.ABSENT ? UNSEEN - SHIFT : nullId) : ids[i];
     }
@@ -235,7 +263,7 @@ final class Interner {
   }
 
   long indexBytes() {
-    return index.sizeBytes() + 4L * known.length;
+    return index.sizeBytes() + recent.sizeBytes() + 4L * known.length;
   }
 
   long valueBytes() {

@@ -97,6 +97,10 @@ final class Tuples {
   }
 
   private void probe(long[][] parts, int from, int count, int[] ids, boolean add) {
+    if (width == 2 && size > 0 && !index.isLarge()) {
+      probePairs(parts, from, count, ids, add);
+      return;
+    }
     Arrays.fill(hashes, 0, count, 0);
     for (int position = 0; position < width; position++) {
       long[] part = parts[position];
@@ -114,6 +118,37 @@ final class Tuples {
         left = step(parts, from, left, ids, add);
       } while (!add && left > 0);
     }
+    settle(parts, from, left, ids, add);
+  }
+
+  /**
+   * Pairs in a table that stays in the cache, such as a day and a side, are mostly in their first
+   * slots. One pass with a branch that is guessed right then beats several without.
+   */
+  private void probePairs(long[][] parts, int from, int count, int[] ids, boolean add) {
+    long[] firsts = parts[0];
+    long[] seconds = parts[1];
+    long[] slots = index.slots;
+    long[] known = words;
+    int left = 0;
+    for (int i = 0; i < count; i++) {
+      long first = firsts[from + i];
+      long second = seconds[from + i];
+      long hash = hash(first, 0) + hash(second, 1);
+      int at = (int) (hash >>> index.shift);
+      int id = Math.max(0, Slots.entry(slots[at]));
+      ids[from + i] = id;
+      if (((known[2 * id] ^ first) | (known[2 * id + 1] ^ second)) != 0) {
+        hashes[i] = hash;
+        places[i] = at;
+        open[left++] = i;
+      }
+    }
+    settle(parts, from, left, ids, add);
+  }
+
+  /** Follows each open tuple from its place to its own slot or an empty one. */
+  private void settle(long[][] parts, int from, int left, int[] ids, boolean add) {
     long[] slots = index.slots;
     int mask = slots.length - 1;
     for (int n = 0; n < left; n++) {
@@ -168,6 +203,8 @@ final class Tuples {
   private long difference(int id, long[][] parts, int i) {
     if (width == 1) {
       return words[id] ^ parts[0][i];
+    } else if (width == 2) {
+      return (words[2 * id] ^ parts[0][i]) | (words[2 * id + 1] ^ parts[1][i]);
     }
     long difference = 0;
     for (int position = 0; position < width; position++) {
