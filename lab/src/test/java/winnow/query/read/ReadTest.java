@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import winnow.base.row.Batch;
 import winnow.base.row.SqlState;
@@ -40,6 +41,27 @@ class ReadTest {
             .isEqualTo(stage.expected(mode, watermark));
       }
     }
+  }
+
+  @Test
+  void aReaderThatFollowsFromTheFirstRowIsNoReport() {
+    Stage stage = filled(1);
+    Plan.Scan all = stage.scan(WINNERS);
+    Expr seq = new Expr.Ref(0, Type.INT8);
+    Function<String, Long> firstSeq =
+        operator -> {
+          Expr bound =
+              new Expr.Call(operator, List.of(seq, Expr.Literal.of(0, Type.INT8)), Type.BOOL);
+          return stage
+              .plan(
+                  stage.state().watermark(),
+                  new Plan.Scan(all.table(), WINNERS, List.of(Plan.Scan.SEQ), bound))
+              .firstSeq();
+        };
+
+    assertThat(firstSeq.apply(">=")).isZero();
+    assertThat(firstSeq.apply("<=")).isEqualTo(Pushdown.UNBOUNDED);
+    assertThat(stage.plan(stage.state().watermark(), all).firstSeq()).isEqualTo(Pushdown.UNBOUNDED);
   }
 
   @Test

@@ -142,7 +142,7 @@ final class AggregateCache {
 
   /** A reader that follows {@code _seq} never repeats a query. */
   private static boolean isWorthKeeping(Plan plan, Plan.Scan scan) {
-    return Pushdown.of(scan).firstSeq() == 0
+    return !Pushdown.of(scan).follows()
         && !Plans.anyExpr(plan, Typing::isVolatile)
         && !Plans.calls(plan, "current_setting")
         && !Plans.calls(plan, "age");

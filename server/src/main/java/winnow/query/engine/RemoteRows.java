@@ -102,7 +102,7 @@ final class RemoteRows implements Batches {
   private Batches read(ReadPlan planned) {
     plan = planned;
     // A reader that follows _seq must not fall behind, so it needs a seat only for its memory.
-    if (planned.rows() > FEW_ROWS && Pushdown.of(fragment.scan()).firstSeq() == 0) {
+    if (planned.rows() > FEW_ROWS && !Pushdown.of(fragment.scan()).follows()) {
       QueryTask.noteLarge();
     }
     paged =

@@ -1,18 +1,17 @@
 package winnow.query.exchange;
 
+import com.google.common.primitives.Bytes;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import winnow.base.row.Batch;
 import winnow.base.row.BatchCodec;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.Column;
 import winnow.base.row.ColumnSink;
+import winnow.base.row.LittleEndian;
 import winnow.rows.segment.DenseColumn;
 import winnow.rows.segment.DenseEncoder;
-import java.util.stream.IntStream;
-import java.util.List;
-import winnow.base.row.LittleEndian;
-
-import com.google.common.primitives.Bytes;
 
 /**
  * A batch as a block of a shuffle. Identifiers are most of what is shuffled, and packing them as a
@@ -30,12 +29,17 @@ final class BlockCodec {
 
   static byte[] encode(Batch batch, boolean packs) {
     List<Column> rest = new ArrayList<>(batch.columns());
-    int[] packed = IntStream.range(0, packs ? rest.size() : 0).filter(i -> repaysPacking(rest.get(i))).toArray();
+    int[] packed =
+        IntStream.range(0, packs ? rest.size() : 0)
+            .filter(i -> repaysPacking(rest.get(i)))
+            .toArray();
     int[] starts = new int[packed.length + 1];
     starts[0] = PAIR_BYTES * (1 + packed.length);
     byte[] head = new byte[starts[0]];
     if (packed.length > 0) {
-      DenseEncoder encoder = new DenseEncoder(0, batch.rows(), starts[0], batch.rows() * LEAST_MEAN_BYTES * packed.length);
+      DenseEncoder encoder =
+          new DenseEncoder(
+              0, batch.rows(), starts[0], batch.rows() * LEAST_MEAN_BYTES * packed.length);
       for (int i = 0; i < packed.length; i++) {
         starts[i + 1] = encoder.add(rest.remove(packed[i] - i));
       }
@@ -47,13 +51,17 @@ final class BlockCodec {
       LittleEndian.putInt(head, PAIR_BYTES * (i + 1), packed[i]);
       LittleEndian.putInt(head, PAIR_BYTES * (i + 1) + Integer.BYTES, starts[i]);
     }
-    return Bytes.concat(head, BatchCodec.encode(new Batch(batch.rows(), rest)), new byte[packed.length == 0 ? 0 : DenseColumn.SLACK_BYTES]);
+    return Bytes.concat(
+        head,
+        BatchCodec.encode(new Batch(batch.rows(), rest)),
+        new byte[packed.length == 0 ? 0 : DenseColumn.SLACK_BYTES]);
   }
 
   private static boolean repaysPacking(Column column) {
     return column instanceof BytesColumn values
         && values.size() >= DenseEncoder.LEAST_ROWS
-        && values.offsets()[values.size()] - values.offsets()[0] >= LEAST_MEAN_BYTES * values.size();
+        && values.offsets()[values.size()] - values.offsets()[0]
+            >= LEAST_MEAN_BYTES * values.size();
   }
 
   static Batch decode(byte[] block) {
@@ -61,7 +69,14 @@ final class BlockCodec {
     List<Column> columns = new ArrayList<>(rest.columns());
     for (int i = 1; i <= LittleEndian.getInt(block, Integer.BYTES); i++) {
       ColumnSink values = new ColumnSink(rest.rows());
-      new DenseColumn().add(values, block, LittleEndian.getInt(block, PAIR_BYTES * i + Integer.BYTES), rest.rows(), 0, rest.rows());
+      new DenseColumn()
+          .add(
+              values,
+              block,
+              LittleEndian.getInt(block, PAIR_BYTES * i + Integer.BYTES),
+              rest.rows(),
+              0,
+              rest.rows());
       columns.add(LittleEndian.getInt(block, PAIR_BYTES * i), values.build());
     }
     return new Batch(rest.rows(), columns);

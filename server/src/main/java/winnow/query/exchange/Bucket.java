@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Network;
 import winnow.base.row.Batch;
-import winnow.base.row.BatchCodec;
 import winnow.base.row.Batches;
 import winnow.base.row.WinnowException;
 

@@ -13,7 +13,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import winnow.base.host.Network;
-import winnow.base.row.BatchCodec;
 import winnow.base.row.Batches;
 import winnow.base.row.WinnowException;
 import winnow.query.plan.Plan;
@@ -94,7 +93,9 @@ final class Job implements AutoCloseable {
                           own,
                           work,
                           stage.spread(),
-                          bucketCount, smallBytes, reducers.size() > 1)));
+                          bucketCount,
+                          smallBytes,
+                          reducers.size() > 1)));
       sources.put(
           lastStage, List.copyOf(Maps.filterValues(last, status -> status.rows() > 0).keySet()));
       stageRows.add(last.values().stream().mapToLong(Step.Status::rows).sum());

@@ -11,7 +11,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
-import winnow.base.row.BatchCodec;
 import winnow.query.exec.memory.Reservation;
 import winnow.query.exec.memory.Scratch;
 import winnow.query.exec.memory.SpillFile;
@@ -23,14 +22,16 @@ final class Output {
 
   private final Scratch scratch;
   private final Reservation memory;
-  private final long maxMemoryBytes; private final boolean packs;
+  private final long maxMemoryBytes;
+  private final boolean packs;
   private final List<List<Supplier<byte[]>>> buckets = new ArrayList<>();
   private @Nullable SpillFile file;
   private long memoryBytes;
   private long bytes;
   private long rows;
 
-  Output(int bucketCount, Scratch scratch, long maxMemoryBytes, boolean packs) { this.packs = packs;
+  Output(int bucketCount, Scratch scratch, long maxMemoryBytes, boolean packs) {
+    this.packs = packs;
     this.scratch = scratch;
     this.memory = scratch.reserve();
     this.maxMemoryBytes = maxMemoryBytes;

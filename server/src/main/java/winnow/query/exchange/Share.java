@@ -60,7 +60,8 @@ final class Share {
     this.stage = stage;
     this.execution = execution;
     this.network = network;
-    this.output = new Output(stage.bucketCount(), execution.scratch(), poolBytes / 6, stage.packs());
+    this.output =
+        new Output(stage.bucketCount(), execution.scratch(), poolBytes / 6, stage.packs());
     this.read =
         stage.work() instanceof Step.OnRows(ReadPlan rows)
             ? reads.open(rows, stage.fragment())

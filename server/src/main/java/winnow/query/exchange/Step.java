@@ -37,7 +37,8 @@ interface Step {
       Work work,
       @Nullable Spread spread,
       int bucketCount,
-      int smallBytes, boolean packs)
+      int smallBytes,
+      boolean packs)
       implements Request<Status> {
     @Override
     public Lane lane() {

@@ -1,7 +1,5 @@
 package winnow.query.read;
 
-import winnow.query.exec.vector.Vectors;
-
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -11,6 +9,7 @@ import winnow.base.row.Batches;
 import winnow.query.exec.Execution;
 import winnow.query.exec.Streams;
 import winnow.query.exec.Stride;
+import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Datum;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
@@ -18,7 +17,8 @@ import winnow.rows.segment.Supply;
 
 /** A fragment made ready on a holder: what the scan has to yield, and what follows it. */
 final class Pipeline {
-  private static final int SCANNED = -1; private static final int ROWS_PER_COMMON_GROUP = 8;
+  private static final int SCANNED = -1;
+  private static final int ROWS_PER_COMMON_GROUP = 8;
   private static final int MAX_COMBINED_ROWS = 1 << 19;
 
   private final Fragment fragment;
@@ -146,7 +146,11 @@ final class Pipeline {
   /** Merges the workers' groups when they are few, and so likely to be the same ones. */
   List<Batch> combine(List<Batch> batches, long scannedRows) {
     long rows = batches.stream().mapToLong(Batch::rows).sum();
-    boolean few = rows <= Math.clamp(scannedRows / ROWS_PER_COMMON_GROUP, Vectors.BATCH_ROWS, MAX_COMBINED_ROWS) || !fragment.aggregates();
+    boolean few =
+        rows
+                <= Math.clamp(
+                    scannedRows / ROWS_PER_COMMON_GROUP, Vectors.BATCH_ROWS, MAX_COMBINED_ROWS)
+            || !fragment.aggregates();
     return few ? fragment.merge(execution, batches) : batches;
   }
 

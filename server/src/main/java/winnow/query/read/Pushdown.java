@@ -24,6 +24,9 @@ import winnow.rows.segment.Condition;
  * @param residual the rest, over the scan's columns
  */
 public record Pushdown(long firstSeq, long endSeq, List<Condition> conditions, Expr residual) {
+  /** The first sequence number where none is named. A job that follows a table may name 0. */
+  public static final long UNBOUNDED = -1;
+
   /** Binding has put the constant of each on the right. */
   private static final Set<String> COMPARISONS = Set.of("=", "<", "<=", ">", ">=");
 
@@ -31,7 +34,7 @@ public record Pushdown(long firstSeq, long endSeq, List<Condition> conditions, E
     TreeMap<Integer, Condition.Between> ranges = new TreeMap<>();
     List<Condition> lists = new ArrayList<>();
     List<Expr> residual = new ArrayList<>();
-    long firstSeq = 0;
+    long firstSeq = UNBOUNDED;
     long endSeq = Long.MAX_VALUE;
     for (Expr term : scan.filter().conjuncts()) {
       Condition condition = conditionOf(term, scan.columns());
@@ -40,7 +43,8 @@ public record Pushdown(long firstSeq, long endSeq, List<Condition> conditions, E
       } else if (condition instanceof Condition.Between range && range.column() >= 0) {
         ranges.merge(range.column(), range, Pushdown::intersect);
       } else if (condition instanceof Condition.Between range && range.column() == Plan.Scan.SEQ) {
-        firstSeq = Math.max(firstSeq, range.low());
+        firstSeq =
+            range.low() == Long.MIN_VALUE ? firstSeq : Math.max(firstSeq, Math.max(0, range.low()));
         endSeq = range.high() < endSeq ? range.high() + 1 : endSeq;
       } else if (condition != null && condition.column() >= 0) {
         lists.add(condition);
@@ -51,6 +55,11 @@ public record Pushdown(long firstSeq, long endSeq, List<Condition> conditions, E
     List<Condition> conditions = new ArrayList<>(ranges.values());
     conditions.addAll(lists);
     return new Pushdown(firstSeq, endSeq, conditions, Expr.and(residual));
+  }
+
+  /** Whether the reader follows the table, asking for the rows from some number on. */
+  public boolean follows() {
+    return firstSeq != UNBOUNDED;
   }
 
   private static Condition.Between intersect(Condition.Between a, Condition.Between b) {

@@ -120,7 +120,7 @@ public final class Read implements AutoCloseable {
     this.fragment = fragment;
     this.tiling = new Tiling(plan);
     this.permit = shared.widePages().new Permit(this::advance);
-    this.buffers = plan.firstSeq() > 0 ? shared.tailBuffers() : shared.reportBuffers();
+    this.buffers = plan.firstSeq() >= 0 ? shared.tailBuffers() : shared.reportBuffers();
     this.firstPlacement =
         ReadPlacement.place(
             plan.parts().stream().map(Need::new).toList(),
@@ -322,7 +322,7 @@ public final class Read implements AutoCloseable {
       return;
     }
     int usualBytes =
-        attempt.turn == 0 || plan.firstSeq() > 0
+        attempt.turn == 0 || plan.firstSeq() >= 0
             ? shared.sizes().expectedBytes(fragment)
             : Integer.MAX_VALUE;
     int pageBytes =

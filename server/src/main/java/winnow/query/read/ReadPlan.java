@@ -35,7 +35,7 @@ public record ReadPlan(
     long table = scan.table().id();
     requireReadable(state, watermark, table);
     Pushdown pushdown = Pushdown.of(scan);
-    long firstSeq = Math.max(fromSeq, pushdown.firstSeq());
+    long firstSeq = fromSeq > 0 ? Math.max(fromSeq, pushdown.firstSeq()) : pushdown.firstSeq();
     long endSeq = Math.min(watermark, pushdown.endSeq());
     return volumes
         .overlapping(state, table, firstSeq, endSeq, times -> mayPass(times, scan, pushdown))
@@ -110,7 +110,13 @@ public record ReadPlan(
     return volumes
         .holders(state, table, offsets.keySet())
         .thenApply(
-            holders -> new ReadPlan(state.index(), 0, watermark, table, partsAt(offsets, holders)));
+            holders ->
+                new ReadPlan(
+                    state.index(),
+                    Pushdown.UNBOUNDED,
+                    watermark,
+                    table,
+                    partsAt(offsets, holders)));
   }
 
   private static List<Part> partsAt(

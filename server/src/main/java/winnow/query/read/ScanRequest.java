@@ -38,7 +38,7 @@ record ScanRequest(
 
   /** Whether it reads only what is new since an earlier read, and not much of that. */
   boolean isTail() {
-    return firstSeq > 0 && pieces.stream().mapToLong(ReadPiece::rows).sum() <= TAIL_ROWS;
+    return firstSeq >= 0 && pieces.stream().mapToLong(ReadPiece::rows).sum() <= TAIL_ROWS;
   }
 
   @Override

@@ -31,10 +31,17 @@ public final class Reservation implements AutoCloseable {
     return bytes <= commons.spillBytes && tryHold(bytes);
   }
 
-  /** Sets the size for what has another way if this is false. For a little, it waits instead. */
+  /**
+   * Sets the size for what has another way if this is false. For a little, it waits instead, unless
+   * its own query holds the pool.
+   */
   public boolean tryHold(long bytes) {
     boolean little = bytes <= commons.part(1, 128);
-    return resize(bytes, () -> take(bytes, little ? ceiling(bytes) : commons.part(3, 4)), little);
+    boolean othersCanFree = commons.pool.usedBytes() - owner.heldBytes.get() >= bytes - held.get();
+    return resize(
+        bytes,
+        () -> take(bytes, little ? ceiling(bytes) : commons.part(3, 4)),
+        little && othersCanFree);
   }
 
   /** As {@link #tryResize}, for rows that are only waiting. It never blocks. */

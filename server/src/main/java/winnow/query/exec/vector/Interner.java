@@ -29,8 +29,8 @@ final class Interner {
   private int[] known = {};
 
   private final ShortValues recent = new ShortValues();
-private long plainRows;
-private int[] missed = {};
+  private long plainRows;
+  private int[] missed = {};
   private int[] missedIds = {};
 
   Interner() {
@@ -55,7 +55,9 @@ private int[] missed = {};
     boolean[] nulls = Vectors.nulls(column);
     if (column instanceof DictColumn coded && remember(coded.dictionary(), count, add)) {
       numberCodes(coded, rows, count, ids, add);
-    } else if (column instanceof BytesColumn plain && nulls == null && repeatsShortValues(plain, count)) {
+    } else if (column instanceof BytesColumn plain
+        && nulls == null
+        && repeatsShortValues(plain, count)) {
       numberShort(plain, rows, count, ids, add);
     } else {
       numberValues(
@@ -71,7 +73,9 @@ private int[] missed = {};
 
   private boolean repeatsShortValues(BytesColumn column, int count) {
     plainRows += count;
-    return plainRows > Math.max(Vectors.BATCH_ROWS, 2L * size) && size <= 2 * ShortValues.MAX_SLOTS && ShortValues.suits(column);
+    return plainRows > Math.max(Vectors.BATCH_ROWS, 2L * size)
+        && size <= 2 * ShortValues.MAX_SLOTS
+        && ShortValues.suits(column);
   }
 
   private void numberShort(BytesColumn column, int[] rows, int count, int[] ids, boolean add) {
@@ -120,7 +124,9 @@ private int[] missed = {};
   }
 
   /** Looks up the rows with NULLs or new entries together, so that their cache misses overlap. */
-  private void numberMissed(DictColumn column, int[] rows, int count, int[] ids, boolean add) { makeRoomForMisses(count); boolean[] nulls = column.nulls();
+  private void numberMissed(DictColumn column, int[] rows, int count, int[] ids, boolean add) {
+    makeRoomForMisses(count);
+    boolean[] nulls = column.nulls();
     for (int i = 0; nulls != null && i < count; i++) {
       ids[i] = nulls[rows[i]] ? (nullId == KeyTable.ABSENT ? UNSEEN - SHIFT : nullId) : ids[i];
     }

@@ -22,7 +22,8 @@ final class ShortValues {
   private static final long[] TAIL_MASKS = new long[MAX_BYTES + 2];
 
   static {
-    Arrays.setAll(HEAD_MASKS, length -> length >= Long.BYTES ? -1 : (1L << (Byte.SIZE * length)) - 1);
+    Arrays.setAll(
+        HEAD_MASKS, length -> length >= Long.BYTES ? -1 : (1L << (Byte.SIZE * length)) - 1);
     Arrays.setAll(TAIL_MASKS, length -> (1L << (Byte.SIZE * Math.clamp(length - 8L, 0, 4))) - 1);
   }
 
@@ -33,14 +34,18 @@ final class ShortValues {
 
   /** Makes room for about so many values. Growing forgets all. */
   void expect(int values) {
-    int wanted = Math.clamp(Long.highestOneBit(2L * SLOTS_PER_VALUE * values), LEAST_SLOTS, MAX_SLOTS);
+    int wanted =
+        Math.clamp(Long.highestOneBit(2L * SLOTS_PER_VALUE * values), LEAST_SLOTS, MAX_SLOTS);
     if (2 * wanted > slots.length) {
       slots = new long[2 * wanted];
       shift = Long.SIZE - Integer.numberOfTrailingZeros(wanted);
     }
   }
 
-  /** Puts the id of {@code rows[i]} in {@code ids[i]} if it is known, and lists and counts the other i. */
+  /**
+   * Puts the id of {@code rows[i]} in {@code ids[i]} if it is known, and lists and counts the other
+   * i.
+   */
   int find(BytesColumn values, int[] rows, int count, int[] ids, int[] missed) {
     byte[] data = values.data();
     int[] offsets = values.offsets();
@@ -81,7 +86,8 @@ final class ShortValues {
 
   /** Whether the values are short on the whole. */
   static boolean suits(BytesColumn values) {
-    return values.offsets()[values.size()] - values.offsets()[0] <= (long) MAX_BYTES * values.size();
+    return values.offsets()[values.size()] - values.offsets()[0]
+        <= (long) MAX_BYTES * values.size();
   }
 
   long sizeBytes() {
@@ -93,7 +99,8 @@ final class ShortValues {
   }
 
   private static long tail(byte[] data, int at, int length) {
-    return (long) length << Integer.SIZE | (LittleEndian.getLong(data, at + Long.BYTES) & TAIL_MASKS[length]);
+    return (long) length << Integer.SIZE
+        | (LittleEndian.getLong(data, at + Long.BYTES) & TAIL_MASKS[length]);
   }
 
   private int slotOf(long head, long tail) {
