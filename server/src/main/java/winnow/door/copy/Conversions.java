@@ -16,7 +16,7 @@ import winnow.base.row.WinnowException;
  */
 final class Conversions<T> implements AutoCloseable {
   private static final int MAX_HELPERS =
-      Math.min(4, Runtime.getRuntime().availableProcessors() - 1);
+      Math.min(8, Runtime.getRuntime().availableProcessors() - 1);
 
   /** A buffer of input, its cells, and their rows. */
   private static final long HELPER_BYTES = 1 << 20;

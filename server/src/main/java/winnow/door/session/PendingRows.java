@@ -93,7 +93,7 @@ final class PendingRows implements AutoCloseable {
     }
   }
 
-  /** Adds rows of the current statement, which adds none one by one. */
+  /** Adds rows of the current statement, before any that it adds one by one. */
   void add(Table table, Part part) {
     flush(table.id());
     if (part.blocks.isEmpty()) {

@@ -20,6 +20,7 @@ import winnow.base.row.WinnowException;
 import winnow.base.value.Bytes;
 import winnow.base.value.ValueReader;
 import winnow.door.copy.OpenRows;
+import winnow.door.copy.PlainValues;
 import winnow.door.copy.Target;
 import winnow.door.session.syntax.Cell;
 import winnow.door.session.syntax.Statement;
@@ -31,6 +32,9 @@ import winnow.query.sql.syntax.Sql;
 final class ValuesInsert {
   private static final int MAX_KEPT_CELLS = 1 << 18;
   private static final int MAX_KEPT_QUERIES = 100;
+
+  /** Fewer rows do not repay setting up {@link PlainValues}. */
+  private static final int LEAST_PLAIN_BYTES = 1 << 10;
 
   private final Sessions node;
   private final Session session;
@@ -106,8 +110,18 @@ final class ValuesInsert {
     }
     Table table = target.table();
     long overheadBytes = target.overheadBytes();
-    Supplier<@Nullable List<Cell>> rows = rows();
+    Sql text = insert.source();
     long count = 0;
+    // Its rows make a chunk of their own, and a transaction may have only so many.
+    boolean isFirst = session.transaction().written().isEmpty();
+    if (kept.isEmpty()
+        && text.length() >= (isFirst ? LEAST_PLAIN_BYTES : PendingRows.CHUNK_BYTES)) {
+      PlainValues plain = new PlainValues(text.bytes(), text.from(), text.to(), target, zone);
+      count = addAll(plain);
+      text = new Sql(text.bytes(), plain.position(), text.to());
+    }
+    Supplier<@Nullable List<Cell>> rows =
+        count > 0 ? ValueRows.after(text, target.width())::next : rows();
     for (List<Cell> row = rows.get(); row != null; ) {
       PendingRows pending = session.transaction().rows();
       OpenRows open = pending.open(table);
@@ -123,6 +137,18 @@ final class ValuesInsert {
       }
     }
     session.transaction().rows().endStatement(table);
+    return count;
+  }
+
+  private long addAll(PlainValues plain) {
+    long count = 0;
+    for (Batch rows = plain.next(); rows != null; rows = plain.next()) {
+      session.transaction().rows().add(target.table(), new PendingRows.Part(rows, List.of()));
+      if (count > 0) {
+        Cancellation.checkAndYield();
+      }
+      count += rows.rows();
+    }
     return count;
   }
 

@@ -35,6 +35,13 @@ public final class ValueRows {
     spellings = new Spelling[maxWidth];
   }
 
+  /** For what follows some rows of the full width. */
+  public static ValueRows after(Sql rest, int width) {
+    ValueRows rows = new ValueRows(rest, width);
+    rows.width = width;
+    return rows;
+  }
+
   /** The next row, or null after the last. All rows are equally long. */
   public @Nullable List<Cell> next() {
     if (width >= 0) {
