@@ -272,3 +272,4 @@ SELECT count(*) FROM t WHERE amount > (SELECT avg(amount) FROM t WHERE amount BE
 SELECT count(*) FILTER (WHERE 'shared prefix ' || s < 'shared prefix ' || v), count(*) FILTER (WHERE s >= v), count(*) FILTER (WHERE bin < '\x0000'), count(*) FILTER (WHERE bin >= '\x00'), count(*) FILTER (WHERE uid > '80000000-0000-0000-0000-000000000000') FROM t
 SELECT a.s || b.s FROM t a, w b ORDER BY 1 DESC NULLS LAST LIMIT 40;
 SELECT a.uid FROM t a, w b ORDER BY 1 NULLS FIRST LIMIT 900;
+SELECT 1 / (k - k) / nullif(0, 0), 1 / (k - k) > NULL, NULL + 7 % (id - id) FROM t

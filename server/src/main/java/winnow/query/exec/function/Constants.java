@@ -5,6 +5,7 @@ import java.math.RoundingMode;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Kind;
@@ -22,6 +23,10 @@ import winnow.query.plan.Expr;
  * constants in the one form that scans can prune by: a bare column, then a literal of its own type.
  */
 public final class Constants {
+  /** Beside a constant NULL, PostgreSQL never computes their other operand, so it cannot fail. */
+  private static final Set<String> NULL_ON_NULL =
+      Set.of("+", "-", "*", "/", "%", "^", "mod", "div", "=", "<>", "<", "<=", ">", ">=");
+
   private final Compiler compiler;
 
   public Constants(Compiler compiler) {
@@ -58,6 +63,11 @@ public final class Constants {
       }
     }
     return switch (folded) {
+      case Expr.Call call
+          when NULL_ON_NULL.contains(call.function())
+              && call.arguments().stream()
+                  .anyMatch(value -> value instanceof Expr.Literal literal && literal.isNull()) ->
+          Expr.Literal.ofNull(call.type());
       case Expr.Call call when Comparisons.OPERATORS.contains(call.function()) ->
           comparison(call.function(), call.arguments().get(0), call.arguments().get(1));
       case Expr.Call call when call.function().equals("and") ->
