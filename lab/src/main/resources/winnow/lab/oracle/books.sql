@@ -350,3 +350,9 @@ SELECT k, count(DISTINCT d) FILTER (WHERE i2 > 150), count(DISTINCT 100 / i2) FI
 SELECT k, count(DISTINCT i2), sum(DISTINCT i2), max(s) FROM t GROUP BY k
 SELECT count(DISTINCT id), count(DISTINCT NULL::int) FROM nothing
 SELECT k, count(DISTINCT CASE WHEN k > 9 THEN id END), count(DISTINCT 5) FROM t GROUP BY ROLLUP (k)
+
+-- Columns that a grouped key decides.
+SELECT t.id, t.s, t.c, t.uid, t.wide, b.ccy, count(*) FROM bank b FULL JOIN t ON t.k = b.entry GROUP BY t.id, t.s, t.c, t.uid, t.wide, b.ccy
+SELECT u.venue, u.id, u.s, sum(t.i2) FROM u JOIN t ON t.k = u.k GROUP BY ROLLUP (u.s, u.venue, u.id)
+SELECT u.id, u.s, count(*) FROM u JOIN t ON t.k = u.k GROUP BY u.id, u.s
+SELECT count(*) FROM (SELECT DISTINCT a.account, a.name FROM accounts a JOIN bank b USING (account)) x

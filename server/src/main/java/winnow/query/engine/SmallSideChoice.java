@@ -54,6 +54,9 @@ final class SmallSideChoice {
 
   private final Map<Plan.Scan, Double> sampled = new HashMap<>();
 
+  /** How many keys each scan looks up, or -1. Long lists make it costly to find out. */
+  private final IdentityHashMap<Plan.Scan, Integer> keyCounts = new IdentityHashMap<>();
+
   SmallSideChoice(Query query) {
     this.query = query;
   }
@@ -112,15 +115,20 @@ final class SmallSideChoice {
 
   private Guess scanned(Plan.Scan scan) {
     Guess table = Guess.of(Plans.tableRows(scan.table().id(), query.state()));
-    BytesColumn keys = KeySearch.keysOf(scan);
-    if (keys != null) {
-      return table.atMost(Math.max(1, keys.size()));
+    int keys = keyCounts.computeIfAbsent(scan, SmallSideChoice::keysOf);
+    if (keys >= 0) {
+      return table.atMost(Math.max(1, keys));
     }
     Guess guess =
         filtered(
             table.times(scan.mode() == Plan.Mode.EXCLUDED ? EXCLUDED_SHARE : 1), scan.filter());
     Double share = sampled.isEmpty() ? null : sampled.get(withOwnFilter(scan));
     return share == null ? guess : new Guess(guess.unfiltered, share, guess.narrowed);
+  }
+
+  private static int keysOf(Plan.Scan scan) {
+    BytesColumn keys = KeySearch.keysOf(scan);
+    return keys == null ? -1 : keys.size();
   }
 
   private Guess filtered(Guess input, Expr condition) {

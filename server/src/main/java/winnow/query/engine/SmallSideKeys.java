@@ -25,7 +25,7 @@ record SmallSideKeys(Query query, SmallSide side, SmallSideChoice choice, double
   /** A list prunes by summaries, but a longer one is slower to test than a filter or the join. */
   private static final int SHORT_LIST = 256;
 
-  /** A key column's values tend to lie together, so a longer list still prunes. */
+  /** The values of a key's first column tend to lie together, so a longer list still prunes. */
   private static final int KEY_LIST = 4096;
 
   private static final int LONGEST_LIST = 1 << 16;
@@ -164,7 +164,10 @@ record SmallSideKeys(Query query, SmallSide side, SmallSideChoice choice, double
       double tableRows = Plans.tableRows(scan.table().id(), of.query.state());
       List<Integer> key = scan.table().key();
       int column = probe.getFirst().column();
-      long lookups = key.contains(column) ? (long) tableRows / SmallSide.ROWS_PER_LOOKUP : 0;
+      long lookups =
+          key.getFirst() == column || completesKey(scan, tested)
+              ? (long) tableRows / SmallSide.ROWS_PER_LOOKUP
+              : 0;
       long count = values.get().stream().mapToLong(Batch::rows).sum();
       Expr test;
       if (count > 0 && (known.type().kind().isInteger() || known.type().kind().isTime())) {
@@ -184,6 +187,12 @@ record SmallSideKeys(Query query, SmallSide side, SmallSideChoice choice, double
           key.equals(List.of(column)) ? (double) count / Math.max(1, tableRows) : of.share;
       of.choice.note(test, new SmallSideChoice.Narrowing(source, Math.min(1, kept)));
       return test;
+    }
+
+    /** Whether the scan's filter already names the values of the key's other columns. */
+    private boolean completesKey(Plan.Scan scan, Expr tested) {
+      Expr none = new Expr.In(tested, List.of());
+      return KeySearch.keysOf(filtered(scan, Expr.and(List.of(scan.filter(), none)))) != null;
     }
 
     private Expr bounded(Plan.Scan scan, Expr tested) {

@@ -106,7 +106,7 @@ public final class Lowering {
                   plan(step.input(), step.values()),
                   distinct),
               all);
-      case Rel.Aggregate aggregate -> aggregate(aggregate, needed);
+      case Rel.Aggregate aggregate -> aggregate(DependentKeys.asCalls(aggregate), needed);
       case Rel.Window window -> window(window, needed);
       case Rel.Join join -> join(join, needed);
       case Rel.Union union -> union(union, needed);
