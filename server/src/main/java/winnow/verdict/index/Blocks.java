@@ -130,6 +130,11 @@ final class Blocks {
       return (long) LONGS.get(window, at + index * Long.BYTES);
     }
 
+    /** The block from one of its bits on: 57 bits or more, or 64 from the start of a byte. */
+    long bits(int first) {
+      return (long) LONGS.get(window, at + (first >>> 3)) >>> (first & 7);
+    }
+
     private void fill(long block) {
       windowBlock = block;
       windowEnd = Math.min(count, block + window.length / BYTES);

@@ -69,7 +69,7 @@ record Manifest(
   /** A run in {@link Version1}. */
   record Shape1(int id, long salt, long entries, long homes, long blocks) {
     Run.Shape upgrade() {
-      return new Run.Shape(id, salt, entries, homes, blocks, 0);
+      return Run.Shape.fromWire(new Run.Shape.Wide(id, salt, entries, homes, blocks, 0));
     }
   }
 

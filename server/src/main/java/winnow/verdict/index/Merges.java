@@ -15,7 +15,7 @@ final class Merges implements AutoCloseable {
   /** Entries that a merge writes for each new key. It ends well before one of its size is due. */
   private static final int PACE = 3;
 
-  private record Merge(List<Run> inputs, Run.Draft output, boolean young) {}
+  private record Merge(List<Run> inputs, RunDraft output, boolean young) {}
 
   private final Guard guard;
   private final Runs runs;

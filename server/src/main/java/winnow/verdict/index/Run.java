@@ -11,7 +11,7 @@ import winnow.base.host.DiskFile;
  * with one read and no index in memory.
  *
  * <p>The file is two sections of {@link Blocks}: a {@link RunSieve}, which may be empty, and the
- * slots. A slot is one word, an {@link RunEntry} or zero. An entry lies in its home slot, or right
+ * slots. {@link SlotFormat} has their layout. An entry lies in its home slot, or right
  * after the entry before it if that is later. The manifest holds the version and the {@link Shape}.
  */
 final class Run implements AutoCloseable {
@@ -22,12 +22,38 @@ final class Run implements AutoCloseable {
    * @param homes the number of home slots
    * @param blocks of slots
    */
-  record Shape(int id, long salt, long entries, long homes, long blocks, long sieveBlocks) {}
+  record Shape(
+      int id,
+      long salt,
+      long entries,
+      long homes,
+      long blocks,
+      long sieveBlocks,
+      int slotsPerBlock,
+      SlotFormat.Pages pages) {
+    /** All that was stored while every slot was wide. */
+    record Wide(int id, long salt, long entries, long homes, long blocks, long sieveBlocks) {}
 
-  private static final int SLOTS = Blocks.WORDS;
+    /** What is stored now. */
+    record Stored(Wide sizes, int slotsPerBlock, SlotFormat.Pages pages) {}
+
+    static Shape fromWire(Wide wide) {
+      return fromWire2(new Stored(wide, SlotFormat.WIDE_SLOTS, SlotFormat.Pages.ANY));
+    }
+
+    static Shape fromWire2(Stored stored) {
+      Wide sizes = stored.sizes;
+      return new Shape(
+          sizes.id, sizes.salt, sizes.entries, sizes.homes, sizes.blocks, sizes.sieveBlocks, stored.slotsPerBlock, stored.pages);
+    }
+
+    Stored toWire2() {
+      return new Stored(new Wide(id, salt, entries, homes, blocks, sieveBlocks), slotsPerBlock, pages);
+    }
+  }
+
   private static final int PROBED_BLOCKS = 2;
   private static final int SAMPLED_KEYS = 24;
-  private static final double LOAD = 0.9;
 
   /** How many reads from memory are started together. */
   static final int TOUCHED_KEYS = 32;
@@ -40,13 +66,15 @@ final class Run implements AutoCloseable {
   private final DiskFile file;
   private final Blocks sieve;
   private final Blocks slots;
+  private final SlotFormat format;
   private boolean synced;
 
-  private Run(String name, Shape shape, DiskFile file, boolean synced) {
+  Run(String name, Shape shape, DiskFile file, boolean synced) {
     this.name = name;
     this.shape = shape;
     this.file = file;
     this.synced = synced;
+    this.format = new SlotFormat(shape.slotsPerBlock, shape.homes, shape.pages);
     this.sieve = new Blocks(name, file, shape.salt, 0, shape.sieveBlocks);
     this.slots = new Blocks(name, file, shape.salt, shape.sieveBlocks, shape.blocks);
   }
@@ -61,15 +89,6 @@ final class Run implements AutoCloseable {
       throw Damage.in(name, "it has the wrong length");
     }
     return new Run(name, shape, file, true);
-  }
-
-  /** Writes a whole run at once, as a {@link Draft} does in steps. */
-  static Run write(
-      Disk disk, String name, int id, long salt, Entries entries, long count, boolean young) {
-    try (Draft draft = new Draft(disk, name, id, salt, entries, count, young)) {
-      draft.advance(count);
-      return draft.finish();
-    }
   }
 
   String name() {
@@ -193,7 +212,7 @@ final class Run implements AutoCloseable {
   }
 
   private long homeBlock(long fingerprint) {
-    return RunEntry.home(fingerprint, shape.homes) / SLOTS;
+    return RunEntry.home(fingerprint, shape.homes) / format.perBlock;
   }
 
   /** One thread's means to search the slots. */
@@ -207,11 +226,12 @@ final class Run implements AutoCloseable {
     /** Adds the blocks that a key's fingerprint nominates. */
     void nominate(long fingerprint, int key, Nominations into) {
       long home = RunEntry.home(fingerprint, shape.homes);
-      int slot = (int) (home % SLOTS);
-      for (long block = home / SLOTS; block < shape.blocks; block++, slot = 0) {
+      int slot = (int) (home % format.perBlock);
+      for (long block = home / format.perBlock; block < shape.blocks; block++, slot = 0) {
         cursor.enter(block);
-        for (; slot < SLOTS; slot++) {
-          long entry = cursor.word(slot);
+        long ceiling = format.ceiling(block);
+        for (; slot < format.perBlock; slot++) {
+          long entry = format.read(cursor, ceiling, slot);
           if (entry == RunEntry.NONE || RunEntry.fingerprint(entry) > fingerprint) {
             return;
           }
@@ -242,102 +262,18 @@ final class Run implements AutoCloseable {
     @Override
     public int next(long[] into) {
       int count = 0;
-      for (; count + SLOTS <= CHUNK && block < shape.blocks && !ended; block++) {
+      for (; count + format.perBlock <= CHUNK && block < shape.blocks && !ended; block++) {
         cursor.enter(block);
+        long ceiling = format.ceiling(block);
         long entry = RunEntry.NONE;
-        for (int slot = 0; slot < SLOTS; slot++) {
-          entry = cursor.word(slot);
+        for (int slot = 0; slot < format.perBlock; slot++) {
+          entry = format.read(cursor, ceiling, slot);
           into[count] = entry;
           count += (int) (~((entry - lowest) | (highest - entry)) >>> 63);
         }
         ended = block >= lastHomeBlock && (entry == RunEntry.NONE || entry > highest);
       }
       return count;
-    }
-  }
-
-  /** A run that is being written, a step at a time, and is not synced. */
-  static final class Draft implements AutoCloseable {
-    private final String name;
-    private final Shape planned;
-    private final DiskFile file;
-    private final Entries entries;
-    private final Blocks.Writer sieve;
-    private final Blocks.Writer slots;
-    private final long[] chunk = new long[Entries.CHUNK];
-    private long free;
-    private boolean finished;
-
-    /**
-     * @param count how many entries there are
-     * @param young whether it is likely to be merged away before it is synced. It then has no
-     *     sieve, and is not sent to the disk early.
-     */
-    Draft(Disk disk, String name, int id, long salt, Entries entries, long count, boolean young) {
-      long homes = (long) (count / LOAD) + 1;
-      long sieveBlocks = young ? 0 : RunSieve.blocksFor(count);
-      this.name = name;
-      this.planned = new Shape(id, salt, count, homes, Math.ceilDiv(homes, SLOTS), sieveBlocks);
-      this.entries = entries;
-      this.file = disk.create(name);
-      Blocks.Output output = young ? file::writeLazily : file::write;
-      this.sieve = new Blocks.Writer(output, salt, 0, sieveBlocks);
-      this.slots = new Blocks.Writer(output, salt, sieveBlocks, planned.blocks);
-    }
-
-    /** Writes more than this many entries, or all that are left. Returns whether all are in. */
-    boolean advance(long wanted) {
-      for (long taken = 0; taken <= wanted; ) {
-        int count = entries.next(chunk);
-        if (count == 0) {
-          return true;
-        }
-        place(count);
-        if (planned.sieveBlocks > 0) {
-          RunSieve.add(sieve, planned.sieveBlocks, chunk, count);
-        }
-        taken += count;
-      }
-      return false;
-    }
-
-    /** Once all entries are in. The run takes over the file. */
-    Run finish() {
-      long blocks = Math.max(planned.blocks, Math.ceilDiv(free, SLOTS));
-      sieve.finish(planned.sieveBlocks);
-      slots.finish(blocks);
-      Shape shape =
-          new Shape(
-              planned.id,
-              planned.salt,
-              planned.entries,
-              planned.homes,
-              blocks,
-              planned.sieveBlocks);
-      Run run = new Run(name, shape, file, false);
-      finished = true;
-      return run;
-    }
-
-    /** An unfinished file stays until its index is next opened. */
-    @Override
-    public void close() {
-      if (!finished) {
-        file.close();
-      }
-    }
-
-    private void place(int count) {
-      long[] words = slots.words;
-      long homes = planned.homes;
-      long next = free;
-      for (int i = 0; i < count; i++) {
-        long ahead = RunEntry.home(RunEntry.fingerprint(chunk[i]), homes) - next;
-        long slot = next + (ahead & ~(ahead >> 63));
-        words[slots.reach(slot)] = chunk[i];
-        next = slot + 1;
-      }
-      free = next;
     }
   }
 }

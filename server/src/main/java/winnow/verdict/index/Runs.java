@@ -1,5 +1,6 @@
 package winnow.verdict.index;
 
+import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -85,8 +86,10 @@ final class Runs implements AutoCloseable {
 
   /** Writes the run that stands for the memtable. Needs no lock, so long as nothing is added. */
   Run writeMemtable(int id) {
-    return Run.write(
-        files.disk(), files.run(id), id, saltOf(id), memtable.sorted(), memtable.count(), true);
+    var pages = new SlotFormat.Pages(indexedPage, lastPage);
+    try (RunDraft draft = draft(id, new RunDraft.Content(memtable::sorted, memtable.count(), pages), true)) {
+      return draft.finish();
+    }
   }
 
   void replaceMemtable(Run run, Budget budget) {
@@ -109,11 +112,13 @@ final class Runs implements AutoCloseable {
   }
 
   /** Begins the run that stands for these. Needs no lock. */
-  Run.Draft merge(int id, List<Run> inputs, boolean young) {
-    Entries merged =
-        Entries.merge(inputs.stream().map(run -> run.entries(0, RunEntry.FINGERPRINTS)).toList());
+  RunDraft merge(int id, List<Run> inputs, boolean young) {
+    Supplier<Entries> merged =
+        () -> Entries.merge(inputs.stream().map(run -> run.entries(0, RunEntry.FINGERPRINTS)).toList());
     long count = inputs.stream().mapToLong(Run::count).sum();
-    return new Run.Draft(files.disk(), files.run(id), id, saltOf(id), merged, count, young);
+    var pages =
+        new SlotFormat.Pages(inputs.getFirst().shape().pages().first(), inputs.getLast().shape().pages().last());
+    return draft(id, new RunDraft.Content(merged, count, pages), young);
   }
 
   /** Puts a run in the place of some neighbours. Once it is not young, no earlier one is. */
@@ -150,7 +155,7 @@ final class Runs implements AutoCloseable {
     runs = List.copyOf(changed);
   }
 
-  private long saltOf(int id) {
-    return salt + id + 1;
+  private RunDraft draft(int id, RunDraft.Content content, boolean young) {
+    return new RunDraft(files.disk(), files.run(id), id, salt + id + 1, content, young);
   }
 }

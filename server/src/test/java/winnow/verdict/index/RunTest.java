@@ -1,5 +1,10 @@
 package winnow.verdict.index;
 
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.provider.CsvSource;
+import winnow.base.host.Disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -25,7 +30,7 @@ class RunTest {
       }
     }
     try (Run run =
-        Run.write(new LocalDisk(folder), "run", 0, 7, memtable.sorted(), memtable.count(), false)) {
+        write(new LocalDisk(folder), "run", 7, memtable, new SlotFormat.Pages(100, 4000))) {
       Run.Probe probe = run.new Probe(cold);
       for (int i = 0; i < FINGERPRINTS; i++) {
         Nominations nominated = new Nominations();
@@ -33,6 +38,42 @@ class RunTest {
         assertThat(IntStream.range(0, nominated.sort()).map(nominated::page).toArray())
             .isEqualTo(pages(i));
       }
+    }
+  }
+
+  /** Fingerprints of 8 bits are too crowded for narrow slots. */
+  @ParameterizedTest
+  @CsvSource({"36, 1, 30", "36, 70000, 22", "36, 134000000, 18", "8, 70000, 15"})
+  void slotsAreAsNarrowAsTheirEntriesAllowAndGiveThemAllBack(int bits, int pages, int slots) {
+    SplittableRandom random = new SplittableRandom(1);
+    var span = new SlotFormat.Pages(200_000, 200_000 + pages - 1);
+    Memtable memtable = new Memtable(1 << 22);
+    long[] entries = new long[bits == 8 ? 40_000 : 150_000];
+    for (int i = 0; i < entries.length; i++) {
+      long fingerprint = i < 2 ? i * (RunEntry.FINGERPRINTS - 1) : RunEntry.fingerprintOfHash(random.nextLong(), bits);
+      int page = i < 2 ? span.first() + i * (pages - 1) : span.first() + random.nextInt(pages);
+      entries[i] = RunEntry.of(fingerprint, page);
+      memtable.add(entries[i]);
+    }
+    Arrays.sort(entries);
+    try (Run run = write(new LocalDisk(folder), "run", 7, memtable, span)) {
+      assertThat(run.shape().slotsPerBlock()).isEqualTo(slots);
+      LongStream.Builder read = LongStream.builder();
+      long[] chunk = new long[Entries.CHUNK];
+      for (int part = 0; part < Filter.PARTS; part++) {
+        Entries some = run.entries(Filter.start(part), Filter.start(part + 1));
+        for (int count; (count = some.next(chunk)) > 0; ) {
+          Arrays.stream(chunk, 0, count).forEach(read);
+        }
+      }
+      assertThat(Arrays.mismatch(read.build().toArray(), entries)).isNegative();
+    }
+  }
+
+  static Run write(Disk disk, String name, long salt, Memtable memtable, SlotFormat.Pages pages) {
+    var content = new RunDraft.Content(memtable::sorted, memtable.count(), pages);
+    try (RunDraft draft = new RunDraft(disk, name, 0, salt, content, false)) {
+      return draft.finish();
     }
   }
 

@@ -100,7 +100,7 @@ class SieveTest {
       int key = into.add(new KeyHash(42).of(1, keys, row), 1, keys, row);
       memtable.add(RunEntry.of(into.fingerprint(key), KeyLog.FIRST_PAGE));
     }
-    try (Run run = Run.write(disk, name, 0, salt, memtable.sorted(), memtable.count(), false)) {
+    try (Run run = RunTest.write(disk, name, salt, memtable, new SlotFormat.Pages(1, 1))) {
       return run.shape();
     }
   }

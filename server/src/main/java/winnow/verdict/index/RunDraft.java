@@ -1,0 +1,132 @@
+package winnow.verdict.index;
+
+import java.util.function.Supplier;
+import winnow.base.host.Disk;
+import winnow.base.host.DiskFile;
+
+/**
+ * A {@link Run} that is being written, a step at a time, and is not synced. If its fingerprints are
+ * too crowded for narrow slots, it starts again with wide ones.
+ */
+final class RunDraft implements AutoCloseable {
+  private static final double LOAD = 0.9;
+
+  /**
+   * What a run is made of.
+   *
+   * @param entries gives them all, from the first, each time
+   */
+  record Content(Supplier<Entries> entries, long count, SlotFormat.Pages pages) {}
+
+  private final String name;
+  private final int id;
+  private final long salt;
+  private final Content content;
+  private final long homes;
+  private final long sieveBlocks;
+  private final DiskFile file;
+  private final Blocks.Output output;
+  private Attempt attempt;
+  private boolean finished;
+
+  /**
+   * @param young whether it is likely to be merged away before it is synced. It then has no sieve,
+   *     and is not sent to the disk early.
+   */
+  RunDraft(Disk disk, String name, int id, long salt, Content content, boolean young) {
+    this.name = name;
+    this.id = id;
+    this.salt = salt;
+    this.content = content;
+    homes = (long) (content.count / LOAD) + 1;
+    sieveBlocks = young ? 0 : RunSieve.blocksFor(content.count);
+    file = disk.create(name);
+    output = young ? file::writeLazily : file::write;
+    attempt = new Attempt(SlotFormat.narrowest(homes, content.pages));
+  }
+
+  /** Writes more than this many entries, or all that are left. Returns whether all are in. */
+  boolean advance(long wanted) {
+    for (long taken = 0; taken <= wanted; ) {
+      int count = attempt.entries.next(attempt.chunk);
+      if (count == 0) {
+        return true;
+      }
+      if (attempt.add(count)) {
+        taken += count;
+      } else if (attempt.format.perBlock == SlotFormat.WIDE_SLOTS) {
+        throw new IllegalStateException("run " + name + " was given an entry that is none");
+      } else {
+        file.truncate(0);
+        attempt = new Attempt(SlotFormat.WIDE_SLOTS);
+        taken = 0;
+      }
+    }
+    return false;
+  }
+
+  /** Writes what is left. The run takes over the file. */
+  Run finish() {
+    advance(Long.MAX_VALUE);
+    int perBlock = attempt.format.perBlock;
+    long blocks = Math.ceilDiv(Math.max(homes, attempt.free), perBlock);
+    attempt.sieve.finish(sieveBlocks);
+    attempt.slots.finish(blocks);
+    Run.Shape shape =
+        new Run.Shape(id, salt, content.count, homes, blocks, sieveBlocks, perBlock, content.pages);
+    Run run = new Run(name, shape, file, false);
+    finished = true;
+    return run;
+  }
+
+  /** An unfinished file stays until its index is next opened. */
+  @Override
+  public void close() {
+    if (!finished) {
+      file.close();
+    }
+  }
+
+  /** The writing of the file with slots of one width. */
+  private final class Attempt {
+    final SlotFormat format;
+    final Entries entries = content.entries.get();
+    final long[] chunk = new long[Entries.CHUNK];
+    final Blocks.Writer sieve = new Blocks.Writer(output, salt, 0, sieveBlocks);
+    final Blocks.Writer slots;
+    long free;
+
+    Attempt(int perBlock) {
+      format = new SlotFormat(perBlock, homes, content.pages);
+      slots = new Blocks.Writer(output, salt, sieveBlocks, Math.ceilDiv(homes, perBlock));
+    }
+
+    /** Writes the first entries of the chunk. Returns whether they all fit their slots. */
+    boolean add(int count) {
+      if (sieveBlocks > 0) {
+        RunSieve.add(sieve, sieveBlocks, chunk, count);
+      }
+      long next = free;
+      long blockStart = 0;
+      long blockEnd = 0;
+      long ceiling = 0;
+      int at = 0;
+      boolean fit = true;
+      for (int i = 0; i < count; i++) {
+        long ahead = RunEntry.home(RunEntry.fingerprint(chunk[i]), homes) - next;
+        long slot = next + (ahead & ~(ahead >> 63));
+        if (slot >= blockEnd) {
+          long block = slot / format.perBlock;
+          blockStart = block * format.perBlock;
+          blockEnd = blockStart + format.perBlock;
+          ceiling = format.ceiling(block);
+          at = slots.reach(block * Blocks.WORDS);
+        }
+        fit &= format.write(slots.words, at, ceiling, (int) (slot - blockStart), chunk[i]);
+        next = slot + 1;
+      }
+      free = next;
+      return fit;
+    }
+  }
+}
