@@ -38,6 +38,29 @@ public final class PackedKeys {
     return keys;
   }
 
+  /**
+   * The bytes of packed keys, with each group's digits in the order in which they were written. A
+   * long counter then compares as its number does. Different keys stay different.
+   */
+  static byte[] inDigitOrder(BytesColumn packed) {
+    byte[] data = packed.data();
+    byte[] ordered = null;
+    for (int row = 0; row < packed.size(); row++) {
+      if (isMarked(packed, row)) {
+        ordered = ordered == null ? data.clone() : ordered;
+        int end = packed.offsets()[row + 1];
+        int groups = data[packed.offsets()[row] + 1] & MAX_GROUPS;
+        for (int at = end - groups * Long.BYTES; at < end; at += Long.BYTES) {
+          long pairs = Long.reverseBytes((long) LONGS.get(data, at));
+          long digits =
+              Long.compress(pairs, 0xF0 * ONES) << Integer.SIZE | Long.compress(pairs, 0x0F * ONES);
+          LONGS.set(ordered, at, Long.reverseBytes(digits));
+        }
+      }
+    }
+    return ordered == null ? data : ordered;
+  }
+
   private static BytesColumn pack(BytesColumn keys) {
     byte[] data = keys.data();
     int[] starts = keys.offsets();

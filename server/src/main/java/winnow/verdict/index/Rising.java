@@ -64,6 +64,7 @@ final class Rising {
 
   /** Takes in a batch's keys, and notes which rose. */
   void raise(KeyBatch batch, long maxBytes) {
+    byte[] keys = null;
     for (int first = 0, end; first < batch.pieces.size(); first = end) {
       end = batch.endOfTable(first);
       long table = batch.pieces.get(first).table();
@@ -72,13 +73,10 @@ final class Rising {
       }
       PrefixMaxima maxima = byTable.get(table);
       if (maxima != null) {
+        keys = keys == null ? PackedKeys.inDigitOrder(batch.keys) : keys;
         long before = maxima.bytes();
         maxima.raise(
-            batch.keys.data(),
-            batch.keys.offsets(),
-            batch.firstRows[first],
-            batch.firstRows[end],
-            batch.rose);
+            keys, batch.keys.offsets(), batch.firstRows[first], batch.firstRows[end], batch.rose);
         bytes.addAndGet(maxima.bytes() - before);
         shrinkTo(maxBytes);
       }

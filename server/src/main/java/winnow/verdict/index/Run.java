@@ -11,8 +11,8 @@ import winnow.base.host.DiskFile;
  * with one read and no index in memory.
  *
  * <p>The file is two sections of {@link Blocks}: a {@link RunSieve}, which may be empty, and the
- * slots. {@link SlotFormat} has their layout. An entry lies in its home slot, or right
- * after the entry before it if that is later. The manifest holds the version and the {@link Shape}.
+ * slots. {@link SlotFormat} has their layout. An entry lies in its home slot, or right after the
+ * entry before it if that is later. The manifest holds the version and the {@link Shape}.
  */
 final class Run implements AutoCloseable {
   /**
@@ -44,11 +44,19 @@ final class Run implements AutoCloseable {
     static Shape fromWire2(Stored stored) {
       Wide sizes = stored.sizes;
       return new Shape(
-          sizes.id, sizes.salt, sizes.entries, sizes.homes, sizes.blocks, sizes.sieveBlocks, stored.slotsPerBlock, stored.pages);
+          sizes.id,
+          sizes.salt,
+          sizes.entries,
+          sizes.homes,
+          sizes.blocks,
+          sizes.sieveBlocks,
+          stored.slotsPerBlock,
+          stored.pages);
     }
 
     Stored toWire2() {
-      return new Stored(new Wide(id, salt, entries, homes, blocks, sieveBlocks), slotsPerBlock, pages);
+      return new Stored(
+          new Wide(id, salt, entries, homes, blocks, sieveBlocks), slotsPerBlock, pages);
     }
   }
 

@@ -1,8 +1,8 @@
 package winnow.verdict.index;
 
-import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Everything that leads from a fingerprint to blocks of the key log: the filter, the memtable and
@@ -87,7 +87,8 @@ final class Runs implements AutoCloseable {
   /** Writes the run that stands for the memtable. Needs no lock, so long as nothing is added. */
   Run writeMemtable(int id) {
     var pages = new SlotFormat.Pages(indexedPage, lastPage);
-    try (RunDraft draft = draft(id, new RunDraft.Content(memtable::sorted, memtable.count(), pages), true)) {
+    try (RunDraft draft =
+        draft(id, new RunDraft.Content(memtable::sorted, memtable.count(), pages), true)) {
       return draft.finish();
     }
   }
@@ -114,10 +115,13 @@ final class Runs implements AutoCloseable {
   /** Begins the run that stands for these. Needs no lock. */
   RunDraft merge(int id, List<Run> inputs, boolean young) {
     Supplier<Entries> merged =
-        () -> Entries.merge(inputs.stream().map(run -> run.entries(0, RunEntry.FINGERPRINTS)).toList());
+        () ->
+            Entries.merge(
+                inputs.stream().map(run -> run.entries(0, RunEntry.FINGERPRINTS)).toList());
     long count = inputs.stream().mapToLong(Run::count).sum();
     var pages =
-        new SlotFormat.Pages(inputs.getFirst().shape().pages().first(), inputs.getLast().shape().pages().last());
+        new SlotFormat.Pages(
+            inputs.getFirst().shape().pages().first(), inputs.getLast().shape().pages().last());
     return draft(id, new RunDraft.Content(merged, count, pages), young);
   }
 

@@ -76,6 +76,16 @@ class RisingTest {
   }
 
   @Test
+  void aCounterThatIsLongEnoughToBePackedStillRises() {
+    long[] micros = {1_800_000_000_000_000L};
+    try (KeyIndex index = open("a")) {
+      feed(index, 1, 80, () -> "id-" + (micros[0] += random.nextInt(1, 50_000_000)));
+      feed(index, 1, 5, this::oldKey);
+      assertThat(index.memoryBytes()).isLessThan(WITHOUT_FILTER);
+    }
+  }
+
+  @Test
   void aCopyThatAdoptedWinnersKnowsTheirMaxima() {
     try (KeyIndex donor = open("a");
         KeyIndex pupil = open("b")) {
@@ -183,7 +193,7 @@ class RisingTest {
       }
     }
     List<Long> losers = new ArrayList<>();
-    BytesColumn column = BytesColumn.of(keys.toArray(String[]::new));
+    BytesColumn column = PackedKeys.of(BytesColumn.of(keys.toArray(String[]::new)));
     assertThat(index.judge(new KeyPiece(table, first, first, offsets, column), losers::add))
         .isTrue();
     assertThat(losers).isEqualTo(expected);

@@ -1,17 +1,17 @@
 package winnow.verdict.index;
 
-import java.util.Arrays;
-import java.util.SplittableRandom;
-import java.util.stream.LongStream;
-import org.junit.jupiter.params.provider.CsvSource;
-import winnow.base.host.Disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.base.host.Disk;
 import winnow.base.host.LocalDisk;
 
 class RunTest {
@@ -50,7 +50,10 @@ class RunTest {
     Memtable memtable = new Memtable(1 << 22);
     long[] entries = new long[bits == 8 ? 40_000 : 150_000];
     for (int i = 0; i < entries.length; i++) {
-      long fingerprint = i < 2 ? i * (RunEntry.FINGERPRINTS - 1) : RunEntry.fingerprintOfHash(random.nextLong(), bits);
+      long fingerprint =
+          i < 2
+              ? i * (RunEntry.FINGERPRINTS - 1)
+              : RunEntry.fingerprintOfHash(random.nextLong(), bits);
       int page = i < 2 ? span.first() + i * (pages - 1) : span.first() + random.nextInt(pages);
       entries[i] = RunEntry.of(fingerprint, page);
       memtable.add(entries[i]);
