@@ -41,3 +41,12 @@ make a write fail that would have succeeded, and no more.
 | Have the change wait for every writer's confirmation | One call to each of 600 nodes for each change, and a paused node holds it up. |
 
 These three were weighed on paper. The fence costs one small entry for each change, and one number in each report.
+
+## A recent stamp stands for the read
+
+On 600 machines a read takes longer than 20 ms, so the lease had always run out, and every statement waited for the voters before
+its first byte. But each cut carries the leader's time. A node whose latest stamp is within the lease of its own clock has every
+change that can have been acknowledged, at no cost. In a large cluster the lease is 200 ms, and a change waits 300.
+
+A node whose clock is wrong by more than the lease finds no stamp recent, and reads as before. An idle cluster has no stamps, and
+reads too. The gain by itself was not timed: on five nodes of a busy machine, a COPY was answered after 3 to 5 ms when it had to read, and after 1 when not.

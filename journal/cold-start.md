@@ -71,3 +71,15 @@ one run each:
 It saves about a second of class loading and none of the compiling, which is the larger cost. Linked classes also need the
 incubating Vector API to be left out, and the 75 MB cache fits only the JDK and jars that made it, so every installation would
 need a training run. That is too much machinery for a second.
+
+## Compiler options on one core: none kept
+
+One cold node on one core took 3 million `random` rows from eight connections. Four nodes ran side by side, on a machine so busy that
+only those of one turn compare. Left alone it used 17 to 26 CPU-s, a quarter of it in the compilers.
+
+| Option | CPU-s, against the defaults |
+|---|---|
+| Four optimising threads, for a larger share of the core | 8 to 12% more: they compiled twice as much, and the rest fell by only a tenth |
+| Thresholds for the optimising compiler 3 to 50 times higher | A quarter less compiling, and no less in all |
+| No optimising of running loops; less unrolling; less inlining by the quick compiler; profiling later | No difference |
+| The quick compiler alone | About a quarter less for these first rows in three runs of four, but warm parsing takes 2.5 times as long |

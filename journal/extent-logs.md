@@ -63,5 +63,5 @@ each column's last block, with tighter decoding loops, in ns a row on nine colum
 
 **Two first decisions were reversed,** on reasoning and not on a side-by-side run. A feed with one 50,000-row statement in
 flight can keep up 255,000 rows/s only if each takes under 196 ms. One such statement filled the 4 MB window, which is
-now 12 MB or half a second's worth. And a rollover stopped every feed for a round trip, so now the next extent takes rows
+now at least 12 MB ([large statements](large-statements.md)). And a rollover stopped every feed for a round trip, so now the next extent takes rows
 while the last drains, from every feed that has none left in it.

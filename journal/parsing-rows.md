@@ -5,7 +5,7 @@ The machine was shared and its speed drifted by 2x within a minute, so small dif
 
 ## Design
 
-COPY is read in two passes over 128 KiB. The first finds each value's bounds. The second converts one column at a time, so
+COPY is read in two passes over 256 KiB. The first finds each value's bounds. The second converts one column at a time, so
 each loop has one type and regular branches, arrays have their exact size, and a buffer known to be ASCII skips the UTF-8
 check. When a value fails, the batch is read again row by row, to report the first bad line.
 
@@ -27,6 +27,41 @@ break or took surrogate pairs. Queries now get their tokens from the one on byte
 300,000 random texts of quotes, escapes, comments and signs, 11 came out differently, all for a stray `$` that the parser
 now refuses instead. Parsing a six-column INSERT, with the type names shared too, went from 317 to 332 ns a row (the best
 of 80 passes over 50,000 rows, the same in three alternating runs). That is about 1% of an INSERT's cost, and was accepted.
+
+## Nearer the floor
+
+**The roofline.** A row of 94 bytes and nine values needs about 5 ns to be copied out of the socket's buffers, 5 to mark its
+delimiters with vectors, 15 to note nine spans, 30 to convert five numbers and 15 to copy four texts: some 70 ns, by counting
+instructions. The kernel's receive and AES-GCM add about 70 more, and belong to the socket's thread.
+
+Four changes went in together. `Marks` lists the delimiters of a stretch at once, so that a row's loop has no branch that depends on
+a length. Cells are kept by column. Each type has its own loop (`LongReader`), where one loop had made an interface call for each value.
+Buffers are sized from the announced length, and used again.
+
+One thread reads statements from memory. Each figure is the best pass of two runs, in CPU time, on a machine so busy that runs of one
+build differed by up to twofold.
+
+| Rows, ns each | Before | After | Bytes allocated, before and after |
+|---|---|---|---|
+| `venue` CSV, 12,000 in a statement | 189 | 124 | 176, 146 |
+| the same, 1,000 | 264 | 126 | 474, 302 |
+| the same, 200 | 210 | 135 | 599, 366 |
+| the same, 10 | 308 | 273 | 896, 1,306 |
+| texts in quotes | 322 | 145 | 176, 145 |
+| `random` keys, text format | 216 | 135 | 184, 153 |
+| `venue`, binary | 145 | 99 | 176, 135 |
+| UUID key, float, boolean, date and NULLs, CSV | 508 | 201 | 207, 130 |
+| the same, binary | 160 | 91 | 162, 125 |
+| 975 bytes wide | 641 | 412 | 1,202, 1,164 |
+
+With a bit mask in place of the list, the first line took 146 ns, so the list gains about 25 and the rest about 40.
+
+**Cold code gained nothing.** Profiling code takes 670 ns a row before and after, and the first million rows take about 0.9 CPU-s either
+way, most of it compiling. On a cold one-core node with TLS at 150,000 rows/s, the gain could not be told from the noise.
+
+**INSERT.** `PlainValues` gives rows of plain constants to COPY's converter, and the grammar goes on from the first row that is not
+plain, or has an error. With 200 rows in a statement, the door's threads took 970 to 1,700 ns a row against 1,700 to 2,600, where COPY
+took 920 to 1,300. The pass that finds the statement's end is now a third of it. Values with casts, and parameters, go as before.
 
 ## Every way in and out
 

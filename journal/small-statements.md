@@ -45,3 +45,18 @@ measured, and 0.7 cores was not reached.
 
 The last row was built and left out. With real processes it gave 198 and 231 statements a second against 190 and 264, which shows nothing, and it
 costs a fifth more work for each row. It deserves a run on a quiet machine.
+
+## Fewer wake-ups
+
+A COPY of 180 rows cost the door about ten wake-ups and 580 µs on a busy machine, of which its rows were a tenth.
+
+| Change | By itself |
+|---|---|
+| One alarm for all of a connection's waits, since a timed park wakes the scheduler's timer thread twice; and no wake-up until an announced message is whole | 7,014 to 4,931 switches a second on the sessions' threads at 1,080 COPYs a second, and 381 to 317 ms of CPU. One run each. |
+| `Mailbox`: held writes, all holders' answers but the last, and entries that an idle writer has no use for wait until something else wakes it | By count, one wake-up for each held write, two for each append and one for each entry. Not timed. |
+| A statement of a few rows lingers only while an append is being synced | Simulated beside batches: 10.7 ms, against 14.8 for one of 50 rows |
+| So does one of any size whose sender came back at once | Up to the linger, 8 ms, for awaited batches of 1,000 to 10,000 rows. Not timed. |
+| [No read before a write](catalog-lease.md#a-recent-stamp-stands-for-the-read) | Not timed |
+
+Running a session on its socket's thread would save four more. It needs the JDK's private scheduler interface, and one long statement
+would stop all other connections of that thread, so it was not built. Neither 3 ms nor 0.7 cores was reached.

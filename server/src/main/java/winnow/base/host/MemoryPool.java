@@ -64,7 +64,9 @@ public class MemoryPool {
       int wanted = units(bytes - allowance);
       int more = wanted - held.get();
       if (more <= 0) {
-        free.release(Math.max(0, held.getAndUpdate(now -> Math.min(now, wanted)) - wanted));
+        if (more < 0) {
+          release(held.getAndUpdate(now -> Math.min(now, wanted)) - wanted);
+        }
         return true;
       }
       if (usedBytes() + (long) more * UNIT_BYTES > ceilingBytes || !free.tryAcquire(more)) {
@@ -100,7 +102,14 @@ public class MemoryPool {
 
     @Override
     public void close() {
-      free.release(held.getAndSet(0));
+      release(held.getAndSet(0));
+    }
+  }
+
+  /** Most claims stay within their allowance, and so never touch what all threads share. */
+  private void release(int units) {
+    if (units > 0) {
+      free.release(units);
     }
   }
 

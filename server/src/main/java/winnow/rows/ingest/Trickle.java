@@ -17,7 +17,10 @@ final class Trickle {
   private static final long MOST_COST_PER_SECOND = 1 << 20;
   private static final long FORGET_MILLIS = 10_000;
   private static final long AT_ONCE_MILLIS = 4;
-  private static final long SMALL_COST = 128 << 10;
+
+  /** What a sender is given a further millisecond to make. */
+  private static final long COST_PER_MILLI = 64 << 10;
+
   private static final long TINY_COST = 2 << 10;
   private static final int MOST_FEEDS = 20_000;
 
@@ -28,9 +31,7 @@ final class Trickle {
     /** For the next beat. */
     CAN_WAIT,
     USUAL,
-    /**
-     * It has only a few rows, or it is small and its feed waited for nothing but its last answer.
-     */
+    /** It has only a few rows, or its feed waited for nothing but its last answer. */
     IMPATIENT
   }
 
@@ -49,11 +50,13 @@ final class Trickle {
   synchronized Urge note(long feedId, long writeCost, long nowMillis) {
     Feed feed = feeds.get(feedId);
     boolean cameBackAtOnce =
-        feed != null && feed.answered && nowMillis - feed.activeMillis <= AT_ONCE_MILLIS;
+        feed != null
+            && feed.answered
+            && nowMillis - feed.activeMillis <= AT_ONCE_MILLIS + writeCost / COST_PER_MILLI;
     if (canWait(feedId, writeCost, nowMillis)) {
       return Urge.CAN_WAIT;
     }
-    return writeCost < (cameBackAtOnce ? SMALL_COST : TINY_COST) ? Urge.IMPATIENT : Urge.USUAL;
+    return cameBackAtOnce || writeCost < TINY_COST ? Urge.IMPATIENT : Urge.USUAL;
   }
 
   private boolean canWait(long feedId, long writeCost, long nowMillis) {
