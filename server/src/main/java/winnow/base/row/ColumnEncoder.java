@@ -27,7 +27,7 @@ public final class ColumnEncoder {
   static final int PLANES = 4;
   static final int COMPRESSED = 5;
 
-  /** Forms 6 to 8 are those of a log's dense columns. */
+  /** Forms 6 to 8 and 10 are those of a log's dense columns. */
   static final int HEX = 9;
 
   static final int HAS_NULLS = 0x80;

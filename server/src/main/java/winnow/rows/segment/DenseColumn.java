@@ -13,6 +13,7 @@ import winnow.base.row.LongColumn;
  *
  * <pre>
  * column = NUMBERS values:{@link LongBlock}
+ *        | TRENDING rests:LongBlock {@link Trend}
  *        | WORDS lengths:LongBlock count:byte ({@link WordPacking} packed:LongBlock)*
  *        | CODED codes:LongBlock entries:short dictionary
  *        | any form of {@link winnow.base.row.ColumnEncoder}, as a dictionary also has
@@ -27,6 +28,7 @@ public final class DenseColumn {
   static final byte NUMBERS = 6;
   static final byte WORDS = 7;
   static final byte CODED = 8;
+  static final byte TRENDING = 10;
 
   /** Decoding one row costs about as much as this many more of its neighbours. */
   private static final int ROWS_PER_VISIT = 32;
@@ -49,8 +51,11 @@ public final class DenseColumn {
         nulls[place] = first.isNull(row);
       }
     }
-    if (bytes[at] == NUMBERS) {
+    if (bytes[at] == NUMBERS || bytes[at] == TRENDING) {
       first.unpack(from, to, sink.longs(), sink.size());
+      if (bytes[at] == TRENDING) {
+        Trend.get(bytes, first.end()).add(sink.longs(), sink.size(), from, to);
+      }
       sink.added(to - from);
       return;
     }
@@ -93,7 +98,7 @@ public final class DenseColumn {
   }
 
   private static boolean isDense(byte form) {
-    return form >= NUMBERS && form <= CODED;
+    return (form >= NUMBERS && form <= CODED) || form == TRENDING;
   }
 
   private static void copy(Column values, int row, ColumnSink sink) {

@@ -45,13 +45,7 @@ public final class DenseEncoder {
   /** Appends a column of longs or plain bytes, and returns its end. */
   public int add(Column column) {
     if (column instanceof LongColumn values) {
-      long[] own = values.values();
-      if (from > 0) {
-        System.arraycopy(own, from, numbers, 0, rows);
-        own = numbers;
-      }
-      room(1 + LongEncoder.maxBytes(rows)).put(DenseColumn.NUMBERS);
-      longs.encodeValues(new LongColumn(own, nullsOf(values.nulls()), rows), out);
+      addLongs(values);
     } else {
       addBytes((BytesColumn) column);
     }
@@ -61,6 +55,24 @@ public final class DenseEncoder {
   /** All that was added, after the free bytes. */
   public byte[] bytes() {
     return Arrays.copyOfRange(out.array(), out.arrayOffset(), out.arrayOffset() + out.position());
+  }
+
+  private void addLongs(LongColumn column) {
+    long[] values = column.values();
+    if (from > 0) {
+      System.arraycopy(values, from, numbers, 0, rows);
+      values = numbers;
+    }
+    boolean[] nulls = nullsOf(column.nulls());
+    Trend trend = Trend.of(values, rows);
+    room(1 + LongEncoder.maxBytes(rows) + Trend.BYTES);
+    if (trend == null) {
+      longs.encodeValues(new LongColumn(values, nulls, rows), out.put(DenseColumn.NUMBERS));
+    } else {
+      trend.subtract(values, rows, numbers);
+      longs.encodeValues(new LongColumn(numbers, nulls, rows), out.put(DenseColumn.TRENDING));
+      trend.put(out);
+    }
   }
 
   private void addBytes(BytesColumn column) {

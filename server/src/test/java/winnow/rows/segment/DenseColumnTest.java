@@ -59,7 +59,7 @@ class DenseColumnTest {
               .toArray();
       assertThat(text(sink.build())).isEqualTo(text(column.gather(expected, expected.length)));
     }
-    assertThat(forms).contains(DenseColumn.NUMBERS, DenseColumn.WORDS, DenseColumn.CODED, (byte) 1);
+    assertThat(forms).contains(DenseColumn.NUMBERS, DenseColumn.TRENDING, DenseColumn.WORDS, DenseColumn.CODED, (byte) 1);
   }
 
   @Test
@@ -74,7 +74,8 @@ class DenseColumnTest {
     assertThat(textBytes(_ -> HexFormat.of().toHexDigits(random.nextLong()))).isLessThan(8.1);
     assertThat(textBytes(_ -> random.nextBoolean() ? "BUY" : "SELL")).isLessThan(0.16);
     assertThat(longBytes(row -> row % 500 == 9 ? 5000 : (1_700_000_000_000L + row) * 1000))
-        .isLessThan(1.5);
+        .isLessThan(0.1);
+    assertThat(longBytes(row -> 9000 - row * 777L + random.nextInt(100))).isLessThan(1.1);
     assertThat(longBytes(_ -> random.nextLong())).isLessThan(8.02);
   }
 
