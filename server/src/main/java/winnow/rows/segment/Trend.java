@@ -38,7 +38,7 @@ record Trend(long unit, long slope) {
         rise != 0
             && size(rise) >> LEAST_SAVED_BITS > scatter
             && size(rise) < Long.MAX_VALUE >> (FRACTION_BITS + 2);
-    return pays ? new Trend(unit, (rise / unit << FRACTION_BITS) / half) : null;
+    return pays ? new Trend(unit, ((rise / unit) << FRACTION_BITS) / half) : null;
   }
 
   static Trend get(byte[] bytes, int at) {

@@ -59,7 +59,13 @@ class DenseColumnTest {
               .toArray();
       assertThat(text(sink.build())).isEqualTo(text(column.gather(expected, expected.length)));
     }
-    assertThat(forms).contains(DenseColumn.NUMBERS, DenseColumn.TRENDING, DenseColumn.WORDS, DenseColumn.CODED, (byte) 1);
+    assertThat(forms)
+        .contains(
+            DenseColumn.NUMBERS,
+            DenseColumn.TRENDING,
+            DenseColumn.WORDS,
+            DenseColumn.CODED,
+            (byte) 1);
   }
 
   @Test
