@@ -3,6 +3,8 @@
 Single runs of 5 nodes of 512 MB on 8 cores of a shared machine, with `venue` keys and no readers. A memory cgroup left
 about 0.4 GB of page cache for 4 to 6 GB of data. Every answer was right. The figures describe the ordinary feeds.
 
+The mechanisms below have since become [one flow control](flow-control.md).
+
 ## The problem
 
 An old key that is not cached costs two or three disk reads in each copy, and a new one almost none. Rounds are judged

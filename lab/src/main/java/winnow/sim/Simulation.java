@@ -17,6 +17,9 @@ import winnow.verdict.shard.RangePlacement;
 
 /** One seed's run: clients and faults for a while, then calm, in which the cluster must recover. */
 final class Simulation {
+  /** From this seed on, nearly all segments leave the ledger's state. */
+  static final long FIRST_ARCHIVING_SEED = 1_000_000;
+
   private static final long STORM_MILLIS = 6_000;
   private static final long LAST_FAULT_ENDS_MILLIS = 6_000;
   private static final long RECOVERY_MILLIS = 120_000;
@@ -38,7 +41,7 @@ final class Simulation {
     world =
         new World(
             random.nextLong(),
-            settings(),
+            settings(seed),
             (host, ledger) -> services.put(host, Services.start(host, ledger)));
     world.addNodes(nodes > 0 ? nodes : oneOf(1, 2, 3, 3, 3, 4, 5, 5, 5, 7));
     world.consensus().observe((_, state) -> checkNoAlarm(state));
@@ -126,7 +129,7 @@ final class Simulation {
         });
   }
 
-  private Settings settings() {
+  private Settings settings(long seed) {
     Map<String, Integer> values =
         Map.of(
             "extent.rows", oneOf(40, 200, 5_000),
@@ -141,6 +144,9 @@ final class Simulation {
             "scrub.pauseMillis", oneOf(1_000, 20_000));
     Map<String, String> texts = new TreeMap<>();
     values.forEach((name, value) -> texts.put(name, value.toString()));
+    if (seed >= FIRST_ARCHIVING_SEED) {
+      texts.put("store.volumeSegments", "2");
+    }
     return new Settings(texts);
   }
 
