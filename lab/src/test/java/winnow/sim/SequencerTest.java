@@ -138,6 +138,18 @@ class SequencerTest {
   }
 
   @Test
+  void aFewRowsWaitForCompanyUnlessAClientAwaitsThem() {
+    cut(extent, 2);
+    cut(extent, 4);
+    world.runFor(55);
+    assertThat(state().order().tail()).hasSize(1);
+
+    Sequencer.hurry(world.member(2).host(), world.member(2).ledger(), 4);
+    world.runFor(5);
+    assertThat(state().order().tail()).isEmpty();
+  }
+
+  @Test
   void aNewLeaderMakesARoundOfTheTailThatItFinds() {
     cut(extent, 2);
     cut(extent, 4);

@@ -33,7 +33,10 @@ class SimulationTest {
   @Test
   void everyInvariantHoldsWhileSegmentsAreArchived() {
     int threads = Runtime.getRuntime().availableProcessors();
-    assertThat(Simulate.run(Simulation.FIRST_ARCHIVING_SEED, 12, 0, threads, new ConcurrentSkipListMap<>())).isEmpty();
+    assertThat(
+            Simulate.run(
+                Simulation.FIRST_ARCHIVING_SEED, 12, 0, threads, new ConcurrentSkipListMap<>()))
+        .isEmpty();
   }
 
   @Test

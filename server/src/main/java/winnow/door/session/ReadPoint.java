@@ -11,6 +11,7 @@ import winnow.cluster.ledger.AgreedTime;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Remakes;
+import winnow.verdict.round.Sequencer;
 
 /**
  * The watermark that one run of a query reads at, and a linearizable state that covers it.
@@ -108,6 +109,7 @@ record ReadPoint(LedgerState state, long watermark, boolean chosen) {
     if (covers(state, needed)) {
       return state;
     }
+    Sequencer.hurry(node.host(), node.ledger(), Math.max(needed, state.barriers().shownAt()));
     try {
       return WinnowException.await(
           node.ledger().await(later -> covers(later, needed), PATIENCE_MILLIS));

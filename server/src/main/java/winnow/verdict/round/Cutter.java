@@ -23,10 +23,17 @@ final class Cutter {
   /** Each slice costs every node a little, so beyond this many, rows wait for the round. */
   private static final double SLICES_PER_MILLI = 2.5;
 
+  private static final int SLICES_IN_ANY_ROUND = 128;
+
   /** Cuts are extra work, so for a while after a round has taken this long, there are none. */
   private static final long SLOW_ROUND_MILLIS = 750;
 
   private static final long CAUTION_MILLIS = 3_000;
+
+  /** A small cluster's rounds are this long while they have few rows, and no client awaits them. */
+  private static final long LAZY_MILLIS = 80;
+
+  private static final int FEW_OF_PROMPT_ROWS = 16;
 
   /** What an entry does besides covering rounds. */
   record Cut(Numbering rows, boolean seal) {}
@@ -37,6 +44,7 @@ final class Cutter {
   private long spacingMillis;
   private boolean lastHadTail;
   private boolean hasCovered;
+  private long awaitedSeq;
   private long slowAtMillis = Long.MIN_VALUE / 2;
 
   /**
@@ -47,6 +55,11 @@ final class Cutter {
   Cutter(Intake intake, Grants grants) {
     this.intake = intake;
     this.grants = grants;
+  }
+
+  /** Notes that a client waits for this watermark. */
+  void awaited(long seq) {
+    awaitedSeq = Math.max(awaitedSeq, seq);
   }
 
   /** Notes how long a round took until it had all its verdicts. */
@@ -60,6 +73,10 @@ final class Cutter {
     return pace.cutMillis() > 0
         && (hasCovered || !pace.large())
         && now - slowAtMillis > CAUTION_MILLIS;
+  }
+
+  private static double mostSlices(Pace pace) {
+    return Math.max(SLICES_IN_ANY_ROUND, SLICES_PER_MILLI * pace.mostMillis());
   }
 
   private void noteWait(long millis, long now) {
@@ -84,8 +101,12 @@ final class Cutter {
     noteWait(waitedMillis, now);
     boolean fits = isQuick(pace, now) && count <= room;
     blocked = !intake.isEmpty() && (blocked || !fits);
-    if (now < roundDueMillis(state, open) || (pace.large() && open.size() >= OPEN_ROUNDS)) {
-      boolean full = order.tail().size() >= SLICES_PER_MILLI * pace.mostMillis();
+    long dueMillis = roundDueMillis(state, open);
+    // A cut that comes shortly before a lazy round is due saves that an entry of its own.
+    boolean early = !rows.isEmpty() && dueMillis - roundMillis > pace.mostMillis();
+    if (now < dueMillis - (early ? LAZY_MILLIS / 4 : 0)
+        || (pace.large() && open.size() >= OPEN_ROUNDS)) {
+      boolean full = order.tail().size() >= mostSlices(pace);
       return blocked || full || rows.isEmpty() ? null : new Cut(intake.serve(rows), false);
     }
     if (hasTail && blocked) {
@@ -95,7 +116,7 @@ final class Cutter {
       return null;
     }
     blocked = false;
-    lastHadTail = hasTail;
+    lastHadTail = hasTail && awaitedSeq <= order.sealed();
     roundMillis = now;
     spacingMillis = pace.millisAfter(order.uncovered());
     return new Cut(intake.serve(rows), true);
@@ -106,7 +127,14 @@ final class Cutter {
    * that reads what it has just written finds none open, and gets one at once.
    */
   long roundDueMillis(LedgerState state, List<Round> open) {
-    boolean leisurely = !blocked && (lastHadTail || !open.isEmpty());
-    return roundMillis + (leisurely ? grants.pace(state).mostMillis() : spacingMillis);
+    Order order = state.order();
+    if (blocked || awaitedSeq > order.sealed() || (!lastHadTail && open.isEmpty())) {
+      return roundMillis + spacingMillis;
+    }
+    Pace pace = grants.pace(state);
+    boolean few =
+        order.numbered() - order.sealed() < grants.promptRows(state) / FEW_OF_PROMPT_ROWS
+            && order.tail().size() < mostSlices(pace) / 2;
+    return roundMillis + Math.max(pace.mostMillis(), few && !pace.large() ? LAZY_MILLIS : 0);
   }
 }

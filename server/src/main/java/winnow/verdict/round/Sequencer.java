@@ -11,6 +11,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
+import winnow.base.host.Message;
+import winnow.base.host.Network;
 import winnow.base.host.Request;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.KeyMap;
@@ -29,6 +31,9 @@ import winnow.verdict.round.credit.Grants;
 public final class Sequencer {
   /** Asks the leader what the watermark waits for. The answer is empty if nothing. */
   public record AskHoldup() implements Request<String> {}
+
+  /** A client waits for this watermark. If it is lost, the wait is a little longer. */
+  record Awaited(long seq) implements Message {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
 
@@ -87,8 +92,25 @@ public final class Sequencer {
     host.network()
         .serve(
             AskHoldup.class, loop, (_, _) -> CompletableFuture.completedFuture(sequencer.holdup()));
+    host.network().listen(Awaited.class, loop, (_, awaited) -> sequencer.hurry(awaited.seq));
     loop.after(IDLE_MILLIS, sequencer::lookAround);
     return new Reporter(host, ledger, loop);
+  }
+
+  /** Has the leader of a small cluster make a round of these numbered rows, if they are in none. */
+  public static void hurry(Host host, Ledger ledger, long endSeq) {
+    LedgerState state = ledger.state();
+    int leader = ledger.leader();
+    if (endSeq > state.order().sealed()
+        && leader != Network.NOBODY
+        && !Pace.of(state.cluster(), host.settings()).large()) {
+      host.network().send(leader, new Awaited(endSeq));
+    }
+  }
+
+  private void hurry(long seq) {
+    cutter.awaited(seq);
+    wakeAt(nextEntryMillis);
   }
 
   private void lookAround() {
