@@ -87,8 +87,12 @@ final class Oracle {
     for (int i = 0; i < count; i++) {
       compare(queries.next());
     }
+    compareJoins(seed, count / QUERIES_PER_JOIN);
+  }
+
+  void compareJoins(long seed, int count) throws SQLException {
     JoinQueries joins = new JoinQueries(seed);
-    for (int i = 0; i < count / QUERIES_PER_JOIN; i++) {
+    for (int i = 0; i < count; i++) {
       compare(new Case(joins.next(), false, true));
     }
   }

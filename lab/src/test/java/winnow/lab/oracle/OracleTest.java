@@ -56,6 +56,21 @@ class OracleTest {
     }
   }
 
+  @Test
+  void joinsAnswerAlikeWhenSidesAreOfMiddlingSize() throws Exception {
+    try (ProcessCluster cluster = ProcessCluster.start(dir, 1, "exchange.minRows=100");
+        Connection winnow = cluster.connect(0);
+        Connection reference = postgres.endpoints().connect(0)) {
+      List<String> differences = new ArrayList<>();
+      Oracle oracle = new Oracle(winnow, reference, differences::add);
+      oracle.load(4);
+      oracle.compareJoins(4, 100);
+
+      assertThat(differences).isEmpty();
+      assertThat(oracle.counts().get(Verdict.SAME_ROWS)).isGreaterThan(80);
+    }
+  }
+
   private void compare(long seed, int nodes, String... settings) throws IOException, SQLException {
     try (ProcessCluster cluster = ProcessCluster.start(dir, nodes, settings);
         Connection winnow = cluster.connect(0);
