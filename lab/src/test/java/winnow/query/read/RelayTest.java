@@ -46,7 +46,17 @@ class RelayTest {
     assertThat(millisToCount()).isLessThan(1000);
   }
 
+  @Test
+  void aReadOfTheNewestRowsLeavesASlowHolderSooner() {
+    stage.world.member(7).pause(10_000);
+    assertThat(millisToCount(0)).isBetween(250L, 300L);
+  }
+
   private long millisToCount() {
+    return millisToCount(Pushdown.UNBOUNDED);
+  }
+
+  private long millisToCount(long firstSeq) {
     long start = stage.world.nowMillis();
     Plan.Scan scan = stage.scan(WINNERS);
     List<Expr> id = List.of(new Expr.Ref(0, Type.INT8));
@@ -56,7 +66,9 @@ class RelayTest {
             List.of(),
             List.of(Typing.aggregate("count", id, false, Expr.Literal.TRUE, List.of())),
             Plan.Phase.PARTIAL);
-    ReadPlan plan = stage.plan(NODES * ROWS, scan);
+    ReadPlan all = stage.plan(NODES * ROWS, scan);
+    ReadPlan plan =
+        new ReadPlan(all.ledgerIndex(), firstSeq, all.watermark(), all.table(), all.parts());
     Read read =
         stage.readsOf(stage.world.member(1)).open(plan, Fragment.of(partial, Bindings.NONE));
     long count = 0;

@@ -2,6 +2,7 @@ package winnow.query.engine;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 import winnow.query.read.Cutoff;
@@ -23,22 +24,20 @@ final class Extremes {
         && aggregate.input() instanceof Plan.Scan scan
         && Plans.isPlainScan(scan)
         && scan.filter().equals(Expr.Literal.TRUE)
-        && aggregate.calls().stream()
-            .map(Cutoff::orderOf)
-            .allMatch(order -> order != null && order.value() instanceof Expr.Ref)
+        && oneByOne(aggregate).allMatch(Cutoff::serves)
         && Plans.tableRows(scan.table().id(), query.state())
             >= (double) (LEAST_TIMES_FEW_ROWS * query.shared().shuffling().minRows());
   }
 
+  private static Stream<Plan> oneByOne(Plan.Aggregate aggregate) {
+    return aggregate.calls().stream()
+        .map(
+            call ->
+                new Plan.Aggregate(aggregate.input(), List.of(), List.of(call), aggregate.phase()));
+  }
+
   static Plan apart(Plan.Aggregate aggregate, UnaryOperator<Plan> place) {
-    List<Plan> each =
-        aggregate.calls().stream()
-            .map(
-                call ->
-                    place.apply(
-                        new Plan.Aggregate(
-                            aggregate.input(), List.of(), List.of(call), aggregate.phase())))
-            .toList();
+    List<Plan> each = oneByOne(aggregate).map(place).toList();
     return new Plan.Join(
         Plan.JoinKind.INNER, each.getFirst(), each.getLast(), List.of(), Expr.Literal.TRUE);
   }

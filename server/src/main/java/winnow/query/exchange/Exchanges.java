@@ -8,6 +8,7 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.query.exec.Execution;
 import winnow.query.exec.Workspace;
 import winnow.query.read.Fragment;
+import winnow.query.read.QueryThreads;
 import winnow.query.read.Reads;
 
 /** A node's part in spreading large joins, aggregates and windows over the cluster. */
@@ -52,20 +53,15 @@ public final class Exchanges {
 
   /** Also starts working for the exchanges of other nodes. */
   public static Exchanges start(Host host, Ledger ledger, Reads reads, Workspace workspace) {
-    int threads =
-        Math.max(
-            1,
-            host.settings()
-                .getInt(
-                    Setting.EXCHANGE_THREADS,
-                    Math.min(Reads.coresForQueries(host), MAX_DEFAULT_THREADS)));
+    QueryThreads threads =
+        new QueryThreads(host, ledger, Setting.EXCHANGE_THREADS, MAX_DEFAULT_THREADS);
     new Worker(host, ledger, reads, workspace, threads).serve();
     return new Exchanges(
         new Shared(
             host,
             ledger,
             reads,
-            threads,
+            threads.whileFed(),
             workspace.memoryBytes(),
             host.meters().counter("winnow.exchange.retries")));
   }

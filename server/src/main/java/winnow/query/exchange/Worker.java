@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
@@ -41,7 +42,7 @@ final class Worker {
   private final Reads reads;
   private final Workspace workspace;
   private final Loop loop;
-  private final int threads;
+  private final IntSupplier threads;
 
   /** Reads blocks, which may be on disk. */
   private final Loop fetches;
@@ -67,7 +68,7 @@ final class Worker {
     }
   }
 
-  Worker(Host host, Ledger ledger, Reads reads, Workspace workspace, int threads) {
+  Worker(Host host, Ledger ledger, Reads reads, Workspace workspace, IntSupplier threads) {
     this.host = host;
     this.ledger = ledger;
     this.reads = reads;
@@ -129,7 +130,7 @@ final class Worker {
       young.add(share);
       busyShares++;
       // On a busy node, more threads would only add to the memory in use.
-      share.start(pool, Math.max(1, threads / busyShares));
+      share.start(pool, Math.max(1, threads.getAsInt() / busyShares));
       Loop.Timer aging = loop.after(YOUNG_MILLIS, () -> makeRoomAfter(share));
       share
           .result()

@@ -54,17 +54,33 @@ public final class Cutoff {
         && keys.isEmpty()
         && calls.size() == 1) {
       SortKey extreme = orderOf(calls.getFirst());
-      return extreme == null ? null : of(input, extreme, 1);
+      // Other text repeats, and its extremes are found sooner by dictionary.
+      boolean suits =
+          extreme != null
+              && (extreme.value().type().form() == Type.Form.LONG
+                  || startsKey(input, extreme.value()));
+      return extreme != null && suits ? of(input, extreme, 1) : null;
     }
     return null;
   }
 
   /** The order whose first row a call gives, if it is a minimum or a maximum of all rows. */
-  public static @Nullable SortKey orderOf(AggregateCall call) {
+  private static @Nullable SortKey orderOf(AggregateCall call) {
     boolean greatest = call.function().equals("max");
     return (greatest || call.function().equals("min")) && call.filter().equals(Expr.Literal.TRUE)
         ? new SortKey(call.arguments().getFirst(), greatest, false)
         : null;
+  }
+
+  private static boolean startsKey(Plan rows, Expr value) {
+    return rows instanceof Plan.Scan scan
+        && value instanceof Expr.Ref(int place, _)
+        && scan.columns().get(place).equals(scan.table().key().getFirst());
+  }
+
+  /** Whether holders skip rows for this plan. */
+  public static boolean serves(Plan plan) {
+    return of(plan) != null;
   }
 
   private static @Nullable Cutoff of(Plan rows, SortKey key, int wanted) {

@@ -56,13 +56,12 @@ final class Holder {
             .ticker(() -> TimeUnit.MILLISECONDS.toNanos(host.nowMillis()))
             .expireAfterWrite(Duration.ofSeconds(1))
             .build();
-    int threads =
-        host.settings()
-            .getInt(
-                Setting.READ_THREADS, Math.min(Reads.coresForQueries(host), MAX_DEFAULT_THREADS));
-    scans = new Scheduler(host, "scan", Math.max(1, threads));
-    lookups = new Scheduler(host, "lookup", Math.max(1, threads / 2));
-    tails = new Scheduler(host, "tail", Math.max(1, threads / 2));
+    QueryThreads threads =
+        new QueryThreads(host, ledger, Setting.READ_THREADS, MAX_DEFAULT_THREADS);
+    int few = Math.max(1, threads.whileFed() / 2);
+    scans = new Scheduler(host, "scan", threads);
+    lookups = new Scheduler(host, "lookup", () -> few);
+    tails = new Scheduler(host, "tail", () -> few);
   }
 
   static RowFetch start(Host host, Ledger ledger, Store store, Workspace workspace, Loop loop) {

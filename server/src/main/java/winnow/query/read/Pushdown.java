@@ -1,10 +1,12 @@
 package winnow.query.read;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -50,6 +52,8 @@ public record Pushdown(long firstSeq, long endSeq, List<Condition> conditions, E
         lists.add(condition);
       } else {
         residual.add(term);
+        impliedRanges(term, scan.columns())
+            .forEach((column, range) -> ranges.merge(column, range, Pushdown::intersect));
       }
     }
     List<Condition> conditions = new ArrayList<>(ranges.values());
@@ -60,6 +64,36 @@ public record Pushdown(long firstSeq, long endSeq, List<Condition> conditions, E
   /** Whether the reader follows the table, asking for the rows from some number on. */
   public boolean follows() {
     return firstSeq != UNBOUNDED;
+  }
+
+  /** Ranges of stored columns that a term keeps within, as one that pages by two columns does. */
+  private static Map<Integer, Condition.Between> impliedRanges(Expr term, List<Integer> columns) {
+    if (!(term instanceof Expr.Call(String function, List<Expr> terms, _)
+        && (function.equals("and") || function.equals("or")))) {
+      return conditionOf(term, columns) instanceof Condition.Between range && range.column() >= 0
+          ? Map.of(range.column(), range)
+          : Map.of();
+    }
+    Map<Integer, Condition.Between> ranges =
+        new TreeMap<>(impliedRanges(terms.getFirst(), columns));
+    for (Expr other : terms.subList(1, terms.size())) {
+      Map<Integer, Condition.Between> more = impliedRanges(other, columns);
+      if (function.equals("and")) {
+        more.forEach((column, range) -> ranges.merge(column, range, Pushdown::intersect));
+      } else {
+        ranges.keySet().retainAll(more.keySet());
+        ranges.replaceAll((column, range) -> hull(range, requireNonNull(more.get(column))));
+      }
+    }
+    ranges
+        .values()
+        .removeIf(range -> range.low() == Long.MIN_VALUE && range.high() == Long.MAX_VALUE);
+    return ranges;
+  }
+
+  private static Condition.Between hull(Condition.Between a, Condition.Between b) {
+    return new Condition.Between(
+        a.column(), Math.min(a.low(), b.low()), Math.max(a.high(), b.high()));
   }
 
   private static Condition.Between intersect(Condition.Between a, Condition.Between b) {

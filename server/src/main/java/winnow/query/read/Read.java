@@ -8,16 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Callbacks;
 import winnow.base.host.Loop;
 import winnow.base.host.Network;
-import winnow.base.host.Patience;
 import winnow.base.row.Batch;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -32,11 +29,6 @@ public final class Read implements AutoCloseable {
   static final long CALL_TIMEOUT_MILLIS = 20_000;
 
   private static final int MAX_ATTEMPTS_AT_ONCE = 64;
-  private static final long MAX_PROBE_PAUSE_MILLIS = 1000;
-  private static final int LAG = 3;
-  private static final long HEDGE_LOOKUP_MILLIS = 100;
-  private static final long HEDGE_SCAN_MILLIS = 3000;
-
   private static final long RETRY_PAUSE_MILLIS = 100;
 
   /** How long a read goes on with no holder for some rows, before it is refused. */
@@ -47,35 +39,6 @@ public final class Read implements AutoCloseable {
 
   /** What a read has done so far. */
   public record Progress(ScanStats scanned, int pages, int retries) {}
-
-  /** A request to one holder. Whatever is in {@code needs} is asked of nobody else. */
-  private static final class Attempt {
-    final int node;
-    final int turn;
-    List<Need> needs;
-
-    /** The holders that the node is to ask in turn, if it acts as a relay. */
-    List<Attempt> relayed = List.of();
-
-    /** Those who may be doing the work, by {@link Offers}. */
-    List<Integer> takers;
-
-    /** Those who may have been asked to pass it on. */
-    List<Integer> hops = List.of();
-
-    long sentMillis;
-
-    long hedgeMillis;
-    int expectedBytes;
-    Loop.@Nullable Timer timer;
-
-    Attempt(int node, int turn, List<Need> needs) {
-      this.node = node;
-      this.turn = turn;
-      this.needs = needs;
-      this.takers = List.of(node);
-    }
-  }
 
   private final Reads.Shared shared;
   private final long id;
@@ -94,6 +57,7 @@ public final class Read implements AutoCloseable {
   private final ArrayDeque<Attempt> unsentWide = new ArrayDeque<>();
 
   private final WidePages.Permit permit;
+  private final Stragglers stragglers;
   private final Set<Attempt> awaited = new LinkedHashSet<>();
   private final ArrayDeque<Page> pages = new ArrayDeque<>();
 
@@ -108,8 +72,7 @@ public final class Read implements AutoCloseable {
   private long stuckSinceMillis = Long.MAX_VALUE;
   private boolean metSilence;
   private int pulls;
-  private int answers;
-  private long slowestMillis;
+
   private volatile Progress progress = new Progress(ScanStats.ZERO, 0, 0);
 
   Read(Reads.Shared shared, long id, ReadPlan plan, Fragment fragment) {
@@ -119,6 +82,7 @@ public final class Read implements AutoCloseable {
     this.plan = plan;
     this.fragment = fragment;
     this.tiling = new Tiling(plan);
+    this.stragglers = new Stragglers(shared, awaited, this::askOthersToo, this::giveUp);
     this.permit = shared.widePages().new Permit(this::advance);
     this.buffers = plan.firstSeq() >= 0 ? shared.tailBuffers() : shared.reportBuffers();
     this.firstPlacement =
@@ -142,7 +106,9 @@ public final class Read implements AutoCloseable {
           if (pulls++ == 0) {
             enqueue(firstPlacement);
             if (unsent.size() > shared.directNodes() && fragment.merges()) {
-              useRelays();
+              List<Attempt> relayed = Attempt.throughRelays(unsent, shared.routes());
+              unsent.clear();
+              unsent.addAll(relayed);
             }
           }
           advance();
@@ -210,33 +176,6 @@ public final class Read implements AutoCloseable {
     enqueue(ReadPlacement.place(missing, shared.smallRows(), shared.ledger(), shared.network()));
   }
 
-  /** A relay serves its own column of the grid, so every link that a read needs is open. */
-  private void useRelays() {
-    Map<Integer, List<Attempt>> columns = new TreeMap<>();
-    for (Attempt each : unsent) {
-      columns
-          .computeIfAbsent(shared.routes().columnOf(each.node), _ -> new ArrayList<>())
-          .add(each);
-    }
-    unsent.clear();
-    for (List<Attempt> column : columns.values()) {
-      relay(shared.routes().cornerTo(column.getFirst().node), 0, column);
-    }
-  }
-
-  /**
-   * A relay knows a straggler only by comparing it with others, so a lone holder is asked straight.
-   */
-  private void relay(int node, int turn, List<Attempt> shares) {
-    if (shares.size() < 2) {
-      unsent.addAll(shares);
-    } else {
-      unsent.addLast(
-          new Attempt(node, turn, shares.stream().flatMap(each -> each.needs.stream()).toList()));
-      unsent.getLast().relayed = shares;
-    }
-  }
-
   /**
    * Holders that got some of their rows done go on with the rest. Those that the relay left behind
    * are slow or gone, and waiting for them a second time would only add to their load.
@@ -254,7 +193,7 @@ public final class Read implements AutoCloseable {
         next.add(new Attempt(share.node, attempt.turn + 1, left));
       }
     }
-    relay(attempt.node, attempt.turn + 1, next);
+    unsent.addAll(Attempt.through(attempt.node, attempt.turn + 1, next));
   }
 
   private void enqueue(Map<Integer, List<Need>> placement) {
@@ -317,7 +256,7 @@ public final class Read implements AutoCloseable {
   }
 
   private void send(Attempt attempt) {
-    List<ReadPiece> pieces = missingOf(attempt);
+    List<ReadPiece> pieces = attempt.missingIn(tiling);
     if (pieces.isEmpty()) {
       return;
     }
@@ -353,7 +292,7 @@ public final class Read implements AutoCloseable {
           .admit(
               () -> {
                 ask.run();
-                return awaited.contains(attempt) ? Math.max(1, attempt.relayed.size()) : 0;
+                return awaited.contains(attempt) ? attempt.toHolders().size() : 0;
               });
     }
   }
@@ -365,133 +304,30 @@ public final class Read implements AutoCloseable {
       return;
     }
     unanswered.add(attempt);
-    attempt.hops = shared.routes().hopsTo(attempt.node);
-
-    attempt.sentMillis = shared.host().nowMillis();
-    attempt.hedgeMillis = request.isLookup() ? HEDGE_LOOKUP_MILLIS : HEDGE_SCAN_MILLIS;
-    attempt.timer = loop.after(Probes.PAUSE_MILLIS, () -> watch(attempt));
-
-    List<Relay.Share> shares =
-        attempt.relayed.stream()
-            .map(each -> new Relay.Share(takers(each), missingOf(each)))
-            .toList();
-    CompletableFuture<Page> answer =
-        shares.isEmpty()
-            ? Offers.ask(shared.host(), takers(attempt), request)
-            : shared
-                .network()
-                .call(
-                    attempt.node,
-                    new Relay.Ask(request.of(List.of()), shares),
-                    shared.host().patience().millis(CALL_TIMEOUT_MILLIS));
-    answer.whenCompleteAsync((page, error) -> answered(attempt, page, error), loop);
+    stragglers.sent(attempt, request);
+    attempt
+        .send(shared, request, tiling)
+        .whenCompleteAsync((page, error) -> answered(attempt, page, error), loop);
   }
 
-  /** The attempt's node and, on the overlay, some others that hold all of its rows. */
-  private List<Integer> takers(Attempt attempt) {
-    // Under strain all holders are busy, and refusals would only add work.
-    if (attempt.takers.size() == 1
-        && !attempt.needs.isEmpty()
-        && !shared.routes().isDirect()
-        && shared.host().patience().strainMillis() == 0) {
-      List<Integer> holders = attempt.needs.getFirst().holders;
-      Stream<Integer> others =
-          Homes.startingAt(holders.indexOf(attempt.node), holders).stream()
-              .filter(node -> node != attempt.node && shared.routes().seemsUp(node))
-              .filter(node -> attempt.needs.stream().allMatch(need -> need.isReadableOn(node)));
-      attempt.takers =
-          Stream.concat(Stream.of(attempt.node), others.limit(Offers.MAX_REFUSALS)).toList();
+  private void askOthersToo(Attempt attempt) {
+    List<Need> kept = new ArrayList<>();
+    List<Need> moved = new ArrayList<>();
+    attempt.needs.forEach(need -> (need.hasHolderBesides(attempt.node) ? moved : kept).add(need));
+    attempt.needs = kept;
+    metSilence = true;
+    if (kept.isEmpty()) {
+      stopAwaiting(attempt);
     }
-    return attempt.takers;
+    retry(moved, attempt.node);
+    advance();
   }
 
-  private List<ReadPiece> missingOf(Attempt attempt) {
-    return attempt.needs.stream()
-        .map(need -> tiling.missingOf(need.extent))
-        .filter(piece -> !piece.isEmpty())
-        .toList();
-  }
-
-  private void watch(Attempt attempt) {
-    if (!awaited.contains(attempt)) {
-      return;
-    }
-    long waited = shared.host().nowMillis() - attempt.sentMillis;
-    if (lagsBehind(attempt, waited) && mayReplace(attempt)) {
-      List<Need> kept = new ArrayList<>();
-      List<Need> moved = new ArrayList<>();
-      attempt.needs.forEach(need -> (need.hasHolderBesides(attempt.node) ? moved : kept).add(need));
-      attempt.needs = kept;
-      metSilence = true;
-      if (kept.isEmpty()) {
-        stopAwaiting(attempt);
-      }
-      retry(moved, attempt.node);
-      advance();
-    }
-    if (!awaited.contains(attempt)) {
-      return;
-    }
-    if (mostHaveAnswered() && !attempt.hops.stream().allMatch(shared.routes()::seemsUp)) {
-      // A probe would go round the silent node, where the request may be stuck.
-      probed(attempt, false);
-    } else if (isWorthProbing(attempt)) {
-
-      shared
-          .probes()
-          .answers(attempt.node, waited)
-          .thenAcceptAsync(alive -> probed(attempt, alive), loop);
-    } else {
-      probed(attempt, shared.routes().seemsUp(attempt.node));
-    }
-  }
-
-  /** A large cluster probes only stragglers, and none while it is strained. */
-  private boolean isWorthProbing(Attempt attempt) {
-    Patience patience = shared.host().patience();
-    return !patience.isLargeCluster()
-        || (mostHaveAnswered()
-            && patience.strainMillis() == 0
-            && patience.retries().hasAny()
-            && shared.routes().seemsUp(attempt.node));
-  }
-
-  private boolean mostHaveAnswered() {
-    return awaited.size() - 1 <= answers;
-  }
-
-  /** When the read's other holders are about as slow, asking again would only add to their load. */
-  private boolean lagsBehind(Attempt attempt, long waitedMillis) {
-
-    return waitedMillis >= LAG * attempt.hedgeMillis
-        || (mostHaveAnswered()
-            && waitedMillis >= Math.max(attempt.hedgeMillis, LAG * slowestMillis));
-  }
-
-  /** Asking others for what a node that seems up is slow with draws on the node's budget. */
-  private boolean mayReplace(Attempt attempt) {
-    return !shared.routes().seemsUp(attempt.node)
-        || shared.host().patience().retries().spend(Math.max(1, attempt.relayed.size()));
-  }
-
-  private void probed(Attempt attempt, boolean alive) {
-    if (!awaited.contains(attempt)) {
-      return;
-    }
-    if (alive || !mayReplace(attempt)) {
-      long waited = shared.host().nowMillis() - attempt.sentMillis;
-      long pause =
-          Math.clamp(
-              waited / 2,
-              Probes.PAUSE_MILLIS,
-              shared.host().patience().millis(MAX_PROBE_PAUSE_MILLIS));
-      attempt.timer = loop.after(pause, () -> watch(attempt));
-    } else {
-      lastReason = "node " + attempt.node + " does not answer";
-      metSilence = true;
-      retry(stopAwaiting(attempt), attempt.node);
-      advance();
-    }
+  private void giveUp(Attempt attempt) {
+    lastReason = "node " + attempt.node + " does not answer";
+    metSilence = true;
+    retry(stopAwaiting(attempt), attempt.node);
+    advance();
   }
 
   /** A page that comes after its rows were asked of another holder still counts, if it is first. */
@@ -504,15 +340,14 @@ public final class Read implements AutoCloseable {
     boolean wide = page != null && fragment.sketch() == null && shared.widePages().isWide(page);
     if (wide && (consumer == null || !permit.take())) {
       // The page is dropped, and asked for again when it can be taken at once.
-      for (Attempt asked : attempt.relayed.isEmpty() ? List.of(attempt) : attempt.relayed) {
+      for (Attempt asked : attempt.toHolders()) {
         unsentWide.addLast(
             new Attempt(asked.node, asked.turn, asked == attempt ? needs : asked.needs));
       }
     } else if (page != null) {
-      answers++;
+      stragglers.answered(attempt);
       shared.sizes().note(fragment, page);
-      shared.host().patience().retries().succeeded();
-      slowestMillis = Math.max(slowestMillis, shared.host().nowMillis() - attempt.sentMillis);
+
       accept(page);
       boolean idle = page.covered().isEmpty() && page.lacking().isEmpty();
       List<Need> rest = new ArrayList<>();
@@ -594,7 +429,7 @@ public final class Read implements AutoCloseable {
   private void fail(WinnowException cause) {
     failure = failure == null ? cause : failure;
     for (Attempt attempt : unanswered) {
-      for (Attempt asked : attempt.relayed.isEmpty() ? List.of(attempt) : attempt.relayed) {
+      for (Attempt asked : attempt.toHolders()) {
         asked.takers.forEach(node -> shared.network().send(node, new Cancel(id)));
       }
     }

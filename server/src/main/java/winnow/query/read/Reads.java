@@ -95,11 +95,6 @@ public final class Reads {
     return shared.volumes();
   }
 
-  /** Half, but both of two: feeds have threads of their own, which a large cluster ranks higher. */
-  public static int coresForQueries(Host host) {
-    return Math.max(Math.min(2, host.cores()), host.cores() / 2);
-  }
-
   public RowFetch rowFetch() {
     return rowFetch;
   }

@@ -21,16 +21,22 @@ import winnow.query.exec.memory.QueryTask;
  */
 final class Relay {
   /**
-   * Once half have answered, the rest get two turns more, or as long again, and are then left to
+   * Once half have answered, the rest get over a turn more, or as long again, and are then left to
    * the coordinator. A fixed limit would have all the work done twice whenever all are slow.
    */
   private static final long WAIT_MILLIS = 600;
+
+  private static final long SHORT_TAIL_WAIT_MILLIS = 250;
 
   /** One holder's share, and after it the others that may take all of it instead. */
   record Share(List<Integer> holders, List<ReadPiece> pieces) {}
 
   /** The request, whose own pieces are ignored, for each of the shares. */
   record Ask(ScanRequest request, List<Share> shares) implements Request<Page> {
+    boolean hasOnlyShortTails() {
+      return shares.stream().allMatch(share -> request.of(share.pieces).isShortTail());
+    }
+
     boolean isTail() {
       return shares.stream().allMatch(share -> request.of(share.pieces).isTail());
     }
@@ -86,7 +92,11 @@ final class Relay {
       stopWaiting();
     } else if (awaited.size() == ask.shares.size() / 2) {
       long now = shared.host().nowMillis();
-      cutOffMillis = now + Math.max(WAIT_MILLIS, now - startMillis);
+      cutOffMillis =
+          now
+              + Math.max(
+                  ask.hasOnlyShortTails() ? SHORT_TAIL_WAIT_MILLIS : WAIT_MILLIS,
+                  now - startMillis);
     }
   }
 

@@ -24,6 +24,7 @@ record ScanRequest(
     implements Request<Page> {
   private static final int LOOKUP_ROWS = 16;
   private static final int TAIL_ROWS = 16 << 20;
+  private static final int SHORT_TAIL_ROWS = 2 << 20;
 
   ScanRequest of(List<ReadPiece> others) {
     return new ScanRequest(
@@ -39,6 +40,11 @@ record ScanRequest(
   /** Whether it reads only what is new since an earlier read, and not much of that. */
   boolean isTail() {
     return firstSeq >= 0 && pieces.stream().mapToLong(ReadPiece::rows).sum() <= TAIL_ROWS;
+  }
+
+  /** Whether it is a tail so short that a healthy holder answers at once. */
+  boolean isShortTail() {
+    return isTail() && pieces.stream().mapToLong(ReadPiece::rows).sum() <= SHORT_TAIL_ROWS;
   }
 
   @Override

@@ -3,13 +3,13 @@ package winnow.query.read;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.PriorityQueue;
+import java.util.function.IntSupplier;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 
 /**
- * Runs short steps on a fixed number of loops, the earliest due first. Work that has had more time
- * names a later moment, so new work goes ahead of it and it still gets its turn. Safe from any
- * thread.
+ * Runs short steps on a few loops, the earliest due first. Work that has had more time names a
+ * later moment, so new work goes ahead of it and it still gets its turn. Safe from any thread.
  *
  * <p>A step that cannot be short stands aside: it keeps its loop, and another takes its place.
  */
@@ -20,7 +20,7 @@ final class Scheduler {
 
   private final Host host;
   private final String name;
-  private final int threads;
+  private final IntSupplier threads;
   private final PriorityQueue<Step> steps =
       new PriorityQueue<>(
           Comparator.comparingLong(Step::dueMillis).thenComparingLong(Step::arrival));
@@ -30,19 +30,19 @@ final class Scheduler {
   private int aside;
   private long arrivals;
 
-  Scheduler(Host host, String name, int threads) {
+  Scheduler(Host host, String name, IntSupplier threads) {
     this.host = host;
     this.name = name;
     this.threads = threads;
   }
 
   int threads() {
-    return threads;
+    return threads.getAsInt();
   }
 
   /** Whether a step would start at once. */
   synchronized boolean hasIdleThread() {
-    return running < threads + aside;
+    return running < threads() + aside;
   }
 
   void submit(long penaltyMillis, Runnable work) {
@@ -86,7 +86,7 @@ final class Scheduler {
   private void runNext(Loop loop) {
     Step step;
     synchronized (this) {
-      step = running > threads + aside ? null : steps.poll();
+      step = running > threads() + aside ? null : steps.poll();
       if (step == null) {
         running--;
         idle.push(loop);
