@@ -2,15 +2,36 @@ package winnow.query.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 
 class SketchTest {
+  /** Many counters travel as bytes, which are coarser, and tell nothing apart far below the top. */
+  private static double mostOf(float counter, int additions) {
+    return additions < 100_000 || counter == 0 ? 2.02 * counter : Math.max(2.14 * counter, 500);
+  }
+
+  @Test
+  void aFewGiantsDoNotLiftTheOtherCounters() {
+    float[] counters = new float[1 << 19];
+    Arrays.fill(counters, 3);
+    counters[5] = 1e30f;
+    counters[6] = Float.POSITIVE_INFINITY;
+    Batch sent = Sketch.toBatch(counters);
+    float[] got = new Sketch(19, false, false, null).sum(Batches.of(List.of(sent)));
+
+    assertThat(got[4]).isBetween(3f, 3.2f);
+    assertThat(Math.min(got[5], got[6])).isGreaterThanOrEqualTo(1e30f);
+    assertThat(sent.sizeBytes()).isLessThan(64L + counters.length);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 5, 20_000, 400_000})
   void countersTravelRoundedUpAndFewOfThemTravelSmall(int additions) {
@@ -24,7 +45,8 @@ class SketchTest {
     float[] twice = sketch.sum(Batches.of(List.of(sent, sent)));
     assertThat(
             IntStream.range(0, counters.length)
-                .filter(i -> twice[i] < 2 * counters[i] || twice[i] > 2.02 * counters[i]))
+                .filter(
+                    i -> twice[i] < 2 * counters[i] || twice[i] > mostOf(counters[i], additions)))
         .isEmpty();
     assertThat(sent.sizeBytes()).isLessThan(64 + 8L * additions);
   }

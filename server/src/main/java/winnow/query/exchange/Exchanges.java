@@ -61,7 +61,7 @@ public final class Exchanges {
             host,
             ledger,
             reads,
-            threads.whileFed(),
+            threads.usual(),
             workspace.memoryBytes(),
             host.meters().counter("winnow.exchange.retries")));
   }

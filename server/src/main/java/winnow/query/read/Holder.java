@@ -58,7 +58,7 @@ final class Holder {
             .build();
     QueryThreads threads =
         new QueryThreads(host, ledger, Setting.READ_THREADS, MAX_DEFAULT_THREADS);
-    int few = Math.max(1, threads.whileFed() / 2);
+    int few = Math.max(1, threads.usual() / 2);
     scans = new Scheduler(host, "scan", threads);
     lookups = new Scheduler(host, "lookup", () -> few);
     tails = new Scheduler(host, "tail", () -> few);
@@ -94,9 +94,9 @@ final class Holder {
         .thenCompose(state -> run(new Turn(shared, scheduler, state, request)));
   }
 
-  /** In a large cluster some holder is always behind with reports, and new rows must not wait. */
+  /** Some holder is always behind with reports, and new rows must not wait. */
   private Scheduler scheduler(boolean tail) {
-    return tail && shared.host.patience().isLargeCluster() ? tails : scans;
+    return tail ? tails : scans;
   }
 
   private void cancel(long read) {

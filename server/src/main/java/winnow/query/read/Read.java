@@ -51,18 +51,18 @@ public final class Read implements AutoCloseable {
   /** Made on the caller's thread, since a large table's would hold up other reads. */
   private final Map<Integer, List<Need>> firstPlacement;
 
-  private final ArrayDeque<Attempt> unsent = new ArrayDeque<>();
+  private final ArrayDeque<ReadAttempt> unsent = new ArrayDeque<>();
 
   /** Those whose last page was wide. They are sent last, one at a time, and never ahead. */
-  private final ArrayDeque<Attempt> unsentWide = new ArrayDeque<>();
+  private final ArrayDeque<ReadAttempt> unsentWide = new ArrayDeque<>();
 
   private final WidePages.Permit permit;
   private final Stragglers stragglers;
-  private final Set<Attempt> awaited = new LinkedHashSet<>();
+  private final Set<ReadAttempt> awaited = new LinkedHashSet<>();
   private final ArrayDeque<Page> pages = new ArrayDeque<>();
 
   /** Those whose call is still out, whether or not their rows have been asked of others. */
-  private final Set<Attempt> unanswered = new LinkedHashSet<>();
+  private final Set<ReadAttempt> unanswered = new LinkedHashSet<>();
 
   private final Set<Long> fruitful = new HashSet<>();
   private @Nullable CompletableFuture<Optional<List<Batch>>> consumer;
@@ -106,7 +106,8 @@ public final class Read implements AutoCloseable {
           if (pulls++ == 0) {
             enqueue(firstPlacement);
             if (unsent.size() > shared.directNodes() && fragment.merges()) {
-              List<Attempt> relayed = Attempt.throughRelays(unsent, shared.routes());
+              List<ReadAttempt> relayed =
+                  ReadAttempt.throughRelays(unsent, shared.routes(), fragment.sketch() != null);
               unsent.clear();
               unsent.addAll(relayed);
             }
@@ -180,20 +181,20 @@ public final class Read implements AutoCloseable {
    * Holders that got some of their rows done go on with the rest. Those that the relay left behind
    * are slow or gone, and waiting for them a second time would only add to their load.
    */
-  private void afterRelay(Attempt attempt, List<Need> rest, Page page) {
+  private void afterRelay(ReadAttempt attempt, List<Need> rest, Page page) {
     Set<Long> touched = page.covered().stream().map(ReadPiece::extent).collect(Collectors.toSet());
     Set<Need> open = new HashSet<>(rest);
-    List<Attempt> next = new ArrayList<>();
-    for (Attempt share : attempt.relayed) {
+    List<ReadAttempt> next = new ArrayList<>();
+    for (ReadAttempt share : attempt.relayed) {
       List<Need> left = share.needs.stream().filter(open::contains).toList();
       if (share.needs.stream().noneMatch(need -> touched.contains(need.extent))) {
         place(left.stream().filter(need -> !need.hasHolderBesides(share.node)).toList());
         retry(left.stream().filter(need -> need.hasHolderBesides(share.node)).toList(), share.node);
       } else if (!left.isEmpty()) {
-        next.add(new Attempt(share.node, attempt.turn + 1, left));
+        next.add(new ReadAttempt(share.node, attempt.turn + 1, left));
       }
     }
-    unsent.addAll(Attempt.through(attempt.node, attempt.turn + 1, next));
+    unsent.addAll(ReadAttempt.through(attempt.node, attempt.turn + 1, next));
   }
 
   private void enqueue(Map<Integer, List<Need>> placement) {
@@ -203,7 +204,7 @@ public final class Read implements AutoCloseable {
             stuckSinceMillis = Math.min(stuckSinceMillis, shared.host().nowMillis());
             loop.after(RETRY_PAUSE_MILLIS, () -> tryAllAgain(placed));
           } else {
-            unsent.addLast(new Attempt(node, 0, placed));
+            unsent.addLast(new ReadAttempt(node, 0, placed));
           }
         });
   }
@@ -255,7 +256,7 @@ public final class Read implements AutoCloseable {
         "Try again. winnow status shows which nodes are down.");
   }
 
-  private void send(Attempt attempt) {
+  private void send(ReadAttempt attempt) {
     List<ReadPiece> pieces = attempt.missingIn(tiling);
     if (pieces.isEmpty()) {
       return;
@@ -297,7 +298,7 @@ public final class Read implements AutoCloseable {
     }
   }
 
-  private void call(Attempt attempt, ScanRequest request, int expectedBytes) {
+  private void call(ReadAttempt attempt, ScanRequest request, int expectedBytes) {
     attempt.expectedBytes = expectedBytes;
     if (!awaited.contains(attempt)) {
       stopAwaiting(attempt);
@@ -310,7 +311,7 @@ public final class Read implements AutoCloseable {
         .whenCompleteAsync((page, error) -> answered(attempt, page, error), loop);
   }
 
-  private void askOthersToo(Attempt attempt) {
+  private void askOthersToo(ReadAttempt attempt) {
     List<Need> kept = new ArrayList<>();
     List<Need> moved = new ArrayList<>();
     attempt.needs.forEach(need -> (need.hasHolderBesides(attempt.node) ? moved : kept).add(need));
@@ -323,7 +324,7 @@ public final class Read implements AutoCloseable {
     advance();
   }
 
-  private void giveUp(Attempt attempt) {
+  private void giveUp(ReadAttempt attempt) {
     lastReason = "node " + attempt.node + " does not answer";
     metSilence = true;
     retry(stopAwaiting(attempt), attempt.node);
@@ -331,7 +332,7 @@ public final class Read implements AutoCloseable {
   }
 
   /** A page that comes after its rows were asked of another holder still counts, if it is first. */
-  private void answered(Attempt attempt, @Nullable Page page, @Nullable Throwable error) {
+  private void answered(ReadAttempt attempt, @Nullable Page page, @Nullable Throwable error) {
     unanswered.remove(attempt);
     List<Need> needs = stopAwaiting(attempt);
     if (failure != null) {
@@ -340,9 +341,9 @@ public final class Read implements AutoCloseable {
     boolean wide = page != null && fragment.sketch() == null && shared.widePages().isWide(page);
     if (wide && (consumer == null || !permit.take())) {
       // The page is dropped, and asked for again when it can be taken at once.
-      for (Attempt asked : attempt.toHolders()) {
+      for (ReadAttempt asked : attempt.toHolders()) {
         unsentWide.addLast(
-            new Attempt(asked.node, asked.turn, asked == attempt ? needs : asked.needs));
+            new ReadAttempt(asked.node, asked.turn, asked == attempt ? needs : asked.needs));
       }
     } else if (page != null) {
       stragglers.answered(attempt);
@@ -362,7 +363,7 @@ public final class Read implements AutoCloseable {
       if (!attempt.relayed.isEmpty()) {
         afterRelay(attempt, rest, page);
       } else if (!rest.isEmpty()) {
-        (wide ? unsentWide : unsent).addLast(new Attempt(attempt.node, attempt.turn + 1, rest));
+        (wide ? unsentWide : unsent).addLast(new ReadAttempt(attempt.node, attempt.turn + 1, rest));
       }
       retry(lacking, attempt.node);
     } else if (error != null) {
@@ -411,7 +412,7 @@ public final class Read implements AutoCloseable {
   }
 
   /** Returns what was still asked of it alone. */
-  private List<Need> stopAwaiting(Attempt attempt) {
+  private List<Need> stopAwaiting(ReadAttempt attempt) {
     awaited.remove(attempt);
     buffers.forget(attempt.expectedBytes);
     attempt.expectedBytes = 0;
@@ -428,8 +429,8 @@ public final class Read implements AutoCloseable {
 
   private void fail(WinnowException cause) {
     failure = failure == null ? cause : failure;
-    for (Attempt attempt : unanswered) {
-      for (Attempt asked : attempt.toHolders()) {
+    for (ReadAttempt attempt : unanswered) {
+      for (ReadAttempt asked : attempt.toHolders()) {
         asked.takers.forEach(node -> shared.network().send(node, new Cancel(id)));
       }
     }

@@ -2,9 +2,12 @@ package winnow.query.read;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Request;
 import winnow.base.row.Batch;
@@ -47,6 +50,9 @@ final class Relay {
     }
   }
 
+  /** A holder with its one share, or a relay with several. */
+  private record Asked(int node, List<Share> shares) {}
+
   private final Holder.Shared shared;
   private final Scheduler scheduler;
   private final Routes routes;
@@ -54,7 +60,8 @@ final class Relay {
   private final CompletableFuture<Page> result = new CompletableFuture<>();
   private final List<Page> pages = new ArrayList<>();
   private final long startMillis;
-  private final List<Share> awaited;
+  private final List<Asked> awaited;
+  private final int askedCount;
   private Loop.@Nullable Timer timer;
   private long cutOffMillis = Long.MAX_VALUE;
 
@@ -64,24 +71,55 @@ final class Relay {
     this.scheduler = scheduler;
     this.ask = ask;
     this.startMillis = shared.host().nowMillis();
-    this.awaited = new ArrayList<>(ask.shares);
+    this.awaited = divide(ask.shares, routes);
+    this.askedCount = awaited.size();
   }
 
   /** Runs on the loop, as does all that follows apart from the merge. */
   CompletableFuture<Page> start(Loop loop) {
-    for (Share share : ask.shares) {
-      Offers.ask(shared.host(), share.holders, ask.request.of(share.pieces))
-          .whenCompleteAsync((page, error) -> answered(share, page, error), loop);
+    for (Asked each : awaited) {
+      send(each).whenCompleteAsync((page, error) -> answered(each, page, error), loop);
     }
     timer = loop.after(Probes.PAUSE_MILLIS, () -> watch(loop));
     return result;
   }
 
-  private void answered(Share share, @Nullable Page page, @Nullable Throwable error) {
+  /** The shares of several columns go on to those columns' own relays. */
+  private static List<Asked> divide(List<Share> shares, Routes routes) {
+    Map<Integer, List<Share>> columns = new TreeMap<>();
+    shares.forEach(
+        share ->
+            columns
+                .computeIfAbsent(routes.columnOf(share.holders.getFirst()), _ -> new ArrayList<>())
+                .add(share));
+    List<Asked> asked = new ArrayList<>();
+    for (List<Share> column : columns.values()) {
+      if (columns.size() > 1 && column.size() > 1) {
+        asked.add(new Asked(routes.cornerTo(column.getFirst().holders.getFirst()), column));
+      } else {
+        column.forEach(share -> asked.add(new Asked(share.holders.getFirst(), List.of(share))));
+      }
+    }
+    return asked;
+  }
+
+  private CompletableFuture<Page> send(Asked asked) {
+    Host host = shared.host();
+    Share first = asked.shares.getFirst();
+    return asked.shares.size() == 1
+        ? Offers.ask(host, first.holders, ask.request.of(first.pieces))
+        : host.network()
+            .call(
+                asked.node,
+                new Ask(ask.request, asked.shares),
+                host.patience().millis(Read.CALL_TIMEOUT_MILLIS));
+  }
+
+  private void answered(Asked asked, @Nullable Page page, @Nullable Throwable error) {
     if (error != null && !WinnowException.of(error).state().equals(SqlState.UNAVAILABLE)) {
       result.completeExceptionally(WinnowException.of(error));
     }
-    if (!awaited.remove(share)) {
+    if (!awaited.remove(asked)) {
       return;
     }
     if (page != null) {
@@ -90,7 +128,7 @@ final class Relay {
     }
     if (awaited.isEmpty()) {
       stopWaiting();
-    } else if (awaited.size() == ask.shares.size() / 2) {
+    } else if (awaited.size() == askedCount / 2) {
       long now = shared.host().nowMillis();
       cutOffMillis =
           now
@@ -103,8 +141,7 @@ final class Relay {
   /** Half of the holders may never answer, so it also stops when all that are left seem down. */
   private void watch(Loop loop) {
     long left = cutOffMillis - shared.host().nowMillis();
-    int slow =
-        (int) awaited.stream().filter(share -> routes.seemsUp(share.holders.getFirst())).count();
+    int slow = (int) awaited.stream().filter(each -> routes.seemsUp(each.node)).count();
     if (slow == 0 || (left <= 0 && shared.host().patience().retries().spend(slow))) {
       stopWaiting();
     } else {

@@ -24,6 +24,16 @@ public record Sketch(int bits, boolean negated, boolean nullsFirst, long @Nullab
   /** A counter travels as the top half of its float. */
   private static final int LEVELS = 1 << 15;
 
+  /** Or as a byte, in steps of 3 to 6%. */
+  private static final int STEP_LEVELS = 8;
+
+  private static final int UNBOUNDED_STEP = 0xFF;
+
+  /** A counter is sent as unbounded if it is 64 times the highest thousandth. */
+  private static final int GIANT_SHARE = 1024;
+
+  private static final int GIANT_LEVELS = 6 << 7;
+
   private static final int MAX_GAP = 0xFFFF;
 
   /** Both of a group's counters lie in one run of this many, so they cost one cache miss. */
@@ -80,51 +90,83 @@ public record Sketch(int bits, boolean negated, boolean nullsFirst, long @Nullab
     float[] counters = new float[size()];
     for (Batch batch = made.next(); batch != null; batch = made.next()) {
       BytesColumn levels = (BytesColumn) batch.column(0);
-      byte[] data = levels.data();
-      int at = levels.offsets()[0];
-      int ints = levels.length(0) / Integer.BYTES;
-      if (ints == counters.length / 2) {
-        for (int i = 0; i < ints; i++) {
-          int two = LittleEndian.getInt(data, at + Integer.BYTES * i);
-          counters[i] = roundUp(counters[i] + valueOf(two & 0xFFFF));
-          counters[ints + i] = roundUp(counters[ints + i] + valueOf(two >>> Short.SIZE));
-        }
+      if (levels.length(0) == Integer.BYTES + counters.length) {
+        addAll(levels.data(), levels.offsets()[0], counters);
       } else {
-        for (int i = 0, counter = 0; i < ints; i++) {
-          int two = LittleEndian.getInt(data, at + Integer.BYTES * i);
-          counter += two >>> Short.SIZE;
-          counters[counter] = roundUp(counters[counter] + valueOf(two & 0xFFFF));
-        }
+        addListed(levels.data(), levels.offsets()[0], levels.offsets()[1], counters);
       }
     }
     return counters;
   }
 
+  private static void addAll(byte[] data, int at, float[] counters) {
+    int floor = LittleEndian.getInt(data, at);
+    float[] values = new float[UNBOUNDED_STEP + 1];
+    for (int step = 1; step < UNBOUNDED_STEP; step++) {
+      values[step] =
+          valueOf(Math.min(floor + step * STEP_LEVELS, levelOf(Float.POSITIVE_INFINITY)));
+    }
+    values[UNBOUNDED_STEP] = Float.POSITIVE_INFINITY;
+    for (int i = 0; i < counters.length; i++) {
+      counters[i] = roundUp(counters[i] + values[data[at + Integer.BYTES + i] & 0xFF]);
+    }
+  }
+
+  private static void addListed(byte[] data, int from, int to, float[] counters) {
+    for (int at = from, counter = 0; at < to; at += Integer.BYTES) {
+      int two = LittleEndian.getInt(data, at);
+      counter += two >>> Short.SIZE;
+      counters[counter] = roundUp(counters[counter] + valueOf(two & 0xFFFF));
+    }
+  }
+
   /**
-   * All the levels or, if that is much shorter, those in use, each with its distance from the one
-   * before. A holder of few rows so sends little.
+   * All the counters or, if that is shorter, those in use. A holder of few rows so sends little.
    */
   static Batch toBatch(float[] counters) {
     int used = 0;
     for (float counter : counters) {
       used += -Float.floatToRawIntBits(counter) >>> 31;
     }
-    int half = counters.length / 2;
-    boolean sparse = used < half / 2;
-    byte[] data = new byte[Integer.BYTES * (sparse ? used + counters.length / MAX_GAP : half)];
-    int size = sparse ? 0 : data.length;
-    for (int i = 0, last = 0; sparse && i < counters.length; i++) {
+    byte[] data = used < counters.length / 5 ? listed(counters, used) : all(counters);
+    return Batch.of(new BytesColumn(data, new int[] {0, data.length}, null, 1));
+  }
+
+  /** Each level with its distance from the one before. */
+  private static byte[] listed(float[] counters, int used) {
+    byte[] data = new byte[Integer.BYTES * (used + counters.length / MAX_GAP)];
+    int size = 0;
+    for (int i = 0, last = 0; i < counters.length; i++) {
       if (counters[i] != 0 || i - last == MAX_GAP) {
         LittleEndian.putInt(data, size, levelOf(counters[i]) | ((i - last) << Short.SIZE));
         size += Integer.BYTES;
         last = i;
       }
     }
-    for (int i = 0; !sparse && i < half; i++) {
-      int two = levelOf(counters[i]) | (levelOf(counters[half + i]) << Short.SIZE);
-      LittleEndian.putInt(data, Integer.BYTES * i, two);
+    return Arrays.copyOf(data, size);
+  }
+
+  /**
+   * A level, and each counter as a byte of steps above it. The steps span sixteen doublings, and
+   * end not far above nearly all counters, so that a few giants do not lift the others.
+   */
+  private static byte[] all(float[] counters) {
+    Levels levels = new Levels(counters);
+    int unbounded = levels.counts[levelOf(Float.POSITIVE_INFINITY)];
+    int top =
+        Math.min(
+            levelOf(levels.boundLeaving(unbounded)),
+            levelOf(levels.boundLeaving(unbounded + counters.length / GIANT_SHARE)) + GIANT_LEVELS);
+    int floor = Math.max(0, top - (UNBOUNDED_STEP - 1) * STEP_LEVELS);
+    byte[] data = new byte[Integer.BYTES + counters.length];
+    LittleEndian.putInt(data, 0, floor);
+    for (int i = 0; i < counters.length; i++) {
+      int level = levelOf(counters[i]);
+      int steps = (level - floor + STEP_LEVELS - 1) / STEP_LEVELS;
+      data[Integer.BYTES + i] =
+          (byte) Math.min(Math.max(steps, Math.min(level, 1)), UNBOUNDED_STEP);
     }
-    return Batch.of(new BytesColumn(data, new int[] {0, size}, null, 1));
+    return data;
   }
 
   /** Adds an amount that is not negative to a group's counters. */

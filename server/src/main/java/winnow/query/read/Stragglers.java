@@ -26,9 +26,9 @@ final class Stragglers {
 
   private final Reads.Shared shared;
   private final Patience patience;
-  private final Set<Attempt> awaited;
-  private final Consumer<Attempt> lags;
-  private final Consumer<Attempt> isSilent;
+  private final Set<ReadAttempt> awaited;
+  private final Consumer<ReadAttempt> lags;
+  private final Consumer<ReadAttempt> isSilent;
   private int answers;
   private long slowestMillis;
 
@@ -39,9 +39,9 @@ final class Stragglers {
    */
   Stragglers(
       Reads.Shared shared,
-      Set<Attempt> awaited,
-      Consumer<Attempt> lags,
-      Consumer<Attempt> isSilent) {
+      Set<ReadAttempt> awaited,
+      Consumer<ReadAttempt> lags,
+      Consumer<ReadAttempt> isSilent) {
     this.shared = shared;
     this.patience = shared.host().patience();
     this.awaited = awaited;
@@ -49,22 +49,22 @@ final class Stragglers {
     this.isSilent = isSilent;
   }
 
-  void sent(Attempt attempt, ScanRequest request) {
+  void sent(ReadAttempt attempt, ScanRequest request) {
     Allowance allowance = Allowance.of(request, !attempt.relayed.isEmpty());
     attempt.timer = shared.loop().after(Probes.PAUSE_MILLIS, () -> watch(attempt, allowance));
   }
 
-  void answered(Attempt attempt) {
+  void answered(ReadAttempt attempt) {
     answers++;
     patience.retries().succeeded();
     slowestMillis = Math.max(slowestMillis, waitedMillis(attempt));
   }
 
-  private long waitedMillis(Attempt attempt) {
+  private long waitedMillis(ReadAttempt attempt) {
     return shared.host().nowMillis() - attempt.sentMillis;
   }
 
-  private void watch(Attempt attempt, Allowance allowance) {
+  private void watch(ReadAttempt attempt, Allowance allowance) {
     long waited = waitedMillis(attempt);
     if (awaited.contains(attempt) && lagsBehind(allowance, waited) && mayReplace(attempt)) {
       lags.accept(attempt);
@@ -86,7 +86,7 @@ final class Stragglers {
   }
 
   /** A large cluster probes only stragglers, and none while it is strained. */
-  private boolean isWorthProbing(Attempt attempt) {
+  private boolean isWorthProbing(ReadAttempt attempt) {
     return !patience.isLargeCluster()
         || (mostHaveAnswered()
             && patience.strainMillis() == 0
@@ -105,12 +105,12 @@ final class Stragglers {
   }
 
   /** Asking others for what a node that seems up is slow with draws on the node's budget. */
-  private boolean mayReplace(Attempt attempt) {
+  private boolean mayReplace(ReadAttempt attempt) {
     return !shared.routes().seemsUp(attempt.node)
         || patience.retries().spend(attempt.toHolders().size());
   }
 
-  private void probed(Attempt attempt, Allowance allowance, boolean alive) {
+  private void probed(ReadAttempt attempt, Allowance allowance, boolean alive) {
     if (!awaited.contains(attempt)) {
       return;
     }

@@ -1,5 +1,6 @@
 package winnow.query.read;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -13,13 +14,15 @@ import winnow.cluster.ledger.Routes;
 import winnow.query.read.ReadPlacement.Need;
 
 /** A read's request to one holder. Whatever is in {@code needs} is asked of nobody else. */
-final class Attempt {
+final class ReadAttempt {
+  private static final int FEW_COLUMNS = 4;
+
   final int node;
   final int turn;
   List<Need> needs;
 
   /** The holders that the node is to ask in turn, if it acts as a relay. */
-  List<Attempt> relayed = List.of();
+  List<ReadAttempt> relayed = List.of();
 
   /** Those who may be doing the work, by {@link Offers}. */
   List<Integer> takers;
@@ -31,39 +34,48 @@ final class Attempt {
   int expectedBytes;
   Loop.@Nullable Timer timer;
 
-  Attempt(int node, int turn, List<Need> needs) {
+  ReadAttempt(int node, int turn, List<Need> needs) {
     this.node = node;
     this.turn = turn;
     this.needs = needs;
     this.takers = List.of(node);
   }
 
-  /** A relay serves its own column of the grid, so every link that a read needs is open. */
-  static List<Attempt> throughRelays(Collection<Attempt> attempts, Routes routes) {
-    Map<Integer, List<Attempt>> columns = new TreeMap<>();
-    for (Attempt each : attempts) {
+  /**
+   * A relay serves its own column of the grid, so every link that a read needs is open.
+   *
+   * @param twoLevels whether pages are so large that one of every few relays should merge those of
+   *     the others, all of which are in its row
+   */
+  static List<ReadAttempt> throughRelays(
+      Collection<ReadAttempt> attempts, Routes routes, boolean twoLevels) {
+    Map<Integer, List<ReadAttempt>> columns = new TreeMap<>();
+    for (ReadAttempt each : attempts) {
       columns.computeIfAbsent(routes.columnOf(each.node), _ -> new ArrayList<>()).add(each);
     }
-    return columns.values().stream()
-        .flatMap(column -> through(routes.cornerTo(column.getFirst().node), 0, column).stream())
+    int together =
+        twoLevels && columns.size() > FEW_COLUMNS ? (int) Math.round(Math.sqrt(columns.size())) : 1;
+    return Lists.partition(List.copyOf(columns.values()), together).stream()
+        .map(some -> some.stream().flatMap(List::stream).toList())
+        .flatMap(shares -> through(routes.cornerTo(shares.getLast().node), 0, shares).stream())
         .toList();
   }
 
   /**
    * A relay knows a straggler only by comparing it with others, so a lone holder is asked straight.
    */
-  static List<Attempt> through(int relay, int turn, List<Attempt> shares) {
+  static List<ReadAttempt> through(int relay, int turn, List<ReadAttempt> shares) {
     if (shares.size() < 2) {
       return shares;
     }
-    Attempt all =
-        new Attempt(relay, turn, shares.stream().flatMap(each -> each.needs.stream()).toList());
+    ReadAttempt all =
+        new ReadAttempt(relay, turn, shares.stream().flatMap(each -> each.needs.stream()).toList());
     all.relayed = shares;
     return List.of(all);
   }
 
   /** The requests that reach holders: this one, or those that it has relayed. */
-  List<Attempt> toHolders() {
+  List<ReadAttempt> toHolders() {
     return relayed.isEmpty() ? List.of(this) : relayed;
   }
 
