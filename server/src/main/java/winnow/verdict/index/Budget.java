@@ -27,6 +27,11 @@ record Budget(long bytes) {
     return wanted - wanted % Memtable.MIN_BYTES;
   }
 
+  /** Without a filter there is room for one whose runs are as large as four merged would be. */
+  int memtableBytes(boolean filtered) {
+    return filtered ? memtableBytes() : 4 * memtableBytes();
+  }
+
   /** It differs by the salt, or a shard's copies would all stop to write theirs at the same key. */
   int firstMemtableBytes(long salt) {
     return (int) (memtableBytes() * patience(salt) / 32);

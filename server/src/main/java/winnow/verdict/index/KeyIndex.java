@@ -246,6 +246,9 @@ public final class KeyIndex implements AutoCloseable {
           if (rising.bytes() > now.maximaBytes()) {
             judging.inTurn(() -> rising.shrinkTo(now.maximaBytes()));
           }
+          if (guard.get(runs::memtable).bytes() > now.memtableBytes(rising.needsFilter())) {
+            judging.inTurn(this::emptyMemtable);
+          }
           if (rising.needsFilter()) {
             upkeep.resizeFilter(now, keys());
           } else {
@@ -378,14 +381,23 @@ public final class KeyIndex implements AutoCloseable {
     }
   }
 
-  /** Turns a full memtable into a run, while look-ups go on reading it. */
   private void makeRoom() {
     if (runs.memtable().isFull()) {
-      int id = guard.get(runs::takeId);
-      Run run = guard.watch(() -> runs.writeMemtable(id));
-      guard.always(() -> runs.replaceMemtable(run, budget));
-      untidy = true;
+      emptyMemtable();
     }
+  }
+
+  /** Turns the memtable into a run, while look-ups go on reading it. Only in the judging turn. */
+  private void emptyMemtable() {
+    int maxBytes = budget.memtableBytes(rising.needsFilter());
+    if (runs.memtable().count() == 0) {
+      guard.locked(() -> runs.renewMemtable(maxBytes));
+      return;
+    }
+    int id = guard.get(runs::takeId);
+    Run run = guard.watch(() -> runs.writeMemtable(id));
+    guard.always(() -> runs.replaceMemtable(run, maxBytes));
+    untidy = true;
   }
 
   private Stretch copy(

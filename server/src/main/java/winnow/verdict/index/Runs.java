@@ -93,14 +93,19 @@ final class Runs implements AutoCloseable {
     }
   }
 
-  void replaceMemtable(Run run, Budget budget) {
+  void replaceMemtable(Run run, int maxBytes) {
     splice(runs.size(), 0, run);
     youngFromPages.add(indexedPage);
     if (run.count() < MIN_YOUNG_ENTRIES) {
       youngFromPages.clear();
     }
     indexedPage = lastPage;
-    int bytes = Math.min(budget.memtableBytes(), memtable.bytes() * 4);
+    renewMemtable(maxBytes);
+  }
+
+  /** The memtable must be empty, or written. */
+  void renewMemtable(int maxBytes) {
+    int bytes = Math.min(maxBytes, memtable.bytes() * 4);
     if (bytes == memtable.bytes()) {
       memtable.clear();
     } else {

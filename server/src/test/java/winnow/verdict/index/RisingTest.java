@@ -22,8 +22,8 @@ import winnow.base.wire.Envelope;
 class RisingTest {
   private static final long MEMORY = 1 << 20;
 
-  /** The memtable and the maxima take less, and a filter of 70,000 keys more. */
-  private static final long WITHOUT_FILTER = MEMORY / 10;
+  /** The memtable and the maxima take less, and a filter of 80,000 keys more. */
+  private static final long WITHOUT_FILTER = MEMORY * 3 / 10;
 
   @TempDir Path folder;
   private final SplittableRandom random = new SplittableRandom(1);
@@ -70,7 +70,7 @@ class RisingTest {
       feed(index, 1, 2, this::risingKey);
       assertThat(index.memoryBytes()).isLessThan(WITHOUT_FILTER);
       feed(index, 1, 3, () -> random.nextBoolean() ? risingKey() : oldKey() + random.nextInt());
-      assertThat(index.memoryBytes()).isGreaterThan(WITHOUT_FILTER);
+      assertThat(index.memoryBytes()).isBetween(WITHOUT_FILTER, MEMORY);
       feed(index, 1, 10, this::oldKey);
     }
   }
