@@ -24,6 +24,8 @@ final class DuckDb implements Database {
   DuckDb(Path dir) throws SQLException {
     connection = DriverManager.getConnection("jdbc:duckdb:" + dir.resolve("duck.db"));
     query("SET autoinstall_known_extensions = false");
+    // Else it may take a filtered ASOF JOIN for a tiny one, and compare all pairs.
+    query("SET asof_loop_join_threshold = 0");
     query("SET threads = " + Runtime.getRuntime().availableProcessors());
   }
 

@@ -1,5 +1,6 @@
 package winnow.lab.peers;
 
+import com.google.common.collect.Iterables;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -35,6 +36,7 @@ import winnow.lab.peers.Scores.Timing;
         "Times joins, windows and wide reports on each system in turn, and compares every answer.")
 public final class Shapes implements Callable<Integer> {
   private static final double NANOS_PER_MILLI = 1e6;
+  private static final int LEAST_TIMED_MILLIS = 200;
 
   enum Name {
     WINNOW,
@@ -81,8 +83,8 @@ public final class Shapes implements Callable<Integer> {
   @Option(names = "--repeats", description = "Timed runs of each query. The median counts.")
   int repeats = 3;
 
-  @Option(names = "--warm", description = "Milliseconds of untimed runs of each query, at least.")
-  int warmMillis = 200;
+  @Option(names = "--warm", description = "Milliseconds of untimed runs of each suite, at least.")
+  int warmMillis = 12_000;
 
   @Option(
       names = "--url",
@@ -182,7 +184,14 @@ public final class Shapes implements Callable<Integer> {
     for (Database.Form form : database.forms()) {
       database.query(form.choice());
       Map<String, Timing> first = new LinkedHashMap<>();
-      queries.values().forEach(all -> all.forEach(sql -> first.put(sql, warm(database, sql))));
+      long start = System.nanoTime();
+      do {
+        for (String sql : Iterables.concat(queries.values())) {
+          first.compute(
+              sql, (_, last) -> last != null && last.failed() ? last : once(database, sql));
+        }
+      } while (millisSince(start) < warmMillis
+          && !first.values().stream().allMatch(Timing::failed));
       queries.forEach(
           (name, wordings) ->
               wordings.forEach(
@@ -194,23 +203,14 @@ public final class Shapes implements Callable<Integer> {
     }
   }
 
-  private Timing warm(Database database, String sql) {
-    long start = System.nanoTime();
-    Timing timing;
-    do {
-      timing = once(database, sql);
-    } while (!timing.failed() && millisSince(start) < warmMillis);
-    return timing;
-  }
-
-  /** A quick query is run more often, for as long as it was warmed. */
+  /** A quick query is run more often. */
   private Timing median(Database database, String sql, Timing first) {
     if (first.failed()) {
       return first;
     }
     List<Double> millis = new ArrayList<>();
     for (long start = System.nanoTime();
-        millis.size() < repeats || millisSince(start) < warmMillis; ) {
+        millis.size() < repeats || millisSince(start) < LEAST_TIMED_MILLIS; ) {
       Timing again = once(database, sql);
       if (again.failed()) {
         return again;
