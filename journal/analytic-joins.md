@@ -57,3 +57,90 @@ One node, best of five runs, wall ms / CPU ms. Steps 2 to 4 have `read.threads=4
 | range alone | 95 | 87 / 202 | 66 / 198 | 25 / 88 | 23 / 94 |
 
 Steps 3 and 4 each hold several changes, but a query mostly meets one of them: ranks in the TPC-H rows, bits in the distinct count, gaps in the as-of rows, and a range index that is built once in the last two.
+
+## Beside the peers
+
+Median ms on four cores of the busy machine, after only 200 ms of warming for each query. The peers' columns are from the second run, in their duplicate-free forms.
+"After" let queries use all cores while no rows arrive (`read.threads=4`, `exchange.threads=4` do the same). A peer confirmed every answer of the later runs.
+
+| Query | Before | After | After, 3 nodes | DuckDB | ClickHouse | Before / DuckDB then | After / DuckDB |
+|---|---|---|---|---|---|---|---|
+| Q1 | 173 | 131 | 176 | 61 | 248 | 3.1 | 2.1 |
+| Q2 | 101 | 69 | 95 | 19 | 110 | 4.2 | 3.7 |
+| Q3 | 254 | 76 | 111 | 44 | 149 | 5.5 | 1.7 |
+| Q4 | 202 | 62 | 100 | 44 | 91 | 6.6 | 1.4 |
+| Q5 | 162 | 109 | 193 | 55 | 176 | 3.6 | 2.0 |
+| Q6 | 48 | 30 | 38 | 19 | 62 | 2.7 | 1.6 |
+| Q7 | 359 | 93 | 134 | 62 | 162 | 6.6 | 1.5 |
+| Q8 | 129 | 93 | 160 | 58 | 130 | 2.8 | 1.6 |
+| Q9 | failed | 166 | 297 | 170 | 224 | none | 1.0 |
+| Q10 | 274 | 162 | 278 | 126 | 199 | 2.3 | 1.3 |
+| Q11 | 56 | 60 | 77 | 20 | 64 | 4.2 | 3.0 |
+| Q12 | 72 | 54 | 94 | 35 | 84 | 1.9 | 1.5 |
+| Q13 | 201 | 225 | 246 | 111 | 168 | 1.6 | 2.0 |
+| Q14 | 64 | 46 | 87 | 33 | 69 | 2.1 | 1.4 |
+| Q15 | 59 | 76 | 70 | 25 | 123 | 2.3 | 3.0 |
+| Q16 | 100 | 101 | 118 | 96 | 82 | 1.2 | 1.1 |
+| Q17 | 1,844 | 46 | 73 | 36 | 81 | 52.2 | 1.3 |
+| Q18 | 820 | 388 | 201 | 214 | 153 | 3.9 | 1.8 |
+| Q19 | 118 | 65 | 77 | 47 | 89 | 2.5 | 1.4 |
+| Q20 | 298 | 84 | 97 | 44 | 99 | 6.4 | 1.9 |
+| Q21 | 868 | 262 | 261 | 98 | 362 | 7.9 | 2.7 |
+| Q22 | 225 | 66 | 68 | 48 | 66 | 3.6 | 1.4 |
+
+The geometric mean over DuckDB's time went from 3.8 (without Q9) to 1.7, and is 2.4 with three nodes on the same cores. Over ClickHouse's it went from 1.8 to 0.8.
+On a quiet machine, with queries on half the cores, it was 2.6 over DuckDB's and 0.8 over ClickHouse's. So parity with DuckDB was not reached.
+Tables of under a million rows are still in their logs, where Q2 and Q11 take about half as long again, and the JVM is not fully warm.
+
+These were written first, and not run until the above was done. Only the copying of texts that a key decides, and two small savings in planning, came later.
+
+| Held back | 1 node | 3 nodes | DuckDB | ClickHouse | 1 node / DuckDB |
+|---|---|---|---|---|---|
+| basket pairs | 204 | 166 | 128 | 238 | 1.6 |
+| cohorts | 212 | 124 | 107 | 168 | 2.0 |
+| best brands by nation | 115 | 205 | 94 | 289 | 1.2 |
+| orders off their lines | 384 | 374 | 258 | 194 | 1.5 |
+| year on year | 156 | 142 | 48 | 101 | 3.2 |
+| unsold stock | 182 | 175 | 79 | 95 | 2.3 |
+| trade between regions | 375 | 472 | 283 | 360 | 1.3 |
+| clerks and returns | 90 | 179 | 121 | 144 | 0.7 |
+| words in comments | 88 | 140 | 166 | 83 | 0.5 |
+| rising orders | 240 | 226 | 154 | 221 | 1.6 |
+| above own least | 26 | 45 | 25 | 56 | 1.1 |
+| buyers of two brands | 222 | 318 | 101 | 144 | 2.2 |
+| one customer | 45 | 75 | 26 | 34 | 1.7 |
+| margin by container | 1,093 | 631 | 133 | 152 | 8.2 |
+
+Their mean is 1.65 over DuckDB's time (1.7 on three nodes; 2.1 quiet, on half the cores) and 1.2 over ClickHouse's. In the worst, a table of 400,000 rows is built again for each of five requests to the holder.
+
+| Kind | Before | After | DuckDB | ClickHouse | PostgreSQL | After / faster of the first two |
+|---|---|---|---|---|---|---|
+| 600 composite keys | 18 | 12 | 18 | 70 | 7.3 | 0.69 |
+| 88 composite keys | 11 | 7.3 | 16 | 45 | 1.1 | 0.45 |
+| page by rising key | 9.8 | 5.5 | 7.3 | 20 | 0.3 | 0.75 |
+| page by random key | 109 | 42 | 28 | 23 | 0.3 | 1.82 |
+| distinct, few groups | 202 | 26 | 60 | 119 | 2,896 | 0.42 |
+| distinct, few values | 53 | 32 | 42 | 43 | 1,994 | 0.76 |
+| two distincts | 243 | 48 | 88 | 169 | 2,256 | 0.55 |
+| as of, one fill | 21 | 18 | 8.4 | 100 | 0.2 | 2.12 |
+| as of, last two fills | 23 | 19 | 111 | 83 | 0.3 | 0.23 |
+| as of, all fills | 404 | 245 | 142 | 233 | 1,077 | 1.73 |
+| as of, by max | 300 | 100 | 120 | 116 | 134 | 0.87 |
+| range by symbol | 170 | 68 | 1,362 | 3,030 | 792 | 0.05 |
+| range alone | 95 | 35 | 1,892 | 1,983 | 22 | 0.02 |
+| cross join in subquery | 28 | 16 | 11 | 48 | 87 | 1.51 |
+| join on OR | 21 | 21 | 20 | 74 | 164 | 1.03 |
+| new since a mark | 3.1 | 1.9 | 5.7 | 6.9 | 3.1 | 0.33 |
+
+DuckDB's "by max" is from a later run, since it first chose a nested loop and timed out. The aim was half the faster peer's time, or PostgreSQL's where that wins. Three of the sixteen meet it: few distinct groups, range by symbol, and new rows. Three more are twice as fast as both, but lose to PostgreSQL.
+PostgreSQL answers from an ordered index in under a millisecond, and Winnow has none: it scans for a page of random keys, and for the last quote before one fill.
+
+## When a guess is wrong
+
+Ten queries were written to mislead the new plans, and run on the old and the new build, with four threads. Seven took at most 1.2 times the CPU time of the old. The others:
+
+| Query | Old, CPU ms | New | Why |
+|---|---|---|---|
+| As of, for 300 outer rows that all lie early | 70 | 157 | Every later quote is still searched for a gap. The last bound could prune the scan, and does not yet. |
+| As of, where a filter keeps all outer rows, as many as there are quotes | 130 | 257 | The gaps save nothing. |
+| A join whose 2 million rows were guessed at 100,000, and are not summed | 237 | 433 | The broadcast table is built for each page. |
