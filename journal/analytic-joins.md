@@ -144,3 +144,8 @@ Ten queries were written to mislead the new plans, and run on the old and the ne
 | As of, for 300 outer rows that all lie early | 70 | 157 | Every later quote is still searched for a gap. The last bound could prune the scan, and does not yet. |
 | As of, where a filter keeps all outer rows, as many as there are quotes | 130 | 257 | The gaps save nothing. |
 | A join whose 2 million rows were guessed at 100,000, and are not summed | 237 | 433 | The broadcast table is built for each page. |
+
+## Threads
+
+Queries had half the cores, to leave the rest to feeds, also when there was no feed. Now they have all once the watermark has all but rested for two seconds. On one node of four cores,
+Q1 went from 162 to 68 ms and Q6 from 50 to 14. All cores at all times was not tried, since feeds must keep their pace beside heavy queries.
