@@ -141,6 +141,33 @@ class ProtocolTest {
   }
 
   @Test
+  void aMessageMayTakeLongerThanTheStallLimitWhileItsBytesKeepComing() throws Exception {
+    start(Map.of("client.stall_millis", "1000"));
+    try (RawClient slow = client()) {
+      slow.send(COPY);
+      for (byte next : data("1,abcdefghijklmnopqrstuvwxyz\n")) {
+        slow.send(new byte[] {next});
+        Thread.sleep(50);
+      }
+      slow.send(message('c'));
+      assertThat(slow.readUntil('Z')).isEqualTo("GCZ");
+    }
+  }
+
+  @Test
+  void aShortLimitOnIdlenessHoldsAfterAWaitWithALongOne() throws Exception {
+    start(Map.of());
+    try (RawClient idle = client()) {
+      idle.send(COPY);
+      idle.readUntil('G');
+      Thread.sleep(50);
+      idle.send(message('c'), message('Q', "SET idle_in_transaction_session_timeout = 100; BEGIN"));
+      assertThat(idle.readUntil('Z') + idle.readUntil('Z')).isEqualTo("CZCCZ");
+      assertThat(idle.in.read()).isEqualTo(-1);
+    }
+  }
+
+  @Test
   void silentClientsAreDisconnected() throws Exception {
     start(Map.of("client.login_millis", "2000", "client.stall_millis", "2000"));
     try (RawClient stranger = new RawClient(node.port());
