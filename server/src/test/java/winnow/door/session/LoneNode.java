@@ -41,6 +41,8 @@ import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Order;
 import winnow.cluster.ledger.Replica;
+import winnow.cluster.ledger.Stamp;
+import winnow.cluster.ledger.Timeline;
 import winnow.door.pgwire.PgServer;
 import winnow.door.session.door.Door;
 import winnow.query.engine.QueryEngine;
@@ -174,7 +176,15 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
 
   private void advance(long numbered, long watermark) {
     Order order = new Order(numbered, watermark, 0, 0, List.of(), state().order().doubted());
-    replica.install(state().at(state().index() + 1).with(order));
+    LedgerState next = state().at(state().index() + 1).with(order);
+    if (next.timeline().lacksRise(order)) {
+      // As a leader does, or the timeline's clock would stand still.
+      long millis = next.timeline().clockMillis();
+      List<Stamp> stamps = new ArrayList<>(next.timeline().recent());
+      stamps.add(new Stamp(millis, millis, numbered, numbered, watermark, false));
+      next = next.with(new Timeline(next.timeline().pages(), stamps));
+    }
+    replica.install(next);
   }
 
   @Override
