@@ -58,8 +58,9 @@ final class Conversions<T> implements AutoCloseable {
    *     #isReading}
    */
   boolean convert(Bench bench, byte[] input, boolean worthAThread) {
-    boolean helped =
-        worthAThread && MAX_HELPERS > 0 && memory.tryResize(HELPER_BYTES * (running.size() + 1));
+    // The claim never shrinks, since benches and buffers are kept to be used again.
+    long bytes = Math.max(memory.heldBytes(), HELPER_BYTES * (running.size() + 1));
+    boolean helped = worthAThread && MAX_HELPERS > 0 && memory.tryResize(bytes);
     Supplier<T> work = () -> finish.apply(bench.converter.convert(input, bench.cells));
     if (helped) {
       running.add(

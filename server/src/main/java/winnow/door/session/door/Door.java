@@ -203,6 +203,11 @@ public final class Door implements AutoCloseable {
     return inputBytes.get() > inputBudget;
   }
 
+  /** Whether half a message may stay queued. Those of stalled clients must not crowd the door. */
+  boolean isRoomy() {
+    return inputBytes.get() < inputBudget / 4;
+  }
+
   /** How much input one connection may have queued. Several cores parse it in next to no time. */
   int readAheadBytes() {
     long free = inputBudget - inputBytes.get();

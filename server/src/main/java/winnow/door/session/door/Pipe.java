@@ -277,9 +277,7 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
     int queued = count(size(message));
     int length = message instanceof ByteBuf bytes ? bytes.readableBytes() : 0;
     arrived.add(message);
-    if (missingBytes.get() > 0) {
-      missingBytes.addAndGet(-length);
-    }
+    missingBytes.updateAndGet(missing -> missing > length && door.isRoomy() ? missing - length : 0);
     if (abandoned) {
       dropInput();
     } else if (queued > room()) {
