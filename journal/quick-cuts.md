@@ -41,6 +41,9 @@ Milliseconds from sent to acknowledged at the median, and the longest standstill
 | 7 | 137 to 251; 500 to 600 | | 54 to 357; 500 to 600 |
 | 12 | 690 to 3,803; 1,100 to 3,200 | 2,587 to 3,813; **3,500 to 5,800** | 786 to 3,315; 1,100 to 2,800 |
 
+On 600 simulated nodes, with one seed, the median fell from 117 ms to 21 and p99 from 218 to 175. The median node sent no more messages. From
+acknowledged to readable, p99 rose from 201 ms to 432, since that time now includes the wait for a round.
+
 The first version made overload worse. The first guess was the cuts themselves, so they now stop while rounds are slow. That hardly helped. The
 cause was that relays gathered reports for 2 ms in place of 15, which swamped the leader. A relay now hurries one bundle for each entry that it gets.
 Before the tail's slices were bounded, 2% of lost messages on 50 nodes gave a standstill of 23 s, against 4 to 11 s with the bound or without cuts.

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.roaringbitmap.RoaringBitmap;
 import winnow.base.host.Settings;
@@ -21,6 +22,7 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Order;
 import winnow.cluster.ledger.Round;
 import winnow.cluster.ledger.ShardCommand;
+import winnow.cluster.ledger.Stamps;
 import winnow.verdict.round.Outvoted;
 import winnow.verdict.round.Report;
 import winnow.verdict.round.Reports;
@@ -135,6 +137,12 @@ class SequencerTest {
 
     world.runFor(100);
     assertThat(state().order().uncovered()).extracting(Round::rows).containsExactly(2, 6);
+    cut(other, 5);
+    Stamps stamps = new Stamps(world.member(1).host(), world.member(1).ledger());
+    assertThat(
+            LongStream.rangeClosed(0, 11)
+                .map(n -> stamps.outsideTransactions(state().timeline(), n)))
+        .containsExactly(0L, 0L, 2L, 2L, 2L, 2L, 2L, 2L, 8L, 8L, 8L, 11L);
   }
 
   @Test
