@@ -56,19 +56,21 @@ final class Filter {
     /** Adds the fingerprint, and tells whether it may have been there already. */
     private boolean add(long fingerprint, int block) {
       long bits = RunEntry.scatter(fingerprint);
-      if (probes == ALL_PROBES) {
-        return (set(block, both(bits, 0))
-                | set(block + 1, both(bits, 1))
-                | set(block + 2, both(bits, 2))
-                | set(block + 3, both(bits, 3)))
-            == 0;
-      }
-      long missing =
-          set(block + word(bits, 0), mask(bits, 0))
-              | set(block + word(bits, 1), mask(bits, 1))
-              | set(block + word(bits, 2), mask(bits, 2))
-              | set(block + word(bits, 3), mask(bits, 3));
-      return missing == 0;
+      return (probes == ALL_PROBES ? setAll(block, bits) : setSome(block, bits)) == 0;
+    }
+
+    private long setAll(int block, long bits) {
+      return set(block, both(bits, 0))
+          | set(block + 1, both(bits, 1))
+          | set(block + 2, both(bits, 2))
+          | set(block + 3, both(bits, 3));
+    }
+
+    private long setSome(int block, long bits) {
+      return set(block + word(bits, 0), mask(bits, 0))
+          | set(block + word(bits, 1), mask(bits, 1))
+          | set(block + word(bits, 2), mask(bits, 2))
+          | set(block + word(bits, 3), mask(bits, 3));
     }
 
     /** Returns the bits that were not set before. */

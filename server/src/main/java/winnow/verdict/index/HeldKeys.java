@@ -23,9 +23,6 @@ public interface HeldKeys {
   /** About how much heap it takes as it is. */
   long sizeBytes();
 
-  /**
-   * Writes the rows from {@code firstRow} on, and their keys from {@code starts[firstRow]} on. It
-   * may overwrite 8 bytes past the last key.
-   */
-  void unpack(byte[] keys, int[] starts, int[] offsets, int firstRow);
+  /** Writes its rows from {@code firstRow} on, after those that are there. */
+  void unpack(KeyRows into, int firstRow);
 }

@@ -23,6 +23,10 @@ final class KeyBatch {
 
   final BytesColumn keys;
   final int[] offsets;
+
+  /** As in {@link KeyRows}, and {@link KeyRows#UNKNOWN} for each piece's first. */
+  final char[] shared;
+
   final long[] hashes;
 
   /** Whether the row's key was above its prefix's maximum, and so is new. */
@@ -36,15 +40,18 @@ final class KeyBatch {
   private KeyBatch(List<? extends HeldKeys> pieces, int rows, int keyBytes, KeyHash hash) {
     this.pieces = pieces;
     firstRows = new int[pieces.size() + 1];
-    keys = new BytesColumn(new byte[keyBytes + KeyBytes.SLACK], new int[rows + 1], null, rows);
-    offsets = new int[rows];
+    KeyRows all = KeyRows.withRoomFor(rows, keyBytes);
+    keys = all.keys();
+    offsets = all.offsets();
+    shared = all.shared();
     hashes = new long[rows];
     rose = new boolean[rows];
     passed = new boolean[rows];
     for (int i = 0; i < pieces.size(); i++) {
       HeldKeys piece = pieces.get(i);
       firstRows[i + 1] = firstRows[i] + piece.rows();
-      piece.unpack(keys.data(), keys.offsets(), offsets, firstRows[i]);
+      piece.unpack(all, firstRows[i]);
+      shared[firstRows[i]] = KeyRows.UNKNOWN;
       hash.all(piece.table(), keys, firstRows[i], firstRows[i + 1], hashes);
     }
   }

@@ -5,13 +5,12 @@ import static winnow.base.row.LittleEndian.putLong;
 
 /**
  * What the key log and {@link KeyPack} are written with. Keys are compared and copied a word at a
- * time, which for short ones is cheaper than the library's calls.
+ * time, which for short ones is cheaper than the library's calls. The usual cases have methods to
+ * themselves, small enough for a node's compiler to inline.
  */
 final class KeyBytes {
   /** How far past its end {@link #copy} may write. */
-  static final int SLACK = Long.BYTES;
-
-  private static final int MAX_WORDWISE = 5 * Long.BYTES;
+  static final int SLACK = 3 * Long.BYTES;
 
   private KeyBytes() {}
 
@@ -26,7 +25,12 @@ final class KeyBytes {
     }
 
     final long readNumber() {
-      byte next = bytes[at++];
+      byte first = bytes[at++];
+      return first >= 0 ? first : readRest(first);
+    }
+
+    private long readRest(byte first) {
+      byte next = first;
       long number = next & 0x7F;
       for (int shift = 7; next < 0; shift += 7) {
         next = bytes[at++];
@@ -38,6 +42,11 @@ final class KeyBytes {
 
   /** Writes an unsigned LEB128 number, and returns its end. */
   static int putNumber(byte[] out, int from, long number) {
+    out[from] = (byte) number;
+    return number >>> 7 == 0 ? from + 1 : putLongNumber(out, from, number);
+  }
+
+  private static int putLongNumber(byte[] out, int from, long number) {
     int at = from;
     long rest = number;
     for (; rest >>> 7 != 0; rest >>>= 7) {
@@ -65,23 +74,14 @@ final class KeyBytes {
 
   /** The bytes to copy may lie in {@code out}, so long as they end by {@code at}. */
   static void copy(byte[] in, int from, byte[] out, int at, int length) {
-    if (length > MAX_WORDWISE || from + length + SLACK > in.length) {
+    if (length > SLACK || from + SLACK > in.length) {
       System.arraycopy(in, from, out, at, length);
-      return;
-    }
-    // Written out, since the compiler prepares a loop at more cost than these few words have.
-    putLong(out, at, getLong(in, from));
-    if (length > 8) {
-      putLong(out, at + 8, getLong(in, from + 8));
-      if (length > 16) {
-        putLong(out, at + 16, getLong(in, from + 16));
-        if (length > 24) {
-          putLong(out, at + 24, getLong(in, from + 24));
-          if (length > 32) {
-            putLong(out, at + 32, getLong(in, from + 32));
-          }
-        }
-      }
+    } else {
+      long second = getLong(in, from + 8);
+      long third = getLong(in, from + 16);
+      putLong(out, at, getLong(in, from));
+      putLong(out, at + 8, second);
+      putLong(out, at + 16, third);
     }
   }
 }

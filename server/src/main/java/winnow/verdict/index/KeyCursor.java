@@ -16,7 +16,7 @@ import winnow.base.row.LittleEndian;
 final class KeyCursor extends KeyBytes.Reader {
   static final int WINDOW_PAGES = 32;
 
-  final byte[] key = new byte[PackedKeys.MAX_BYTES + Long.BYTES];
+  final byte[] key = new byte[PackedKeys.MAX_BYTES + KeyBytes.SLACK];
   int keyLength;
   long table;
   long extent;

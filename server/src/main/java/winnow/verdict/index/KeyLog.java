@@ -278,7 +278,10 @@ final class KeyLog implements AutoCloseable {
           continues
               ? putNumber(buffer, filled, offset - beforeOffset)
               : putRow(filled, piece, offset);
-      int shared = KeyBytes.shared(keys, start, before, beforeFrom, Math.min(length, beforeLength));
+      int shared =
+          i > from && rows[i - 1] == row - 1
+              ? batch.shared[row]
+              : KeyBytes.shared(keys, start, before, beforeFrom, Math.min(length, beforeLength));
       at = putNumber(buffer, putNumber(buffer, at, shared), length - shared);
       if (at + length - shared > full && filled > first) {
         break;

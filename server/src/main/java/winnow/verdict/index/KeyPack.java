@@ -168,7 +168,11 @@ public final class KeyPack {
     }
 
     @Override
-    public void unpack(byte[] keys, int[] starts, int[] offsets, int firstRow) {
+    public void unpack(KeyRows into, int firstRow) {
+      byte[] keys = into.keys().data();
+      int[] starts = into.keys().offsets();
+      int[] offsets = into.offsets();
+      char[] shared = into.shared();
       KeyBytes.Reader in = new KeyBytes.Reader(head.pack, start);
       int offset = head.baseOffset;
       byte[] lastKeys = head.pack;
@@ -186,6 +190,7 @@ public final class KeyPack {
         at += length;
         KeyBytes.copy(in.bytes, in.at, keys, at - rest, rest);
         in.at += rest;
+        shared[row] = (char) (length - rest);
         offsets[row] = offset;
         starts[row + 1] = at;
       }

@@ -27,12 +27,19 @@ public record KeyPiece(long table, long extent, long seqBase, int[] offsets, Byt
   }
 
   @Override
-  public void unpack(byte[] into, int[] starts, int[] intoOffsets, int firstRow) {
-    int shift = starts[firstRow] - keys.offsets()[0];
-    System.arraycopy(keys.data(), keys.offsets()[0], into, starts[firstRow], keyBytes());
-    System.arraycopy(offsets, 0, intoOffsets, firstRow, rows());
-    for (int row = 1; row <= rows(); row++) {
-      starts[firstRow + row] = keys.offsets()[row] + shift;
+  public void unpack(KeyRows into, int firstRow) {
+    byte[] data = keys.data();
+    int[] own = keys.offsets();
+    int[] starts = into.keys().offsets();
+    int shift = starts[firstRow] - own[0];
+    System.arraycopy(data, own[0], into.keys().data(), starts[firstRow], keyBytes());
+    System.arraycopy(offsets, 0, into.offsets(), firstRow, rows());
+    starts[firstRow + 1] = own[1] + shift;
+    for (int row = 1; row < rows(); row++) {
+      int limit = Math.min(keys.length(row), keys.length(row - 1));
+      into.shared()[firstRow + row] =
+          (char) KeyBytes.shared(data, own[row], data, own[row - 1], limit);
+      starts[firstRow + row + 1] = own[row + 1] + shift;
     }
   }
 
@@ -60,15 +67,8 @@ public record KeyPiece(long table, long extent, long seqBase, int[] offsets, Byt
     List<HeldKeys> sections = new ArrayList<>(1);
     KeyPack.open(wire.pack, wire.table, wire.extent, wire.seqBase, (keys, _) -> sections.add(keys));
     HeldKeys only = sections.getFirst();
-    byte[] keys = new byte[only.keyBytes() + KeyBytes.SLACK];
-    int[] starts = new int[only.rows() + 1];
-    int[] offsets = new int[only.rows()];
-    only.unpack(keys, starts, offsets, 0);
-    return new KeyPiece(
-        wire.table,
-        wire.extent,
-        wire.seqBase,
-        offsets,
-        new BytesColumn(keys, starts, null, only.rows()));
+    KeyRows rows = KeyRows.withRoomFor(only.rows(), only.keyBytes());
+    only.unpack(rows, 0);
+    return new KeyPiece(wire.table, wire.extent, wire.seqBase, rows.offsets(), rows.keys());
   }
 }

@@ -3,6 +3,7 @@ package winnow.verdict.index;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The greatest key of each prefix, for one table of one index. A key above its prefix's maximum, or
@@ -51,12 +52,17 @@ final class PrefixMaxima {
     return bytes;
   }
 
-  /** Takes in rows {@code [from, to)}, and notes which of them rose. */
-  void raise(byte[] keys, int[] starts, int from, int to, boolean[] rose) {
+  /**
+   * Takes in rows {@code [from, to)}, and notes which of them rose.
+   *
+   * @param shared as {@link KeyBatch#shared}, if it is known
+   */
+  void raise(
+      byte[] keys, int[] starts, char @Nullable [] shared, int from, int to, boolean[] rose) {
     for (int row = from; row < to; row++) {
       int place = placeOf(keys, starts[row], length(starts, row));
       if (place >= 0) {
-        for (rose[row] = true; row + 1 < to && follows(keys, starts, row + 1); ) {
+        for (rose[row] = true; row + 1 < to && follows(keys, starts, shared, row + 1); ) {
           rose[++row] = true;
         }
         set(place, Arrays.copyOfRange(keys, starts[row], starts[row] + length(starts, row)));
@@ -110,15 +116,22 @@ final class PrefixMaxima {
   }
 
   /** Whether a row has the prefix of the one before it, and is greater. */
-  private boolean follows(byte[] keys, int[] starts, int row) {
-    int length = length(starts, row);
-    int limit = Math.min(length, length(starts, row - 1));
-    int shared = KeyBytes.shared(keys, starts[row], keys, starts[row - 1], limit);
+  private boolean follows(byte[] keys, int[] starts, char @Nullable [] known, int row) {
+    int shared = known == null ? KeyRows.UNKNOWN : known[row];
+    return exceeds(
+        keys, starts, row, shared == KeyRows.UNKNOWN ? shared(keys, starts, row) : shared);
+  }
+
+  private boolean exceeds(byte[] keys, int[] starts, int row, int shared) {
+    int before = starts[row - 1] + shared;
     return shared >= depth
-        && shared < length
-        && (shared == limit
-            || Byte.compareUnsigned(keys[starts[row] + shared], keys[starts[row - 1] + shared])
-                > 0);
+        && shared < length(starts, row)
+        && (before == starts[row] || (keys[starts[row] + shared] & 0xFF) > (keys[before] & 0xFF));
+  }
+
+  private static int shared(byte[] keys, int[] starts, int row) {
+    int limit = Math.min(length(starts, row), length(starts, row - 1));
+    return KeyBytes.shared(keys, starts[row], keys, starts[row - 1], limit);
   }
 
   private void set(int place, byte[] maximum) {

@@ -75,8 +75,14 @@ final class Rising {
       if (maxima != null) {
         keys = keys == null ? PackedKeys.inDigitOrder(batch.keys) : keys;
         long before = maxima.bytes();
+        char[] shared = keys == batch.keys.data() ? batch.shared : null;
         maxima.raise(
-            keys, batch.keys.offsets(), batch.firstRows[first], batch.firstRows[end], batch.rose);
+            keys,
+            batch.keys.offsets(),
+            shared,
+            batch.firstRows[first],
+            batch.firstRows[end],
+            batch.rose);
         bytes.addAndGet(maxima.bytes() - before);
         shrinkTo(maxBytes);
       }

@@ -74,13 +74,16 @@ final class SlotFormat {
    * @return false if the entry would not be read back as it is
    */
   boolean write(long[] words, int at, long ceiling, int slot, long entry) {
-    long value =
-        ((RunEntry.fingerprint(entry) & printMask) << pageBits | (RunEntry.page(entry) - pageBase))
-            & slotMask;
+    long value = valueOf(entry);
     int bit = slot * width;
     words[at + (bit >>> 6)] |= value << bit;
     words[at + ((bit + width - 1) >>> 6)] |= value >>> 1 >>> ~bit;
     return entryOf(value, ceiling) == entry;
+  }
+
+  private long valueOf(long entry) {
+    long print = RunEntry.fingerprint(entry) & printMask;
+    return (print << pageBits | (RunEntry.page(entry) - pageBase)) & slotMask;
   }
 
   private long entryOf(long value, long ceiling) {

@@ -2,6 +2,7 @@ package winnow.verdict.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Strings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -39,15 +40,17 @@ class KeyPackTest {
           9,
           (section, label) -> {
             int rows = section.rows();
-            BytesColumn got =
-                new BytesColumn(new byte[section.keyBytes() + 8], new int[rows + 1], null, rows);
-            int[] offsets = new int[rows];
-            section.unpack(got.data(), got.offsets(), offsets, 0);
+            KeyRows got = KeyRows.withRoomFor(rows, section.keyBytes());
+            section.unpack(got, 0);
             assertThat(section.position()).isEqualTo(9 + FIRST_OFFSET);
             for (int i = 0; i < rows; i++) {
-              int row = offsets[i] - FIRST_OFFSET;
+              int row = got.offsets()[i] - FIRST_OFFSET;
               assertThat(row % labels).isEqualTo(label);
-              assertThat(got.string(i)).isEqualTo(keys[row]);
+              assertThat(got.keys().string(i)).isEqualTo(keys[row]);
+              if (i > 0) {
+                assertThat((int) got.shared()[i])
+                    .isEqualTo(Strings.commonPrefix(keys[row], keys[row - labels]).length());
+              }
               seen.add(row);
             }
           });

@@ -45,7 +45,15 @@ class RisingTest {
       String[] keys = (batch % 2 == 0 ? made.sorted() : made).toArray(String[]::new);
       BytesColumn column = BytesColumn.of(keys);
       boolean[] rose = new boolean[keys.length];
-      maxima.raise(column.data(), column.offsets(), 0, keys.length, rose);
+      KeyRows rows = KeyRows.withRoomFor(keys.length, column.data().length);
+      new KeyPiece(1, 1, 0, new int[keys.length], column).unpack(rows, 0);
+      maxima.raise(
+          column.data(),
+          column.offsets(),
+          batch % 3 == 0 ? null : rows.shared(),
+          0,
+          keys.length,
+          rose);
       for (int row = 0; row < keys.length; row++) {
         assertThat(seen.add(keys[row]) || !rose[row]).as(keys[row]).isTrue();
         risen += rose[row] ? 1 : 0;
