@@ -51,6 +51,7 @@ final class Clients implements AutoCloseable {
       Endpoints endpoints,
       int liveNodes,
       String table,
+      Keys keys,
       long rate,
       SplittableRandom random) {
     this.history = history;
@@ -61,7 +62,7 @@ final class Clients implements AutoCloseable {
     boolean fewCores = Runtime.getRuntime().availableProcessors() < Math.max(8, liveNodes);
     restMillis = fewCores ? 200 : 40;
     plainHttp = endpoints.password().isEmpty();
-    writer = new Writer(history, table, plainHttp);
+    writer = new Writer(history, table, keys, plainHttp);
     double feeds = FEEDS_PER_STATION * Math.min(stations, liveNodes);
     int meanRows = (int) (rate / feeds * restMillis / 1000);
     for (int station = 0; station < stations; station++) {

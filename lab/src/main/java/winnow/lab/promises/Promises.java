@@ -88,6 +88,9 @@ public final class Promises implements Callable<Integer> {
   @Option(names = "--ids", description = "The key's second column: ${COMPLETION-CANDIDATES}.")
   Ids ids = Ids.NUMBER;
 
+  @Option(names = "--rising", description = "New ids rise within each venue, and none races ahead.")
+  boolean rising;
+
   @Option(
       names = "--catalog",
       description = "Also changes tables and roles, while they are written to.")
@@ -176,7 +179,8 @@ public final class Promises implements Callable<Integer> {
       client.execute(Write.createTable(table, ids));
       kafka = brokers == null ? null : new KafkaFeed(history, client, table, brokers);
     }
-    Clients clients = new Clients(history, endpoints, liveNodes, table, rate, random.split());
+    Clients clients =
+        new Clients(history, endpoints, liveNodes, table, new Keys(rising), rate, random.split());
     // Drawn apart, so that a seed gives the same faults with these clients as without them.
     SplittableRandom more = new SplittableRandom(~seed);
     AtomicInteger tenants = new AtomicInteger();
@@ -284,7 +288,8 @@ public final class Promises implements Callable<Integer> {
           client.retrying(
               connection -> {
                 Write last = history.newWrite(Write.Form.COPY, new int[1]);
-                new Writer(history, table, false).send(connection, client.node(), last);
+                new Writer(history, table, new Keys(rising), false)
+                    .send(connection, client.node(), last);
                 return new Reader(history, table, connection, client.node()).watermark();
               });
       Stored stored = new Stored(history.writes, findings);

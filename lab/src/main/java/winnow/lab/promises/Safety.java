@@ -5,9 +5,9 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import winnow.lab.promises.Findings.Promise;
 import winnow.lab.promises.History.Attempt;
 import winnow.lab.promises.History.Call;
@@ -104,23 +104,21 @@ final class Safety {
   }
 
   private void checkAtomicity() {
-    checkUncut(
-        history.reads.stream().filter(Read::isLive).mapToLong(Read::watermark),
-        write -> write.form() != Write.Form.BULK);
-    checkUncut(
-        history.numbers.stream().filter(Call::succeeded).mapToLong(History.Choice::watermark),
-        write -> write.form() == Write.Form.TRANSACTION);
-  }
-
-  private void checkUncut(LongStream seen, Predicate<Write> whole) {
-    long[] watermarks = seen.sorted().toArray();
+    long[] watermarks =
+        LongStream.concat(
+                history.reads.stream().filter(Read::isLive).mapToLong(Read::watermark),
+                Stream.concat(history.numbers.stream(), history.times.stream())
+                    .filter(Call::succeeded)
+                    .mapToLong(History.Choice::watermark))
+            .sorted()
+            .toArray();
     for (int write = 0; write < copies.length; write++) {
       int found =
           lastSeq[write] < 0
               ? watermarks.length
               : Arrays.binarySearch(watermarks, firstSeq[write] + 1);
       int next = found < 0 ? -found - 1 : found;
-      if (whole.test(history.writes.get(write))
+      if (history.writes.get(write).form() != Write.Form.BULK
           && next < watermarks.length
           && watermarks[next] <= lastSeq[write]) {
         findings.broke(

@@ -25,7 +25,11 @@ final class Tuning {
 
   /** The same, but drawn last, so that adding one leaves a seed's other settings as they are. */
   private static final List<String> LATER =
-      List.of("balance.leastRows=1000", "query.fewGroups=100", "read.smallRows=500");
+      List.of(
+          "balance.leastRows=1000",
+          "query.fewGroups=100",
+          "read.smallRows=500",
+          "store.volumeSegments=2");
 
   private Tuning() {}
 

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import org.postgresql.PGConnection;
@@ -21,7 +20,6 @@ import winnow.lab.promises.Write.Form;
 
 /** Makes up writes that contend for keys, sends them and records each attempt. Shared by feeds. */
 final class Writer {
-  private static final int RACING_KEYS = 200;
   private static final int MAX_INSERT_ROWS = 300;
   private static final String INVALID_TEXT = "22P02";
 
@@ -38,11 +36,12 @@ final class Writer {
   private final boolean plainHttp;
   private final AtomicLong nextBulkNanos = new AtomicLong(System.nanoTime() + BULK_EVERY_NANOS / 2);
   private final String table;
-  private final AtomicInteger keys = new AtomicInteger();
+  private final Keys keys;
   private final Queue<Write> toResend = new ConcurrentLinkedQueue<>();
 
   /** {@code plainHttp} says that the nodes take HTTP without TLS or a password. */
-  Writer(History history, String table, boolean plainHttp) {
+  Writer(History history, String table, Keys keys, boolean plainHttp) {
+    this.keys = keys;
     this.plainHttp = plainHttp;
     this.history = history;
     this.table = table;
@@ -50,7 +49,7 @@ final class Writer {
 
   /** Keys are numbered from 0, and about this many have been used. */
   int keys() {
-    return keys.get();
+    return keys.used();
   }
 
   /** A write that failed on some node, or that is simply sent twice, or else a new one. */
@@ -95,17 +94,7 @@ final class Writer {
 
   /** A new write, which is never sent again. */
   Write draw(RandomGenerator random, Form form, int rows) {
-    int[] chosen = new int[rows];
-    for (int line = 0; line < chosen.length; line++) {
-      chosen[line] =
-          switch (random.nextInt(20)) {
-            case 0 -> random.nextInt(keys.get() + 1);
-            // Keys that another feed is sending right now, or is about to.
-            case 1, 2 -> Math.max(0, keys.get() + random.nextInt(-RACING_KEYS, RACING_KEYS));
-            default -> keys.getAndIncrement();
-          };
-    }
-    return history.newWrite(form, chosen);
+    return history.newWrite(form, keys.draw(random, form, rows));
   }
 
   /** A failure is recorded and thrown on, and another feed will send the write again. */

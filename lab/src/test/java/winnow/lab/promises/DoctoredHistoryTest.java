@@ -260,7 +260,12 @@ class DoctoredHistoryTest {
     history.numbers.add(choice(6, 3, 2));
     assertThat(broken()).isEmpty();
 
-    for (History.Choice wrong : List.of(choice(7, 3, 3), choice(7, 4, 2), choice(7, 1, 2))) {
+    history.numbers.add(choice(7, 3, 3));
+    assertThat(broken())
+        .containsExactly(Promise.STATEMENTS_ARE_ATOMIC, Promise.PINNED_WATERMARKS_HOLD);
+    history.numbers.removeLast();
+
+    for (History.Choice wrong : List.of(choice(7, 4, 2), choice(7, 1, 2))) {
       history.numbers.add(wrong);
       assertThat(broken()).containsExactly(Promise.PINNED_WATERMARKS_HOLD);
       history.numbers.removeLast();
