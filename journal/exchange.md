@@ -81,6 +81,6 @@ two fifths full. The same 32 then took 19 s, and none failed. Each is one run, o
 
 ## Limits
 
-Up to 32 nodes finish buckets, and there are at most 256. One very common key lands on one thread. The
+[Heavy queries](heavy-queries.md) lifted the limits of 32 nodes and 256 buckets. One very common key lands on one thread. The
 exchange blocks on real threads, so the simulator does not cover it, and it has run on no more than 3 nodes
 in tests. A client that pauses for over 20 s lets the nodes drop their output, and the rest is computed again.

@@ -41,8 +41,7 @@ shared eight of those cores. `winnow storm` ran 300 readers for ten minutes. Mos
 
 The late row was one look-up that took all that time. Its cause was not traced; collections paused nodes for up to 1.2 s in that run.
 
-126 ordinary reports at once on 1.2 million rows were all answered, in 29 s, as were 27 on nodes of 256m. **The storm still killed a node
-of 256m.** Its rows have up to 7 MB, and a page is counted only once its reader takes it, which is the likely cause.
+126 ordinary reports at once on 1.2 million rows were all answered, in 29 s, as were 27 on nodes of 256m. The storm at first still killed nodes of 256m; the last section has the causes.
 
 CPU milliseconds for a query on a million rows, one node, the best of three in one run each:
 
@@ -54,3 +53,26 @@ CPU milliseconds for a query on a million rows, one node, the best of three in o
 | A regular expression with a group | 850 | 1,320 |
 | Top 100 accounts | 134 | 108 |
 | Look-up by key | 1.05 | 1.17 |
+
+## Nodes of 256m
+
+150 readers killed all three nodes within half a minute. The guess had been pages of 7 MB rows, which were counted only once their reader took
+them. The heap dumps showed other causes first.
+
+| Found by | Cause | Change |
+|---|---|---|
+| Two dumps | `replace` grew its builder before it reserved, and holds four or five copies of its text where two were counted. The one query that may overdraw had 39 MB of a 96 MB heap. | It reserves first, and twice as much. An overdraft needs that room to be really free. |
+| The third | Freezing read sixteen huge rows blind, beside such a query. | It reads a block at a time. |
+| Twelve readers of 6 MB rows | Each connection kept its last batch while it waited for the next. | It lets go first. |
+| Reading | Wide pages from all holders could arrive together. | Those that cannot be taken at once are dropped, and read again under a permit. |
+
+Reserving a wide page before asking for it was not built: the coordinator would hold the room that a holder on the same node needs to make it.
+With the check of the real heap and the permits alone, three storms (seeds 1 to 3, 40 to 50 s) killed no node.
+
+Ordinary reports were also refused on such nodes. The one refusal on 150 nodes left no message, so 34 nodes stood in, and showed two. A shuffle
+did not wait for the few kilobytes of its plan. And turns kept their tables while they waited for room for their pages, as the coordinator kept
+every page of a sketch. A wait now also goes on while others free memory. Later a query on an idle node stood for minutes: it had leaked its own
+reservations, and waited 10 s for each batch. An operator no longer waits for what only its own query holds.
+
+Twelve nettings at once on those 34 nodes were still refused now and then. The favoured query had filled the pool so far that it could not get its own
+next 40 kB. It now leaves room unless its value is huge, and may use that room itself. A relay's pages had not been counted at all. With both mended, 48 of 48 were answered.
