@@ -3,6 +3,7 @@ package winnow.query.engine;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -14,11 +15,12 @@ import winnow.base.row.Batches;
 import winnow.query.exchange.Exchanges;
 import winnow.query.exec.Typing;
 import winnow.query.exec.vector.Vectors;
-import winnow.query.plan.AggregateCall;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 import winnow.query.plan.Spread;
 import winnow.query.read.Fragment;
+import winnow.query.read.Pushdown;
+import winnow.query.read.ReadPlan;
 
 /**
  * Decides which operators are too large for the coordinator, and puts shuffles under them. The plan
@@ -38,6 +40,9 @@ final class Shuffling {
   /** What finding a loser's winner costs, in rows that are only passed on. */
   private static final int LOSER_COST = 8;
 
+  /** One extent shows that groups are many if it alone has this part of what is few. */
+  private static final int MANY_GROUPS_IN_AN_EXTENT = 4;
+
   private final Exchanges exchanges;
   private final long minRows;
 
@@ -46,6 +51,9 @@ final class Shuffling {
 
   /** Whether each of the large partial aggregates made far fewer groups than it took rows. */
   private final Cache<Plan, Boolean> reducing = shapes();
+
+  /** Partial aggregates that made few groups of one extent. */
+  private final Cache<Plan, Boolean> tried = shapes();
 
   Shuffling(Host host, Exchanges exchanges) {
     this.exchanges = exchanges;
@@ -146,6 +154,7 @@ final class Shuffling {
     if (isSpreadBy(partial.input(), partial.keys()) && mayShuffle(partial)) {
       return partial.as(Plan.Phase.COMPLETE, partial.input());
     }
+    tryOneExtent(query, partial);
     Plan states = byKey(query, partial, Expr.refs(Expr.types(partial.keys())), seal);
     if (mayShuffleRows
         && states instanceof Plan.Shuffle
@@ -162,19 +171,72 @@ final class Shuffling {
     if (known != null) {
       return known;
     }
-    AggregateCall count = Typing.aggregate("count");
-    Plan counting =
-        new Plan.Aggregate(partial.input(), partial.keys(), List.of(count), Plan.Phase.PARTIAL);
-    try (Pulled groups = pull(query, seal.apply(counting), minRows)) {
-      long rows = 0;
-      for (Batch batch : groups.batches()) {
-        long[] counts = Vectors.longs(batch.columns().getLast());
-        rows += IntStream.range(0, batch.rows()).mapToLong(row -> counts[row]).sum();
-      }
-      boolean reduces = (double) rows >= ROWS_PER_GROUP * (double) groups.rows();
-      reducing.put(shapeOf(partial), reduces);
-      return reduces;
+    try (Pulled groups = pull(query, seal.apply(counting(partial)), minRows)) {
+      return noteWhetherItReduces(partial, groups);
     }
+  }
+
+  /**
+   * Finds out from one extent whether groups are many, where that is likely. A false start on all
+   * holders would send a large cluster's coordinator hundreds of megabytes.
+   */
+  private void tryOneExtent(Query query, Plan.Aggregate partial) {
+    if (minRows == 0
+        || !mayHaveManyGroups(partial)
+        || large.getIfPresent(shapeOf(partial)) != null
+        || tried.getIfPresent(shapeOf(partial)) != null) {
+      return;
+    }
+    Plan.Scan scan = Plans.scans(partial).findAny().orElseThrow();
+    if (Pushdown.of(scan).follows() || query.estimate(scan).rows() <= RowEstimate.FEW_ROWS) {
+      return;
+    }
+    ReadPlan fruitful = query.estimate(scan).fruitful();
+    List<ReadPlan.Part> bySize =
+        fruitful.parts().stream()
+            .sorted(Comparator.comparingInt(part -> part.piece().rows()))
+            .toList();
+    ReadPlan one = fruitful.with(List.of(bySize.get(bySize.size() * 3 / 4)));
+    long most = minRows / MANY_GROUPS_IN_AN_EXTENT;
+    try (Pulled groups =
+        new Pulled(
+            query.remote(query.fragment(counting(partial), List.of()), one),
+            most,
+            most * BYTES_PER_ROW)) {
+      if (groups.isWhole()) {
+        tried.put(shapeOf(partial), true);
+      } else {
+        noteWhetherItReduces(partial, groups);
+        large.put(shapeOf(partial), true);
+      }
+    }
+  }
+
+  /** Groups by one column outside the key are mostly few, and often in the cache or the totals. */
+  private static boolean mayHaveManyGroups(Plan.Aggregate partial) {
+    if (partial.keys().isEmpty() || !Plans.isPlainScan(partial.input()) || !mayShuffle(partial)) {
+      return false;
+    }
+    return partial.keys().size() > 1
+        || (partial.input() instanceof Plan.Scan scan
+            && partial.keys().getFirst().columns().stream()
+                .anyMatch(place -> scan.table().key().contains(scan.columns().get(place))));
+  }
+
+  private static Plan counting(Plan.Aggregate partial) {
+    return new Plan.Aggregate(
+        partial.input(), partial.keys(), List.of(Typing.aggregate("count")), Plan.Phase.PARTIAL);
+  }
+
+  private boolean noteWhetherItReduces(Plan.Aggregate partial, Pulled groups) {
+    long rows = 0;
+    for (Batch batch : groups.batches()) {
+      long[] counts = Vectors.longs(batch.columns().getLast());
+      rows += IntStream.range(0, batch.rows()).mapToLong(row -> counts[row]).sum();
+    }
+    boolean reduces = (double) rows >= ROWS_PER_GROUP * (double) groups.rows();
+    reducing.put(shapeOf(partial), reduces);
+    return reduces;
   }
 
   /** A sort of an open plan, sealed. A large one is sorted in ranges that a sample marks out. */

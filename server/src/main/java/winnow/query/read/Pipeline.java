@@ -90,6 +90,10 @@ final class Pipeline {
     return fragment.aggregates() ? 1 << 18 : 1 << 16;
   }
 
+  long bytesPerWorker() {
+    return fragment.sketch() == null ? 0 : fragment.sketch().heapBytes();
+  }
+
   Plan.Scan scan() {
     return scan;
   }

@@ -16,6 +16,7 @@ import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Routes;
 import winnow.query.exec.Execution;
 import winnow.query.exec.memory.QueryTask;
+import winnow.query.exec.memory.Reservation;
 
 /**
  * Asks some holders for one page each and merges them into one, so that a coordinator in a large
@@ -30,6 +31,7 @@ final class Relay {
   private static final long WAIT_MILLIS = 600;
 
   private static final long SHORT_TAIL_WAIT_MILLIS = 250;
+  private static final long UNCOUNTED_BYTES = 256 << 10;
 
   /** One holder's share, and after it the others that may take all of it instead. */
   record Share(List<Integer> holders, List<ReadPiece> pieces) {}
@@ -62,6 +64,9 @@ final class Relay {
   private final long startMillis;
   private final List<Asked> awaited;
   private final int askedCount;
+  private final Execution execution;
+  private final Reservation memory;
+  private long heldBytes;
   private Loop.@Nullable Timer timer;
   private long cutOffMillis = Long.MAX_VALUE;
 
@@ -70,6 +75,8 @@ final class Relay {
     this.shared = shared;
     this.scheduler = scheduler;
     this.ask = ask;
+    this.execution = shared.workspace().open(ask.request.fragment().bindings());
+    this.memory = execution.scratch().reserve();
     this.startMillis = shared.host().nowMillis();
     this.awaited = divide(ask.shares, routes);
     this.askedCount = awaited.size();
@@ -81,7 +88,7 @@ final class Relay {
       send(each).whenCompleteAsync((page, error) -> answered(each, page, error), loop);
     }
     timer = loop.after(Probes.PAUSE_MILLIS, () -> watch(loop));
-    return result;
+    return result.whenComplete((_, _) -> execution.close());
   }
 
   /** The shares of several columns go on to those columns' own relays. */
@@ -123,7 +130,7 @@ final class Relay {
       return;
     }
     if (page != null) {
-      pages.add(page);
+      keep(page);
       shared.host().patience().retries().succeeded();
     }
     if (awaited.isEmpty()) {
@@ -135,6 +142,15 @@ final class Relay {
               + Math.max(
                   ask.hasOnlyShortTails() ? SHORT_TAIL_WAIT_MILLIS : WAIT_MILLIS,
                   now - startMillis);
+    }
+  }
+
+  /** A page that finds no room is dropped, and the coordinator asks for it at its own pace. */
+  private void keep(Page page) {
+    long bytes = heldBytes + page.sizeBytes();
+    if (!result.isDone() && (bytes <= UNCOUNTED_BYTES || memory.tryRequire(bytes))) {
+      heldBytes = bytes;
+      pages.add(page);
     }
   }
 
@@ -164,8 +180,9 @@ final class Relay {
 
   private void merge() {
     Fragment fragment = ask.request.fragment();
-    try (Execution execution = shared.workspace().open(fragment.bindings());
-        QueryTask task = new QueryTask(execution.scratch(), _ -> false)) {
+    try (QueryTask task = new QueryTask(execution.scratch(), _ -> false)) {
+      // The merge reserves what it makes, and must not wait for the room of what it replaces.
+      memory.close();
       List<Batch> batches = pages.stream().flatMap(page -> page.batches().stream()).toList();
       result.complete(
           new Page(

@@ -162,7 +162,7 @@ final class Sinks {
     @Override
     public void add(Batch batch) {
       if (counters.length == 0) {
-        memory.require(2L * Float.BYTES * sketch.size(), "finding the top groups");
+        memory.require(sketch.heapBytes(), "finding the top groups");
         counters = new float[sketch.size()];
       }
       int rows = batch.rows();

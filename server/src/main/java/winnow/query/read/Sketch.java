@@ -43,6 +43,11 @@ public record Sketch(int bits, boolean negated, boolean nullsFirst, long @Nullab
     return 1 << bits;
   }
 
+  /** What it takes to make the counters, and send them. */
+  long heapBytes() {
+    return wanted == null ? (Float.BYTES + 2L) * size() : 0;
+  }
+
   /** The sketch that wants the counters above a bound. */
   public Sketch above(float[] counters, double bound) {
     long[] marks = new long[size() / Long.SIZE];

@@ -44,6 +44,9 @@ final class Turn {
 
   private static final long MILLIS_PER_WORKER = 4;
 
+  /** More workers join only while what each is sure to hold stays within this part of the pool. */
+  private static final int POOL_PER_TURN = 4;
+
   /** A request up to this size is not counted, so that it is never refused. */
   private static final long SMALL_REQUEST_BYTES = 64 << 10;
 
@@ -293,6 +296,8 @@ final class Turn {
             || busyMillis / MILLIS_PER_WORKER >= enlisted)
         && !stopping
         && !request.isLookup()
+        && (enlisted + 1) * pipeline.bytesPerWorker()
+            <= shared.workspace().memoryBytes() / POOL_PER_TURN
         && pageBytes.get() < request.pageBytes() / 2) {
       workers++;
       enlisted++;

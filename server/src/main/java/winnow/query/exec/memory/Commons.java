@@ -95,6 +95,11 @@ public final class Commons {
     return other == null || other.isOfSameQuery(asker);
   }
 
+  boolean isFavoured(Reservation asker) {
+    Reservation holder = favoured.get();
+    return holder != null && holder.isOfSameQuery(asker);
+  }
+
   void endFavour(Reservation holder) {
     if (favoured.get() == holder) {
       favoured.compareAndSet(holder, null);

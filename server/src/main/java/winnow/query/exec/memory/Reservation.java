@@ -15,6 +15,9 @@ public final class Reservation implements AutoCloseable {
   /** A query that holds more than this in all is a large one. */
   static final long SMALL_QUERY_BYTES = 512 << 10;
 
+  /** An ordinary page is not big even on a small node, since every query needs those to finish. */
+  private static final long PAGE_BYTES = 2 << 20;
+
   private final Scratch owner;
   private final Commons commons;
   private final MemoryPool.Claim claim;
@@ -58,7 +61,7 @@ public final class Reservation implements AutoCloseable {
     if (bytes > commons.favouredCeiling()) {
       throw refusal(bytes, what);
     }
-    if (!resize(bytes, () -> isBig(bytes) ? takeBig(bytes) : take(bytes, ceiling(bytes)), true)) {
+    if (!resize(bytes, () -> isBig(bytes) ? takeBig(bytes) : takeLittle(bytes), true)) {
       commons.endFavour(this);
       throw refusal(bytes, what);
     }
@@ -71,15 +74,26 @@ public final class Reservation implements AutoCloseable {
 
   /**
    * Many that hold part of what they need would wait for each other. So only one query at a time
-   * may go past the middle of the pool with something big, and can finish.
+   * may go past the middle of the pool with something big, and can finish. Unless that is huge, it
+   * leaves room for the little things that it and the others still need.
    */
   private boolean takeBig(long bytes) {
-    return take(bytes, commons.part(9, 16))
-        || (commons.favours(this)
-            && (take(bytes, commons.part(15, 16))
-                || (commons.mayOverdraw()
-                    && HeapGuard.hasFree(bytes)
-                    && take(bytes, commons.favouredCeiling()))));
+    if (take(bytes, commons.part(9, 16))) {
+      return true;
+    }
+    return commons.favours(this)
+        && (take(bytes, commons.part(13, 16)) || (bytes > commons.part(1, 4) && overdraw(bytes)));
+  }
+
+  private boolean takeLittle(long bytes) {
+    return take(bytes, ceiling(bytes)) || (commons.isFavoured(this) && overdraw(bytes));
+  }
+
+  private boolean overdraw(long bytes) {
+    return take(bytes, commons.part(15, 16))
+        || (commons.mayOverdraw()
+            && HeapGuard.hasFree(bytes)
+            && take(bytes, commons.favouredCeiling()));
   }
 
   boolean isOfSameQuery(Reservation other) {
@@ -87,7 +101,7 @@ public final class Reservation implements AutoCloseable {
   }
 
   private boolean isBig(long bytes) {
-    return bytes > commons.part(1, 32);
+    return bytes > Math.clamp(PAGE_BYTES, commons.part(1, 32), commons.part(1, 8));
   }
 
   private WinnowException refusal(long bytes, String what) {
