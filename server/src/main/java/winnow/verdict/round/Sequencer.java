@@ -37,6 +37,9 @@ public final class Sequencer {
 
   private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
 
+  /** Half of the largest entry. Further rounds are covered by the next. */
+  private static final long COVERAGE_BYTES = 2 << 20;
+
   private static final long TIE_MILLIS = 2_000;
   private static final long COMPARE_MILLIS = 10_000;
   private static final long PROPOSAL_PATIENCE_MILLIS = 500;
@@ -298,6 +301,7 @@ public final class Sequencer {
 
   private List<OrderCommand.Coverage> finishedRounds(long now) {
     List<OrderCommand.Coverage> coverage = new ArrayList<>();
+    long bytes = 0;
     for (Round round : state.order().uncovered()) {
       Entry entry = entry(round.number());
       RoaringBitmap losers = entry.tally.losers(round);
@@ -305,6 +309,10 @@ public final class Sequencer {
         if (now - entry.sinceMillis > host.patience().millis(TIE_MILLIS)) {
           entry.tally.takeTied().forEach(this::orderRebuild);
         }
+        break;
+      }
+      bytes += losers.serializedSizeInBytes();
+      if (bytes > COVERAGE_BYTES && !coverage.isEmpty()) {
         break;
       }
       cutter.covered(now - entry.sinceMillis, now);
