@@ -10,7 +10,7 @@ shift 2
 [ $# -gt 0 ] || set -- 40000 400000
 tables=16
 url=postgresql://winnow@127.0.0.1:$port/winnow
-export PGOPTIONS="-c winnow.cache=off"
+export PGOPTIONS="-c winnow.cache=off -c client_min_messages=warning"
 ulimit -n 4096
 
 up() { "$root/winnow" cluster up --dir "$dir" --nodes 1 --port "$port" --set extent.rows=1 >/dev/null; }
@@ -19,9 +19,9 @@ sql() { psql -XAtq -v ON_ERROR_STOP=1 "$url" -c "$1"; }
 millis() { echo $(($(date +%s%N) / 1000000)); }
 ticks() { awk '{print $14 + $15}' "/proc/$pid/stat"; }
 
-# The median of 10 s of one statement, after as long again to warm up. :n is a random row.
+# The median of 10 s of one statement, after as long again to warm up. :n and :t are a random row and table.
 median() {
-  printf '\\set n random(0, %d)\n%s;\n' $((each - 1)) "$2" >"$dir/script"
+  printf '\\set n random(0, %d)\n\\set t random(0, %d)\n%s;\n' $((each - 1)) $((tables - 1)) "$2" >"$dir/script"
   pgbench -n -f "$dir/script" -T 10 "$url" >/dev/null
   pgbench -n -f "$dir/script" -T 10 -l --log-prefix "$dir/times" "$url" >/dev/null
   cut -d' ' -f3 "$dir"/times.* | sort -n |
@@ -51,8 +51,10 @@ for segments in "$@"; do
   before=$(ticks)
   sleep 30
   echo "  idle                   $((($(ticks) - before) / 3)) thousandths of a core"
-  median "look-up" "SELECT v FROM t$((tables / 2)) WHERE id = :n"
-  median "one day" "SELECT sum(v) FROM t$((tables / 2)) WHERE day = date '2020-01-01' + :n / 100"
+  median "look-up, any table" "SELECT v FROM t:t WHERE id = :n"
+  median "look-up, one table" "SELECT v FROM t$((tables / 2)) WHERE id = :n"
+  median "one day, any table" "SELECT sum(v) FROM t:t WHERE day = date '2020-01-01' + :n / 100"
+  median "one day, one table" "SELECT sum(v) FROM t$((tables / 2)) WHERE day = date '2020-01-01' + :n / 100"
   median "count(*)" "SELECT count(*) FROM t$((tables / 2))"
   for ((table = 0; table < tables; table++)); do
     [ "$(sql "SELECT count(*), sum(v), sum(id) FROM t$table")" = "$each|$each|$((each * (each - 1) / 2))" ]
