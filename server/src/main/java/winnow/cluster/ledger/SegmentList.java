@@ -68,23 +68,6 @@ public record SegmentList(long[] words) {
         new TimeSpan((int) words[i + 6], words[i + 7], words[i + 8]));
   }
 
-  /** The position of a segment, or a negative number. */
-  int indexOf(long id) {
-    return Collections.binarySearch(
-        new AbstractList<Long>() {
-          @Override
-          public Long get(int at) {
-            return id(at);
-          }
-
-          @Override
-          public int size() {
-            return SegmentList.this.size();
-          }
-        },
-        id);
-  }
-
   public long checksum() {
     ByteBuffer bytes = ByteBuffer.allocate(sizeBytes());
     bytes.asLongBuffer().put(words);

@@ -1,5 +1,9 @@
 package winnow.cluster.ledger;
 
+import java.util.Arrays;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -46,13 +50,22 @@ public final class Volumes {
   /** As long as a read goes on without a holder for some rows. */
   private static final long PATIENCE_MILLIS = 4000;
 
-  /** The cache takes one of these, out of what the heap's shares leave for the ledger's state. */
-  private static final int HEAP_PARTS = 128;
+  /** The caches take these parts of the heap, out of what its shares leave for the ledger's state. */
+  private static final int LIST_PARTS = 256;
+
+  private static final int PLACE_PARTS = 128;
 
   private static final int FETCHES_AT_ONCE = 8;
 
+  /** All that a look-up needs of a list. Look-ups reach all over history, so more of these fit. */
+  private record Places(long[] ids, long[] lots) {
+    Places(SegmentList list) {
+      this(IntStream.range(0, list.size()).mapToLong(list::id).toArray(), IntStream.range(0, list.size()).mapToLong(list::lot).toArray());
+    }
+  }
+
   private record Memory(
-      Cache<Volume, SegmentList> lists, Map<Volume, CompletableFuture<SegmentList>> coming) {}
+      Cache<Volume, SegmentList> lists, Cache<Volume, Places> places, Map<Volume, CompletableFuture<SegmentList>> coming) {}
 
   /** All parts of a node share one. */
   private static final Cache<Replica, Memory> MEMORIES =
@@ -72,8 +85,13 @@ public final class Volumes {
     return new Memory(
         Caffeine.newBuilder()
             .executor(Runnable::run)
-            .maximumWeight(host.memoryBytes() / HEAP_PARTS)
+            .maximumWeight(host.memoryBytes() / LIST_PARTS)
             .<Volume, SegmentList>weigher((_, list) -> list.sizeBytes())
+            .build(),
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(host.memoryBytes() / PLACE_PARTS)
+            .<Volume, Places>weigher((_, places) -> 2 * Long.BYTES * places.ids.length)
             .build(),
         new ConcurrentHashMap<>());
   }
@@ -95,6 +113,7 @@ public final class Volumes {
         bounds -> bounds.overlaps(firstSeq, endSeq) && wanted.test(bounds.times());
     return forEach(
             archive.search(matches),
+            this::read,
             list -> {
               for (int i = 0; i < list.size(); i++) {
                 Frozen segment = list.segment(i, archive);
@@ -113,49 +132,53 @@ public final class Volumes {
   /** The holders of those of these extents that the table has, in either form. */
   public CompletableFuture<Map<Long, List<Integer>>> holders(
       LedgerState state, long table, Collection<Long> extents) {
-    return segments(state, table, extents)
-        .thenApply(
-            segments -> {
-              Map<Long, List<Integer>> holders =
-                  new HashMap<>(Maps.transformValues(segments, Frozen::holders));
-              for (long id : extents) {
-                Extent log = state.extents().unfrozen().get(id);
-                if (log != null && log.table() == table) {
-                  holders.put(id, log.holders());
-                }
-              }
-              return holders;
-            });
-  }
-
-  /** Those of these extents that are segments of the table. */
-  public CompletableFuture<Map<Long, Frozen>> segments(
-      LedgerState state, long table, Collection<Long> extents) {
-    Map<Long, Frozen> found = new HashMap<>();
+    Map<Long, List<Integer>> holders = new HashMap<>();
     NavigableSet<Long> sought = new TreeSet<>();
     for (long id : extents) {
+      Extent log = state.extents().unfrozen().get(id);
       Frozen segment = state.extents().frozenOf(table).get(id);
       if (segment != null) {
-        found.put(id, segment);
-      } else if (state.extents().mayHaveArchived(table, id)) {
+        holders.put(id, segment.holders());
+      } else if (log == null) {
         sought.add(id);
+      } else if (log.table() == table) {
+        holders.put(id, log.holders());
       }
     }
     Archive archive = state.extents().archiveOf(table);
     return forEach(
-            archive.search(
-                bounds ->
-                    bounds.spans(
-                        Objects.requireNonNullElse(sought.ceiling(bounds.firstId()), -1L))),
-            list -> {
-              for (long id : sought.subSet(list.id(0), true, list.id(list.size() - 1), true)) {
-                int at = list.indexOf(id);
+            archive.search(bounds -> bounds.spans(Objects.requireNonNullElse(sought.ceiling(bounds.firstId()), -1L))),
+            this::places,
+            places -> {
+              for (long id : sought.subSet(places.ids[0], true, places.ids[places.ids.length - 1], true)) {
+                int at = Arrays.binarySearch(places.ids, id);
                 if (at >= 0) {
-                  found.put(id, list.segment(at, archive));
+                  holders.put(id, requireNonNull(archive.lots().get(places.lots[at])).holders());
                 }
               }
             })
+        .thenApply(_ -> holders);
+  }
+
+  /** Those of these extents that the table has archived. */
+  public CompletableFuture<Map<Long, Frozen>> segments(LedgerState state, long table, Collection<Long> extents) {
+    Map<Long, Frozen> found = new HashMap<>();
+    Archive archive = state.extents().archiveOf(table);
+    return forEach(
+            archive.search(bounds -> extents.stream().anyMatch(bounds::spans)),
+            this::read,
+            list ->
+                IntStream.range(0, list.size())
+                    .filter(at -> extents.contains(list.id(at)))
+                    .forEach(at -> found.put(list.id(at), list.segment(at, archive))))
         .thenApply(_ -> found);
+  }
+
+  private CompletableFuture<Places> places(Volume volume) {
+    Places known = memory.places.getIfPresent(volume);
+    return known != null
+        ? completedFuture(known)
+        : read(volume).thenApply(list -> memory.places.get(volume, _ -> new Places(list)));
   }
 
   /** Fails with UNAVAILABLE if no holder has given a sound copy for some seconds. */
@@ -186,13 +209,13 @@ public final class Volumes {
   }
 
   /** The action sees one list at a time, on any thread. */
-  private CompletableFuture<?> forEach(List<Volume> volumes, Consumer<SegmentList> action) {
+  private static <T> CompletableFuture<?> forEach(List<Volume> volumes, Function<Volume, CompletableFuture<T>> read, Consumer<T> action) {
     CompletableFuture<?> done = completedFuture(true);
     for (List<Volume> some : Lists.partition(volumes, FETCHES_AT_ONCE)) {
       done =
           done.thenCompose(
               _ -> {
-                List<CompletableFuture<SegmentList>> lists = some.stream().map(this::read).toList();
+                List<CompletableFuture<T>> lists = some.stream().map(read).toList();
                 return CompletableFuture.allOf(lists.toArray(CompletableFuture[]::new))
                     .thenRun(() -> lists.forEach(list -> action.accept(list.resultNow())));
               });
