@@ -19,6 +19,9 @@ import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.Extents;
 import winnow.cluster.ledger.Holding;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.MemberCommand;
+import winnow.rows.repair.Redundancy;
 import winnow.rows.repair.VolumePlan;
 import winnow.rows.store.FileId;
 import winnow.sim.SimNode;
@@ -119,6 +122,40 @@ class ArchiveTest {
     assertThat(archived(rig).stream().map(Holding::holders).distinct())
         .hasSizeGreaterThan(2)
         .isSubsetOf(groups);
+  }
+
+  @Test
+  void aNodeThatIsSlowlyTakingLotsStillMakesUpMissingCopiesAtOnce() {
+    Rig rig =
+        new Rig(
+            8,
+            3,
+            Map.of(
+                "extent.rows",
+                "30",
+                "store.volumeSegments",
+                "2",
+                "balance.leastRows",
+                "1",
+                "balance.bytesPerSecond",
+                "1"));
+    for (int statement = 0; statement < 400; statement++) {
+      rig.world.await(rig.write(rig.node(0), 30));
+    }
+    settle(rig);
+    SimNode taker = rig.world.addNodes(1).getFirst();
+    rig.world.runFor(10_000);
+    assertThat(Rig.files(taker)).as("its slow fetches are under way").isNotEmpty();
+
+    rig.node(2).kill();
+    rig.world.await(
+        rig.node(0)
+            .ledger()
+            .propose(new MemberCommand.SetPhase(rig.node(2).id(), Member.Phase.RETIRED)));
+    rig.world.runFor(20_000);
+    assertThat(Redundancy.of(rig.state()).missingCopies())
+        .as("only those of the lots under way")
+        .isLessThan(100);
   }
 
   @Test

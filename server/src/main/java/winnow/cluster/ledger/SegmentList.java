@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
-import java.util.AbstractList;
-import java.util.Collections;
 import java.util.List;
 
 /**

@@ -1,8 +1,5 @@
 package winnow.cluster.ledger;
 
-import java.util.Arrays;
-import java.util.function.Function;
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -10,8 +7,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -24,7 +21,9 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import winnow.base.host.Host;
 import winnow.base.host.Request;
 import winnow.base.row.SqlState;
@@ -50,7 +49,9 @@ public final class Volumes {
   /** As long as a read goes on without a holder for some rows. */
   private static final long PATIENCE_MILLIS = 4000;
 
-  /** The caches take these parts of the heap, out of what its shares leave for the ledger's state. */
+  /**
+   * The caches take these parts of the heap, out of what its shares leave for the ledger's state.
+   */
   private static final int LIST_PARTS = 256;
 
   private static final int PLACE_PARTS = 128;
@@ -60,12 +61,16 @@ public final class Volumes {
   /** All that a look-up needs of a list. Look-ups reach all over history, so more of these fit. */
   private record Places(long[] ids, long[] lots) {
     Places(SegmentList list) {
-      this(IntStream.range(0, list.size()).mapToLong(list::id).toArray(), IntStream.range(0, list.size()).mapToLong(list::lot).toArray());
+      this(
+          IntStream.range(0, list.size()).mapToLong(list::id).toArray(),
+          IntStream.range(0, list.size()).mapToLong(list::lot).toArray());
     }
   }
 
   private record Memory(
-      Cache<Volume, SegmentList> lists, Cache<Volume, Places> places, Map<Volume, CompletableFuture<SegmentList>> coming) {}
+      Cache<Volume, SegmentList> lists,
+      Cache<Volume, Places> places,
+      Map<Volume, CompletableFuture<SegmentList>> coming) {}
 
   /** All parts of a node share one. */
   private static final Cache<Replica, Memory> MEMORIES =
@@ -147,10 +152,14 @@ public final class Volumes {
     }
     Archive archive = state.extents().archiveOf(table);
     return forEach(
-            archive.search(bounds -> bounds.spans(Objects.requireNonNullElse(sought.ceiling(bounds.firstId()), -1L))),
+            archive.search(
+                bounds ->
+                    bounds.spans(
+                        Objects.requireNonNullElse(sought.ceiling(bounds.firstId()), -1L))),
             this::places,
             places -> {
-              for (long id : sought.subSet(places.ids[0], true, places.ids[places.ids.length - 1], true)) {
+              for (long id :
+                  sought.subSet(places.ids[0], true, places.ids[places.ids.length - 1], true)) {
                 int at = Arrays.binarySearch(places.ids, id);
                 if (at >= 0) {
                   holders.put(id, requireNonNull(archive.lots().get(places.lots[at])).holders());
@@ -161,7 +170,8 @@ public final class Volumes {
   }
 
   /** Those of these extents that the table has archived. */
-  public CompletableFuture<Map<Long, Frozen>> segments(LedgerState state, long table, Collection<Long> extents) {
+  public CompletableFuture<Map<Long, Frozen>> segments(
+      LedgerState state, long table, Collection<Long> extents) {
     Map<Long, Frozen> found = new HashMap<>();
     Archive archive = state.extents().archiveOf(table);
     return forEach(
@@ -209,7 +219,8 @@ public final class Volumes {
   }
 
   /** The action sees one list at a time, on any thread. */
-  private static <T> CompletableFuture<?> forEach(List<Volume> volumes, Function<Volume, CompletableFuture<T>> read, Consumer<T> action) {
+  private static <T> CompletableFuture<?> forEach(
+      List<Volume> volumes, Function<Volume, CompletableFuture<T>> read, Consumer<T> action) {
     CompletableFuture<?> done = completedFuture(true);
     for (List<Volume> some : Lists.partition(volumes, FETCHES_AT_ONCE)) {
       done =

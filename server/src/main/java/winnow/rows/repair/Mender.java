@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Request;
@@ -85,17 +86,17 @@ final class Mender {
     return store.transfers().fetch(FileId.of(holding), holding.rows(), sources, throttle);
   }
 
-  /** Makes this node one more holder. */
-  CompletableFuture<?> join(Holding holding, List<Integer> holders, Throttle throttle) {
+  /** Makes this node one more holder. The rate is asked for anew for each segment of a lot. */
+  CompletableFuture<?> join(Holding holding, List<Integer> holders, Supplier<Throttle> rate) {
     if (holding.form() == Holding.Form.LOT) {
       archives.spare(holding);
-      return lots.fetch(holding, segment -> fetchUnlessSound(segment, throttle))
+      return lots.fetch(holding, segment -> fetchUnlessSound(segment, rate.get()))
           .thenCompose(_ -> ledger.propose(holding.moveTo(holders)))
           .whenCompleteAsync((_, failure) -> archives.release(holding, failure == null), loop);
     }
     FileId file = FileId.of(holding);
     janitor.spare(file);
-    return fetchUnlessSound(holding, throttle)
+    return fetchUnlessSound(holding, rate.get())
         .thenCompose(_ -> ledger.propose(holding.moveTo(holders)))
         .whenCompleteAsync((_, failure) -> janitor.release(file, failure == null), loop);
   }

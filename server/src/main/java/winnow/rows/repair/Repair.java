@@ -78,6 +78,12 @@ public final class Repair {
   private final Set<Long> lackedAtStart = new HashSet<>();
   private volatile int lacking;
   private int busySlots;
+
+  /**
+   * Those of them whose work makes up a missing copy. It never waits for the slots of other work.
+   */
+  private int urgentSlots;
+
   private boolean surveyed;
   private Set<Holding> wanted = Set.of();
   private HolderPlacement placement;
@@ -249,8 +255,9 @@ public final class Repair {
   }
 
   private void dispatch() {
-    while (busySlots < SLOTS && !queue.isEmpty()) {
+    while (!queue.isEmpty() && (isUrgent(queue.element()) ? urgentSlots : busySlots) < SLOTS) {
       Holding queued = queue.remove();
+      int urgent = isUrgent(queued) ? slotsFor(queued) : 0;
       long extent = queued.extent();
       Setback setback = setbacks.get(extent);
       if (underWay.contains(extent)
@@ -261,9 +268,22 @@ public final class Repair {
       if (work != null) {
         underWay.add(extent);
         busySlots += slotsFor(queued);
-        Callbacks.on(loop, work, _ -> succeeded(queued), failure -> failed(queued, failure));
+        urgentSlots += urgent;
+        Callbacks.on(
+            loop, work, _ -> succeeded(queued, urgent), failure -> failed(queued, urgent, failure));
       }
     }
+  }
+
+  /** A holder may be lost while a lot is on its way. */
+  private Throttle unhurriedRate(Holding holding) {
+    return isUrgent(holding) ? repairRate : balanceRate;
+  }
+
+  private boolean isUrgent(Holding holding) {
+    Cluster cluster = ledger.state().cluster();
+    return holding.holders().stream().filter(cluster::isUp).count() < cluster.copies()
+        || lacks(holding);
   }
 
   /** Decides afresh, since the survey may be a second old. Null if there is nothing to do. */
@@ -271,7 +291,8 @@ public final class Repair {
     LedgerState state = ledger.state();
     Holding holding = queued.in(state);
     if (holding != null && wanted.contains(holding)) {
-      return mender.join(holding, Balance.with(holding.holders(), ledger.self()), balanceRate);
+      return mender.join(
+          holding, Balance.with(holding.holders(), ledger.self()), () -> unhurriedRate(holding));
     }
     if (holding == null || !(lacks(holding) || actsOn(holding))) {
       return null;
@@ -284,8 +305,8 @@ public final class Repair {
     }
     RepairPlanner.Step step = planner.next(holding).orElseThrow();
     return switch (step.kind()) {
-      case RESTORE -> mender.join(holding, step.holders(), repairRate);
-      case SHIFT -> mender.join(holding, step.holders(), balanceRate);
+      case RESTORE -> mender.join(holding, step.holders(), () -> repairRate);
+      case SHIFT -> mender.join(holding, step.holders(), () -> unhurriedRate(holding));
       case DROP -> mender.keepOnly(holding, step, state.index());
     };
   }
@@ -296,21 +317,22 @@ public final class Repair {
         : Math.clamp(holding.rows() / ROWS_PER_SLOT, 1, MAX_SLOTS_EACH);
   }
 
-  private void ended(Holding holding) {
+  private void ended(Holding holding, int urgent) {
+    urgentSlots -= urgent;
     underWay.remove(holding.extent());
     busySlots -= slotsFor(holding);
   }
 
-  private void succeeded(Holding holding) {
+  private void succeeded(Holding holding, int urgent) {
     host.meters().counter("winnow.repair.steps").increment();
-    ended(holding);
+    ended(holding, urgent);
     queue.addFirst(holding);
     dispatch();
   }
 
-  private void failed(Holding holding, WinnowException failure) {
+  private void failed(Holding holding, int urgent, WinnowException failure) {
     LOG.warn("Extent {} is not repaired yet: {}", holding.extent(), failure.getMessage());
-    ended(holding);
+    ended(holding, urgent);
     lackedAtStart.remove(holding.extent());
     Setback last = setbacks.get(holding.extent());
     long pause = last == null ? RETRY_MILLIS : Math.min(MAX_RETRY_MILLIS, 2 * last.forMillis);
