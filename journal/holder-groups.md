@@ -45,14 +45,23 @@ one is split in place.
 Few sets and repair by many nodes pull in opposite directions. Repair therefore has two stages. Up to eight nodes of other groups each
 take a lane of the lost node's extents, which restores the copies. Then the seat's new holder fetches them slowly, and the stand-ins'
 are dropped. That moves the data nearly twice, but the time at risk is that of the first stage. The four surviving holders are then
-the limit: 14 GB in 30 s is 117 MB/s from each. Eight fetchers at the default 128 MiB/s would need 13 s. This is arithmetic: it was
-not timed on separate machines.
+the limit: 14 GB in 30 s is 117 MB/s from each. Eight fetchers at the default 128 MiB/s would need 13 s.
+
+On 70 two-core machines under 500,000 rows/s, a node with 6.5 GB was destroyed: all but 4 of 316 missing copies were made in 31 s, while its key ranges were rebuilt too. That is
+26 MB/s a helper, and misses the aim. The last four took over 40 s more. Ten new nodes were then taking whole lots for balance, which can fill all their slots for a minute, and the
+logs show no other cause. Missing copies now have slots of their own. That was tested in the simulator only.
 
 A holder that is only down stays listed while it has its seat. Dropping it, as small clusters do, would have it delete everything on
 its return and then fetch it again.
 
 Moving a segment between groups needs no new protocol. The light group's first member adds its copy, the planner sees a light group
 with a foot in the set and adds the rest, and the old group is dropped once the new has vouched.
+
+## Stragglers
+
+With `judge.replaceAfterMillis` at 3 s, key ranges once kept moving for three minutes on a busy machine. A node that fell behind was left out for only that long, so nodes that fell
+behind in turn never counted as many, and each move loaded the next. Stragglers are now remembered for ten minutes whatever the setting, and the same one is left out four times as
+long each time. In `StragglersTest` five nodes in turn cause moves for 12 s and then none for an hour. Ignoring short settings instead would only have slowed the cycle.
 
 ## Outages
 
