@@ -49,8 +49,15 @@ were not built again.
 
 ## Fewer copies
 
-`--set judge.copies=3` keeps each range on three of its group's five nodes. By arithmetic that saves two fifths of the judging, the
-index's memory and disk, and a third of the keys' traffic. Three copies still outvote a wrong one.
+`--set judge.copies=3` keeps each range on three of its group's five nodes. Three copies still outvote a wrong one. With the command
+above and `random` keys, on one machine, one run each:
+
+| Copies of a range | Bytes of keys on links, a row | All bytes on links | Index files, MB |
+|---|---|---|---|
+| 5 | 87 | 218 | 175 |
+| 3 | 59 | 189 | 102 |
+
+By arithmetic it also saves two fifths of the judging. With `venue` keys the traffic that it could save is about 9 bytes a row.
 
 It is off. Service is promised with any F nodes down, and F is 4 where rows have 5 copies. With three, the loss of the wrong three nodes
 stops the watermark until the range is rebuilt from all raw rows. Of 600 nodes, four at random include a range's three about once in

@@ -1,10 +1,11 @@
 # A cheaper key index: rising keys, narrow runs and flat batches
 
-Times are from a machine with four to ten runnable threads a core. Each pair ran side by side, and then again with the cores swapped.
+Times are from a busy machine, and compare only within a pair. Each pair ran side by side. All but the first change and the replays
+ran again with the cores swapped, and give the mean.
 
 ## The problem, and the roofline
 
-On 60 machines, judging and merging were 36% of a node's processor time. On one machine, 3 M `random` rows a second wrote as much as the disk
+On 100 one-core machines, judging and merging were a quarter of a node's processor time. On one machine, 3 M `random` rows a second wrote as much as the disk
 could take, and the index was a third of that. A profile showed no one hot spot. Nor was a thread the limit: none of five nodes' threads took over 0.36 cores.
 
 | Nanoseconds for a key in one copy | Floor, estimated | Before |
@@ -16,7 +17,7 @@ could take, and the index was a third of that. A profile showed no one hot spot.
 | Three to four passes over its entry, with the writes | 30 | 125 |
 | One resend in 200 | 10 | 40 |
 
-The second column is from three cold nodes on four cores. The index alone and warm took 260 to 340 ns in all.
+The last column is from three cold nodes on four cores. The index alone and warm took 260 to 340 ns in all.
 
 ## What each change gained
 
@@ -31,7 +32,8 @@ One index took 24 M keys in batches of 8,000, with one resend in 200, and was ti
 | **All of it** | **263 to 178** | **287 to 258** | With 0.9 bytes of memory a key, `venue` went from 342 to 240 |
 
 So `random` keys gained a tenth, far from the floor. In three cold nodes that took 24 M rows, before the last change, all work on keys
-fell by only 6%: from 1,070 ns a row to 1,000 for either shape.
+fell by only 6%: from 1,070 ns a row to 1,000 for either shape. On 60 machines, after the first change, judging and merging were 36% of a
+node's time at 9.5 M rows a second.
 
 ## Rising keys
 

@@ -30,7 +30,6 @@ public final class KeyIndex implements AutoCloseable {
   public static final long MERGE_STEP_MILLIS = 100;
 
   private static final int CHUNK_ROWS = 512;
-  private static final int MAX_STRETCH_RECORDS = 1 << 20;
 
   private final IndexFiles files;
   private final KeyHash hash;
@@ -216,7 +215,8 @@ public final class KeyIndex implements AutoCloseable {
   public Stretch winners(
       HashRange range, long fromSeq, long untilSeq, long maxBytes, LongPredicate tables) {
     long endSeq = Math.min(untilSeq, judged);
-    return guard.watch(() -> copy(range, fromSeq, endSeq, maxBytes, tables));
+    return guard.watch(
+        () -> StretchBuilder.copy(log, hash, range, fromSeq, endSeq, maxBytes, tables));
   }
 
   /** Whether {@link #tidy} may have something to do. */
@@ -398,31 +398,6 @@ public final class KeyIndex implements AutoCloseable {
     Run run = guard.watch(() -> runs.writeMemtable(id));
     guard.always(() -> runs.replaceMemtable(run, maxBytes));
     untidy = true;
-  }
-
-  private Stretch copy(
-      HashRange range, long fromSeq, long endSeq, long maxBytes, LongPredicate tables) {
-    StretchBuilder stretch = new StretchBuilder();
-    KeyCursor at = new KeyCursor(log);
-    long table = -1;
-    boolean included = false;
-    int scanned = 0;
-    for (at.seek(fromSeq); at.next() && at.seq() < endSeq; ) {
-      if (at.seq() < fromSeq) {
-        continue;
-      }
-      if (at.table != table) {
-        table = at.table;
-        included = tables.test(table);
-      }
-      if (included && range.contains(hash.place(at.table, at.key, at.keyLength))) {
-        stretch.add(at);
-      }
-      if (stretch.sizeBytes() >= maxBytes || ++scanned >= MAX_STRETCH_RECORDS) {
-        return stretch.build(at.seq() + 1);
-      }
-    }
-    return stretch.build(endSeq);
   }
 
   private long fingerprint(long keyHash) {

@@ -3,10 +3,13 @@ package winnow.verdict.index;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 import winnow.base.row.BytesColumn;
 
 /** Gathers records of the key log back into pieces. */
 final class StretchBuilder {
+  private static final int MAX_SCANNED_RECORDS = 1 << 20;
+
   private final List<KeyPiece> pieces = new ArrayList<>();
   private long piecesBytes;
   private long table;
@@ -17,7 +20,39 @@ final class StretchBuilder {
   private int[] starts = new int[257];
   private byte[] keys = new byte[4096];
 
-  void add(KeyCursor record) {
+  /** See {@link KeyIndex#winners}. */
+  static Stretch copy(
+      KeyLog log,
+      KeyHash hash,
+      HashRange range,
+      long fromSeq,
+      long endSeq,
+      long maxBytes,
+      LongPredicate tables) {
+    StretchBuilder stretch = new StretchBuilder();
+    KeyCursor at = new KeyCursor(log);
+    long table = -1;
+    boolean included = false;
+    int scanned = 0;
+    for (at.seek(fromSeq); at.next() && at.seq() < endSeq; ) {
+      if (at.seq() < fromSeq) {
+        continue;
+      }
+      if (at.table != table) {
+        table = at.table;
+        included = tables.test(table);
+      }
+      if (included && range.contains(hash.place(at.table, at.key, at.keyLength))) {
+        stretch.add(at);
+      }
+      if (stretch.sizeBytes() >= maxBytes || ++scanned >= MAX_SCANNED_RECORDS) {
+        return stretch.build(at.seq() + 1);
+      }
+    }
+    return stretch.build(endSeq);
+  }
+
+  private void add(KeyCursor record) {
     if (record.extent != extent || record.seqBase != seqBase) {
       endPiece();
     }
@@ -37,11 +72,11 @@ final class StretchBuilder {
     starts[rows] = end;
   }
 
-  long sizeBytes() {
+  private long sizeBytes() {
     return piecesBytes + starts[rows] + 8L * rows;
   }
 
-  Stretch build(long endSeq) {
+  private Stretch build(long endSeq) {
     endPiece();
     return new Stretch(pieces, endSeq);
   }
