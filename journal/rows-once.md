@@ -85,7 +85,11 @@ thread. Neither change was timed by itself.
 | Each builds its own, and only the writer pulls (`freeze.ownBuilds`) | 21 | 38 | Four builds, a check and a pull |
 | The log is kept as the segment, with codes, totals and a footer added | About 22 if those are sent, or none | About 22 | The dictionaries and totals, and a check |
 
-On loopback a pull costs 40% of a build, so pulling is the default. In both, the writer neither builds nor checks, and a second holder compares every
+On loopback a pull costs 40% of a build. On 60 two-core machines, pulling, a `venue` row put 94 bytes of appends on the links (131 in 0.3.0), 92 of segments and
+27 of keys; the four pulls took 11% of the nodes' CPU, and the one build and check 12%. So three more builds should cost more than the three pulls that they
+save, and pulling is the default. Own builds were tested for correctness, but not timed on separate machines.
+
+In both, the writer neither builds nor checks, and a second holder compares every
 value and total: equal checksums from two builds would only repeat an encoder's mistake.
 
 **The third was not built, and its figures are estimates.** It alone would halve the bytes to disk. But a log's blocks end where statements did, and its columns
