@@ -52,6 +52,10 @@ final class Worker {
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("exchange-", 0).factory());
 
   private final Map<Long, Lease> jobs = new HashMap<>();
+
+  /** A job's end travels in another lane than its stages, and may overtake them. */
+  private final Set<Long> dropped = new HashSet<>();
+
   private final Queue<Share> waiting = new ArrayDeque<>();
   private final Set<Share> young = new HashSet<>();
   private final long maxBusyShares;
@@ -101,6 +105,9 @@ final class Worker {
   }
 
   private Share start(Step.Start stage) {
+    if (dropped.contains(stage.job())) {
+      throw lost();
+    }
     if (!jobs.containsKey(stage.job())) {
       if (jobs.size() >= MAX_JOBS) {
         throw new WinnowException(
@@ -199,6 +206,9 @@ final class Worker {
   }
 
   private void drop(long id) {
+    if (dropped.add(id)) {
+      loop.after(LEASE_MILLIS, () -> dropped.remove(id));
+    }
     Lease job = jobs.remove(id);
     if (job != null) {
       job.shares.values().forEach(share -> share.fail(lost()));
