@@ -10,7 +10,7 @@ acknowledgement of a cold start fell from 9.9 to 15.8 s to 0.7 and 3.8 s. Stored
 | A private cluster of one | A node that sends to itself skips the codecs, the replication and the shuffle. |
 | **A private cluster of two, in the process** | It shares nothing with the real one, so it can be dropped at any moment. Chosen. |
 
-It runs only in a large cluster, where the slowest node matters, and ends at the first real row, so it never competes with feeds.
+It runs in a large cluster, where the slowest node matters, and on any node with 8 cores or more. It ends at the first real row, so it never competes with feeds.
 It does not warm the sockets, TLS, the PostgreSQL protocol or the overlay's forwarding.
 
 ## What it gains by itself
@@ -30,3 +30,14 @@ more afterwards, which is heap that real load would have touched anyway. The sma
 the first segment, so the rehearsal now freezes at 8,000.
 
 The budget was later raised to 40 s, and the cipher of TLS added. [overload.md](overload.md#on-600-one-core-machines) has what that gave.
+
+## In a small cluster
+
+Five nodes of 2 GB on 32 quiet cores were offered 3 M rows/s with `random` keys and the readers, a few seconds after `cluster up` had
+returned, which does not wait for the rehearsal. Runs of 12 s with and without it took turns. The latest row, in seconds after due:
+
+| Without | 11.4 (the machine's first run) | 8.1 | 6.6 | 6.2 |
+|---|---|---|---|---|
+| With | 5.1 | 5.3 | 3.5 | 2.8 |
+
+The host took 5 to 10% of the processor in the first two pairs, and 1% in the others.

@@ -18,7 +18,7 @@ import winnow.cluster.ledger.Routes;
 import winnow.door.session.Session;
 
 /**
- * Warms a node of a large cluster up while no rows flow. There the first rows wait for the slowest
+ * Warms a node up while no rows flow. In a large cluster the first rows wait for the slowest
  * of hundreds of nodes to load, link and compile the data path. Nothing depends on it: it ends as
  * soon as a load begins, and a failure is only logged.
  */
@@ -44,6 +44,9 @@ public final class Rehearsal {
   /** A few rows are someone trying the cluster out, and not yet its load. */
   private static final long TRIAL_ROWS = 100;
 
+  /** With these, a node of a small cluster rehearses too: its heaviest feed is as late as its code is cold. */
+  private static final int SPARE_CORES = 8;
+
   private final Host host;
   private final Path folder;
   private final CompletableFuture<String> ended = new CompletableFuture<>();
@@ -55,7 +58,7 @@ public final class Rehearsal {
     this.folder = nodeFolder.resolve(NAME);
   }
 
-  /** Rehearses once, if the cluster is or becomes large before a load begins. */
+  /** Rehearses once, if the node has many cores, or its cluster is or becomes large before a load begins. */
   public static void whenDue(Host host, Ledger ledger, Path nodeFolder) {
     Rehearsal rehearsal = new Rehearsal(host, nodeFolder);
     rehearsal.clear();
@@ -69,20 +72,24 @@ public final class Rehearsal {
   private void watch(Loop loop, Ledger ledger, Routes routes, long numbered) {
     if (ledger.state().order().numbered() - numbered > TRIAL_ROWS) {
       ended.complete("rows have come");
-    } else if (!begun && !routes.isDirect()) {
+    } else if (!begun && (!routes.isDirect() || hasCoresToSpare())) {
       begun = true;
       running = true;
-      Thread.ofPlatform().name(NAME).daemon().start(this::rehearseAndClear);
+      Thread.ofPlatform().name(NAME).daemon().start(() -> rehearseAndClear(numbered == 0));
     }
     if (!ended.isDone()) {
       loop.after(WATCH_MILLIS, () -> watch(loop, ledger, routes, numbered));
     }
   }
 
-  private void rehearseAndClear() {
+  private boolean hasCoresToSpare() {
+    return OPTIMISES && host.cores() >= SPARE_CORES;
+  }
+
+  private void rehearseAndClear(boolean isNew) {
     try {
       // A node that has restarted into a busy cluster finds that out first.
-      Thread.sleep(QUIET);
+      Thread.sleep(isNew ? Duration.ZERO : QUIET);
       if (!ended.isDone()) {
         long keys = rehearse(BUDGET);
         LOG.info("Rehearsed with {} rows, until {}", keys, ended.join());
