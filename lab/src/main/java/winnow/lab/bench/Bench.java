@@ -3,6 +3,7 @@ package winnow.lab.bench;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import winnow.lab.heavy.HeavyBench;
 import winnow.lab.index.IndexBench;
 import winnow.lab.peers.Peers;
 import winnow.lab.peers.Shapes;
@@ -22,6 +23,7 @@ import winnow.lab.peers.Shapes;
     },
     subcommands = {
       ReportsBench.class,
+      HeavyBench.class,
       LookupsBench.class,
       Overload.class,
       WaysBench.class,

@@ -18,9 +18,9 @@ import winnow.cluster.ledger.Routes;
 import winnow.door.session.Session;
 
 /**
- * Warms a node up while no rows flow. In a large cluster the first rows wait for the slowest
- * of hundreds of nodes to load, link and compile the data path. Nothing depends on it: it ends as
- * soon as a load begins, and a failure is only logged.
+ * Warms a node up while no rows flow. In a large cluster the first rows wait for the slowest of
+ * hundreds of nodes to load, link and compile the data path. Nothing depends on it: it ends as soon
+ * as a load begins, and a failure is only logged.
  */
 public final class Rehearsal {
   /** Of its folder and all its threads. */
@@ -44,7 +44,10 @@ public final class Rehearsal {
   /** A few rows are someone trying the cluster out, and not yet its load. */
   private static final long TRIAL_ROWS = 100;
 
-  /** With these, a node of a small cluster rehearses too: its heaviest feed is as late as its code is cold. */
+  /**
+   * With these, a node of a small cluster rehearses too: its heaviest feed is as late as its code
+   * is cold.
+   */
   private static final int SPARE_CORES = 8;
 
   private final Host host;
@@ -58,7 +61,10 @@ public final class Rehearsal {
     this.folder = nodeFolder.resolve(NAME);
   }
 
-  /** Rehearses once, if the node has many cores, or its cluster is or becomes large before a load begins. */
+  /**
+   * Rehearses once, if the node has many cores, or its cluster is or becomes large before a load
+   * begins.
+   */
   public static void whenDue(Host host, Ledger ledger, Path nodeFolder) {
     Rehearsal rehearsal = new Rehearsal(host, nodeFolder);
     rehearsal.clear();
