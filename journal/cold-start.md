@@ -83,3 +83,23 @@ only those of one turn compare. Left alone it used 17 to 26 CPU-s, a quarter of 
 | Thresholds for the optimising compiler 3 to 50 times higher | A quarter less compiling, and no less in all |
 | No optimising of running loops; less unrolling; less inlining by the quick compiler; profiling later | No difference |
 | The quick compiler alone | About a quarter less for these first rows in three runs of four, but warm parsing takes 2.5 times as long |
+
+## Where a cold start's time goes
+
+Two nodes on an 8-core machine, `random` keys at 1 M rows/s with readers, the first 18 s: the compilers took 26% of the samples, first
+touches of fresh memory about 15%, scans 19%, and the interpreter only 7%. The scans ran compiled code. Early in a run every report is
+of today's logs, which have no totals and no cache.
+
+The latest row, in seconds, on four such machines. They differ more than the options do.
+
+| Option, by itself | | | | |
+|---|---|---|---|---|
+| None | 9.6 | 1.3 | 9.1 | 10.0 |
+| Nice values for threads, as in large clusters | 14.5 | 5.6 | 14.9 | 19.2 |
+| Rehearsing until the first row | 6.9 | 4.7 | 10.1 | 10.3 |
+| `Tier3DelayOn=1` | 6.7 | 2.0 | 8.3 | 17.1 |
+| `AlwaysPreTouch`, 700 MB | 2.3 | 2.4 | 8.5 | 15.9 |
+| Seven compiler threads | 3.8 | 1.5 | 9.0 | 11.7 |
+| Lower thresholds for the optimising compiler | 12.1 | 2.4 | 20.6 | 19.4 |
+
+None was adopted on this evidence. [Capping the scans](heavy-queries.md) is what helped.

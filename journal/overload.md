@@ -87,6 +87,44 @@ The second run then had two faults at full rate:
 Its 23,858 checked answers were right. Both runs were stopped in their last checks; the second was then counting the resends that
 differ, which had taken over 100 s. Unpaced even feeds were not tried.
 
+## The heaviest feed
+
+The late rows above were blamed on a full core. A trace on 100 one-core machines, with one feed of 255,000 rows/s on one connection,
+showed a node that was 56 to 70% idle. Bytes at its network card, every 100 ms, gave the cycle of one COPY of 400,000 rows: 0.7 s
+of receiving, and then 1.3 s in which the appends left in three bursts, a round trip apart. One run each, on different machines:
+
+| Change, by itself | That connection, rows/s |
+|---|---|
+| Before | about 150,000 |
+| The founder is no relay | included above; its own share was not separated |
+| [Credit](flow-control.md) in place of a slow start for each statement, and 16 pieces in flight | about 155,000. **No gain:** the next throttle took over. |
+| The writer admits a burst whole. Its window had been what it numbered in the last half second, which for a feed that pauses to receive is nothing. | about 275,000, and the rate was held |
+
+## A zone is cut off
+
+Each of a zone's members had to miss a ping, at two pings a beat, or be silent for 8 s. Overload does not keep to a zone's bounds, so
+the leader now marks a zone down at once when none of it is heard for 1.2 s. A new relay adopts its row without waiting to be found,
+and uncovered rounds are sent again half a second after a loss. Asking the kernel instead (`TCP_USER_TIMEOUT`) would also catch a
+single silent machine, but needs a native transport, and was not built.
+
+| 100 machines, 300,000 rows/s, one run each | Marked down after | Longest standstill | Latest row |
+|---|---|---|---|
+| Before | 6 to 9 s | 11.3 s | 16 s |
+| The zone rule and the relay, with the leader in that zone | 1.5 s after the election | 4.3 s | 11 s, for a feed that was near its limit |
+
+One destroyed machine of 70 still costs a standstill of 3.8 s, and 8.4 s for the latest row.
+
+## The gate on one machine, again
+
+With credit and quick cuts the 150 nodes failed it once: the watermark stood for 6.8 s at the start, while other work shared the cores.
+That run also showed three defects.
+
+- The poll's first query says `_seq >= 0`, which did not count as a read of new rows. It was paced as a report, for 85 s.
+- The benchmark's first row, in a table of its own, ended every node's rehearsal 6 s before the load. It now takes 100 rows.
+- `_differs` leaked memory within its query, and then stood still on an idle cluster.
+
+With the first two mended, and a larger share of the cores: no election, a standstill of 3.8 s, and 1,156,000 rows/s.
+
 ## Wrong guesses
 
 - **Choosing the less busy of two corners.** A probe then took the other way than the scan, and vouched for a node whose way was paused. A node is now always reached the same way until that fails.
@@ -100,6 +138,4 @@ differ, which had taken over 100 s. Unpaced even feeds were not tried.
 
 ## Not done
 
-- Flow control is not one mechanism. `Backlog`, `Replays`, `SlowStart` and `CopyProgress` still guard against cold keys, and there are no credits: a writer appends before it knows that its rows will be numbered soon.
 - The simulator's slow cores were never run against 0.3.0's design, and its Raft is a model, so it cannot show elections. On 120 nodes, a slowness of 8 gave a standstill of 0.7 s. At 25 it was 7.7 s, before writers stopped failing over slow holders.
-- A paced report rests for its whole turn even if the strain has ended.
