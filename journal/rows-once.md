@@ -87,7 +87,7 @@ thread. Neither change was timed by itself.
 
 On loopback a pull costs 40% of a build. On 60 two-core machines, pulling, a `venue` row put 94 bytes of appends on the links (131 in 0.3.0), 92 of segments and
 27 of keys; the four pulls took 11% of the nodes' CPU, and the one build and check 12%. So three more builds should cost more than the three pulls that they
-save, and pulling is the default. Own builds were tested for correctness, but not timed on separate machines.
+save, and pulling is the default. On [separate machines](sixty-machines.md#two-trade-offs-on-separate-machines), own builds saved a quarter of the bytes and gained no rate.
 
 In both, the writer neither builds nor checks, and a second holder compares every
 value and total: equal checksums from two builds would only repeat an encoder's mistake.
