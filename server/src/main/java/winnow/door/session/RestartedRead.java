@@ -7,6 +7,7 @@ import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.CatalogCommit;
 
 /** A read that starts over if it loses a table before its first batch, as when that is replaced. */
 final class RestartedRead implements Batches {
@@ -15,12 +16,13 @@ final class RestartedRead implements Batches {
   private final Supplier<Batches> start;
   private final BooleanSupplier mayRestart;
   private Batches rows;
-  private int restartsLeft = MOST_RESTARTS;
+  private int restarts;
+  private boolean begun;
 
   RestartedRead(Supplier<Batches> start, BooleanSupplier mayRestart) {
     this.start = start;
     this.mayRestart = mayRestart;
-    rows = start.get();
+    rows = open();
   }
 
   @Override
@@ -28,19 +30,42 @@ final class RestartedRead implements Batches {
     while (true) {
       try {
         Batch batch = rows.next();
-        restartsLeft = 0;
+        begun = true;
         return batch;
       } catch (WinnowException failure) {
-        if (!failure.state().equals(SqlState.UNDEFINED_TABLE)
-            || restartsLeft-- <= 0
-            || !mayRestart.getAsBoolean()) {
-          throw failure;
-        }
+        allowRestart(failure);
         rows.close();
         rows = () -> null;
-        rows = start.get();
+        rows = open();
       }
     }
+  }
+
+  /** A table that is missing every time it is looked for is simply not there. */
+  private Batches open() {
+    for (int tries = 1; ; tries++) {
+      try {
+        return start.get();
+      } catch (WinnowException failure) {
+        if (!isLoss(failure) || tries == MOST_RESTARTS) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  private void allowRestart(WinnowException failure) {
+    if (!isLoss(failure) || begun) {
+      throw failure;
+    }
+    if (++restarts > MOST_RESTARTS) {
+      throw new WinnowException(
+          CatalogCommit.CONFLICT, "a table was replaced each time the query began", "Try again.");
+    }
+  }
+
+  private boolean isLoss(WinnowException failure) {
+    return failure.state().equals(SqlState.UNDEFINED_TABLE) && mayRestart.getAsBoolean();
   }
 
   @Override

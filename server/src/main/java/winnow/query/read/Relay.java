@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Request;
@@ -32,6 +33,11 @@ final class Relay {
 
   private static final long SHORT_TAIL_WAIT_MILLIS = 250;
   private static final long UNCOUNTED_BYTES = 256 << 10;
+
+  /** A merged page aims at this fraction of a coordinator's memory for pages, at most. */
+  private static final int PAGES_IN_BUDGET = 4;
+
+  private static final int LEAST_SHARE_BYTES = 64 << 10;
 
   /** One holder's share, and after it the others that may take all of it instead. */
   record Share(List<Integer> holders, List<ReadPiece> pieces) {}
@@ -66,6 +72,7 @@ final class Relay {
   private final int askedCount;
   private final Execution execution;
   private final Reservation memory;
+  private final long aimBytes;
   private long heldBytes;
   private Loop.@Nullable Timer timer;
   private long cutOffMillis = Long.MAX_VALUE;
@@ -80,6 +87,11 @@ final class Relay {
     this.startMillis = shared.host().nowMillis();
     this.awaited = divide(ask.shares, routes);
     this.askedCount = awaited.size();
+    // Sketches have one size, however many are merged. Groups may all differ.
+    this.aimBytes =
+        ask.request.fragment().sketch() != null
+            ? Integer.MAX_VALUE
+            : HeapShare.READ_PAGES.of(shared.host()) / PAGES_IN_BUDGET;
   }
 
   /** Runs on the loop, as does all that follows apart from the merge. */
@@ -113,12 +125,14 @@ final class Relay {
   private CompletableFuture<Page> send(Asked asked) {
     Host host = shared.host();
     Share first = asked.shares.getFirst();
+    ScanRequest request =
+        ask.request.within(Math.max(LEAST_SHARE_BYTES, aimBytes / ask.shares.size()));
     return asked.shares.size() == 1
-        ? Offers.ask(host, first.holders, ask.request.of(first.pieces))
+        ? Offers.ask(host, first.holders, request.of(first.pieces))
         : host.network()
             .call(
                 asked.node,
-                new Ask(ask.request, asked.shares),
+                new Ask(request, asked.shares),
                 host.patience().millis(Read.CALL_TIMEOUT_MILLIS));
   }
 
@@ -148,7 +162,9 @@ final class Relay {
   /** A page that finds no room is dropped, and the coordinator asks for it at its own pace. */
   private void keep(Page page) {
     long bytes = heldBytes + page.sizeBytes();
-    if (!result.isDone() && (bytes <= UNCOUNTED_BYTES || memory.tryRequire(bytes))) {
+    if (!result.isDone()
+        && (heldBytes == 0 || bytes <= 2 * aimBytes)
+        && (bytes <= UNCOUNTED_BYTES || memory.tryRequire(bytes))) {
       heldBytes = bytes;
       pages.add(page);
     }

@@ -26,6 +26,19 @@ record ScanRequest(
   private static final int TAIL_ROWS = 16 << 20;
   private static final int SHORT_TAIL_ROWS = 2 << 20;
 
+  /** The same, for a page of at most about so many bytes. */
+  ScanRequest within(long bytes) {
+    return new ScanRequest(
+        read,
+        ledgerIndex,
+        firstSeq,
+        watermark,
+        fragment,
+        pieces,
+        (int) Math.min(pageBytes, bytes),
+        turn);
+  }
+
   ScanRequest of(List<ReadPiece> others) {
     return new ScanRequest(
         read, ledgerIndex, firstSeq, watermark, fragment, others, pageBytes, turn);

@@ -9,6 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Callbacks;
 import winnow.base.host.Loop;
+import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Round;
@@ -26,6 +27,9 @@ import winnow.verdict.shard.Messages.Consignment;
 final class Shuffle {
   private static final Logger LOG = LoggerFactory.getLogger(Shuffle.class);
 
+  /** Time for all nodes to hear of all that went down together. Most rounds are covered by then. */
+  private static final long LOSSES_MILLIS = 500;
+
   private final ShardContext context;
   private final KeySplitter splitter;
   private final Router router;
@@ -35,6 +39,8 @@ final class Shuffle {
   private @Nullable Seating seated;
   private List<Addressees> addressees = List.of();
   private long nextRound;
+  private Cluster cluster;
+  private boolean resendDue;
 
   Shuffle(ShardContext context, KeyReader reader, Router router, Shards shards, Loop loop) {
     this.context = context;
@@ -42,10 +48,41 @@ final class Shuffle {
     this.router = router;
     this.shards = shards;
     this.loop = loop;
+    this.cluster = context.ledger().state().cluster();
   }
 
   void start() {
-    context.ledger().subscribe(loop, _ -> sendNewRounds());
+    context
+        .ledger()
+        .subscribe(
+            loop,
+            _ -> {
+              noteLosses();
+              sendNewRounds();
+            });
+  }
+
+  /** Keys that were with a node that has gone down are lost, so nobody need wait for them. */
+  private void noteLosses() {
+    Cluster before = cluster;
+    Cluster now = context.ledger().state().cluster();
+    cluster = now;
+    if (now != before
+        && !resendDue
+        && !context.routes().isDirect()
+        && before.members().keySet().stream().anyMatch(id -> before.isUp(id) && !now.isUp(id))) {
+      resendDue = true;
+      long rounds = nextRound;
+      loop.after(
+          LOSSES_MILLIS,
+          () -> {
+            resendDue = false;
+            LedgerState state = context.ledger().state();
+            state.order().uncovered().stream()
+                .filter(round -> round.number() < rounds)
+                .forEach(round -> send(state, round, slicesOnDuty(state, round, 0)));
+          });
+    }
   }
 
   /** An extent's holders in their order of duty, with those that seem down last. */

@@ -182,9 +182,11 @@ final class SliceInbox {
           .host()
           .patience()
           .noteRound(Math.min(tookMillis, Math.min(lastRoundMillis, earlierRoundMillis)));
+      // One round that spans an election must not lengthen the wait for the next one's keys.
+      long usualMillis = Math.min(tookMillis, lastRoundMillis);
+      roundMillis = Math.max(roundMillis * 3 / 4, Math.min(usualMillis, MAX_ROUND_MILLIS));
       earlierRoundMillis = lastRoundMillis;
       lastRoundMillis = tookMillis;
-      roundMillis = Math.max(roundMillis * 3 / 4, Math.min(tookMillis, MAX_ROUND_MILLIS));
     }
     for (Round round : state.order().uncovered()) {
       if (round.number() >= nextRound) {
