@@ -100,11 +100,22 @@ of receiving, and then 1.3 s in which the appends left in three bursts, a round 
 | [Credit](flow-control.md) in place of a slow start for each statement, and 16 pieces in flight | about 155,000. **No gain:** the next throttle took over. |
 | The writer admits a burst whole. Its window had been what it numbered in the last half second, which for a feed that pauses to receive is nothing. | about 275,000, and the rate was held |
 
+### On 600 machines again
+
+Commit 5a5fb880, both from empty folders on the same machines. `docs/sizing.md` has the second run's command and figures.
+
+| Connections | Result |
+|---|---|
+| One for each feed | The heaviest feed was 3.3 s late after 5 s, 6.4 s after 25 and 4.3 s after 40, and no other feed was seen late. **Not held**, and stopped there. |
+| `--connection-share 0.025` | **Held:** 99.969%, no election. Unpaced, 4.77 M rows/s in Zipf proportions and 14.9 M from even feeds. |
+
+The second run ended with a zone cut off for good. Its 200 nodes were marked down in one second, the watermark stood for 5.4 s, and
+90 to 92% of the 90 s of rows were in time. The benchmark then hung before its last checks, probably asking the 200 for their meters.
+
 ## A zone is cut off
 
 Each of a zone's members had to miss a ping, at two pings a beat, or be silent for 8 s. Overload does not keep to a zone's bounds, so
-the leader now marks a zone down at once when none of it is heard for 1.2 s. A new relay adopts its row without waiting to be found,
-and uncovered rounds are sent again half a second after a loss. Asking the kernel instead (`TCP_USER_TIMEOUT`) would also catch a
+the leader now marks a zone down at once when none of it is heard for 1.2 s. A new relay adopts its row without waiting to be found. Asking the kernel instead (`TCP_USER_TIMEOUT`) would also catch a
 single silent machine, but needs a native transport, and was not built.
 
 | 100 machines, 300,000 rows/s, one run each | Marked down after | Longest standstill | Latest row |
@@ -112,7 +123,11 @@ single silent machine, but needs a native transport, and was not built.
 | Before | 6 to 9 s | 11.3 s | 16 s |
 | The zone rule and the relay, with the leader in that zone | 1.5 s after the election | 4.3 s | 11 s, for a feed that was near its limit |
 
-One destroyed machine of 70 still costs a standstill of 3.8 s, and 8.4 s for the latest row.
+The promise check then saw stalls of 11 to 15 s when the leader was in the zone. The round that spanned the election raised the time
+after which keys count as overdue to 3.6 s, and the next round's keys were sent again only after 3.6 and 10.8 s. Now one slow round
+does not raise it (alone: 2.4 to 4.7 s in six faults), and uncovered rounds are sent again half a second after any node is marked down.
+
+One destroyed machine of 70 cost a standstill of 3.8 s, and 8.4 s for the latest row, before those two changes.
 
 ## The gate on one machine, again
 
