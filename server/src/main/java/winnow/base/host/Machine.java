@@ -90,4 +90,13 @@ public final class Machine implements Host, AutoCloseable {
   public void close() {
     loops.forEach(ThreadLoop::stop);
   }
+
+  /** After {@link #close}, waits for the tasks that were running. Not from one of the loops. */
+  public void awaitClosed() {
+    // A running task may have made another loop meanwhile, so each is stopped here too.
+    for (ThreadLoop loop : loops) {
+      loop.stop();
+      loop.awaitStop();
+    }
+  }
 }

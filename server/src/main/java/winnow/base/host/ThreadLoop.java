@@ -40,6 +40,10 @@ final class ThreadLoop implements Loop {
     executor.shutdownGracefully(0, 0, TimeUnit.SECONDS);
   }
 
+  void awaitStop() {
+    executor.terminationFuture().awaitUninterruptibly();
+  }
+
   private void guard(Runnable task) {
     try {
       task.run();

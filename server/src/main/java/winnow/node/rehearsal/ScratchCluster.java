@@ -123,6 +123,8 @@ final class ScratchCluster implements AutoCloseable {
   @Override
   public void close() {
     machine.close();
+    // A task that lost its files would log a failing disk.
+    machine.awaitClosed();
     disks.forEach(ScratchDisk::close);
   }
 }
