@@ -16,7 +16,7 @@ are of a7e6c293, which differs only in docs. 0.3.0 also held 1.25 M three times 
 |---|---|---|
 | Reports on a table whose only day is still in logs | Scans took 8 to 11 cores for the first 10 s, and 2 later. Without reports, 3 M was held. | Scans are capped while feeds are heavy. |
 | Cold code under the heaviest feed | It moved about a quarter of its rows in the first 5 s. | [The rehearsal](rehearsal.md#in-a-small-cluster) gains about 3 s. |
-| The disk | `dd` alternates between 2.1 and 0.5 GB/s every 12 to 16 GB. 3 M rows/s write 0.83 GB/s. Each last miss fell in seconds 30 to 60, with 7 to 13% of the time in I/O wait and over 40% idle. | Open. Write fewer bytes, or let freezing and merging wait while appends are slow. |
+| The disk | `dd` alternates between 2.1 and 0.5 GB/s every 12 to 16 GB. 3 M rows/s write 0.83 GB/s. The last misses fell in seconds 25 to 60 (one run was also 5.3 s late at its start), with 7 to 13% of the time in I/O wait and over 40% idle. | Open. Write fewer bytes, or let freezing and merging wait while appends are slow. |
 | One connection that awaits each COPY | At 3 M the heaviest feed needs 50,000 rows every 98 ms, and has little to spare for catching up. | Open. The generator makes a statement only after the last is acknowledged, which both versions pay for. |
 
 The generator took 1.1 to 2.3 cores. `write_bytes` in `/proc/PID/io` was up to 60 times the device's count, and is of no use here.
