@@ -122,6 +122,7 @@ single silent machine, but needs a native transport, and was not built.
 |---|---|---|---|
 | Before | 6 to 9 s | 11.3 s | 16 s |
 | The zone rule and the relay, with the leader in that zone | 1.5 s after the election | 4.3 s | 11 s, for a feed that was near its limit |
+| Also the two changes below, with the leader elsewhere | | 2.4 s | 4.4 s: **held** |
 
 The promise check then saw stalls of 11 to 15 s when the leader was in the zone. The round that spanned the election raised the time
 after which keys count as overdue to 3.6 s, and the next round's keys were sent again only after 3.6 and 10.8 s. Now one slow round

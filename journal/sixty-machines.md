@@ -34,6 +34,17 @@ A second cluster on the same machines, with 200 M rows of history and then 1 M r
 The rate was held: the latest row was 2.3 s late, and the watermark stood for 0.7 s at most. They took 40 of the 350 copies of key
 ranges, and the cluster had settled 70 s after they started.
 
+## One row in five is a resend
+
+100 one-core machines, unpaced even feeds for 90 s, `--resend-every 5`: 4.5 M rows/s with no election. The leader's heap, read every 2 s,
+stayed between 78 and 228 MB of 1,280. The 330,880,000 winners and 82,720,000 excluded rows were the generator's numbers.
+
+## Power loss
+
+Five machines with TLS, under `winnow promises --url U --seconds 200 --rate 3000 --rising --transactions`, with `extent.rows=20000` and
+`store.volumeSegments=4`. All five lost power four times, and two of them once more. No promise was broken in 1,376,850 stored rows
+and 11,464 reads. The longest stall was 11 s.
+
 ## Two trade-offs on separate machines
 
 Three clusters of 15 machines side by side, `random` keys, unpaced for 38 s, with the settings rotated among them. The machines
@@ -51,3 +62,5 @@ Both save bytes, and neither showed a gain in rate, so both stay off. They are f
 ## What this says of 600 machines
 
 Five times the cores would take about 47 M rows/s if the rate grew in line. 100 machines of one core took 5.8 M, which gives 35 M.
+**The 600 took 14.9 M,** with 3,000 readers on and the median node at 0.38 cores. What held them back was not traced. At that rate
+40 billion rows take 45 minutes, which is about 480 core-hours before the start and the faults.
