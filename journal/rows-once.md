@@ -96,3 +96,8 @@ value and total: equal checksums from two builds would only repeat an encoder's 
 alternate every few kilobytes. Three cached columns take 7 ns a row to read from a log and 2 from a segment, for good, and an uncached scan would make a
 read for each block and column. The filters and summaries of a scan also rest on windows of 4,096 rows. Half of building is dictionaries and totals, which it
 would still need.
+
+## Not timed
+
+Commit 6afafe06 lets freezing wait up to 20 s while appends are slow. It may help where the disk is the limit, as it is for `random` keys
+near 3 M rows/s. It is in the history, but not in the code.
