@@ -519,10 +519,10 @@ Runs 81 and 82 repeat 77 and 78 after the fixes of S and U. They lack 2986976, w
 | L | A replacement of a table failed with `42P01` when its node was paused or slow for 5 s, since its staged table had been swept. | Fixed in 778ea0e |
 | M | A restored voter was still starting when `sys.coverage` said settled. Two more nodes were killed, and the watermark stood for 19 s. | f215237 shows whether a voter is current. The check now also waits until every node answers a read. |
 | N | After one restart, copies of key ranges were moved again and again for three minutes. With `judge.replaceAfterMillis=3000`, copies that were only slow were probably replaced. | Open. The default is 30 s. |
-| O | `winnow verify` ran out of query memory on nodes of 600 MB, with 4.5 million long keys: one page wanted 63 MB. | Open |
+| O | `winnow verify` ran out of query memory on nodes of 600 MB, with 4.5 million long keys: one page wanted 63 MB. | Seen again in run 84, which found the cause |
 | P | A voter whose term was not yet on its healthy disk took that for a failure, and restarted Raft in the middle of an election. One paused leader became an outage of 51 s. | Fixed in 1e343f3 |
 | Q | After `reset` on 40 overloaded nodes the watermark stood for 22 and 41 s, and in run 73 gained only 1,000 rows in 80 s. In run 75 the new leader marked over 20 live nodes down. The same fault took 8 s once the load had fallen. | 1e343f3 mends two causes. In run 78 it took 6.6 s. |
-| R | `as_of` a time gave a watermark that live reads did not have until over a second later. An entry is stamped when it is proposed, and commits were slow. | Open |
+| R | `as_of` a time gave a watermark that live reads did not have until over a second later. An entry is stamped when it is proposed, and commits were slow. | Fixed in 8e51ec69; see run 87 |
 | S | A replacement that raced with one whose COMMIT had timed out got `42P07`, where the manual promises `40001`. | Three times in run 77. Fixed in c33e7b9, and not seen in runs 81 and 82. |
 | T | After a power loss of all, one node could not start: its SQL port was taken, and what answered there spoke no PostgreSQL. | Probably a test suite that ran beside it, which draws random ports |
 | U | After `fork`, one voter was never started, and the others rightly waited for it. Its old process id had gone to a thread of another node, so the check took it for running. | The check's own fault, and fixed |
@@ -531,3 +531,66 @@ Runs 81 and 82 repeat 77 and 78 after the fixes of S and U. They lack 2986976, w
 
 All six are caught by their tests, and the four that have a run by `winnow promises`. The restored voter got past `stale_vote` once, at a load average
 above 500, and was caught when the machine was quiet.
+
+## The check after quick cuts, volumes and rising keys
+
+The checker wrote none of the server's code. Three things were added to the check:
+
+- **`--rising`.** One key in twenty of the usual draw races ahead of the others, so by the code an index soon gives up its maxima.
+  With `--rising` none does, and most resends are a venue's greatest ids. A new planted bug forgets the maxima at a restart, and breaks `FIRST_ROW_WINS`.
+- **Volumes of two segments** are among the drawn settings. The runs below all had them.
+- **No `as_of`, by number or time, may split any small statement.** Before, only blocks that wrote twice were judged. Runs 84 and 85 had the older rule.
+
+`winnow cluster` has no zones. "Zoned" is a spared build whose nodes take one of three zones by their port, and whose check strikes a whole zone in place of a minority.
+
+### Runs
+
+Every run is listed. All had `--rate 3000`, and all but 87 `--transactions`. Runs 84 and 85 shared 8 cores for their first 24 minutes. Runs 88 to 90 were made to find the cause of W, and excuse nothing.
+
+| Run | Commit | Nodes | Seed and options | Faults | Rows | Reads | Load | Result |
+|---|---|---|---|---|---|---|---|---|
+| 84 | 584259c4 | 5 | 973508914, `--catalog --moments --files --ids long` | All 30 | 7.6 M | 96,662 | 35 to 310 | **Broken** (V, O) |
+| 85 | 584259c4 | 40, spared | 499902227, `--moments` | All 30 | 11.5 M | 121,236 | 35 to 310 | **Broken** (Q: 17.3 s in `reset`) |
+| 86 | b3a0785f | 39, zoned | 675440920, `--moments --rising` | 8, each of a zone | 1.1 M | 14,512 | 220 to 310 | **Broken** (W) |
+| 87 | b3a0785f | 5 | 117849201, `--moments --rising`, with times judged during faults too | 17, at the leader | 1.2 M | 44,688 | 220 to 310 | Passed |
+| 88 | b3a0785f | 39, zoned | 880857570, as 86, at the leader | 4 | 0.6 M | 6,362 | 7 to 45 | Passed, with a stall of 10.9 s |
+| 89 | a7e6c293, with logging | 39, zoned | 728240089, as 88 | 4 pauses | 0.6 M | 8,253 | under 50 | Passed, with a stall of 11.0 s |
+| 90 | The same, and one slow round does not raise the overdue time | 39, zoned | 244620909, as 88 | 6 | 0.6 M | 7,549 | under 50 | Passed; stalls of 2.4 to 4.7 s |
+| 91 | 93812c54 | 5 | 291299958, as 84, with `read.directNodes=2` | The first 19, `grow` and `shrink` | 2.6 M | 60,476 | up to 390 | Passed |
+| 92 | 93812c54 | 5 | 265366169, as 91, with `--rising` | The other 9 | 2.2 M | 20,693 | up to 390 | Passed |
+| 93 | 93812c54 | 40, spared | 438197750, `--moments --rising` | As 91 | 3.9 M | 63,123 | up to 390 | Passed; `reset` stalled it for 5.0 s |
+| 94 | 93812c54 | 40, spared | 618872526, `--moments` | Stopped in `rolling_restart`, for lack of time | | | up to 390 | Not judged |
+| 95 | 93812c54 | 39, zoned | 615067392, as 88 | 5 of a zone, and `power_loss_all` | 0.6 M | 7,741 | 200 to 350 | Passed |
+| 96 | 93812c54 | 40, spared | 603110540, `--moments` | `inbound`, `full_election`, `fork` | 0.6 M | 6,659 | up to 270 | Passed |
+
+On 93812c54, `rolling_restart`, `no_majority`, `kill_all`, `chaos` and `refound` were judged on 5 nodes only. Its runs are shorter than 84 and 85, and had more cores,
+so they do not show that Q is gone. No run had Kafka, TLS or an upgrade.
+
+No run that was judged lost a row, returned a key twice or gave a wrong answer at its watermark. In run 85, starved of cores, four muted nodes stalled the watermark for 13.6 s, and
+restarted nodes were marked down and up again while they started. On b3a0785f's code, all seven planted bugs are caught by their tests, and the five that have a run by `winnow promises`.
+
+### Findings
+
+| | What happened | State |
+|---|---|---|
+| V | A read of a table that was replaced again and again got `42P01` after 18.7 s, before any row. By the code, its eight restarts had run out, or its start itself had thrown. | Mended in 93812c54: the start is tried again, and `40001` follows the last restart. It had shown once, so runs 91 and 92 say little; `RestartedReadTest` has both cases. |
+| O | `winnow verify`, or any grouping with millions of long keys, was refused with "a page of rows needs 92 MB". On run 84's data it happens only with `read.directNodes=2`, so the cause is the relay, which every cluster of over 24 nodes uses: its page was the sum of its holders' pages. On 584259c4 such statements also ended three of six nodes with a full heap. | 93812c54 bounds a relay's page. Its author ran the statement and `verify` on run 84's data, and both passed. The full heap was not tried again by the checker. |
+| W | With a zone silent, and its leader, the watermark stood for about 3.7 or 10.9 s, and under load for 15.2 s. The round that spans the election raised the overdue time to 3.6 s. Keys that then went toward the silent zone were sent again only after one and three such times, though the zone had long been marked down. A first guess, a call for raw keys that was not abandoned, was wrong. | 93812c54 sends open rounds again after a loss, and lets no single round raise that time. In run 95, five zone faults stalled it for 2.2 to 3.7 s. |
+
+### Read, beside the runs
+
+Quiet entries, the catalog's lease, credits, stamps, prefix maxima, packed keys, volumes and lots, and reused logs were read against the conditions that each must keep. No way to lose a row or a verdict was found. Two edges remain:
+
+- If a leader dies between committing a watermark and stamping it, the next leader stamps it when it learns of it. A time in between then gives the watermark before. Run 87 did not meet this, and the check judges the second only for times with no fault.
+- A holder checks an archived segment's name against its volume in the background, and not at each read. It answers only if it has exactly one file of that extent.
+
+| Changed test or check | Verdict |
+|---|---|
+| `SketchTest` | **Looser above:** many counters may be rounded up by 7%, or to 250, where it was 1%. The lower bound, on which right answers rest, is unchanged. |
+| The benchmark's audit | **Looser:** `_differs` is counted only in as many feeds as have 30,000 such rows, and the output says so. Winners and excluded rows are still counted whole. The rule for a held rate is unchanged. |
+| `FileReadingTest` | Padded keys now need an option, and new cases refuse them without it. As strict. |
+| `QueriesTest`, `ManySegmentsTest` | One statement became two, so that the number read at is a watermark. The same assertions. |
+| `ExchangeTest`, `BenchTest`, `ExtentLogTest`, `KeyPackTest`, `ValuePackingTest` | More rows, phases or assertions. As strict or stricter. |
+| `CreditTest`, `ReplaysTest`, `AdmissionTest`, `SequencerTest`, `TimelineTest`, `ComparisonTest`, `PlacementTest`, `RunTest`, `KafkaTest` and the helpers | They follow changed calls, with the same limits. As strict. |
+| `SettingNameTest` | Its pattern also finds the two settings that `QueryThreads` is handed and reads. As strict. |
+| `DoctoredHistoryTest` | One doctored `as_of` now breaks the stricter rule too, and the test expects both. |
