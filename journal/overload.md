@@ -141,6 +141,16 @@ That run also showed three defects.
 
 With the first two mended, and a larger share of the cores: no election, a standstill of 3.8 s, and 1,156,000 rows/s.
 
+On the final code, with all 32 cores:
+
+| Offered | Rows/s | Elections, and nodes marked down | Standstill | The poll's worst wait |
+|---|---|---|---|---|
+| 20 M, which was no longer ten times what they took | 2,151,000 | none | 2.0 s | 14.6 s |
+| 30 M, stopped before its last checks | 2,243,000 | none | 3.0 s | 28.6 s |
+
+The poll's waits were not traced. It gives a query up after 2 s and doubles that each time, and 2 + 4 + 8 and 2 + 4 + 8 + 16 fit. So it
+probably abandons a query that would have ended, and asks again for more rows.
+
 ## Wrong guesses
 
 - **Choosing the less busy of two corners.** A probe then took the other way than the scan, and vouched for a node whose way was paused. A node is now always reached the same way until that fails.
@@ -154,4 +164,5 @@ With the first two mended, and a larger share of the cores: no election, a stand
 
 ## Not done
 
+- The bound on a relay's page, and the two changes for lost keys, came after the runs on 600 machines. They have run on 100.
 - The simulator's slow cores were never run against 0.3.0's design, and its Raft is a model, so it cannot show elections. On 120 nodes, a slowness of 8 gave a standstill of 0.7 s. At 25 it was 7.7 s, before writers stopped failing over slow holders.
