@@ -38,12 +38,15 @@ public final class Freezer {
   private static final long LOOK_MILLIS = 250;
   private static final long ASK_MILLIS = 2_000;
   private static final long RETRY_MILLIS = 250;
+  private static final long SLOW_APPEND_MILLIS = 15;
+  private static final long MAX_YIELD_MILLIS = 20_000;
   private static final int MAX_DOUBLINGS = 5;
   private static final int MAX_SPREADING = 16;
   private static final int FAILURES_BEFORE_AVOIDING = 2;
 
   private static final class Job {
     final Map<Integer, Integer> failuresByHolder = new HashMap<>();
+    final long finishedMillis;
     long notBeforeMillis;
     long askedMillis;
     int failures;
@@ -52,6 +55,7 @@ public final class Freezer {
     @Nullable Built built;
 
     Job(long nowMillis) {
+      finishedMillis = nowMillis;
       notBeforeMillis = nowMillis;
       askedMillis = nowMillis;
     }
@@ -151,7 +155,7 @@ public final class Freezer {
     if (job.built != null && !store.shelf().hasSound(job.built.file(), 0)) {
       job.built = null;
     }
-    if (!job.mine) {
+    if (!job.mine || (job.built == null && givesWay(job))) {
       return;
     }
     if (job.built == null && building < workshop.workers()) {
@@ -161,6 +165,12 @@ public final class Freezer {
     } else {
       (job.built == null ? toBuild : toSpread).add(id);
     }
+  }
+
+  /** Segments are half of a row's bytes to the disk, and can wait out a spell in which it is slow. */
+  private boolean givesWay(Job job) {
+    return store.health().appendsTake(SLOW_APPEND_MILLIS)
+        && host.nowMillis() - job.finishedMillis < MAX_YIELD_MILLIS;
   }
 
   private void claim(Extent extent, Job job) {

@@ -85,8 +85,12 @@ public final class DiskHealth {
 
   /** Whether feeds are waiting for this node's disk or cores, so that copying should give way. */
   boolean delaysFeeds() {
-    return usualAppendMillis >= SLOW_APPEND_MILLIS
-        && host.nowMillis() - lastAppendMillis < CHECK_MILLIS;
+    return appendsTake(SLOW_APPEND_MILLIS);
+  }
+
+  /** Whether appends are coming, and have lately taken this long. */
+  public boolean appendsTake(long millis) {
+    return usualAppendMillis >= millis && host.nowMillis() - lastAppendMillis < CHECK_MILLIS;
   }
 
   /** Says that a write or an fsync failed. A shortage is not the disk's fault. */
