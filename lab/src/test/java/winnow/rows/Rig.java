@@ -277,6 +277,11 @@ final class Rig {
     Freezer.start(host, ledger, store);
     Ingest ingest = Writer.start(host, ledger, reports);
     services.put(host, new Services(store, ingest, Repair.start(host, ledger, store)));
+    judge(host, ledger, reports);
+  }
+
+  /** Stands in for the key shards. */
+  static void judge(SimHost host, Ledger ledger, Reports reports) {
     long[] nextRound = {0};
     ledger.subscribe(
         host.loop("verdicts"),

@@ -67,7 +67,10 @@ final class Commit {
         }
       }
       return endSeq;
-    } catch (WinnowException failure) {
+    } catch (RuntimeException thrown) {
+      // A spool that cannot be read, as after an interrupt, may also come after stored pieces.
+      WinnowException failure = WinnowException.of(thrown);
+      writer.abandon(failure);
       if (!visible && changes.size() > 0 && failure.state().equals(SqlState.UNDEFINED_TABLE)) {
         // Each table was there when its statement ran, so the transaction is worth another try.
         throw CatalogCommit.conflict(failure.getMessage());

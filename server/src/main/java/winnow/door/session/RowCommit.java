@@ -16,6 +16,7 @@ import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.door.session.PendingRows.Chunk;
 import winnow.rows.ingest.RowWrite;
+import winnow.rows.ingest.Series;
 import winnow.rows.store.LogBlock;
 
 /** Hands a transaction's rows to the cluster: all as one write, or as pipelined pieces. */
@@ -35,6 +36,7 @@ final class RowCommit {
   private final @Nullable PendingRows pending;
   private final RowWrite.Permit permit;
   private final ArrayDeque<CompletableFuture<Long>> inFlight = new ArrayDeque<>();
+  private final Series pieces = new Series();
   private boolean sent;
   private long acknowledged;
 
@@ -53,7 +55,7 @@ final class RowCommit {
       List<RowWrite.Part> more,
       boolean whole,
       @Nullable CatalogCommit changes) {
-    send(tables, more, whole, changes);
+    send(tables, more, whole, changes, null);
     try {
       return finish();
     } catch (WinnowException failure) {
@@ -63,7 +65,7 @@ final class RowCommit {
 
   /** Starts one write of a table's chunks, which the caller waits for. */
   CompletableFuture<Long> start(Table table, List<Chunk> chunks) {
-    send(Map.of(table, chunks), List.of(), false, null);
+    send(Map.of(table, chunks), List.of(), false, null, null);
     return inFlight.removeLast();
   }
 
@@ -80,6 +82,11 @@ final class RowCommit {
   long finish() {
     awaitAllBut(0);
     return acknowledged;
+  }
+
+  /** Calls back the pieces that still wait for their turn. */
+  void abandon(WinnowException cause) {
+    pieces.end(cause);
   }
 
   boolean hasSent() {
@@ -143,7 +150,7 @@ final class RowCommit {
 
   private void sendPiece(Table table, List<Chunk> piece) {
     awaitAllBut(PIECES_IN_FLIGHT - 1);
-    send(Map.of(table, piece), List.of(), false, null);
+    send(Map.of(table, piece), List.of(), false, null, pieces);
     piece.clear();
   }
 
@@ -151,7 +158,8 @@ final class RowCommit {
       Map<Table, List<Chunk>> tables,
       List<RowWrite.Part> more,
       boolean whole,
-      @Nullable CatalogCommit changes) {
+      @Nullable CatalogCommit changes,
+      @Nullable Series series) {
     Cancellation.check();
     long spooledBytes = 0;
     for (List<Chunk> chunks : tables.values()) {
@@ -168,7 +176,7 @@ final class RowCommit {
       // Only a write with changes is ever tried again, and needs its blocks back.
       tables.forEach((table, chunks) -> parts.add(part(table, chunks, changes != null)));
       CompletableFuture<Long> write =
-          node.ingest().write(new RowWrite(feed, parts, whole, changes, permit));
+          node.ingest().write(new RowWrite(feed, parts, whole, changes, permit, series));
       write.whenComplete((seq, failure) -> memory.close());
       inFlight.add(write);
       sent = true;

@@ -14,7 +14,8 @@ public interface Ingest {
    * Stores rows, all in one round.
    *
    * <p>Under overload the answer comes later, for the heaviest feeds first. Callers bound what they
-   * have in flight. Writes of one feed to one table are numbered in the order of the calls.
+   * have in flight. Writes of one feed to one table are numbered in the order of the calls. One
+   * that fails leaves a gap among them, unless they are a {@link Series}.
    *
    * @return the acknowledgement: a watermark that covers the rows. It is one more than the last
    *     row's sequence number, or higher if this node caught up from a snapshot meanwhile. Fails

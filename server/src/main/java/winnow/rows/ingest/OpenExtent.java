@@ -53,6 +53,7 @@ final class OpenExtent implements Replication.Listener {
   private double roundsShare;
   private boolean closing;
   private boolean ended;
+  private boolean abandoned;
   private @Nullable CompletableFuture<Map<Long, Frozen>> archived;
 
   /**
@@ -218,6 +219,13 @@ final class OpenExtent implements Replication.Listener {
     return pieces;
   }
 
+  /** Takes back its pieces and closes it, although a report of them may still number them. */
+  List<StatementPiece> abandon() {
+    abandoned = true;
+    close();
+    return withdraw();
+  }
+
   void check() {
     if (!isIdle() && !context.holders().suffices(holders)) {
       close();
@@ -225,7 +233,7 @@ final class OpenExtent implements Replication.Listener {
     replication.blameLaggards();
   }
 
-  /** Has the ledger close the extent, and insists for as long as pieces depend on the outcome. */
+  /** Has the ledger close the extent, and insists for as long as writes depend on the outcome. */
   void close() {
     if (!closing) {
       closing = true;
@@ -280,7 +288,7 @@ final class OpenExtent implements Replication.Listener {
         context.ledger().propose(new ExtentCommand.Close(id)),
         _ -> {},
         _ -> {
-          if (!ended && !isIdle()) {
+          if (!ended && (abandoned || !isIdle())) {
             context.loop().after(RETRY_MILLIS, this::proposeClose);
           }
         });

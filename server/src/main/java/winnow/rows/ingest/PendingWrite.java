@@ -18,6 +18,7 @@ final class PendingWrite {
   private final boolean whole;
   private final @Nullable CatalogCommit changes;
   private final RowWrite.Permit permit;
+  private final @Nullable Series series;
   private final List<WritePart> parts;
   private final CompletableFuture<Long> acknowledgement = new CompletableFuture<>();
   private @Nullable Catalog vetted;
@@ -37,6 +38,7 @@ final class PendingWrite {
     whole = write.whole();
     changes = write.changes();
     permit = write.permit();
+    series = write.series();
     vetted = changes == null ? permit.known() : null;
     openParts = write.parts().size();
     parts = new ArrayList<>(openParts);
@@ -117,8 +119,11 @@ final class PendingWrite {
     return refusal;
   }
 
-  /** Checks it against a later catalog than the last, and says whether it may go on. */
+  /** Checks it against its series and a later catalog than the last. Says whether it may go on. */
   boolean vet(LedgerState state) {
+    if (refusal == null && series != null) {
+      refusal = series.failure();
+    }
     if (refusal == null && state.index() > vettedAt && state.catalog() != vetted) {
       try {
         for (WritePart part : parts) {
@@ -132,7 +137,7 @@ final class PendingWrite {
         }
         vetted = state.catalog();
       } catch (WinnowException refused) {
-        refusal = refused;
+        refuse(refused);
       }
     }
     vettedAt = Math.max(vettedAt, state.index());
@@ -179,8 +184,15 @@ final class PendingWrite {
   }
 
   void fail(WinnowException failure) {
-    refusal = refusal == null ? failure : refusal;
+    refuse(failure);
     acknowledgement.completeExceptionally(unobserved ? unknown(failure.getMessage()) : failure);
+  }
+
+  private void refuse(WinnowException cause) {
+    refusal = refusal == null ? cause : refusal;
+    if (series != null) {
+      series.end(cause);
+    }
   }
 
   static WinnowException unknown(String cause) {

@@ -17,9 +17,15 @@ import winnow.rows.store.LogBlock;
  * @param whole whether no read, even at a number that never was the watermark, may see only some of
  *     the rows. It must be set if there are several parts or any changes.
  * @param changes made by the same entry
+ * @param series the earlier writes that it depends on, if it is not whole
  */
 public record RowWrite(
-    long feed, List<Part> parts, boolean whole, @Nullable CatalogCommit changes, Permit permit) {
+    long feed,
+    List<Part> parts,
+    boolean whole,
+    @Nullable CatalogCommit changes,
+    Permit permit,
+    @Nullable Series series) {
   /**
    * One table's rows, with all its columns.
    *
@@ -49,5 +55,14 @@ public record RowWrite(
     if (parts.isEmpty() || (!whole && (parts.size() > 1 || changes != null))) {
       throw new IllegalArgumentException("a write has one part, or is whole");
     }
+    if (whole && series != null) {
+      throw new IllegalArgumentException("a whole write is in no series");
+    }
+  }
+
+  /** One that depends on no other. */
+  public RowWrite(
+      long feed, List<Part> parts, boolean whole, @Nullable CatalogCommit changes, Permit permit) {
+    this(feed, parts, whole, changes, permit, null);
   }
 }

@@ -29,6 +29,10 @@ final class TableWriter {
   private final long table;
   private final Deque<WritePart> gathered = new ArrayDeque<>();
   private final Deque<StatementPiece> unsent = new ArrayDeque<>();
+
+  /** Extents whose failed writes may still be numbered, which no later write may overtake. */
+  private final List<OpenExtent> abandoned = new ArrayList<>();
+
   private @Nullable OpenExtent previous;
   private @Nullable OpenExtent current;
   private @Nullable OpenExtent next;
@@ -57,7 +61,7 @@ final class TableWriter {
 
   /** Whether it has nothing left to look after. */
   boolean isDone() {
-    return !isBusy() && !opening && extents().isEmpty();
+    return !isBusy() && !opening && extents().isEmpty() && abandoned.isEmpty();
   }
 
   /** Whether this open extent of the table is, or may turn out to be, in use here. */
@@ -78,6 +82,10 @@ final class TableWriter {
 
   /** Notes the parts that a state has numbered, and takes back those that it never will. */
   void follow(LedgerState state) {
+    if (!abandoned.isEmpty()) {
+      abandoned.forEach(extent -> extent.follow(state));
+      abandoned.removeIf(OpenExtent::hasEnded);
+    }
     for (OpenExtent extent : extents()) {
       if (extent.follow(state)) {
         progressMillis = now();
@@ -140,7 +148,7 @@ final class TableWriter {
     if (current != null && !current.isClosing()) {
       current.report();
       seal(current);
-      if (!unsent.isEmpty()) {
+      if (!unsent.isEmpty() && abandoned.isEmpty()) {
         current.send(unsent, previous == null ? Set.of() : previous.feeds());
       }
       if (!unsent.isEmpty() && isSpent(current) && canLeave(current)) {
@@ -299,8 +307,12 @@ final class TableWriter {
   private void giveUp(WinnowException ifSent, WinnowException ifNotSent) {
     List<WritePart> sent = new ArrayList<>();
     for (OpenExtent extent : extents()) {
-      extent.withdraw().forEach(piece -> sent.addAll(piece.parts()));
-      extent.close();
+      if (extent.isIdle()) {
+        extent.close();
+      } else {
+        extent.abandon().forEach(piece -> sent.addAll(piece.parts()));
+        abandoned.add(extent);
+      }
     }
     previous = null;
     current = null;

@@ -91,6 +91,9 @@ public final class Writer implements Ingest {
     try {
       pending = new PendingWrite(write, context.host().nowMillis());
     } catch (WinnowException tooLarge) {
+      if (write.series() != null) {
+        write.series().end(tooLarge);
+      }
       return CompletableFuture.failedFuture(tooLarge);
     }
     rowsOffered.increment(pending.rows());

@@ -19,6 +19,7 @@ import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import winnow.base.host.Host;
 import winnow.base.host.LocalDisk;
 import winnow.base.host.Machine;
@@ -86,6 +87,9 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
   /** Writes are acknowledged when this is. */
   public volatile CompletableFuture<?> answers = CompletableFuture.completedFuture(null);
 
+  /** Sees each write first, on its sender's thread. */
+  public volatile Consumer<RowWrite> beforeWrite = _ -> {};
+
   private final NettyNetwork network =
       new NettyNetwork("127.0.0.1:0", null, new SimpleMeterRegistry());
   private final Machine machine;
@@ -143,6 +147,7 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
 
   @Override
   public synchronized CompletableFuture<Long> write(RowWrite write) {
+    beforeWrite.accept(write);
     LedgerState next = state().at(state().index() + 1);
     try {
       if (writes.size() >= writesAllowed) {
