@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import winnow.base.wire.Envelope;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.tools.cli.VerifySlice.Finding;
+import winnow.tools.files.Meddling;
 
 class VerifyTest {
   private static ProcessCluster cluster;
@@ -90,6 +91,17 @@ class VerifyTest {
     assertThat(verify("--resume=" + file)).contains("WRONG, for 1 keys", "found before", "exit 1");
     assertThat(verify("--resume=" + file)).contains("all verdicts agree");
     assertThat(dir).isEmptyDirectory();
+  }
+
+  @Test
+  void aTableThatIsRenamedWhileTheAuditIsPlannedIsNotLeftOut() throws SQLException {
+    Meddling rename =
+        new Meddling("sys.columns", () -> execute(db, "ALTER TABLE \"Odd\" RENAME TO even"));
+    try (Connection own = rename.with(cluster.connect(0))) {
+      assertThat(VerifyPlan.of(own, List.of(), VerifyPlan.Share.parse("100%")).tables()).hasSize(1);
+    } finally {
+      execute(db, "ALTER TABLE even RENAME TO \"Odd\"");
+    }
   }
 
   private static VerifyPlan plan(String share) throws SQLException {

@@ -2,16 +2,12 @@ package winnow.door.session;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.ZoneOffset;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 import winnow.base.host.MemoryPool;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
@@ -22,7 +18,6 @@ import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
-import winnow.base.value.Identifiers;
 import winnow.base.wire.Envelope;
 import winnow.cluster.ledger.AgreedTime;
 import winnow.cluster.ledger.LedgerState;
@@ -30,14 +25,12 @@ import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.RestorationCommand;
 import winnow.cluster.ledger.Timeline;
 import winnow.door.copy.ByteSource;
-import winnow.door.copy.CopyWriter;
 import winnow.door.copy.SourceStream;
 import winnow.door.copy.Target;
 import winnow.door.session.backup.BackupCut;
 import winnow.door.session.backup.CatalogRefill;
+import winnow.door.session.backup.CountedCut;
 import winnow.door.session.backup.ExtentRefill;
-import winnow.door.session.backup.PartChunk;
-import winnow.door.session.backup.PartPacker;
 import winnow.door.session.backup.PartRows;
 import winnow.door.session.backup.SavedStamps;
 import winnow.door.session.syntax.Statement;
@@ -48,7 +41,6 @@ import winnow.verdict.shard.IndexProgress;
  * restore}. Each may be called through any node, and again after a failure.
  */
 final class Procedures {
-  private static final long COVER_MILLIS = 10_000;
   private static final long FREEZE_MILLIS = 20_000;
   private static final int UNFROZEN_PER_NODE = 4;
   private static final int MAX_SEALED_BYTES = 64 << 20;
@@ -57,21 +49,27 @@ final class Procedures {
   private final Session session;
   private final Statement call;
   private final List<String> arguments;
+  private final BackupReads reads;
 
   Procedures(Sessions node, Session session, Statement call, List<String> arguments) {
     this.node = node;
     this.session = session;
     this.call = call;
     this.arguments = arguments;
+    reads = new BackupReads(node, session);
   }
 
   Prepared prepare(String name) {
     return switch (name + "/" + arguments.size()) {
       case "require_reader/0" -> bytes(() -> new byte[0]);
-      case "backup_cut/0" -> bytes(this::cut);
+      case "backup_begin/0" -> bytes(() -> CountedCut.FORMAT.seal(cut()));
+      // The command of 0.4.0 begins with this one.
+      case "backup_cut/0" -> bytes(() -> BackupCut.FORMAT.seal(cut().cut()));
+      case "backup_counts/4" ->
+          rows(BackupReads.COUNTS, () -> reads.counts(number(0), number(1), number(2), number(3)));
       case "backup_stamps/2" -> bytes(() -> stamps(number(0), number(1)));
       case "backup_part/5" ->
-          plain(() -> part(number(0), number(1), number(2), number(3), number(4)));
+          plain(() -> reads.part(number(0), number(1), number(2), number(3), number(4)));
       case "restore_begin/1" -> sealed(BackupCut.FORMAT, this::begin);
       case "restore_stamps/2" ->
           sealed(SavedStamps.FORMAT, saved -> saved.restore(node.ledger(), text(0)));
@@ -89,68 +87,10 @@ final class Procedures {
     };
   }
 
-  /** The catalog, once every row that was numbered by then has its verdict. */
-  private byte[] cut() {
+  private CountedCut cut() {
     Restoration.requireNone(session.transaction().catchUp().catalog());
     tick();
-    LedgerState state = WinnowException.await(node.ledger().replica().awaitCommitted(COVER_MILLIS));
-    long numbered = state.order().numbered();
-    WinnowException.await(
-        node.ledger()
-            .await(later -> later.watermark() >= numbered, COVER_MILLIS)
-            .exceptionally(
-                _ -> {
-                  throw new WinnowException(
-                      SqlState.UNAVAILABLE,
-                      "the watermark is held back, so a backup would lack acknowledged rows",
-                      "winnow status shows what it waits for.");
-                }));
-    Roles.Role role = session.role();
-    boolean admin = role == null || role.may(Roles.Right.ADMIN);
-    Map<String, String> properties = new TreeMap<>(state.catalog().properties());
-    properties
-        .keySet()
-        .removeIf(name -> name.startsWith("kafka") || (!admin && name.startsWith("password/")));
-    return BackupCut.FORMAT.seal(
-        new BackupCut(
-            state.cluster().id(),
-            numbered,
-            List.copyOf(state.catalog().published().tables().values()),
-            properties,
-            admin,
-            Subscription.all(state.catalog()).stream().map(Subscription::name).toList(),
-            state.timeline().pages(),
-            new SavedStamps(state.timeline().recent())));
-  }
-
-  private Result part(long id, long columns, long from, long to, long rows) {
-    Table table = session.transaction().catchUp().catalog().table(id);
-    if (table == null) {
-      throw dropped();
-    }
-    List<Field> fields = firstFields(table, columns);
-    String sql =
-        "SELECT "
-            + fields.stream().map(f -> Identifiers.quote(f.name())).collect(Collectors.joining(","))
-            + ", _seq, _excluded FROM raw."
-            + Identifiers.quote(table.name())
-            + (" WHERE _seq >= " + from + " AND _seq < " + to + " ORDER BY _seq");
-    Batches raw = new SessionQuery(node, session, sql, List.of()).start(List.of());
-    Table read = node.ledger().state().catalog().tables().get(table.name());
-    if (read == null || read.id() != id) {
-      raw.close();
-      throw dropped();
-    }
-    List<Field> chunk = List.of(new Field("chunk", Type.BYTEA, true));
-    return new Result.CopyOut(
-        new CopyWriter(PartChunk.BINARY, chunk, ZoneOffset.UTC),
-        1,
-        new PartPacker(raw, fields, rows));
-  }
-
-  private static WinnowException dropped() {
-    return new WinnowException(
-        SqlState.UNDEFINED_TABLE, "the table was dropped or renamed during the backup");
+    return reads.cut();
   }
 
   private byte[] stamps(long from, long to) {
@@ -258,7 +198,7 @@ final class Procedures {
     return firstFields(table, columns).stream().map(Field::name).toList();
   }
 
-  private static List<Field> firstFields(Table table, long columns) {
+  static List<Field> firstFields(Table table, long columns) {
     if (columns < 1 || columns > table.fields().size()) {
       throw new WinnowException(
           SqlState.INVALID_PARAMETER, "table " + table.name() + " has no column " + columns);
@@ -282,13 +222,13 @@ final class Procedures {
     return new Prepared(call, List.of(), null, _ -> start.get());
   }
 
-  private Prepared row(Type type, Supplier<Batch> value) {
-    List<Field> fields = List.of(new Field("result", type, true));
+  private Prepared rows(List<Field> fields, Supplier<Batches> start) {
     return new Prepared(
-        call,
-        List.of(),
-        fields,
-        _ -> new Result.Rows("SELECT", fields, Batches.of(List.of(value.get()))));
+        call, List.of(), fields, _ -> new Result.Rows("SELECT", fields, start.get()));
+  }
+
+  private Prepared row(Type type, Supplier<Batch> value) {
+    return rows(List.of(new Field("result", type, true)), () -> Batches.of(List.of(value.get())));
   }
 
   private Prepared bytes(Supplier<byte[]> backupStep) {

@@ -5,9 +5,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,6 +21,13 @@ import winnow.query.exec.function.KeyShares;
 record VerifyPlan(long cluster, int from, int to, List<VerifyPlan.Subject> tables) {
   private static final Pattern SHARE =
       Pattern.compile("([0-9]{1,3}(?:\\.[0-9])?)%|([0-9]{1,4})/([0-9]{1,4})");
+
+  private static final String KEY_COLUMNS =
+      """
+      SELECT t.name, t.watermark, raw_rows, (SELECT count(*) FROM sys.nodes), cluster_id,
+        c.name, key_position
+      FROM sys.tables t JOIN sys.columns c ON table_name = t.name, sys.coverage
+      WHERE key_position > 0 ORDER BY t.name, key_position DESC""";
 
   /** A slice is what a failure may cost, and what the nodes spill at once. */
   private static final long SLICE_ROWS_PER_NODE = 8_000_000;
@@ -65,26 +70,27 @@ record VerifyPlan(long cluster, int from, int to, List<VerifyPlan.Subject> table
         // Any other role sees only some of the tables.
         statement.execute("CALL sys.require_reader()");
       }
-      Map<String, List<String>> keys = keys(statement);
-      for (String name : names) {
-        if (!keys.containsKey(name)) {
-          throw new WinnowException(SqlState.UNDEFINED_TABLE, "there is no table " + name);
-        }
-      }
       long cluster = 0;
       List<Subject> tables = new ArrayList<>();
-      try (ResultSet row =
-          statement.executeQuery(
-              "SELECT name, t.watermark, raw_rows, (SELECT count(*) FROM sys.nodes), cluster_id"
-                  + " FROM sys.tables t, sys.coverage ORDER BY name")) {
+      List<String> key = new ArrayList<>();
+      // One statement sees one catalog, so no table is missed while it changes its name.
+      try (ResultSet row = statement.executeQuery(KEY_COLUMNS)) {
         while (row.next()) {
           String name = row.getString(1);
-          List<String> key = keys.get(name);
           cluster = row.getLong(5);
-          if (key != null && (names.isEmpty() || names.contains(name))) {
-            List<VerifySlice> slices = slices(name, key, share, row.getLong(3) / row.getLong(4));
-            tables.add(new Subject(name, row.getLong(2), row.getLong(3), slices));
+          key.addFirst(row.getString(6));
+          if (row.getInt(7) == 1) {
+            if (names.isEmpty() || names.contains(name)) {
+              List<VerifySlice> slices = slices(name, key, share, row.getLong(3) / row.getLong(4));
+              tables.add(new Subject(name, row.getLong(2), row.getLong(3), slices));
+            }
+            key = new ArrayList<>();
           }
+        }
+      }
+      for (String name : names) {
+        if (tables.stream().noneMatch(table -> table.name.equals(name))) {
+          throw new WinnowException(SqlState.UNDEFINED_TABLE, "there is no table " + name);
         }
       }
       return new VerifyPlan(cluster, share.from, share.to, tables);
@@ -93,18 +99,6 @@ record VerifyPlan(long cluster, int from, int to, List<VerifyPlan.Subject> table
 
   boolean isWhole() {
     return to - from == KeyShares.SHARES;
-  }
-
-  private static Map<String, List<String>> keys(Statement statement) throws SQLException {
-    Map<String, List<String>> keys = new HashMap<>();
-    try (ResultSet row =
-        statement.executeQuery(
-            "SELECT table_name, name FROM sys.columns WHERE key_position > 0 ORDER BY key_position")) {
-      while (row.next()) {
-        keys.computeIfAbsent(row.getString(1), _ -> new ArrayList<>()).add(row.getString(2));
-      }
-    }
-    return keys;
   }
 
   private static List<VerifySlice> slices(

@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import winnow.base.host.LocalDisk;
 import winnow.door.session.backup.BackupCut;
+import winnow.door.session.backup.CountedCut;
 import winnow.door.session.backup.SavedStamps;
 import winnow.tools.files.BackupManifest.Part;
 import winnow.tools.files.BackupManifest.Times;
@@ -62,9 +63,10 @@ public final class Backup {
       if (lock.tryLock() == null) {
         throw Problems.of("another backup is writing to " + folder);
       }
-      BackupCut cut = BackupCut.FORMAT.open(bytes(BackupCalls.of("backup_cut")));
+      CountedCut counted = CountedCut.FORMAT.open(bytes(BackupCalls.of("backup_begin")));
+      BackupCut cut = counted.cut();
       BackupManifest earlier = earlier(cut);
-      extend(earlier, cut);
+      extend(earlier, cut, BackupPlan.missing(crew, earlier, counted));
       out.printf(
           "%,d rows added, from watermark %s to %s%n",
           rows.get(), earlier.watermark(), cut.watermark());
@@ -103,8 +105,8 @@ public final class Backup {
     return earlier;
   }
 
-  private void extend(BackupManifest earlier, BackupCut cut) throws SQLException, IOException {
-    List<Span> missing = BackupPlan.missing(crew, earlier, cut);
+  private void extend(BackupManifest earlier, BackupCut cut, List<Span> missing)
+      throws SQLException, IOException {
     long all = missing.stream().mapToLong(Span::rows).sum();
     parts.addAll(earlier.parts());
     try {

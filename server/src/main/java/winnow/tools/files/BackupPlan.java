@@ -5,12 +5,13 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import winnow.base.row.Table;
-import winnow.base.value.Identifiers;
 import winnow.door.session.backup.BackupCut;
+import winnow.door.session.backup.CountedCut;
 import winnow.tools.files.BackupManifest.Part;
 
 /**
@@ -30,9 +31,10 @@ final class BackupPlan {
 
   private BackupPlan() {}
 
-  /** The parts to make, lowest numbers first. */
-  static List<Span> missing(BackupCrew crew, BackupManifest have, BackupCut cut)
+  /** The parts to make, lowest numbers first. With them, each table has what the ledger says. */
+  static List<Span> missing(BackupCrew crew, BackupManifest have, CountedCut ledger)
       throws SQLException, IOException {
+    BackupCut cut = ledger.cut();
     List<Span> holes = new ArrayList<>();
     for (Table table : cut.tables()) {
       long from = 0;
@@ -50,17 +52,30 @@ final class BackupPlan {
     List<Span> parts = new ArrayList<>();
     counted.forEach((hole, buckets) -> parts.addAll(merge(hole, buckets, rowsPerPart)));
     parts.sort(Comparator.comparingLong(Span::from));
+    requireAllRows(have, parts, ledger);
     return parts;
+  }
+
+  private static void requireAllRows(BackupManifest have, List<Span> planned, CountedCut ledger) {
+    Map<Long, Long> rows = new HashMap<>();
+    have.parts().forEach(part -> rows.merge(part.table(), part.rows(), Long::sum));
+    planned.forEach(span -> rows.merge(span.table.id(), span.rows, Long::sum));
+    for (Table table : ledger.cut().tables()) {
+      Long found = rows.getOrDefault(table.id(), 0L);
+      Long numbered = ledger.rows().get(table.id());
+      if (!found.equals(numbered)) {
+        throw Problems.of(
+            "the backup would have %,d rows of table %s, but the ledger numbered %,d"
+                .formatted(found, table.name(), numbered),
+            "Run winnow verify, and start a backup in a new folder.");
+      }
+    }
   }
 
   private static List<Span> count(Connection open, Span hole) throws SQLException {
     return Client.query(
         open,
-        "SELECT _seq / "
-            + BUCKET_SEQS
-            + ", count(*), count(*) FILTER (WHERE NOT _excluded) FROM raw."
-            + Identifiers.quote(hole.table.name())
-            + (" WHERE _seq >= " + hole.from + " AND _seq < " + hole.to + " GROUP BY 1 ORDER BY 1"),
+        BackupCalls.of("backup_counts", hole.table.id(), hole.from, hole.to, BUCKET_SEQS),
         row -> {
           long from = row.getLong(1) * BUCKET_SEQS;
           return new Span(hole.table, from, from + BUCKET_SEQS, row.getLong(2), row.getLong(3));

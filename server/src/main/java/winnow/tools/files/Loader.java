@@ -188,10 +188,14 @@ public final class Loader {
   private Counts counts(Table table) throws SQLException, IOException {
     String sql =
         "SELECT winners, excluded, watermark() FROM sys.tables WHERE name = "
-            + Client.literal(table.name());
+            + Client.literal(table.name())
+            + (" AND name IN (SELECT table_name FROM sys.columns WHERE table_id = " + table.id())
+            + ")";
     List<Counts> counts = client.query(sql, row -> new Counts(row.getLong(1), row.getLong(2)));
     if (counts.isEmpty()) {
-      throw Problems.of("table " + table.name() + " was dropped meanwhile");
+      throw Problems.of(
+          "table " + table.name() + " was dropped or replaced meanwhile",
+          "The table that has the name now may lack some of the rows. Load the files again.");
     }
     return counts.getFirst();
   }

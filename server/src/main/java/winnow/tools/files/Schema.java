@@ -24,10 +24,13 @@ final class Schema {
 
   private Schema() {}
 
+  /** Reading the watermark brings the node's catalog up to date. */
   static List<Table> tables(Client client) throws SQLException, IOException {
     Map<Long, List<Column>> tables =
         client
-            .query("SELECT * FROM sys.columns ORDER BY table_id, position", Schema::column)
+            .query(
+                "SELECT *, watermark() FROM sys.columns ORDER BY table_id, position",
+                Schema::column)
             .stream()
             .collect(Collectors.groupingBy(Column::table, LinkedHashMap::new, Collectors.toList()));
     return tables.values().stream().map(Schema::table).toList();

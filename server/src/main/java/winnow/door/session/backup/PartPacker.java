@@ -60,7 +60,9 @@ public final class PartPacker implements Batches {
     rowsToCome -= seqs.rows();
     if (ended && rowsToCome != 0) {
       throw new WinnowException(
-          SqlState.WRONG_STATE, "the table was replaced during the backup", "Run it again.");
+          SqlState.WRONG_STATE,
+          "the table's rows are not those that were counted",
+          "Run it again.");
     }
     if (seqs.rows() == 0) {
       return null;
