@@ -19,9 +19,12 @@ import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
+import winnow.base.wire.Codec;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.CatalogCommit.Step;
+import winnow.cluster.ledger.Command;
+import winnow.cluster.ledger.EntrySize;
 import winnow.cluster.ledger.ExtentCommand;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.OrderCommand;
@@ -147,6 +150,37 @@ class WholeWritesTest {
 
     assertThat(world.await(neighbour)).isEqualTo(ROWS);
     assertThat(refusal(revoked)).isEqualTo(SqlState.INSUFFICIENT_PRIVILEGE);
+  }
+
+  @Test
+  void oneWhoseChangesFitNoEntryIsRefusedAtOnce() {
+    SimNode node = start(1, 3);
+
+    var oversized = write(node, whole(changesOf("large", EntrySize.MAX_BYTES)));
+
+    assertThat(refusal(oversized)).isEqualTo(SqlState.LIMIT_EXCEEDED);
+    assertThat(world.await(write(node, whole(null)))).isEqualTo(ROWS);
+  }
+
+  @Test
+  void thoseWhoseChangesFitOnlyAloneGetAnEntryEach() {
+    start(1, 5);
+    List<Command> entries = new ArrayList<>();
+    world.consensus().observe((command, _) -> entries.add(command));
+    List<CompletableFuture<Long>> acks = new ArrayList<>();
+    for (SimNode node : world.nodes()) {
+      acks.add(write(node, whole(null)));
+      acks.add(write(node, whole(changesOf("of " + node.id(), EntrySize.JOINTS_BYTES - 1000))));
+    }
+    acks.forEach(world::await);
+
+    assertThat(entries.stream().map(entry -> Codec.encode(Command.class, entry).length))
+        .allMatch(bytes -> bytes <= EntrySize.MAX_BYTES);
+  }
+
+  private static CatalogCommit changesOf(String name, int bytes) {
+    var command = new CatalogCommand.SetProperty(name, "x".repeat(bytes));
+    return new CatalogCommit(List.of(new Step(command, null)), List.of());
   }
 
   @Test

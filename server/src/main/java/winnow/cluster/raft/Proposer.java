@@ -16,6 +16,7 @@ import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.wire.Codec;
 import winnow.cluster.ledger.Command;
+import winnow.cluster.ledger.EntrySize;
 
 /** Sends proposals up the relay tree, again and again, until their outcome shows in the history. */
 final class Proposer {
@@ -36,7 +37,7 @@ final class Proposer {
     }
   }
 
-  static final int MAX_COMMAND_BYTES = 4 << 20;
+  static final int MAX_COMMAND_BYTES = EntrySize.MAX_BYTES;
   private static final long MAX_PENDING_BYTES = 4L * MAX_COMMAND_BYTES;
   private static final int BYTES_PER_PENDING = 1024;
   private static final long RESEND_MILLIS = 700;

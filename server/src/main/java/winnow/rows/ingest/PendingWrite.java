@@ -9,6 +9,7 @@ import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.CatalogCommit;
+import winnow.cluster.ledger.EntrySize;
 import winnow.cluster.ledger.LedgerState;
 
 /** A {@link RowWrite} until it is answered. Once it is made, only the writer's loop uses it. */
@@ -33,6 +34,7 @@ final class PendingWrite {
   private boolean unobserved;
 
   PendingWrite(RowWrite write, long nowMillis) {
+    EntrySize.requireJointFits(write.parts().size(), write.changes());
     feed = write.feed();
     arrivalMillis = nowMillis;
     whole = write.whole();

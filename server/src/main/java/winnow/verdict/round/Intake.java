@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import winnow.cluster.ledger.EntrySize;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.OrderCommand.Joint;
@@ -13,15 +14,19 @@ import winnow.cluster.ledger.OrderCommand.Numbering;
 
 /** Durable rows that wait for their numbers, and the fair choice of those in the next round. */
 final class Intake {
+  private record Sized(Joint joint, long vettedAt, long bytes) {}
+
   /** The extent that was served longest ago comes first. */
   private final Map<Long, Report.Durable> waiting = new LinkedHashMap<>();
 
-  /** In the order of their arrival. */
-  private final Map<Long, Report.Whole> wholes = new LinkedHashMap<>();
+  /** Likewise, so that a large one comes to the front, where it fits. */
+  private final Map<Long, Sized> wholes = new LinkedHashMap<>();
 
   void add(Report.Whole report, LedgerState state) {
-    if (!report.joint().isSettled(state)) {
-      wholes.put(report.key(), report);
+    Joint joint = report.joint();
+    if (!joint.isSettled(state)) {
+      long bytes = EntrySize.ofJoint(joint.lengths().size(), joint.changes());
+      wholes.put(report.key(), new Sized(joint, report.vettedAt(), bytes));
     }
   }
 
@@ -44,7 +49,7 @@ final class Intake {
 
   /**
    * Transactions in several parts go first, but with half the allowance if other rows wait. Reports
-   * from behind the fence are dropped, since their writers report again.
+   * from behind the fence are dropped, since their writers report again. The choice fits one entry.
    */
   Numbering choose(LedgerState state, long allowanceRows) {
     long fence = state.barriers().fence();
@@ -54,14 +59,18 @@ final class Intake {
     long taken = 0;
     long vettedAt = Long.MAX_VALUE;
     List<Joint> joints = new ArrayList<>();
-    for (Report.Whole whole : wholes.values()) {
-      if (taken < share) {
+    long bytes = 0;
+    for (Sized whole : wholes.values()) {
+      if (taken < share && bytes + whole.bytes() <= EntrySize.JOINTS_BYTES) {
+        bytes += whole.bytes();
         taken += unnumbered(whole.joint().lengths(), state);
         vettedAt = Math.min(vettedAt, whole.vettedAt());
         joints.add(whole.joint());
       }
     }
     List<Length> lengths = share(state, Math.max(allowanceRows - taken, allowanceRows - share));
+    long room = (EntrySize.NUMBERING_BYTES - bytes) / EntrySize.LENGTH_BYTES;
+    lengths = lengths.subList(0, (int) Math.min(lengths.size(), room));
     for (Length length : lengths) {
       vettedAt =
           Math.min(vettedAt, Objects.requireNonNull(waiting.get(length.extent())).vettedAt());
@@ -73,6 +82,10 @@ final class Intake {
   Numbering serve(Numbering chosen) {
     for (Length length : chosen.lengths()) {
       waiting.put(length.extent(), Objects.requireNonNull(waiting.remove(length.extent())));
+    }
+    for (Joint joint : chosen.joints()) {
+      long key = Report.Whole.key(joint);
+      wholes.put(key, Objects.requireNonNull(wholes.remove(key)));
     }
     return chosen;
   }

@@ -53,6 +53,10 @@ public sealed interface Report {
   record Whole(Joint joint, long vettedAt) implements Report {
     /** Tells it from other writers' and, being negative, from the ids of extents. */
     long key() {
+      return key(joint);
+    }
+
+    static long key(Joint joint) {
       return ~joint.lengths().getFirst().extent();
     }
   }

@@ -20,6 +20,7 @@ import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Order;
 import winnow.cluster.ledger.OrderCommand;
+import winnow.cluster.ledger.OrderCommand.Numbering;
 import winnow.cluster.ledger.Round;
 import winnow.verdict.round.credit.Grants;
 
@@ -278,13 +279,15 @@ public final class Sequencer {
     proposedMillis = now;
     nextEntryMillis =
         now + (cutter.isQuick(pace, now) ? pace.cutMillis() : pace.millisAfter(uncovered));
-    proposal =
-        ledger.propose(
-            new OrderCommand.Step(
-                coverage,
-                cut == null ? OrderCommand.Numbering.NONE : cut.rows(),
-                cut != null && cut.seal(),
-                sightings.now()));
+    Numbering rows = cut == null ? Numbering.NONE : cut.rows();
+    if (!coverage.isEmpty() && rows.joints().stream().anyMatch(one -> one.changes() != null)) {
+      // Changes to the catalog may fill an entry. If this one is lost, a later one covers.
+      var _ =
+          ledger.propose(new OrderCommand.Step(coverage, Numbering.NONE, false, sightings.now()));
+      coverage = List.of();
+    }
+    boolean seal = cut != null && cut.seal();
+    proposal = ledger.propose(new OrderCommand.Step(coverage, rows, seal, sightings.now()));
     proposal.whenComplete((_, _) -> loop.execute(() -> rest(pace)));
     wakeAt(now + patienceMillis);
   }

@@ -1,0 +1,39 @@
+package winnow.cluster.ledger;
+
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.base.wire.Codec;
+
+/** The limit on a ledger entry, and what the rows that an entry numbers take of it. */
+public final class EntrySize {
+  public static final int MAX_BYTES = 4 << 20;
+
+  /** The most that one {@link OrderCommand.Length} takes. */
+  public static final int LENGTH_BYTES = 16;
+
+  /** For all lengths and joints of an entry. The rest is for its other fields. */
+  public static final int NUMBERING_BYTES = MAX_BYTES - (1 << 10);
+
+  /** For all joints of an entry, so that it always has room for other writers' rows. */
+  public static final int JOINTS_BYTES = NUMBERING_BYTES - 1024 * LENGTH_BYTES;
+
+  private EntrySize() {}
+
+  /** The most that a {@link OrderCommand.Joint} takes. */
+  public static long ofJoint(int lengths, @Nullable CatalogCommit changes) {
+    return (lengths + 1L) * LENGTH_BYTES
+        + (changes == null ? 0 : Codec.encode(Command.class, changes).length);
+  }
+
+  /** Refuses a transaction with rows in this many tables if no entry could number it. */
+  public static void requireJointFits(int tables, @Nullable CatalogCommit changes) {
+    long bytes = ofJoint(tables, changes);
+    if (bytes > JOINTS_BYTES) {
+      throw new WinnowException(
+          SqlState.LIMIT_EXCEEDED,
+          "the transaction's changes take " + bytes + " bytes, and may take " + JOINTS_BYTES,
+          "Make them in several transactions.");
+    }
+  }
+}
