@@ -42,7 +42,9 @@ final class OneRow implements Batches {
       return scan;
     }
     Plan row = query.input(scan.types(), new OneRow(query, scan, keys));
-    boolean onlyKey = scan.filter().conjuncts().size() == scan.table().key().size();
+    // Each column of the key has a condition, so as many conditions leave room for no other.
+    boolean onlyKey =
+        pushdown.hasOnlyConditions() && pushdown.conditions().size() == scan.table().key().size();
     return onlyKey ? row : new Plan.Filter(row, scan.filter());
   }
 

@@ -66,6 +66,11 @@ public record Pushdown(long firstSeq, long endSeq, List<Condition> conditions, E
     return firstSeq != UNBOUNDED;
   }
 
+  /** Whether a row that meets the conditions passes the whole filter. */
+  public boolean hasOnlyConditions() {
+    return !follows() && endSeq == Long.MAX_VALUE && residual.equals(Expr.Literal.TRUE);
+  }
+
   /** Ranges of stored columns that a term keeps within, as one that pages by two columns does. */
   private static Map<Integer, Condition.Between> impliedRanges(Expr term, List<Integer> columns) {
     if (!(term instanceof Expr.Call(String function, List<Expr> terms, _)
