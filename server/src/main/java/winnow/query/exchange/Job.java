@@ -160,6 +160,11 @@ final class Job implements AutoCloseable {
     }
   }
 
+  /** Whether nodes may have given it up, or be about to, since nobody has asked for its rows. */
+  boolean hasLapsed() {
+    return shared.host().nowMillis() - keptMillis >= Worker.LEASE_MILLIS - 2 * KEEP_EVERY_MILLIS;
+  }
+
   /** The buckets that the last stage took together with this one, which is the first of them. */
   Span spanFrom(int bucket) {
     return requireNonNull(spans.get(bucket)).span;

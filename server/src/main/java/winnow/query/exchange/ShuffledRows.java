@@ -83,6 +83,10 @@ public final class ShuffledRows implements Batches {
 
   private @Nullable Batches nextBucket() {
     bucketCount = bucketCount == 0 ? chooseBucketCount() : bucketCount;
+    if (job != null && job.hasLapsed()) {
+      // A reader that rests holds no other node's memory, and its rest is nobody's failure.
+      dropJob();
+    }
     while (taken < bucketCount) {
       RowSpool whole = new RowSpool(fragment.plan().types(), execution.scratch());
       try {

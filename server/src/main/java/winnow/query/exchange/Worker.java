@@ -27,7 +27,7 @@ import winnow.query.read.Reads;
 /** A node's part in anyone's exchanges: it runs its shares of stages, and serves their output. */
 final class Worker {
   static final long POLL_MILLIS = 250;
-  private static final long LEASE_MILLIS = 20_000;
+  static final long LEASE_MILLIS = 20_000;
   private static final long CATCH_UP_MILLIS = 500;
   private static final int MAX_JOBS = 256;
   private static final int MAX_YOUNG_SHARES = 4;
