@@ -83,6 +83,14 @@ public record Type(Kind kind, int precision, int scale) {
         };
   }
 
+  /** As 1.0 and 1.00 do, or 0 and -0, or a day and 24 hours, or chars of two lengths. */
+  public boolean equalsMayDiffer() {
+    return kind.isFloat()
+        || kind == Kind.INTERVAL
+        || (kind == Kind.CHAR && precision == ANY)
+        || (kind == Kind.NUMERIC && scale == ANY);
+  }
+
   /** A table's columns are always LONG or BYTES. */
   public Form form() {
     return switch (kind) {

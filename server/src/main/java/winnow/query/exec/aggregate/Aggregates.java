@@ -124,7 +124,7 @@ public final class Aggregates {
           values,
           false,
           condition,
-          equalsMayDiffer(input) ? order : List.of(),
+          input.equalsMayDiffer() ? order : List.of(),
           input.kind() == Kind.VARCHAR ? Type.TEXT : input);
     }
     if (name.equals("sum") && type.kind() == Kind.NUMERIC) {
@@ -138,14 +138,6 @@ public final class Aggregates {
     boolean ordered = name.equals("string_agg") || type.kind().isFloat();
     List<SortKey> keys = shownOrder(values.getFirst(), distinct, order);
     return call(name, values, distinct, condition, ordered ? keys : List.of(), type);
-  }
-
-  /** As 1.0 and 1.00 do, or 0 and -0, or a day and 24 hours. Order then shows in min and max. */
-  private static boolean equalsMayDiffer(Type type) {
-    return type.kind().isFloat()
-        || type.kind() == Kind.INTERVAL
-        || type.kind() == Kind.CHAR
-        || (type.kind() == Kind.NUMERIC && type.scale() == Type.ANY);
   }
 
   /**

@@ -225,6 +225,12 @@ final class Unnesting {
         keys.add(variables.define(variable));
         standIns.put(variable.index(), keys.getLast().variable());
         conditions.add(Exprs.same(keys.getLast().variable(), variable));
+        if (variable.type().equalsMayDiffer()) {
+          // The subquery may tell 1 month from 30 days, and only their text does so here.
+          Expr text = Exprs.call("concat", variable);
+          keys.add(variables.define(text));
+          conditions.add(Exprs.call("=", keys.getLast().variable(), text));
+        }
       }
     }
     Rel distinct = new Rel.Aggregate(variables.copy(source), keys, List.of());
