@@ -273,3 +273,16 @@ SELECT count(*) FILTER (WHERE 'shared prefix ' || s < 'shared prefix ' || v), co
 SELECT a.s || b.s FROM t a, w b ORDER BY 1 DESC NULLS LAST LIMIT 40;
 SELECT a.uid FROM t a, w b ORDER BY 1 NULLS FIRST LIMIT 900;
 SELECT 1 / (k - k) / nullif(0, 0), 1 / (k - k) > NULL, NULL + 7 % (id - id) FROM t
+
+-- ANY compares with the type of the array's elements, where IN finds one type for all.
+select r, r = any(array[0.3, 0.7]), r in (0.3, 0.7), r <> all(array[0.3, 0.25]), r >= any(array[0.7, 1::real]) from (values (0.3::real), (0.25), (0.7)) v (r)
+select c = any(array['x '::text, 'z']), c = any(array['x '::varchar, 'z']), c in ('x '::text, 'z') from (values ('x'::char(3))) v (c)
+select n from generate_series(1, 4) n where n = any(string_to_array('1,03', ',')::int[]) or n = any(array(select '04'::text)::int[])
+select date '2030-05-02' = any(array(select timestamp '2030-05-02 08:00')::date[])
+
+-- Outer values that are equal and yet not the same
+select span::text, (select count(*) from generate_series(0, 40) n where date '2031-01-01' + n < date '2031-01-01' + span) from (values (interval '1 month'), ('30 days'), ('720 hours'), (null)) v (span)
+select span::text, n from (values (interval '1 month'), ('30 days')) v (span), lateral (select n from generate_series(0, 40) n where n <= extract(day from span) order by n desc limit 1) l
+select x::text, (select max((x * n)::text) from generate_series(1, 3) n) from (values (2.0), (2.000), (2)) v (x)
+select f::text, (select min(atan2(f, -n)) from generate_series(1, 3) n) from (values (0::float8), ('-0')) v (f)
+select concat(c), (select max(octet_length(c) + n) from generate_series(1, 3) n) from (values ('a'::char(2)), ('a'::char(5))) v (c)

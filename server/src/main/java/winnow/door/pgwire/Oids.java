@@ -17,8 +17,8 @@ import winnow.base.value.ValueWriter;
 import winnow.door.session.Argument;
 
 /**
- * PostgreSQL's numbers for types. A parameter of a type that Winnow lacks is taken as its text,
- * which for an array is what {@code = ANY($1)} reads.
+ * PostgreSQL's numbers for types. A parameter of a type that Winnow lacks is taken as its text. So
+ * is an array, whose type only {@code = ANY($1)} looks at.
  */
 final class Oids {
   private static final int UNKNOWN = 705;
@@ -27,12 +27,14 @@ final class Oids {
   private static final int FIRST_ARRAY = 1000;
   private static final int MODIFIER_BASE = 4;
   private static final Map<Integer, Type> TYPES = new HashMap<>();
+  private static final Map<Integer, Type> ARRAYS = new HashMap<>();
   private static final BitSet KNOWN = new BitSet();
 
   static {
     for (Kind kind : Kind.values()) {
       KNOWN.set(kind.oid());
       TYPES.put(kind.oid(), Type.of(kind));
+      ARRAYS.put(Type.arrayOf(kind).oid(), Type.arrayOf(kind));
     }
   }
 
@@ -43,7 +45,7 @@ final class Oids {
     if (oid == 0 || oid == UNKNOWN) {
       return null;
     }
-    return oid == OID ? Type.INT8 : TYPES.getOrDefault(oid, Type.TEXT);
+    return oid == OID ? Type.INT8 : TYPES.getOrDefault(oid, ARRAYS.getOrDefault(oid, Type.TEXT));
   }
 
   /** A binary argument in a form that the type from {@link #declared} reads. */

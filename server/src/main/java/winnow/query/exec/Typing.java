@@ -6,6 +6,7 @@ import winnow.base.row.SqlState;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.query.exec.aggregate.Aggregates;
+import winnow.query.exec.function.AnyOf;
 import winnow.query.exec.function.ArrayFunctions;
 import winnow.query.exec.function.Calls;
 import winnow.query.exec.function.Casts;
@@ -79,6 +80,21 @@ public final class Typing {
 
   public static Expr in(Expr operand, List<Expr> list) {
     return Calls.in(operand, list);
+  }
+
+  /** The elements of {@code ARRAY[...]}, all of one kind. If none has a type, none gets one. */
+  public static List<Expr> elements(List<Expr> written) {
+    return AnyOf.elements(written);
+  }
+
+  /** {@code operand = ANY (array)}, for the {@link #elements} of an array. */
+  public static Expr equalsAny(Expr operand, List<Expr> elements) {
+    return AnyOf.test(operand, elements);
+  }
+
+  /** The same for an array's text, whose elements are cast to each of some types in turn. */
+  public static Expr equalsAnyOfText(Expr operand, Expr text, List<Type> casts) {
+    return AnyOf.deferred(operand, text, casts);
   }
 
   /** Both sides get one type, in which equal values have equal bits wherever that is possible. */

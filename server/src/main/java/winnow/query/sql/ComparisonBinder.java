@@ -147,9 +147,9 @@ record ComparisonBinder(TermBinder terms) {
     if (written == null) {
       return anyOfText(left.getFirst(), operator, negated, quantified.right());
     }
-    List<Expr> elements = terms.bindAll(written);
-    if (operator.equals("=") && !elements.isEmpty()) {
-      return Typing.in(left.getFirst(), elements);
+    List<Expr> elements = Typing.elements(terms.bindAll(written));
+    if (operator.equals("=")) {
+      return Typing.equalsAny(left.getFirst(), elements);
     }
     List<Expr> tests = new ArrayList<>();
     elements.forEach(
@@ -165,18 +165,22 @@ record ComparisonBinder(TermBinder terms) {
 
   /** An array that arrives as a parameter is held as its text. */
   private Expr anyOfText(Expr sought, String operator, boolean negated, Term array) {
-    Term bare = array instanceof Term.Cast cast && cast.type().array() ? cast.operand() : array;
+    List<Type> casts = new ArrayList<>();
+    Term bare = array;
+    while (bare instanceof Term.Cast cast && cast.type().array()) {
+      casts.addFirst(Introspection.elementType(cast.type()));
+      bare = cast.operand();
+    }
     Expr text = terms.bind(bare);
     BindingContext statement = terms.block().statement();
     if (text.type().element() != null && !statement.readsCatalog()) {
       Bound elements = new RowFunctions(statement, terms.scope()).unnest(Rel.unit(), List.of(text));
-      Expr any =
-          terms
-              .block()
-              .want(
-                  new Block.Any(
-                      elements.rel(), test(operator, negated, List.of(sought), elements.outputs())),
-                  Type.BOOL);
+      Expr element = elements.outputs().getFirst();
+      for (Type type : casts) {
+        element = Typing.cast(element, type);
+      }
+      Expr test = test(operator, negated, List.of(sought), List.of(element));
+      Expr any = terms.block().want(new Block.Any(elements.rel(), test), Type.BOOL);
       return Typing.caseOf(
           List.of(call("is not null", text)), List.of(any), new Expr.Untyped(null));
     }
@@ -186,6 +190,10 @@ record ComparisonBinder(TermBinder terms) {
     if (!Exprs.reads(text).isEmpty()) {
       return new Introspection(terms).holds(text, sought);
     }
-    return call("= any", Typing.typed(sought), Typing.coerce(text, Type.TEXT));
+    Type declared = statement.parameters().elementOf(text);
+    if (declared != null) {
+      casts.addFirst(declared);
+    }
+    return Typing.equalsAnyOfText(sought, Typing.coerce(text, Type.TEXT), casts);
   }
 }

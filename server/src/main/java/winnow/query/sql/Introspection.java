@@ -73,6 +73,13 @@ record Introspection(TermBinder terms) {
     return type != null ? type : Types.resolve(name);
   }
 
+  /** The type of an array type's elements. Named oids stay the text that they were given as. */
+  static Type elementType(TypeName array) {
+    return NAMED_OIDS.contains(array.name())
+        ? Type.TEXT
+        : type(new TypeName(array.name(), array.modifiers(), false));
+  }
+
   /** Any cast. A regclass is an oid if it was made from a name, and a name if from an oid. */
   Expr cast(Term.Cast cast) {
     Term operand = cast.operand();

@@ -22,7 +22,18 @@ final class Parameters {
     }
     Type type = types.get(index);
     inferred |= type == null;
-    return type == null ? new Expr.UntypedParameter(index) : new Expr.Parameter(index, type);
+    return type == null
+        ? new Expr.UntypedParameter(index)
+        : new Expr.Parameter(index, type.element() == null ? type : Type.TEXT);
+  }
+
+  /**
+   * The type of the elements, if this is a parameter that was declared an array. Its value is mere
+   * text, since the client may spell an array in ways that a query never would.
+   */
+  @Nullable Type elementOf(Expr value) {
+    Type type = value instanceof Expr.Parameter(int index, _) ? types.get(index) : null;
+    return type == null ? null : type.element();
   }
 
   /** Notes the types that an expression has just given to its operands. */

@@ -44,12 +44,6 @@ public final class Calls {
               arguments.getFirst(), Type.of(Kind.valueOf(name.toUpperCase(Locale.ROOT))));
       case "quote_literal/1" ->
           Library.resolve(name, List.of(Casts.explicit(arguments.getFirst(), Type.TEXT)));
-      case "= any/2" ->
-          bool(
-              name,
-              List.of(
-                  Coercions.typed(arguments.get(0)),
-                  Coercions.toKind(arguments.get(1), Kind.TEXT)));
       case "single_row/2" ->
           new Expr.Call(name, Expr.map(arguments, Coercions::typed), arguments.get(1).type());
       default -> arguments.isEmpty() ? Library.resolve(name, arguments) : variadic(name, arguments);

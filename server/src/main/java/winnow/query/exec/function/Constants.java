@@ -6,12 +6,10 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Kind;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
-import winnow.base.value.ArrayText;
 import winnow.base.value.Times;
 import winnow.query.exec.vector.Decimals;
 import winnow.query.exec.vector.Vectors;
@@ -50,8 +48,8 @@ public final class Constants {
     Expr folded = expr.mapOperands(operand -> fold(operand, guards));
     if (folded instanceof Expr.Call call
         && call.function().equals("= any")
-        && call.arguments().get(1) instanceof Expr.Literal array) {
-      return fold(any(call.arguments().getFirst(), array), guarded);
+        && call.arguments().get(1) instanceof Expr.Literal) {
+      return fold(AnyOf.expanded(call), guarded);
     }
     if (folded.columns().isEmpty() && !SessionFunctions.isVolatile(folded)) {
       try {
@@ -77,20 +75,6 @@ public final class Constants {
       case Expr.In in -> in(in);
       default -> folded;
     };
-  }
-
-  private static Expr any(Expr operand, Expr.Literal array) {
-    if (!(array.value() instanceof Datum.Bytes text)) {
-      return Expr.Literal.ofNull(Type.BOOL);
-    }
-    // An integer may be compared with an array of wider numbers.
-    UnaryOperator<Expr> element =
-        value -> operand.type().kind().isInteger() ? Coercions.toKind(value, Kind.NUMERIC) : value;
-    return Calls.in(
-        operand,
-        ArrayText.elements(text.toString()).stream()
-            .map(value -> element.apply(new Expr.Untyped(value)))
-            .toList());
   }
 
   private static Expr junction(Expr.Call call, Expr decisive, Expr neutral) {

@@ -1,0 +1,19 @@
+# `x = ANY (array)` ignored the array's type
+
+**Found by** the queries tester (a model), in 0.4.0. The cases of `real` and of `string_to_array` were leads of the same tester.
+
+**How it showed.** A `timestamptz[]` parameter against a `timestamp` column lost its offsets, and found another row. Casts such as
+`$1::numeric(10,2)[]` and `ARRAY(SELECT ts ...)::date[]` did nothing. `real_column = ANY (ARRAY[0.1, 0.2])` matched rows that PostgreSQL does not.
+
+**Cause.** Three places. The protocol took every array parameter for text. `ComparisonBinder` dropped the cast. And an array that was written out
+became an IN list, which finds one type for the operand and the list together, where ANY compares with the elements' own type.
+
+**Fix.** A parameter keeps its declared element type. `AnyOf` casts each element to it and to each written cast, and then compares as `=` does.
+
+**Not done.** Giving such a parameter a real array type everywhere was the first idea. Arrays are compared as text, and a client may spell one in
+ways that a query never would, so that would have made new wrong answers. It stays text outside ANY. An array of strings against a column of
+another type is still read as that type, as in 0.4.0, although PostgreSQL refuses it.
+
+**Tests.** `ArrayParametersTest`, of which 11 of 18 cases failed before, and four queries that the oracle compares with PostgreSQL.
+
+**Cost.** Where the comparison casts the column, as for `timestamp` against `timestamptz[]` in a zone with summer time, the query scans, just as `=` does.

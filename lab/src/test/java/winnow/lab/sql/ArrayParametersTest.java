@@ -1,0 +1,93 @@
+package winnow.lab.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.lab.cluster.Sql.execute;
+import static winnow.lab.cluster.Sql.rows;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Types;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import winnow.lab.cluster.ProcessCluster;
+
+/** An array's elements have the type that the client declared, and then that of each cast. */
+class ArrayParametersTest {
+  @TempDir static Path folder;
+  private static ProcessCluster node;
+  private static Connection db;
+
+  @BeforeAll
+  static void start() throws Exception {
+    node = ProcessCluster.start(folder, 1);
+    db = node.connect(0);
+    execute(db, "SET TIME ZONE 'UTC'");
+    execute(
+        db,
+        """
+        CREATE TABLE deals (id int PRIMARY KEY, at timestamp, day date, rate real, code char(4),
+          note text, price numeric(10,2));
+        INSERT INTO deals VALUES (1, '2030-05-01 09:00', '2030-05-01', 0.3, 'x', 'x', 2.13),
+          (2, '2030-05-01 14:00', '2030-05-02', 0.25, 'y', 'y ', 3)""");
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    db.close();
+    node.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          at = ANY (?)                       | timestamptz | 2030-05-01 14:00+05 | 1
+          at <> ALL (?)                      | timestamptz | 2030-05-01 14:00+05 | 2
+          at = ANY (?::timestamptz[])        |             | 2030-05-01 14:00+05 | 1
+          at = ANY (?)                       |             | 2030-05-01 14:00+05 | 2
+          day = ANY (?)                      | timestamp   | 2030-05-02 00:01    |
+          day = ANY (?::date[])              | timestamp   | 2030-05-02 00:01    | 2
+          rate = ANY (?)                     | float8      | 0.3                 |
+          rate = ANY (?)                     | numeric     | 0.3                 |
+          rate = ANY (?)                     | float4      | 0.3                 | 1
+          code = ANY (?)                     | text        | 'x '                |
+          code = ANY (?)                     | varchar     | 'x '                | 1
+          note = ANY (?::varchar(1)[])       | text        | xyz                 | 1
+          price = ANY (?::numeric(10,2)[])   |             | 2.125               | 1
+          id = ANY (?::int[])                | numeric     | 1.5                 | 2
+          id = ANY (?::numeric[]::int[])     |             | 1.5                 | 2
+          id = ANY (?)                       | int8        | 5000000000          |
+          id = ANY (?)                       | text        | 2                   | 2
+          """)
+  void anyComparesAsTheElementsOperatorDoes(String test, String declared, String value, String id)
+      throws SQLException {
+    try (PreparedStatement query = db.prepareStatement("SELECT max(id) FROM deals WHERE " + test)) {
+      if (declared == null) {
+        query.setObject(1, "{\"%s\",\"%1$s\"}".formatted(value), Types.OTHER);
+      } else {
+        query.setArray(1, db.createArrayOf(declared, new Object[] {value, value}));
+      }
+      try (var result = query.executeQuery()) {
+        assertThat(result.next()).isTrue();
+        assertThat(result.getString(1)).isEqualTo(id);
+      }
+    }
+  }
+
+  @Test
+  void elsewhereAnArrayIsItsText() throws SQLException {
+    execute(db, "CREATE TABLE lists (id int PRIMARY KEY, list text)");
+    try (PreparedStatement insert = db.prepareStatement("INSERT INTO lists VALUES (1, ?)")) {
+      insert.setArray(1, db.createArrayOf("numeric", new Object[] {"1.5"}));
+      insert.execute();
+    }
+    assertThat(rows(db, "SELECT list FROM lists")).containsExactly("{\"1.5\"}");
+  }
+}
