@@ -6,6 +6,7 @@ import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import winnow.base.row.Batch;
 import winnow.query.engine.SmallSideChoice.Guess;
+import winnow.query.exec.Execution;
 import winnow.query.exec.memory.Reservation;
 import winnow.query.exec.vector.HeldVectors;
 import winnow.query.plan.Expr;
@@ -108,7 +109,8 @@ final class SmallSideJoin {
           new SmallSideKeys(query, side, choice, (double) rows.rows() / expected.unfiltered())
               .narrow(larger, broadcast);
       boolean staysLarge = !mayBroadcast && choice.guess(larger).rows() > 2.0 * (double) minRows();
-      shuffles = staysLarge && rows.rows() > smallRows();
+      // A shuffle runs this side anew, and the other now has partners only for these very rows.
+      shuffles = staysLarge && rows.rows() > smallRows() && Execution.isRepeatable(open);
       if (staysLarge && !shuffles && leftIsSmaller && join.residual().equals(Expr.Literal.TRUE)) {
         Plan.Join once = Joins.withDistinctRight(join, larger);
         Plan keys = seal.apply(placing.place(once.right(), false));

@@ -6,6 +6,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
+import winnow.query.exec.aggregate.AnyOrder;
 import winnow.query.exec.aggregate.Distincts;
 import winnow.query.exec.function.CallContext;
 import winnow.query.exec.function.Compiler;
@@ -59,12 +60,21 @@ public final class Execution implements AutoCloseable {
     return isRepeatable(plan) ? plan : new Plan.Shared(sharedIds.decrementAndGet(), plan);
   }
 
-  /** A limit or a window may break ties another way each time. */
-  private static boolean isRepeatable(Plan plan) {
-    return plan instanceof Plan.Shared
-        || (!(plan instanceof Plan.Limit || plan instanceof Plan.Window)
-            && plan.exprs().stream().noneMatch(Typing::isVolatile)
-            && plan.children().stream().allMatch(Execution::isRepeatable));
+  /**
+   * Whether a second run gives the same rows. A limit or a window may break ties another way each
+   * time.
+   */
+  public static boolean isRepeatable(Plan plan) {
+    return switch (plan) {
+      case Plan.Shared _ -> true;
+      case Plan.Limit _, Plan.Window _, Plan.Recursion _ -> false;
+      case Plan.Aggregate aggregate
+          when !AnyOrder.givesSameRows(aggregate.keys(), aggregate.calls()) ->
+          false;
+      default ->
+          plan.exprs().stream().noneMatch(Typing::isVolatile)
+              && plan.children().stream().allMatch(Execution::isRepeatable);
+    };
   }
 
   /**

@@ -138,6 +138,11 @@ public final class Typing {
     return Aggregates.plain(name, arguments);
   }
 
+  /** The value of a group whose rows cannot differ in it. */
+  public static AggregateCall onlyValue(Expr value) {
+    return Aggregates.plain(Aggregates.ONLY_VALUE, value);
+  }
+
   /** Whether an aggregate takes WITHIN GROUP. */
   public static boolean isOrderedSet(String name) {
     return Aggregates.isOrderedSet(name);

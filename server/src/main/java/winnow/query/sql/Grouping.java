@@ -99,7 +99,7 @@ final class Grouping {
       if (sets.stream().allMatch(set -> set.containsAll(scan.key()))) {
         for (Ref column : scan.variables()) {
           if (!keys.containsKey(column)) {
-            calls.add(variables.define(Typing.aggregate("any_value", column)));
+            calls.add(variables.define(Typing.onlyValue(column)));
             keys.put(column, calls.getLast().variable());
           }
         }

@@ -28,7 +28,11 @@ public final class Aggregates {
    */
   static final String MIXED_SUM = "sum of mixed scales";
 
-  private static final Set<String> OF_ANY_TYPE = Set.of("count", "any_value", "array_agg");
+  /** As {@code any_value}, where a group is known to have just one value to choose from. */
+  public static final String ONLY_VALUE = "only value";
+
+  private static final Set<String> OF_ANY_TYPE =
+      Set.of("count", "any_value", ONLY_VALUE, "array_agg");
   private static final Map<String, List<Signature>> SIGNATURES = signatures();
 
   private Aggregates() {}

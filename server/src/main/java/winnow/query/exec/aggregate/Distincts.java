@@ -67,7 +67,10 @@ public final class Distincts {
     }
     List<Expr> columns = Expr.refs(aggregate.types());
     List<AggregateCall> picks =
-        columns.stream().skip(keys).map(column -> Aggregates.plain("any_value", column)).toList();
+        columns.stream()
+            .skip(keys)
+            .map(column -> Aggregates.plain(Aggregates.ONLY_VALUE, column))
+            .toList();
     return new Plan.Aggregate(
         new Plan.Union(List.copyOf(branches)),
         List.copyOf(columns.subList(0, keys)),

@@ -123,7 +123,8 @@ final class OrderedSets {
   }
 
   private Expr pick(Expr value, Expr condition) {
-    picks.add(Aggregates.resolve("any_value", List.of(value), false, condition, List.of()));
+    picks.add(
+        Aggregates.resolve(Aggregates.ONLY_VALUE, List.of(value), false, condition, List.of()));
     return new Expr.Ref(keys + picks.size() - 1, value.type());
   }
 }

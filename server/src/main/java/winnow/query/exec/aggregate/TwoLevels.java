@@ -22,7 +22,7 @@ final class TwoLevels {
   private static final int MAX_PARTS = 4;
 
   private static final Set<String> OF_THEMSELVES =
-      Set.of("min", "max", "bool_and", "bool_or", "every", "any_value");
+      Set.of("min", "max", "bool_and", "bool_or", "every", "any_value", Aggregates.ONLY_VALUE);
   private static final Set<String> SUMMED = Set.of("count", "sum", "avg");
 
   private final List<AggregateCall> parts = new ArrayList<>();

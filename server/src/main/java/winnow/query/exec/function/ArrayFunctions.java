@@ -35,6 +35,7 @@ public final class ArrayFunctions {
           "single_row",
           "count",
           "any_value",
+          "only value",
           "lag",
           "lead",
           "first_value",

@@ -34,7 +34,7 @@ final class DependentKeys {
                       scan.variables().contains(column)
                           && !scan.key().contains(column)
                           && grouped.containsAll(scan.key()))) {
-        calls.add(new Def<>(key.variable(), Typing.aggregate("any_value", column)));
+        calls.add(new Def<>(key.variable(), Typing.onlyValue(column)));
       } else {
         keys.add(key);
       }

@@ -1,9 +1,8 @@
 package winnow.query.sql.rel;
 
 import java.util.List;
-import java.util.Set;
 import winnow.query.exec.Typing;
-import winnow.query.plan.AggregateCall;
+import winnow.query.exec.aggregate.AnyOrder;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 import winnow.query.plan.Plan.JoinKind;
@@ -11,9 +10,6 @@ import winnow.query.plan.SortKey;
 
 /** What is certain about a tree's rows. When in doubt, each answer is the cautious one. */
 public final class Facts {
-  private static final Set<String> EXACT_AGGREGATES =
-      Set.of("count", "sum", "avg", "min", "max", "bool_and", "bool_or", "every", "any_value");
-
   private Facts() {}
 
   /** Whether computing it twice gives the same rows, whatever order its inputs arrive in. */
@@ -22,16 +18,14 @@ public final class Facts {
       case Rel.Shared _ -> true;
       case Rel.Limit _, Rel.Window _, Rel.Recursion _ -> false;
       case Rel.Aggregate aggregate
-          when !aggregate.calls().stream().allMatch(call -> isExact(call.value())) ->
+          when !AnyOrder.givesSameRows(
+              aggregate.keys().stream().map(Rel.Def::value).toList(),
+              aggregate.calls().stream().map(Rel.Def::value).toList()) ->
           false;
       default ->
           rel.exprs().stream().noneMatch(Typing::isVolatile)
               && rel.inputs().stream().allMatch(Facts::isRepeatable);
     };
-  }
-
-  private static boolean isExact(AggregateCall call) {
-    return EXACT_AGGREGATES.contains(call.function()) && !call.type().kind().isFloat();
   }
 
   public static boolean isNeverNull(Expr expr, Rel rel) {

@@ -81,7 +81,7 @@ public final class RelVariables {
     }
     if (!rel.free().isEmpty()) {
       throw Tokens.unsupported(
-          "reading twice a correlated subquery that has a LIMIT, a window or random values");
+          "reading twice a correlated subquery whose rows could differ, as with a LIMIT, a window or random values,");
     }
     List<Ref> outputs = read.stream().map(Ref.class::cast).toList();
     return new Rel.Shared(fresh(Type.BOOL).index(), new Rel.Branch(rel, read), outputs);

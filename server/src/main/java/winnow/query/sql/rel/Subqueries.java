@@ -88,8 +88,7 @@ public final class Subqueries {
     if (subquery.equals(Rel.unit()) && !Typing.isVolatile(value)) {
       return value;
     }
-    List<Expr> found =
-        totals(subquery, guard, Typing.aggregate("count"), Typing.aggregate("any_value", value));
+    List<Expr> found = totals(subquery, guard, Typing.aggregate("count"), Typing.onlyValue(value));
     return Typing.call("single_row", found);
   }
 

@@ -11,6 +11,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
+import winnow.query.exec.aggregate.AnyOrder;
 import winnow.query.plan.AggregateCall;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Expr.Ref;
@@ -226,8 +227,7 @@ final class Unnesting {
         standIns.put(variable.index(), keys.getLast().variable());
         conditions.add(Exprs.same(keys.getLast().variable(), variable));
         if (variable.type().equalsMayDiffer()) {
-          // The subquery may tell 1 month from 30 days, and only their text does so here.
-          Expr text = Exprs.call("concat", variable);
+          Expr text = AnyOrder.spelling(variable);
           keys.add(variables.define(text));
           conditions.add(Exprs.call("=", keys.getLast().variable(), text));
         }
