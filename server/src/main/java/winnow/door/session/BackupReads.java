@@ -76,18 +76,24 @@ final class BackupReads {
     return rows;
   }
 
-  /** The {@link #COUNTS} of a table's rows in {@code [from, to)}, for each so many numbers. */
-  Batches counts(long id, long from, long to, long bucketSeqs) {
+  /**
+   * The {@link #COUNTS} of a table's rows in {@code [from, to)}, for each so many numbers.
+   *
+   * @param label what people call the table, in errors and in pg_stat_activity
+   */
+  Batches counts(long id, String label, long from, long to, long bucketSeqs) {
     String select = "_seq / " + bucketSeqs + ", count(*), count(*) FILTER (WHERE NOT _excluded)";
-    return raw(awaitWatermark(to), id, select, from, to, "GROUP BY 1 ORDER BY 1");
+    LedgerState state = awaitWatermark(to);
+    return raw(state, table(state, id, label), select, from, to, "GROUP BY 1 ORDER BY 1");
   }
 
   Result part(long id, long columns, long from, long to, long rows) {
     LedgerState state = awaitWatermark(to);
-    List<Field> fields = Procedures.firstFields(table(state, id), columns);
+    Table table = table(state, id, "a table");
+    List<Field> fields = Procedures.firstFields(table, columns);
     String names =
         fields.stream().map(f -> Identifiers.quote(f.name())).collect(Collectors.joining(","));
-    Batches raw = raw(state, id, names + ", _seq, _excluded", from, to, "ORDER BY _seq");
+    Batches raw = raw(state, table, names + ", _seq, _excluded", from, to, "ORDER BY _seq");
     List<Field> chunk = List.of(new Field("chunk", Type.BYTEA, true));
     return new Result.CopyOut(
         new CopyWriter(PartChunk.BINARY, chunk, ZoneOffset.UTC),
@@ -96,8 +102,9 @@ final class BackupReads {
   }
 
   /** One state gives the table's name, the plan and the rows. */
-  private Batches raw(LedgerState state, long id, String select, long from, long to, String rest) {
-    String name = table(state, id).name();
+  private Batches raw(
+      LedgerState state, Table table, String select, long from, long to, String rest) {
+    String name = table.name();
     Access access = session.access();
     access.require(state.catalog(), Privilege.SELECT, name);
     Restoration.requireNone(state.catalog());
@@ -117,11 +124,11 @@ final class BackupReads {
                 access::shown));
   }
 
-  private static Table table(LedgerState state, long id) {
+  private static Table table(LedgerState state, long id, String label) {
     Table table = state.catalog().table(id);
     if (table == null) {
       throw new WinnowException(
-          SqlState.UNDEFINED_TABLE, "a table was dropped during the backup", "Run it again.");
+          SqlState.UNDEFINED_TABLE, label + " was dropped during the backup", "Run it again.");
     }
     return table;
   }

@@ -65,8 +65,10 @@ final class Procedures {
       case "backup_begin/0" -> bytes(() -> CountedCut.FORMAT.seal(cut()));
       // The command of 0.4.0 begins with this one.
       case "backup_cut/0" -> bytes(() -> BackupCut.FORMAT.seal(cut().cut()));
-      case "backup_counts/4" ->
-          rows(BackupReads.COUNTS, () -> reads.counts(number(0), number(1), number(2), number(3)));
+      case "backup_counts/5" ->
+          rows(
+              BackupReads.COUNTS,
+              () -> reads.counts(number(0), text(1), number(2), number(3), number(4)));
       case "backup_stamps/2" -> bytes(() -> stamps(number(0), number(1)));
       case "backup_part/5" ->
           plain(() -> reads.part(number(0), number(1), number(2), number(3), number(4)));

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import winnow.base.row.Table;
+import winnow.base.value.Identifiers;
 import winnow.door.session.backup.BackupCut;
 import winnow.door.session.backup.CountedCut;
 import winnow.tools.files.BackupManifest.Part;
@@ -73,9 +74,10 @@ final class BackupPlan {
   }
 
   private static List<Span> count(Connection open, Span hole) throws SQLException {
+    String label = "raw." + Identifiers.quote(hole.table.name());
     return Client.query(
         open,
-        BackupCalls.of("backup_counts", hole.table.id(), hole.from, hole.to, BUCKET_SEQS),
+        BackupCalls.of("backup_counts", hole.table.id(), label, hole.from, hole.to, BUCKET_SEQS),
         row -> {
           long from = row.getLong(1) * BUCKET_SEQS;
           return new Span(hole.table, from, from + BUCKET_SEQS, row.getLong(2), row.getLong(3));
