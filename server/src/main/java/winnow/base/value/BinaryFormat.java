@@ -59,6 +59,14 @@ final class BinaryFormat {
     };
   }
 
+  /** Reads a date or a timestamp, also one that is out of range. */
+  static ValueReader anyTime(Kind kind) {
+    return kind == Kind.DATE
+        ? new FixedReader(kind, Integer.BYTES, MIN_DAY, MAX_DAY, EPOCH_DAY, BinaryFormat::anyDate)
+        : new FixedReader(
+            kind, Long.BYTES, MIN_MICROS, MAX_MICROS, EPOCH_MICROS, BinaryFormat::anyTimestamp);
+  }
+
   static ValueWriter writer(Type type) {
     return switch (type.kind()) {
       case BOOL -> (column, row, out) -> out.put((int) longAt(column, row));
@@ -103,22 +111,28 @@ final class BinaryFormat {
   }
 
   private static long readDate(long days) {
+    return inRange(anyDate(days), Times.MIN_DAY, Times.MAX_DAY, "date");
+  }
+
+  private static long readTimestamp(long micros) {
+    return anyTimestamp(inRange(micros, MIN_MICROS, MAX_MICROS, "timestamp"));
+  }
+
+  private static long anyDate(long days) {
     if (days == Integer.MAX_VALUE || days == Integer.MIN_VALUE) {
       return days > 0 ? Long.MAX_VALUE : Long.MIN_VALUE;
-    }
-    if (days < MIN_DAY || days > MAX_DAY) {
-      throw new WinnowException(ValueErrors.DATETIME_OVERFLOW, "date out of range");
     }
     return days + EPOCH_DAY;
   }
 
-  private static long readTimestamp(long micros) {
-    if (Times.isInfinite(micros)) {
-      return micros;
+  private static long anyTimestamp(long micros) {
+    return Times.isInfinite(micros) ? micros : micros + EPOCH_MICROS;
+  }
+
+  private static long inRange(long value, long least, long most, String what) {
+    if (!Times.isInfinite(value) && (value < least || value > most)) {
+      throw new WinnowException(ValueErrors.DATETIME_OVERFLOW, what + " out of range");
     }
-    if (micros < MIN_MICROS || micros > MAX_MICROS) {
-      throw new WinnowException(ValueErrors.DATETIME_OVERFLOW, "timestamp out of range");
-    }
-    return micros + EPOCH_MICROS;
+    return value;
   }
 }

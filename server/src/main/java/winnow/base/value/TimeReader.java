@@ -46,6 +46,7 @@ final class TimeReader extends LongReader {
 
   private final Type type;
   private final boolean exact;
+  private final boolean anyRange;
   private final Kind kind;
   private final ZoneId zone;
 
@@ -56,6 +57,15 @@ final class TimeReader extends LongReader {
   private int monthDays;
 
   TimeReader(Type type, ZoneId zone, boolean exact) {
+    this(type, zone, exact, false);
+  }
+
+  static TimeReader ofAnyRange(Type type) {
+    return new TimeReader(type, ZoneOffset.UTC, false, true);
+  }
+
+  private TimeReader(Type type, ZoneId zone, boolean exact, boolean anyRange) {
+    this.anyRange = anyRange;
     this.type = type;
     this.exact = exact;
     this.kind = type.kind();
@@ -263,7 +273,7 @@ final class TimeReader extends LongReader {
         LocalDate.of(
                 beforeChrist ? 1 - year : year, month(parts.group("month")), number(parts, "day"))
             .toEpochDay();
-    check(year != 0 && days >= Times.MIN_DAY && days <= Times.MAX_DAY);
+    check(year != 0 && (anyRange || (days >= Times.MIN_DAY && days <= Times.MAX_DAY)));
     long time = timeOfDay(parts);
     if (exact) {
       requireAllKept(parts, days, time, where);
@@ -272,7 +282,7 @@ final class TimeReader extends LongReader {
       return days;
     }
     long local = Math.addExact(Math.multiplyExact(days, Times.MICROS_PER_DAY), time);
-    check(local >= Times.MIN_MICROS && local < Times.MAX_MICROS);
+    check(anyRange || (local >= Times.MIN_MICROS && local < Times.MAX_MICROS));
     return inZone(local, where);
   }
 

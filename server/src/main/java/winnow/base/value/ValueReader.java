@@ -3,6 +3,7 @@ package winnow.base.value;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.UUID;
 import winnow.base.row.Column;
 import winnow.base.row.ColumnBuilder;
@@ -70,6 +71,19 @@ public interface ValueReader {
   /** As {@link #binary}, but refuses what would be rounded or cut, as a key must. */
   static ValueReader exactBinary(Type type) {
     return BinaryFormat.reader(type, true);
+  }
+
+  /**
+   * Reads back what was written of a stored value, with times in UTC. A column can hold values that
+   * no client could send in that form, so the limits on input do not apply.
+   */
+  static ValueReader stored(Type type, boolean binary) {
+    return switch (type.kind()) {
+      case TEXT, VARCHAR, CHAR -> binary(Type.BYTEA);
+      case DATE, TIMESTAMP, TIMESTAMPTZ ->
+          binary ? BinaryFormat.anyTime(type.kind()) : TimeReader.ofAnyRange(type);
+      default -> binary ? binary(type) : text(type, ZoneOffset.UTC);
+    };
   }
 
   /** A column of one value, read from text. */

@@ -68,6 +68,9 @@ final class CellConverter {
       return null;
     }
     BytesColumn values = copy(bytes, cells.columns[column], cells.rows);
+    if (target.isForSavedRows()) {
+      return values;
+    }
     boolean ascii = cells.ascii || Texts.check(values);
     if (type.precision() == Type.ANY) {
       return values;

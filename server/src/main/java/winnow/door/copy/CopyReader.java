@@ -217,7 +217,8 @@ public final class CopyReader implements Batches {
    */
   private void fill(long line) {
     if (end - start == capacity()) {
-      if (capacity() >= MAX_LINE_BYTES) {
+      // The text of a saved row at the limit can be a little more than twice as long.
+      if (capacity() >= (target.isForSavedRows() ? 2 : 1) * MAX_LINE_BYTES) {
         throw target.locate(lineTooLong(), line, null);
       }
       longRow.resize(capacity() * 2L);

@@ -29,6 +29,7 @@ public final class Target {
   private final int[] positions;
   private final boolean[] inKey;
   private final long overheadBytes;
+  private final boolean saved;
 
   /**
    * Looks the columns up.
@@ -37,6 +38,11 @@ public final class Target {
    * @param names none for all the table's columns
    */
   public Target(String verb, Table table, List<String> names) {
+    this(verb, table, names, false);
+  }
+
+  private Target(String verb, Table table, List<String> names, boolean saved) {
+    this.saved = saved;
     this.verb = verb;
     this.table = table;
     int width = table.fields().size();
@@ -79,7 +85,16 @@ public final class Target {
   }
 
   Target withColumns(List<String> names) {
-    return new Target(verb, table, names);
+    return new Target(verb, table, names, saved);
+  }
+
+  /** For a backup's rows. They have been stored once, so no limit on input may keep them out. */
+  public Target forSavedRows() {
+    return new Target(verb, table, names(), true);
+  }
+
+  boolean isForSavedRows() {
+    return saved;
   }
 
   public Table table() {
@@ -108,6 +123,9 @@ public final class Target {
   /** Reads values for the column at this position in the table. */
   ValueReader reader(int position, boolean binary, ZoneId zone) {
     Type type = table.fields().get(position).type();
+    if (saved) {
+      return ValueReader.stored(type, binary);
+    }
     if (inKey[position]) {
       return binary ? ValueReader.exactBinary(type) : ValueReader.exactText(type, zone);
     }
@@ -179,7 +197,7 @@ public final class Target {
       for (Column column : rows.columns()) {
         bytes += column instanceof BytesColumn values ? values.length(row) : Long.BYTES;
       }
-      if (bytes > MAX_ROW_BYTES) {
+      if (bytes > MAX_ROW_BYTES && !saved) {
         throw locate(tooLarge("row", MAX_ROW_BYTES), lines.applyAsLong(row), null);
       }
     }

@@ -2,7 +2,9 @@ package winnow.door.session;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -25,6 +27,8 @@ import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.RestorationCommand;
 import winnow.cluster.ledger.Timeline;
 import winnow.door.copy.ByteSource;
+import winnow.door.copy.CopyOptions;
+import winnow.door.copy.CopyReader;
 import winnow.door.copy.SourceStream;
 import winnow.door.copy.Target;
 import winnow.door.session.backup.BackupCut;
@@ -82,6 +86,7 @@ final class Procedures {
       case "restore_finish/3" -> answer(() -> finish(text(0), number(1), number(2)));
       case "restore_skip/1" -> answer(() -> skip(number(0)));
       case "restore_append/2" -> copyIn(source -> append(source, text(0), number(1)));
+      case "restore_text/2" -> copyIn(source -> appendText(source, text(0), number(1)));
       default ->
           throw new WinnowException(
               SqlState.UNDEFINED_FUNCTION,
@@ -194,6 +199,17 @@ final class Procedures {
         name,
         names(session.table(name), columns),
         target -> new PartRows(source, target, node.memory(), 0));
+  }
+
+  /** As {@link #append}, for a file of a release before 0.4.0. */
+  private long appendText(ByteSource source, String name, long columns) {
+    CopyOptions text = CopyOptions.of(Map.of());
+    return session.load(
+        "COPY",
+        name,
+        names(session.table(name), columns),
+        target ->
+            new CopyReader(source, target.forSavedRows(), text, ZoneOffset.UTC, node.memory()));
   }
 
   private static List<String> names(Table table, long columns) {

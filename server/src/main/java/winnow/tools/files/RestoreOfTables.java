@@ -117,12 +117,11 @@ final class RestoreOfTables {
   private void send(Connection open, Table table, Stored file, boolean hasNumbers)
       throws SQLException, IOException {
     InputStream rows = Files.newInputStream(folder.resolve(file.file()));
-    if (hasNumbers) {
-      BackupCalls.send(open, BackupCalls.of("restore_append", table.name(), file.columns()), rows);
-    } else {
-      String target = Schema.target(table, table.fields().subList(0, file.columns()));
-      BackupCalls.send(open, "COPY " + target + " FROM STDIN", new ZstdInputStream(rows));
-    }
+    BackupCalls.send(
+        open,
+        BackupCalls.of(
+            hasNumbers ? "restore_append" : "restore_text", table.name(), file.columns()),
+        hasNumbers ? rows : new ZstdInputStream(rows));
     sent.addAndGet(file.rows());
   }
 }

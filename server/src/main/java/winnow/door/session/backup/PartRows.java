@@ -29,7 +29,7 @@ public final class PartRows implements Batches {
   /** Leaves out the rows numbered below {@code fromSeq}. */
   public PartRows(ByteSource source, Target target, ClientMemory memory, long fromSeq) {
     this.part = new DataInputStream(new SourceStream(source));
-    this.target = target;
+    this.target = target.forSavedRows();
     this.memory = memory;
     this.fromSeq = fromSeq;
     claim = memory.writing().claim(0);
