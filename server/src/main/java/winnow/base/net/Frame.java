@@ -22,7 +22,7 @@ import winnow.base.wire.Codec;
  * @param tag names the class of a message or request
  */
 record Frame(Kind kind, long call, int tag, long cluster, int from, int to) {
-  static final byte VERSION = 4;
+  static final byte VERSION = 5;
 
   enum Kind {
     MESSAGE,

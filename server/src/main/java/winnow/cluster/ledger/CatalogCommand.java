@@ -17,6 +17,7 @@ public sealed interface CatalogCommand extends Command
         CatalogCommand.AddColumn,
         CatalogCommand.SetProperty,
         CatalogCommand.ReplaceProperty,
+        CatalogCommand.Require,
         RelationCommand,
         StagingCommand {
   /** The table's id is this entry's index. */
@@ -72,6 +73,15 @@ public sealed interface CatalogCommand extends Command
       return old != null && old.regionMatches(0, value, 0, sharedChars)
           ? state.with(state.catalog().withProperty(name, value))
           : state;
+    }
+  }
+
+  /** Changes nothing, and is rejected unless all the premises hold. */
+  record Require(List<Premise> premises) implements CatalogCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      Premise.require(premises, state.catalog());
+      return state;
     }
   }
 

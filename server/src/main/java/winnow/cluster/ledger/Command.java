@@ -1,5 +1,6 @@
 package winnow.cluster.ledger;
 
+import java.util.List;
 import winnow.base.wire.StoredAs;
 
 /**
@@ -15,7 +16,17 @@ public sealed interface Command
         OrderCommand,
         ShardCommand,
         TimelineCommand,
+        Command.Provided,
         Command.Restore {
+  /** A command that is rejected unless all the premises hold. */
+  record Provided(List<Premise> premises, Command command) implements Command {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      Premise.require(premises, state.catalog());
+      return Restoration.apply(command, state);
+    }
+  }
+
   /** One step of a restore. */
   @StoredAs("winnow.ledger.Restore")
   record Restore(RestorationCommand step) implements Command {

@@ -28,8 +28,13 @@ public record View(String name, String sql, List<Field> fields, Map<String, Sour
   public record Source(String name, List<String> columns) {}
 
   public static @Nullable View find(Catalog catalog, String name) {
-    String text = catalog.properties().get(PREFIX + name);
+    String text = text(catalog, name);
     return text == null ? null : decode(text);
+  }
+
+  /** Its stored form. */
+  static @Nullable String text(Catalog catalog, String name) {
+    return catalog.properties().get(PREFIX + name);
   }
 
   public static List<View> all(Catalog catalog) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.ChangeLog;
@@ -23,11 +24,16 @@ public record Access(Session.Login login, @Nullable Role known) {
   public record Granted(String relation, String role, String privilege) {}
 
   boolean has(Catalog catalog, Privilege privilege, String relation) {
+    return passes(catalog, own -> privilege.isHeld(catalog, own, relation));
+  }
+
+  /** Whether its role is still in this catalog and passes the test, or it needs no role. */
+  boolean passes(Catalog catalog, Predicate<Role> test) {
     Role own = Roles.find(catalog, login.user());
     if (login.proven() && (own == null || known == null || own.id() != known.id())) {
       return false;
     }
-    return own == null || privilege.isHeld(catalog, own, relation);
+    return own == null || test.test(own);
   }
 
   void require(Catalog catalog, Privilege privilege, String relation) {

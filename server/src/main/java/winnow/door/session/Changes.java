@@ -1,9 +1,12 @@
 package winnow.door.session;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Field;
@@ -18,6 +21,7 @@ import winnow.cluster.ledger.CatalogCommand.DropTable;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.CatalogCommit.Step;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Premise;
 import winnow.cluster.ledger.StagingCommand.Publish;
 
 /**
@@ -34,6 +38,7 @@ final class Changes implements AutoCloseable {
   private final List<Change> changes = new ArrayList<>();
   private final List<Table> staged = new ArrayList<>();
   private final Map<Long, Long> adopted = new HashMap<>();
+  private final Premises premises = new Premises();
   private @Nullable Catalog laidOver;
   private @Nullable Catalog overlay;
 
@@ -54,7 +59,7 @@ final class Changes implements AutoCloseable {
   }
 
   boolean isUsed() {
-    return !changes.isEmpty() || !staged.isEmpty();
+    return !changes.isEmpty() || !staged.isEmpty() || !premises.isEmpty();
   }
 
   /**
@@ -78,6 +83,27 @@ final class Changes implements AutoCloseable {
     laidOver = null;
   }
 
+  /** Notes what a statement has read, after its changes have been added. */
+  void relyOn(Collection<Premise> read) {
+    premises.add(read, changes.size());
+  }
+
+  /**
+   * That the tables which have the transaction's rows stay as the rows found them. One that it has
+   * made is its own, and one that it has altered has its premise already.
+   */
+  List<Premise> premisesOfRows(List<Table> written) {
+    if (written.isEmpty()) {
+      return List.of();
+    }
+    Set<Long> known = new HashSet<>(premises.tables());
+    staged.forEach(table -> known.add(table.id()));
+    return written.stream()
+        .filter(table -> !known.contains(table.id()))
+        .map(table -> Premise.table(table, false))
+        .toList();
+  }
+
   /** Another connection's table of the same name cannot stand in for one that has been altered. */
   private static Change insisting(Change change, long altered) {
     return change.step.command() instanceof Publish publish && publish.table() == altered
@@ -93,6 +119,7 @@ final class Changes implements AutoCloseable {
 
   void dropSince(int size) {
     changes.subList(size, changes.size()).clear();
+    premises.dropSince(size);
     laidOver = null;
   }
 
@@ -115,6 +142,7 @@ final class Changes implements AutoCloseable {
     // A state from before the last table was staged would lack it.
     boolean recent = staged.isEmpty() || real.index() >= staged.getLast().id();
     LedgerState state = recent ? real : node.ledger().state();
+    premises.check(state.catalog());
     for (Change change : changes) {
       try {
         if (change.step.command() instanceof AddColumn add
@@ -169,6 +197,14 @@ final class Changes implements AutoCloseable {
 
   List<Step> steps() {
     return changes.stream().map(Change::step).toList();
+  }
+
+  /** The entry that takes these steps, provided that all which the transaction read is still so. */
+  CatalogCommit commit(List<Step> steps, List<Table> written) {
+    List<Step> all = new ArrayList<>();
+    all.add(new Step(new CatalogCommand.Require(premises.all()), null));
+    all.addAll(steps);
+    return new CatalogCommit(all, written);
   }
 
   @Override

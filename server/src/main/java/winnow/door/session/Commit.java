@@ -143,7 +143,7 @@ final class Commit {
         String name = CatalogCommand.find(node.ledger().state(), table.id()).name();
         widened.add(new Table(table.id(), name, table.fields(), table.key()));
       }
-      propose(new CatalogCommit(first, widened));
+      propose(changes.commit(first, widened));
       visible = anyPublished(written);
     }
     return rest;
@@ -171,7 +171,7 @@ final class Commit {
    * need a watermark that tells before from after, one row in a table of its own makes it.
    */
   private long finish(List<Step> steps, Map<Table, List<Chunk>> tables, List<Table> written) {
-    CatalogCommit commit = new CatalogCommit(steps, written);
+    CatalogCommit commit = changes.commit(steps, written);
     if (!tables.isEmpty()) {
       return writer.writeAtOnce(tables, List.of(), true, commit);
     }
@@ -184,7 +184,7 @@ final class Commit {
     List<Step> all = new ArrayList<>(steps);
     all.add(new Step(new CatalogCommand.DropTable(marker.id()), null));
     RowWrite.Part row = RowWrite.Part.of(marker, Batch.of(LongColumn.of(0)));
-    return writer.writeAtOnce(Map.of(), List.of(row), true, new CatalogCommit(all, written));
+    return writer.writeAtOnce(Map.of(), List.of(row), true, changes.commit(all, written));
   }
 
   private void propose(CatalogCommit commit) {

@@ -1,9 +1,12 @@
 package winnow.door.session;
 
+import java.util.List;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.MemberCommand;
@@ -27,7 +30,7 @@ final class Definitions {
     edit = CatalogEdit.of(session);
     state = edit.state();
     relations = new RelationDefinitions(node, edit);
-    roles = new RoleDefinitions(edit);
+    roles = new RoleDefinitions(node, edit);
   }
 
   /** Returns the statement's tag. */
@@ -39,6 +42,12 @@ final class Definitions {
     if (!ownPassword) {
       session.requireWriter(Right.ADMIN, "change tables, roles or the cluster");
     }
+    // The checks above saw this node's newest state, and the premise is taken from an earlier one.
+    if (!session.access().passes(state.catalog(), own -> ownPassword || own.may(Right.ADMIN))) {
+      throw new WinnowException(
+          CatalogCommit.CONFLICT, "another connection changed this one's role", "Try again.");
+    }
+    roles.relyOn(session.user());
     return apply(statement);
   }
 
@@ -66,16 +75,17 @@ final class Definitions {
   }
 
   private String logged(Statement.Logged statement) {
-    if (statement.change() instanceof Statement.CreateTableAs) {
-      // Its query must see these rows, and storing them later would commit half of the statement.
-      session.transaction().storeIfImplicit();
-      return new Definitions(node, session).applyAndLog(statement);
+    // Its query must see these rows, and storing them later would commit half of the statement.
+    if (statement.change() instanceof Statement.CreateTableAs create
+        && relations.storeRowsThatItReads(create)) {
+      return new Definitions(node, session).run(statement);
     }
     return applyAndLog(statement);
   }
 
   private String applyAndLog(Statement.Logged statement) {
     int before = edit.changes().size();
+    edit.premises().addAll(session.transaction().premisesOfRows());
     String tag = apply(statement.change());
     if (edit.changes().size() == before) {
       // It may have found its work done by another connection that is not acknowledged yet.
@@ -87,23 +97,29 @@ final class Definitions {
               "",
               null);
     }
+    edit.changes().relyOn(edit.premises());
     return tag;
   }
 
   private String createSubscription(Statement.CreateSubscription create) {
     String name = create.name();
+    relyOnSubscription(name, false);
     if (hasSubscription(name)) {
       throw new WinnowException(
           SqlState.DUPLICATE_OBJECT, "subscription \"" + name + "\" already exists");
     }
     Target target = session.target("MESSAGE", create.table(), create.columns());
-    String group = "winnow-%x-%d-%s".formatted(state.cluster().id(), state.index(), name);
+    edit.relyOnRelation(create.table());
+    String group =
+        "winnow-%x-%d-%s".formatted(state.cluster().id(), CatalogEdit.uniqueNumber(node), name);
     Subscription subscription =
         Subscription.admitted(node, create, group, target, session.variables());
     Statement.CreateTable rejected = subscription.rejectedTableDefinition();
     Table existing = edit.catalog().tables().get(rejected.name());
     if (existing == null || !existing.fields().equals(rejected.fields())) {
       relations.createTable(rejected);
+    } else {
+      edit.relyOnRelation(rejected.name());
     }
     edit.changes().add(subscription.store(), name, null);
     return "CREATE SUBSCRIPTION";
@@ -111,6 +127,7 @@ final class Definitions {
 
   private String dropSubscription(Statement.DropSubscription drop) {
     String name = drop.name();
+    relyOnSubscription(name, drop.ifExists());
     if (hasSubscription(name)) {
       edit.changes().add(Subscription.remove(name), name, null);
     } else {
@@ -120,6 +137,15 @@ final class Definitions {
           "subscription \"" + name + "\" does not exist");
     }
     return "DROP SUBSCRIPTION";
+  }
+
+  private void relyOnSubscription(String name, boolean orDropped) {
+    String subject = "subscription \"" + name + "\"";
+    if (orDropped) {
+      edit.relyOnProperty(subject, Subscription.PREFIX + name, null);
+    } else {
+      edit.relyOnProperty(subject, Subscription.PREFIX + name);
+    }
   }
 
   private boolean hasSubscription(String name) {
@@ -155,7 +181,8 @@ final class Definitions {
 
   private String alterCluster(MemberCommand command) {
     session.transaction().refuseBlock("ALTER CLUSTER");
-    WinnowException.await(node.ledger().propose(command));
+    WinnowException.await(
+        node.ledger().propose(new Command.Provided(List.copyOf(edit.premises()), command)));
     return "ALTER CLUSTER";
   }
 }

@@ -40,11 +40,21 @@ record RelationDefinitions(Sessions node, CatalogEdit edit) {
 
   private boolean isFree(String name, boolean ifNotExists) {
     boolean free = Relations.fields(edit.catalog(), name) == null;
+    // The command that takes a free name checks it again.
     if (!free) {
+      edit.relyOnRelation(name);
       edit.skipOrFail(
           ifNotExists, SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
     }
     return free;
+  }
+
+  /** See {@link SessionQuery#storeRowsThatItReads}. */
+  boolean storeRowsThatItReads(Statement.CreateTableAs create) {
+    return create.withData()
+        && !edit.session().transaction().written().isEmpty()
+        && Relations.fields(edit.catalog(), create.name()) == null
+        && new SessionQuery(node, edit.session(), create.query(), List.of()).storeRowsThatItReads();
   }
 
   String createTableAs(Statement.CreateTableAs create) {
@@ -53,6 +63,7 @@ record RelationDefinitions(Sessions node, CatalogEdit edit) {
     if (!isFree(create.name(), create.ifNotExists())) {
       return "CREATE TABLE AS";
     }
+    query.relations().forEach(edit::relyOnRelation);
     createTable(TableShapes.table(create, query.fields()));
     if (!create.withData()) {
       return "CREATE TABLE AS";
@@ -78,7 +89,9 @@ record RelationDefinitions(Sessions node, CatalogEdit edit) {
           SqlState.SYNTAX_ERROR, "CREATE VIEW specifies more column names than columns");
     } else if (create.replace()) {
       requireKind(create.name(), true);
+      edit.relyOnRelation(create.name());
     }
+    query.relations().forEach(edit::relyOnRelation);
     List<Field> fields = new ArrayList<>(query.fields());
     for (int i = 0; i < create.columns().size(); i++) {
       fields.set(i, new Field(create.columns().get(i), fields.get(i).type(), false));
@@ -100,6 +113,7 @@ record RelationDefinitions(Sessions node, CatalogEdit edit) {
   }
 
   String drop(Statement.DropRelations drop) {
+    drop.names().forEach(drop.ifExists() ? edit::relyOnRelationOrItsDrop : edit::relyOnRelation);
     List<String> names =
         drop.names().stream().filter(name -> exists(name, drop.views(), drop.ifExists())).toList();
     names.forEach(name -> requireKind(name, drop.views()));
@@ -111,6 +125,7 @@ record RelationDefinitions(Sessions node, CatalogEdit edit) {
   private void drop(String name, Statement.DropRelations drop) {
     for (View reader : View.reading(edit.catalog(), name)) {
       if (drop.cascade() || drop.names().contains(reader.name())) {
+        edit.relyOnRelationOrItsDrop(reader.name());
         drop(reader.name(), drop);
       }
     }
@@ -128,6 +143,7 @@ record RelationDefinitions(Sessions node, CatalogEdit edit) {
 
   String rename(Statement.Rename rename) {
     String name = rename.relation();
+    edit.relyOnRelation(name);
     if (exists(name, rename.view(), rename.ifExists())) {
       refuseIfFed(name);
       if (rename.view()) {
@@ -145,6 +161,7 @@ record RelationDefinitions(Sessions node, CatalogEdit edit) {
 
   String addColumns(Statement.AddColumns add) {
     SqlState exists = SqlState.DUPLICATE_COLUMN;
+    edit.relyOnRelation(add.table());
     if (!exists(add.table(), false, add.ifExists())) {
       return "ALTER TABLE";
     }
@@ -170,6 +187,7 @@ record RelationDefinitions(Sessions node, CatalogEdit edit) {
 
   String addIndex(Statement.AddIndex add) {
     boolean key = !add.key().isEmpty();
+    edit.relyOnRelation(add.table());
     Table table = edit.catalog().tables().get(add.table());
     if (table == null
         || !FlywayHistory.is(table.fields())
@@ -212,6 +230,7 @@ record RelationDefinitions(Sessions node, CatalogEdit edit) {
   }
 
   private void refuseIfFed(String table) {
+    edit.relyOnProperties("the subscriptions", Subscription.PREFIX);
     for (Subscription subscription : Subscription.all(edit.catalog())) {
       if (table.equals(subscription.table()) || table.equals(subscription.rejectedTable())) {
         throw new WinnowException(

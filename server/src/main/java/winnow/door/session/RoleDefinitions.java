@@ -7,6 +7,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Catalog;
@@ -18,7 +19,7 @@ import winnow.door.session.Roles.Role;
 import winnow.door.session.syntax.Statement;
 
 /** The statements that make, change and drop roles and their rights. Each returns its tag. */
-record RoleDefinitions(CatalogEdit edit) {
+record RoleDefinitions(Sessions node, CatalogEdit edit) {
 
   String createRole(Statement.CreateRole create) {
     String name = create.name();
@@ -27,8 +28,9 @@ record RoleDefinitions(CatalogEdit edit) {
         || name.equals(Privilege.EVERYONE)) {
       throw new WinnowException(SqlState.DUPLICATE_OBJECT, "role \"" + name + "\" already exists");
     }
-    Role role = new Role(name, edit.state().index(), Set.of());
-    add(role.storePassword(create.password()));
+    relyOn(name);
+    Role role = new Role(name, CatalogEdit.uniqueNumber(node), Set.of());
+    add(role, role.storePassword(create.password()));
     join(role, create.rights(), true);
     return "CREATE ROLE";
   }
@@ -36,7 +38,7 @@ record RoleDefinitions(CatalogEdit edit) {
   String setPassword(Statement.SetPassword set) {
     Role role = role(set.name());
     refuseLockout(role, set.password() == null);
-    add(role.storePassword(set.password()));
+    add(role, role.storePassword(set.password()));
     return "ALTER ROLE";
   }
 
@@ -44,13 +46,14 @@ record RoleDefinitions(CatalogEdit edit) {
     Role role = role(set.role());
     String variable = set.variable();
     if (variable == null) {
+      edit.relyOnProperties(subject(role.name()), role.settingsPrefix());
       reset(role);
     } else {
       String value =
           set.value() == null
               ? null
               : new Variables(role.name(), false, Map.of(variable, set.value())).get(variable);
-      add(role.storeSetting(variable, value));
+      add(role, role.storeSetting(variable, value));
     }
     return "ALTER ROLE";
   }
@@ -58,24 +61,32 @@ record RoleDefinitions(CatalogEdit edit) {
   private void reset(Role role) {
     Roles.settings(edit.catalog(), role.name())
         .keySet()
-        .forEach(variable -> add(role.storeSetting(variable, null)));
+        .forEach(variable -> add(role, role.storeSetting(variable, null)));
   }
 
-  /** A role's grants and memberships go with it. */
+  /**
+   * A role's grants and memberships go with it. One that is made meanwhile names the role by its
+   * id, and so means nothing afterwards.
+   */
   String dropRoles(Statement.DropRoles drop) {
     for (String name : drop.names()) {
       Catalog catalog = edit.catalog();
       Role role = Roles.find(catalog, name);
+      if (drop.ifExists()) {
+        edit.relyOnProperty(subject(name), Roles.property(name), null);
+      } else {
+        relyOn(name);
+      }
       if (role == null) {
         edit.skipOrFail(drop.ifExists(), SqlState.UNDEFINED_OBJECT, noRole(name));
         continue;
       }
       refuseLockout(role, true);
       reset(role);
-      Roles.groupsOf(catalog, role).forEach(group -> add(role.storeGroup(group, false)));
+      Roles.groupsOf(catalog, role).forEach(group -> add(role, role.storeGroup(group, false)));
       Roles.all(catalog).stream()
           .filter(other -> other.isIn(name))
-          .forEach(member -> add(member.storeGroup(role, false)));
+          .forEach(member -> add(member, member.storeGroup(role, false)));
       List<String> grants =
           Arrays.stream(Privilege.values()).map(each -> each.grantTo(role)).toList();
       for (String relation : Relations.names(catalog)) {
@@ -87,8 +98,8 @@ record RoleDefinitions(CatalogEdit edit) {
                   SqlState.UNDEFINED_TABLE);
         }
       }
-      add(role.remove());
-      add(role.storePassword(null));
+      add(role, role.remove());
+      add(role, role.storePassword(null));
     }
     return "DROP ROLE";
   }
@@ -111,7 +122,12 @@ record RoleDefinitions(CatalogEdit edit) {
               new SqlState("0LP01"),
               "role \"%s\" is a member of role \"%s\"".formatted(name, role.name()));
         }
-        add(role.storeGroup(group, granted));
+        if (granted) {
+          // Two grants must not close a circle between them.
+          Stream.concat(Stream.of(group), group.groups().stream())
+              .forEach(above -> edit.relyOnProperties(subject(above.name()), above.groupsPrefix()));
+        }
+        add(role, role.storeGroup(group, granted));
       } else if (granted) {
         rights.add(right);
       } else {
@@ -119,7 +135,7 @@ record RoleDefinitions(CatalogEdit edit) {
       }
     }
     refuseLockout(role, !rights.contains(Right.ADMIN));
-    add(new Role(role.name(), role.id(), rights).store());
+    add(role, new Role(role.name(), role.id(), rights).store());
   }
 
   String grantOn(Statement.GrantOn grant) {
@@ -132,11 +148,19 @@ record RoleDefinitions(CatalogEdit edit) {
     for (String relation :
         grant.relations() == null ? Relations.names(catalog) : grant.relations()) {
       Relations.require(catalog, relation);
+      edit.relyOnRelation(relation);
       List<String> texts = new ArrayList<>();
       for (Privilege privilege : privileges(grant, relation, catalog)) {
         roles.forEach(role -> texts.add(privilege.grantTo(role)));
         if (grant.roles().contains(Privilege.EVERYONE)) {
           texts.add(privilege.grantTo(null));
+        }
+      }
+      for (String text : texts) {
+        // A grant that changes nothing must not undo a later REVOKE.
+        String property = Relations.grantPrefix(relation) + text;
+        if (grant.granted() && catalog.properties().containsKey(property)) {
+          edit.relyOnProperty("the grants on \"" + relation + "\"", property);
         }
       }
       edit.changes()
@@ -178,11 +202,21 @@ record RoleDefinitions(CatalogEdit edit) {
     }
   }
 
-  private void add(CatalogCommand.SetProperty property) {
-    edit.changes().add(property, property.name(), null);
+  private void add(Role role, CatalogCommand.SetProperty property) {
+    edit.set(subject(role.name()), property);
+  }
+
+  /** Relies on which role has the name, if any, and on its own rights. */
+  void relyOn(String name) {
+    edit.relyOnProperty(subject(name), Roles.property(name));
+  }
+
+  private static String subject(String role) {
+    return "role \"" + role + "\"";
   }
 
   private Role role(String name) {
+    relyOn(name);
     Role role = Roles.find(edit.catalog(), name);
     if (role == null) {
       throw new WinnowException(SqlState.UNDEFINED_OBJECT, noRole(name));

@@ -23,8 +23,11 @@ import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommand.SetProperty;
+import winnow.cluster.ledger.CatalogCommit;
+import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Premise;
 import winnow.cluster.ledger.Relations;
 
 /**
@@ -74,13 +77,22 @@ public final class Roles {
       return id + "/\"" + name.replace("\"", "\"\"") + "\"/";
     }
 
+    /** What the names of the properties that hold its groups begin with. */
+    String groupsPrefix() {
+      return MEMBER + key();
+    }
+
+    String settingsPrefix() {
+      return SETTING + key();
+    }
+
     SetProperty storeGroup(Role group, boolean member) {
-      return new SetProperty(MEMBER + key() + group.name, member ? Long.toString(group.id) : null);
+      return new SetProperty(groupsPrefix() + group.name, member ? Long.toString(group.id) : null);
     }
 
     /** Null removes the setting. */
     SetProperty storeSetting(String variable, @Nullable String value) {
-      return new SetProperty(SETTING + key() + variable, value);
+      return new SetProperty(settingsPrefix() + variable, value);
     }
 
     /** Its own name, and those of its groups. */
@@ -125,9 +137,24 @@ public final class Roles {
     if (list(ledger.state().catalog()).isEmpty()
         && list(WinnowException.await(ledger.read()).catalog()).isEmpty()) {
       Role admin = new Role(FIRST_ADMIN, 0, EnumSet.of(Right.ADMIN));
-      WinnowException.await(ledger.propose(admin.storePassword(password)));
-      WinnowException.await(ledger.propose(admin.store()));
+      List<Premise> noRoles =
+          List.of(Premise.properties("the roles", LedgerState.EMPTY.catalog(), PREFIX));
+      try {
+        for (SetProperty step : List.of(admin.storePassword(password), admin.store())) {
+          WinnowException.await(ledger.propose(new Command.Provided(noRoles, step)));
+        }
+      } catch (WinnowException failure) {
+        // Otherwise another node was first, and its admin may have a new password by now.
+        if (!failure.state().equals(CatalogCommit.CONFLICT)) {
+          throw failure;
+        }
+      }
     }
+  }
+
+  /** The name of the property that holds a role. */
+  static String property(String role) {
+    return PREFIX + role;
   }
 
   /** Each role's rights, separated by commas. */
@@ -146,13 +173,13 @@ public final class Roles {
   /** What ALTER ROLE ... SET gave a user, by lower-case name. */
   public static Map<String, String> settings(Catalog catalog, String user) {
     Role role = alone(catalog, user);
-    return role == null ? Map.of() : under(catalog, SETTING + role.key());
+    return role == null ? Map.of() : under(catalog, role.settingsPrefix());
   }
 
   /** The roles that were granted to this one itself. */
   static List<Role> groupsOf(Catalog catalog, Role member) {
     List<Role> groups = new ArrayList<>();
-    under(catalog, MEMBER + member.key())
+    under(catalog, member.groupsPrefix())
         .forEach(
             (name, id) -> {
               Role group = alone(catalog, name);

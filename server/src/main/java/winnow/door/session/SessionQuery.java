@@ -51,15 +51,20 @@ public final class SessionQuery {
     return plan.fields();
   }
 
-  /**
-   * Runs a whole statement's query, which sees what an implicit transaction wrote before it. That
-   * divides the transaction, so a query of other tables leaves it as it is.
-   */
+  /** Runs a whole statement's query, which sees what an implicit transaction wrote before it. */
   Batches start(List<Argument> arguments) {
-    if (plan.needsWatermark() && (plan.tables().isEmpty() || readsOwnRows())) {
-      session.transaction().storeIfImplicit();
-    }
+    storeRowsThatItReads();
     return run(arguments);
+  }
+
+  /**
+   * Commits an implicit transaction so far, if the query must see its rows, and says whether it
+   * did. That divides the transaction, so a query of other tables leaves it as it is.
+   */
+  boolean storeRowsThatItReads() {
+    return plan.needsWatermark()
+        && (plan.tables().isEmpty() || readsOwnRows())
+        && session.transaction().storeIfImplicit();
   }
 
   /**

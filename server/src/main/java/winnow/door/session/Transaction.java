@@ -3,6 +3,7 @@ package winnow.door.session;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -15,6 +16,7 @@ import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Premise;
 import winnow.door.session.syntax.Statement;
 import winnow.rows.ingest.RowWrite;
 
@@ -68,6 +70,11 @@ final class Transaction {
   /** The ids of the tables to which its finished statements have added rows. */
   Set<Long> written() {
     return rows == null ? Set.of() : rows.written();
+  }
+
+  /** See {@link Changes#premisesOfRows}. */
+  List<Premise> premisesOfRows() {
+    return rows == null ? List.of() : changes.premisesOfRows(rows.writtenTables());
   }
 
   /** One more than the last sequence number of this session's acknowledged rows. May wait. */
@@ -206,12 +213,14 @@ final class Transaction {
     }
   }
 
-  /** Stores what an implicit transaction has written so far, so that its next read shows it. */
-  void storeIfImplicit() {
-    if (status == Session.Status.IDLE && !written().isEmpty()) {
+  /** Stores what an implicit transaction has written so far, and says whether there was any. */
+  boolean storeIfImplicit() {
+    boolean any = status == Session.Status.IDLE && !written().isEmpty();
+    if (any) {
       store();
       storedForRead = true;
     }
+    return any;
   }
 
   void requireBlock(String what) {
@@ -297,6 +306,9 @@ final class Transaction {
     }
     try {
       pipelined.settle();
+      if (changes.size() > 0) {
+        changes.relyOn(premisesOfRows());
+      }
       RowCommit writer = new RowCommit(node, session.id(), rows, permit());
       long endSeq = new Commit(node, changes, rows, writer).run(status != Session.Status.IDLE);
       acknowledged = Math.max(acknowledged, endSeq);
@@ -305,12 +317,11 @@ final class Transaction {
     }
   }
 
-  /** Changes are checked by their own commit, against the tables as they will be. */
   private RowWrite.Permit permit() {
     if (rows == null) {
       return RowWrite.Permit.ALWAYS;
     }
-    List<Table> tables = changes.size() > 0 ? List.of() : rows.writtenTables();
+    List<Table> tables = changes.size() > 0 ? asTheyAre(rows.written()) : rows.writtenTables();
     Consumer<Catalog> rights = session.writeCheck(rows.writtenTables());
     return new RowWrite.Permit(
         session.user(),
@@ -319,6 +330,16 @@ final class Transaction {
           tables.forEach(table -> CatalogCommit.requireUnchanged(catalog, table));
           rights.accept(catalog);
         });
+  }
+
+  /** Without the transaction's changes, whose premises vouch for the tables until now. */
+  private List<Table> asTheyAre(Set<Long> tables) {
+    Catalog catalog = node.ledger().state().catalog().published();
+    return tables.stream()
+        .filter(id -> !changes.drops(id))
+        .map(catalog::table)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   private void discard() {

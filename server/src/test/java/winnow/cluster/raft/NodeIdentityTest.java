@@ -5,28 +5,28 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.base.host.Disk;
 import winnow.base.host.LocalDisk;
 import winnow.base.wire.Envelope;
 
 class NodeIdentityTest {
-  /** What releases 0.1.0 to 0.3.0 open before any other file. */
-  private static final Envelope<NodeIdentity> EARLIER =
-      new Envelope<>("node papers", 1, NodeIdentity.class);
-
   private static final List<String> FILES = List.of("ledger/papers", "ledger/papers.spare");
 
-  @Test
-  void aFolderIsClosedToEarlierReleasesAsSoonAsThisOneLooksAtIt(@TempDir Path folder) {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aFolderIsClosedToEarlierReleasesAsSoonAsThisOneLooksAtIt(int version, @TempDir Path folder) {
+    // What those releases open before any other file.
+    Envelope<NodeIdentity> earlier = new Envelope<>("node papers", version, NodeIdentity.class);
     Disk disk = new LocalDisk(folder);
-    FILES.forEach(file -> disk.replace(file, EARLIER.seal(NodeIdentity.blank(7))));
+    FILES.forEach(file -> disk.replace(file, earlier.seal(NodeIdentity.blank(7))));
 
     assertThat(NodeIdentity.load(disk).identity()).isEqualTo(7);
     for (String file : FILES) {
-      assertThatThrownBy(() -> EARLIER.open(disk.readAll(file)))
-          .hasMessageContaining("has format version 2");
+      assertThatThrownBy(() -> earlier.open(disk.readAll(file)))
+          .hasMessageContaining("has format version 3");
     }
     assertThat(NodeIdentity.load(disk).identity()).isEqualTo(7);
   }

@@ -84,7 +84,7 @@ class SecurityTest {
     try (Connection old = node.connect("user=r&password=old")) {
       run(old, "BEGIN", "ALTER ROLE r PASSWORD 'mine'");
       run(admin, "DROP ROLE r", "CREATE ROLE r PASSWORD 'new' IN ROLE reader");
-      run(old, "COMMIT");
+      refused("40001", old, "COMMIT");
       refused("42501", old, "TABLE t");
       refused("42501", old, "ALTER ROLE r PASSWORD 'mine'");
     }

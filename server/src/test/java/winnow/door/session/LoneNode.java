@@ -14,6 +14,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
@@ -125,6 +126,15 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
   public Connection connect(String options) throws SQLException {
     return DriverManager.getConnection(
         "jdbc:postgresql://127.0.0.1:" + port() + "/winnow?user=winnow&" + options);
+  }
+
+  /** Lets CREATE SUBSCRIPTION succeed, with no look at a broker. */
+  public void admitSubscriptions() {
+    network.identify(1, self(), _ -> Optional.empty());
+    network.serve(
+        Subscription.Admit.class,
+        Runnable::run,
+        (_, admit) -> CompletableFuture.completedFuture(admit.subscription()));
   }
 
   /** Every written row as its values' texts, joined by bars. */

@@ -129,6 +129,25 @@ class TransactionTest {
   }
 
   @Test
+  void aTableMadeFromOtherTablesDoesNotCommitWhatCameBeforeIt() {
+    refused(
+        "42P01",
+        db,
+        """
+        CREATE TABLE source (k int PRIMARY KEY); INSERT INTO t VALUES (1); DROP TABLE stage;
+        CREATE TABLE stage (PRIMARY KEY (k)) AS TABLE source; TABLE missing
+        """);
+    assertThat(node.state().catalog().published().tables()).containsOnlyKeys("t", "stage");
+    assertThat(node.rows()).isEmpty();
+  }
+
+  @Test
+  void aTableMadeFromTheRowsOfItsQueryStringHasThem() throws SQLException {
+    run(db, "INSERT INTO t VALUES (1); CREATE TABLE u (PRIMARY KEY (k)) AS TABLE t");
+    assertThat(node.rows()).containsExactly("1", "1");
+  }
+
+  @Test
   void aReadOfOtherTablesDoesNotDivideAQueryString() {
     refused(
         "22P02",
