@@ -12,6 +12,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
@@ -180,14 +181,15 @@ final class RaftAppender extends LogAppenderBase {
   }
 
   private void install(SnapshotInfo snapshot) throws IOException {
-    if (machine.snapshots().readIfWhole(new LogEnd(snapshot.getTerm(), snapshot.getIndex()))
-        == null) {
-      throw new RaftLogIOException("the snapshot is damaged");
-    }
+    // Ratis would send this leader's latest voters, which the follower's log does not have yet.
+    LogEntryProto voters =
+        machine.snapshots().configurationAt(new LogEnd(snapshot.getTerm(), snapshot.getIndex()));
     FollowerInfo follower = getFollower();
     for (InstallSnapshotRequestProto chunk :
         newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
-      InstallSnapshotReplyProto reply = rpc.installSnapshot(chunk);
+      InstallSnapshotReplyProto reply =
+          rpc.installSnapshot(
+              chunk.toBuilder().setLastRaftConfigurationLogEntryProto(voters).build());
       noteAnswer();
       if (reply.getResult() == InstallSnapshotResult.ALREADY_INSTALLED) {
         break;

@@ -2,16 +2,20 @@ package winnow.cluster.raft;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.server.protocol.RaftServerProtocol;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /**
@@ -24,9 +28,7 @@ final class RaftCalls {
   private final Ballots ballots;
   private final VoteRequests votes;
   private final LogMachine machine;
-
-  /** The leader's term and call id of the latest append. */
-  private LogEnd latestAppend = LogEnd.EMPTY;
+  private final LoggedVoters logged;
 
   RaftCalls(RaftServer.Division division, Ballots ballots, VoteRequests votes, LogMachine machine) {
     this.division = division;
@@ -34,6 +36,7 @@ final class RaftCalls {
     this.ballots = ballots;
     this.votes = votes;
     this.machine = machine;
+    logged = new LoggedVoters(division, machine);
   }
 
   byte[] answer(RaftCall call) throws IOException {
@@ -50,15 +53,66 @@ final class RaftCalls {
     return reply.toByteArray();
   }
 
-  private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
-    // Ratis forgets any configuration after the first entry it is sent, even by a late repeat.
-    LogEnd call = new LogEnd(request.getLeaderTerm(), request.getServerRequest().getCallId());
-    if (call.term() == latestAppend.term() && latestAppend.reaches(call)) {
-      throw new IOException("a later append has overtaken this one");
+  private AppendEntriesReplyProto append(AppendEntriesRequestProto sent) throws IOException {
+    AppendEntriesRequestProto request = withoutKnownEntries(sent);
+    boolean configures =
+        request.getEntriesList().stream().anyMatch(LogEntryProto::hasConfigurationEntry);
+    boolean cuts =
+        request.getEntriesCount() > 0
+            && request.getEntries(0).getIndex() < division.getRaftLog().getNextIndex();
+    try {
+      return awaitDurable(configures ? offerTwice(request) : offer(request));
+    } finally {
+      if (configures || cuts) {
+        logged.check();
+      }
     }
-    latestAppend = call.reaches(latestAppend) ? call : latestAppend;
-    CompletableFuture<AppendEntriesReplyProto> reply =
-        ((RaftServerAsynchronousProtocol) division).appendEntriesAsync(request);
+  }
+
+  /** Ratis forgets every configuration from the first entry that it is sent, even by a repeat. */
+  private AppendEntriesRequestProto withoutKnownEntries(AppendEntriesRequestProto request) {
+    List<LogEntryProto> entries = request.getEntriesList();
+    int known = 0;
+    while (known < entries.size() && has(TermIndex.valueOf(entries.get(known)))) {
+      known++;
+    }
+    return known == 0
+        ? request
+        : request.toBuilder()
+            .setPreviousLog(TermIndex.valueOf(entries.get(known - 1)).toProto())
+            .clearEntries()
+            .addAllEntries(entries.subList(known, entries.size()))
+            .build();
+  }
+
+  private boolean has(TermIndex entry) {
+    return division.getRaftLog().contains(entry);
+  }
+
+  /**
+   * Ratis takes up an append's configurations first. If it then cuts its log, it forgets all from
+   * the cut on, the new ones too. The repeat finds nothing to cut or write, and brings them back.
+   * No election can begin in between, and neither offer commits, or the repeat would be refused.
+   */
+  private CompletableFuture<AppendEntriesReplyProto> offerTwice(AppendEntriesRequestProto sent)
+      throws IOException {
+    AppendEntriesRequestProto request = sent.toBuilder().setLeaderCommit(-1).build();
+    synchronized (division) {
+      // In another role Ratis would wait for a thread that needs this lock.
+      if (!division.getInfo().isFollower()) {
+        throw new IOException("this voter follows only after a heartbeat");
+      }
+      return offer(request).thenCombine(offer(request), (first, _) -> first);
+    }
+  }
+
+  private CompletableFuture<AppendEntriesReplyProto> offer(AppendEntriesRequestProto request)
+      throws IOException {
+    return ((RaftServerAsynchronousProtocol) division).appendEntriesAsync(request);
+  }
+
+  private AppendEntriesReplyProto awaitDurable(CompletableFuture<AppendEntriesReplyProto> reply)
+      throws IOException {
     try {
       AppendEntriesReplyProto result = Waiting.await(reply, this::requireWorking);
       machine.syncIfTruncated();
@@ -79,10 +133,16 @@ final class RaftCalls {
   private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)
       throws IOException {
     try {
-      InstallSnapshotReplyProto reply = ratis.installSnapshot(request);
+      InstallSnapshotReplyProto reply = ratis.installSnapshot(withFittingVoters(request));
       if (request.getSnapshotChunk().getDone()) {
         ballots.folder().syncSnapshotFolder();
         machine.snapshots().refresh();
+        logged.check();
+        // Ratis keeps a log that goes on past the snapshot, even one that contradicts it.
+        if (reply.getResult() == InstallSnapshotResult.SUCCESS
+            && division.getRaftLog().getLastEntryTermIndex() != null) {
+          machine.fail(new IOException("its log has outlasted a snapshot that replaces it"));
+        }
       }
       return reply;
     } catch (IOException | UncheckedIOException failure) {
@@ -90,5 +150,18 @@ final class RaftCalls {
       machine.fail(failure);
       throw failure;
     }
+  }
+
+  /** Ratis adopts the voters that come with any part of a snapshot, even one that it refuses. */
+  private InstallSnapshotRequestProto withFittingVoters(InstallSnapshotRequestProto request) {
+    TermIndex end = TermIndex.valueOf(request.getSnapshotChunk().getTermIndex());
+    boolean replacesLog =
+        request.getSnapshotChunk().getDone()
+            && request.getLeaderTerm() >= division.getInfo().getCurrentTerm()
+            && end.getIndex() > division.getRaftLog().getLastCommittedIndex()
+            && !has(end);
+    return replacesLog
+        ? request
+        : request.toBuilder().clearLastRaftConfigurationLogEntryProto().build();
   }
 }

@@ -100,6 +100,7 @@ final class RatisServer {
     }
     calls =
         new RaftCalls(division, ballots, new VoteRequests(division, ballots, this::end), machine);
+    new LoggedVoters(division, machine).check();
   }
 
   int self() {

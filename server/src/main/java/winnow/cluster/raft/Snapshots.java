@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
@@ -76,6 +77,14 @@ final class Snapshots implements StateMachineStorage {
       LOG.warn("{} is damaged", file(end));
       return null;
     }
+  }
+
+  LogEntryProto configurationAt(LogEnd end) throws RaftLogIOException {
+    Content content = readIfWhole(end);
+    if (content == null) {
+      throw new RaftLogIOException("the snapshot is damaged");
+    }
+    return content.configurationEntry();
   }
 
   void write(LogEnd end, Content content) {

@@ -164,6 +164,8 @@ final class Voter {
       return CompletableFuture.completedFuture(reply);
     } catch (IOException | RuntimeException refused) {
       throw new WinnowException(SqlState.UNAVAILABLE, "Raft refused: " + refused, null, refused);
+    } finally {
+      restIfTroubled();
     }
   }
 
