@@ -17,6 +17,7 @@ import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.CatalogCommit.Step;
+import winnow.cluster.ledger.EntrySize;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Remakes;
 import winnow.cluster.ledger.StagingCommand;
@@ -26,7 +27,8 @@ import winnow.rows.ingest.RowWrite;
 /**
  * Stores one transaction. Up to {@link RowCommit#ATOMIC_BYTES}, one ledger entry numbers its rows
  * and makes its changes. A larger one stores its rows first, those of new tables out of sight, so
- * that it drops and replaces nothing unless all of them are in.
+ * that it drops and replaces nothing unless all of them are in. Its last rows go with the changes,
+ * so that a row which marks it as complete does not show before them.
  */
 final class Commit {
   private static final Set<SqlState> UNANSWERED = Set.of(SqlState.UNAVAILABLE, SqlState.CANCELED);
@@ -60,7 +62,7 @@ final class Commit {
       } else if (rows != null) {
         Map<Table, List<Chunk>> tables = tables();
         if (isLarge(tables)) {
-          endSeq = storeInPieces(tables);
+          endSeq = storeInPieces(new Pieces(tables, 0), tables.keySet());
         } else if (!tables.isEmpty()) {
           boolean whole = tables.size() > 1 || (block && rows.statements() > 1);
           endSeq = writer.writeAtOnce(tables, List.of(), whole, null);
@@ -85,9 +87,13 @@ final class Commit {
     changes.adoptEquals(node.ledger().state().catalog());
     Map<Table, List<Chunk>> tables = tables();
     if (isLarge(tables)) {
+      List<Table> written = List.copyOf(tables.keySet());
+      // Before any piece is stored, and with room for a marker and its drop.
+      EntrySize.requireJointFits(written.size() + 2, changes.commit(changes.steps(), written));
       List<Step> rest = widenFirst(tables.keySet());
-      storeInPieces(tables);
-      return finish(rest, Map.of(), List.copyOf(tables.keySet()));
+      Pieces pieces = new Pieces(tables, Pieces.BYTES);
+      storeInPieces(pieces, tables.keySet());
+      return finish(rest, pieces.rest(), written);
     }
     while (true) {
       try {
@@ -144,26 +150,26 @@ final class Commit {
         widened.add(new Table(table.id(), name, table.fields(), table.key()));
       }
       propose(changes.commit(first, widened));
-      visible = anyPublished(written);
+      visible = !published(written).isEmpty();
     }
     return rest;
   }
 
-  private long storeInPieces(Map<Table, List<Chunk>> tables) {
-    boolean published = anyPublished(tables.keySet());
+  private long storeInPieces(Pieces pieces, Set<Table> tables) {
+    List<Table> published = published(tables);
     try {
-      tables.forEach(writer::writeInPieces);
-      return writer.finish();
+      return writer.writeInPieces(pieces);
     } finally {
-      visible |= published && writer.hasSent();
+      visible |= published.stream().anyMatch(writer::hasSentPieceTo);
     }
   }
 
-  private boolean anyPublished(Set<Table> tables) {
+  private List<Table> published(Set<Table> tables) {
     Catalog catalog = node.ledger().state().catalog();
     return tables.stream()
         .map(table -> catalog.table(table.id()))
-        .anyMatch(table -> table != null && !StagingCommand.isStaged(table));
+        .filter(table -> table != null && !StagingCommand.isStaged(table))
+        .toList();
   }
 
   /**

@@ -25,6 +25,12 @@ final class PendingRows implements AutoCloseable {
   /** Open rows are sealed into a chunk at this size. */
   static final int CHUNK_BYTES = 64 << 10;
 
+  /**
+   * This many changes of table part a transaction's chunks and its pieces. Each costs a chunk and
+   * an acknowledgement, so after that, statements on several tables share both a turn and a piece.
+   */
+  static final int MOST_PARTINGS = 100;
+
   private static final int UNCOUNTED_BYTES = 4 << 10;
   private static final int BYTES_PER_ARRAY = 64;
   private static final long MAX_HELD_BYTES = RowCommit.ATOMIC_BYTES + (1 << 20);
@@ -42,6 +48,8 @@ final class PendingRows implements AutoCloseable {
   private long heldBytes;
   private long statements;
   private boolean statementHasChunk;
+  private long turn;
+  private int partings;
 
   /**
    * Some rows, in one of three forms.
@@ -50,6 +58,8 @@ final class PendingRows implements AutoCloseable {
    * @param spooled log blocks on disk
    * @param bytes their size as a batch
    * @param continues whether its first rows belong to the same statement as the last before it
+   * @param turn its place among the chunks of all tables. Those of one turn hold statements that
+   *     alternate, and are in order only together.
    */
   record Chunk(
       @Nullable Batch loose,
@@ -57,7 +67,8 @@ final class PendingRows implements AutoCloseable {
       List<Spool.Piece> spooled,
       int rows,
       long bytes,
-      boolean continues) {}
+      boolean continues,
+      long turn) {}
 
   /** A batch, and its log blocks if it is large enough to have its own. */
   record Part(Batch rows, List<byte[]> blocks) {
@@ -78,7 +89,9 @@ final class PendingRows implements AutoCloseable {
   OpenRows open(Table table) {
     OpenRows rows = open.get(table.id());
     if (rows == null || rows.table != table) {
-      flush(table.id());
+      if (rows != null || (!open.isEmpty() && partings++ < MOST_PARTINGS)) {
+        flush();
+      }
       rows = new OpenRows(table);
       open.put(table.id(), rows);
     }
@@ -89,19 +102,21 @@ final class PendingRows implements AutoCloseable {
   void seal(Table table) {
     OpenRows rows = open.remove(table.id());
     if (rows != null && rows.rows > 0) {
+      storeOpen();
       gather(table, rows.batch());
     }
   }
 
   /** Adds rows of the current statement, before any that it adds one by one. */
   void add(Table table, Part part) {
-    flush(table.id());
+    flush();
     if (part.blocks.isEmpty()) {
       gather(table, part.rows);
     } else {
       storeGathered(table, true);
       storeBlocks(table, part.blocks, part.rows);
       statementHasChunk = true;
+      turn++;
     }
   }
 
@@ -114,8 +129,8 @@ final class PendingRows implements AutoCloseable {
     for (OpenRows rows : open.values()) {
       openBytes += rows.bytes;
     }
-    if (!memory.tryResize(heldBytes + openBytes)) {
-      flush(table.id());
+    if (openBytes > Pieces.BYTES || !memory.tryResize(heldBytes + openBytes)) {
+      flush();
     }
     statementHasChunk = false;
     if (open.containsKey(table.id()) || chunks.containsKey(table.id())) {
@@ -141,9 +156,7 @@ final class PendingRows implements AutoCloseable {
 
   /** Each table's chunks, by table id, with no rows left open. */
   Map<Long, List<Chunk>> chunks() {
-    for (long table : List.copyOf(open.keySet())) {
-      flush(table);
-    }
+    flush();
     return chunks;
   }
 
@@ -173,11 +186,21 @@ final class PendingRows implements AutoCloseable {
     return blocks;
   }
 
-  private void flush(long table) {
-    OpenRows rows = open.remove(table);
-    if (rows != null && rows.rows > 0) {
-      store(rows.table, rows.batch(), false);
+  private void flush() {
+    if (!open.isEmpty()) {
+      storeOpen();
+      turn++;
     }
+  }
+
+  /** Makes chunks of all tables' open rows, which must not come after any later statement's. */
+  private void storeOpen() {
+    for (OpenRows rows : open.values()) {
+      if (rows.rows > 0) {
+        store(rows.table, rows.batch(), false);
+      }
+    }
+    open.clear();
   }
 
   /** Collects the current statement's batches until they fill a block. */
@@ -201,6 +224,7 @@ final class PendingRows implements AutoCloseable {
       forgetGathered();
       store(table, rows, asBlocks);
       statementHasChunk = true;
+      turn++;
     }
   }
 
@@ -215,7 +239,13 @@ final class PendingRows implements AutoCloseable {
       chunksOf(table)
           .add(
               new Chunk(
-                  rows, List.of(), List.of(), rows.rows(), rows.sizeBytes(), statementHasChunk));
+                  rows,
+                  List.of(),
+                  List.of(),
+                  rows.rows(),
+                  rows.sizeBytes(),
+                  statementHasChunk,
+                  turn));
     } else {
       storeBlocks(table, encode(table, rows), rows);
     }
@@ -239,7 +269,7 @@ final class PendingRows implements AutoCloseable {
     long bytes = rows.sizeBytes();
     List<Chunk> list = chunksOf(table);
     if (hold(BYTES_PER_ARRAY + blocks.stream().mapToLong(block -> block.length).sum())) {
-      list.add(new Chunk(null, blocks, List.of(), rows.rows(), bytes, statementHasChunk));
+      list.add(new Chunk(null, blocks, List.of(), rows.rows(), bytes, statementHasChunk, turn));
       return;
     }
     if (spool == null) {
@@ -249,7 +279,7 @@ final class PendingRows implements AutoCloseable {
     for (byte[] block : blocks) {
       pieces.add(spool.write(block, block.length));
     }
-    list.add(new Chunk(null, List.of(), pieces, rows.rows(), bytes, statementHasChunk));
+    list.add(new Chunk(null, List.of(), pieces, rows.rows(), bytes, statementHasChunk, turn));
   }
 
   private boolean hold(long bytes) {

@@ -2,9 +2,11 @@ package winnow.door.session;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.MemoryPool;
@@ -24,10 +26,6 @@ final class RowCommit {
   /** Rows up to this size become readable all at once. */
   static final long ATOMIC_BYTES = 16 << 20;
 
-  /** A statement's first chunk may begin with the rows of smaller statements before it. */
-  private static final long UNDIVIDED_BYTES = ATOMIC_BYTES + (1 << 20);
-
-  private static final long PIECE_BYTES = 2 << 20;
   private static final int TINY_BLOCK_BYTES = 16 << 10;
   private static final int PIECES_IN_FLIGHT = 32;
 
@@ -36,8 +34,8 @@ final class RowCommit {
   private final @Nullable PendingRows pending;
   private final RowWrite.Permit permit;
   private final ArrayDeque<CompletableFuture<Long>> inFlight = new ArrayDeque<>();
-  private final Series pieces = new Series();
-  private boolean sent;
+  private final Series series = new Series();
+  private final Set<Long> sentInPieces = new HashSet<>();
   private long acknowledged;
 
   RowCommit(Sessions node, long feed, @Nullable PendingRows pending, RowWrite.Permit permit) {
@@ -69,28 +67,42 @@ final class RowCommit {
     return inFlight.removeLast();
   }
 
-  /** Starts writing a table's chunks, and takes them out of the list. */
-  void writeInPieces(Table table, List<Chunk> chunks) {
-    if (bytes(chunks) > ATOMIC_BYTES) {
-      sendInPieces(table, chunks);
-    } else {
-      sendPiece(table, chunks);
+  /**
+   * Stores the pieces in their order, and returns what {@link #finish} does. The writer keeps a
+   * feed's order only within one table, so any other piece waits for those before it.
+   */
+  long writeInPieces(Pieces pieces) {
+    Set<Table> underWay = Set.of();
+    while (pieces.hasNext()) {
+      awaitAllBut(PIECES_IN_FLIGHT - 1);
+      while (!inFlight.isEmpty() && inFlight.getFirst().isDone()) {
+        awaitAllBut(inFlight.size() - 1);
+      }
+      Map<Table, List<Chunk>> piece = pieces.next(node.ingest().pieceRows(feed));
+      boolean whole = piece.size() > 1;
+      if (whole || !piece.keySet().equals(underWay)) {
+        awaitAllBut(0);
+      }
+      send(piece, List.of(), whole, null, whole ? null : series);
+      underWay = piece.keySet();
+      underWay.forEach(table -> sentInPieces.add(table.id()));
     }
+    return finish();
   }
 
   /** Waits for every write, and returns one more than the highest sequence number given. */
-  long finish() {
+  private long finish() {
     awaitAllBut(0);
     return acknowledged;
   }
 
   /** Calls back the pieces that still wait for their turn. */
   void abandon(WinnowException cause) {
-    pieces.end(cause);
+    series.end(cause);
   }
 
-  boolean hasSent() {
-    return sent;
+  boolean hasSentPieceTo(Table table) {
+    return sentInPieces.contains(table.id());
   }
 
   static WinnowException unknown(WinnowException cause) {
@@ -98,42 +110,6 @@ final class RowCommit {
         SqlState.OUTCOME_UNKNOWN,
         "the transaction may or may not have been stored: " + cause.getMessage(),
         "It is safe to send its rows again.");
-  }
-
-  private void sendInPieces(Table table, List<Chunk> chunks) {
-    while (!chunks.isEmpty()) {
-      awaitAllBut(PIECES_IN_FLIGHT - 1);
-      while (!inFlight.isEmpty() && inFlight.getFirst().isDone()) {
-        awaitAllBut(inFlight.size() - 1);
-      }
-      sendPiece(table, chunks.subList(0, pieceLength(chunks, node.ingest().pieceRows(feed))));
-    }
-  }
-
-  /** How many chunks make the next piece, which never ends inside a small statement. */
-  private static int pieceLength(List<Chunk> chunks, long maxRows) {
-    int length = 0;
-    for (long bytes = 0, rows = 0;
-        length < chunks.size() && bytes < PIECE_BYTES && rows < maxRows; ) {
-      // A list that begins inside a statement begins inside a large one.
-      int end = chunks.get(length).continues() ? length + 1 : undividedEnd(chunks, length);
-      bytes += bytes(chunks.subList(length, end));
-      rows += rows(chunks.subList(length, end));
-      length = end;
-    }
-    return length;
-  }
-
-  private static int undividedEnd(List<Chunk> chunks, int start) {
-    long bytes = chunks.get(start).bytes();
-    int end = start + 1;
-    for (; end < chunks.size() && chunks.get(end).continues(); end++) {
-      bytes += chunks.get(end).bytes();
-      if (bytes > UNDIVIDED_BYTES) {
-        return start + 1;
-      }
-    }
-    return end;
   }
 
   static long bytes(List<Chunk> chunks) {
@@ -144,22 +120,12 @@ final class RowCommit {
     return bytes;
   }
 
-  private static long rows(List<Chunk> chunks) {
-    return chunks.stream().mapToLong(Chunk::rows).sum();
-  }
-
-  private void sendPiece(Table table, List<Chunk> piece) {
-    awaitAllBut(PIECES_IN_FLIGHT - 1);
-    send(Map.of(table, piece), List.of(), false, null, pieces);
-    piece.clear();
-  }
-
   private void send(
       Map<Table, List<Chunk>> tables,
       List<RowWrite.Part> more,
       boolean whole,
       @Nullable CatalogCommit changes,
-      @Nullable Series series) {
+      @Nullable Series after) {
     Cancellation.check();
     long spooledBytes = 0;
     for (List<Chunk> chunks : tables.values()) {
@@ -176,10 +142,9 @@ final class RowCommit {
       // Only a write with changes is ever tried again, and needs its blocks back.
       tables.forEach((table, chunks) -> parts.add(part(table, chunks, changes != null)));
       CompletableFuture<Long> write =
-          node.ingest().write(new RowWrite(feed, parts, whole, changes, permit, series));
+          node.ingest().write(new RowWrite(feed, parts, whole, changes, permit, after));
       write.whenComplete((seq, failure) -> memory.close());
       inFlight.add(write);
-      sent = true;
     } catch (RuntimeException failure) {
       memory.close();
       throw failure;

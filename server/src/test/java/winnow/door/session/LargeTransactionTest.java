@@ -1,5 +1,6 @@
 package winnow.door.session;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.door.session.Jdbc.copy;
 import static winnow.door.session.Jdbc.refused;
@@ -11,13 +12,24 @@ import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import winnow.base.row.LongColumn;
 import winnow.rows.ingest.RowWrite;
 
 /** Transactions that are stored in pieces. Their rows have the keys 0, 1, 2 in the order sent. */
@@ -35,6 +47,8 @@ class LargeTransactionTest {
     node.beforeWrite = writes::add;
     db = node.connect("preferQueryMode=simple");
     run(db, "CREATE TABLE a (k bigint PRIMARY KEY, v text)");
+    run(db, "CREATE TABLE b (k bigint PRIMARY KEY, v text)");
+    run(db, "CREATE TABLE c (k bigint PRIMARY KEY, v text)");
   }
 
   @AfterEach
@@ -65,6 +79,110 @@ class LargeTransactionTest {
     refused("40003", () -> copyRows("a", 20_000));
 
     assertThat(node.writes).hasSize(1);
+  }
+
+  @Test
+  void rowsAreNumberedInTheOrderOfTheirStatementsOverAllTables() throws Exception {
+    run(db, "BEGIN");
+    insertRows("b", 1);
+    copyRows("a", 18_000);
+    insertRows("b", 1);
+    insertRows("a", 2);
+    insertRows("c", 1);
+    insertRows("a", 300);
+    insertRows("b", 1);
+    run(db, "COMMIT");
+
+    assertThat(node.writes.stream().flatMapToLong(LargeTransactionTest::keys).toArray())
+        .isEqualTo(LongStream.range(0, nextKey).toArray());
+  }
+
+  @Test
+  void aPieceForAnotherTableWaitsUntilThoseBeforeItAreNumbered() throws Exception {
+    List<Boolean> earlierWereAnswered = new CopyOnWriteArrayList<>();
+    node.beforeWrite =
+        write -> {
+          if (write.parts().getFirst().table().name().equals("b")) {
+            earlierWereAnswered.add(node.answers.isDone());
+          }
+          node.answers = new CompletableFuture<>().completeOnTimeout(0, 200, MILLISECONDS);
+        };
+    run(db, "BEGIN");
+    copyRows("a", 18_000);
+    insertRows("b", 1);
+    run(db, "COMMIT");
+
+    assertThat(earlierWereAnswered).containsExactly(true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void everyPieceEndsAfterTheFirstStatementsHoweverTheyAlternate(int seed) throws Exception {
+    Random random = new Random(seed);
+    Set<Long> statementEnds = new HashSet<>();
+    run(db, "BEGIN");
+    while (nextKey < 20_000) {
+      String table = List.of("a", "b", "c").get(random.nextInt(3));
+      switch (random.nextInt(200)) {
+        case 0 -> copyRows(table, 1 + random.nextInt(600));
+        case 1 -> insertRows(table, 1 + random.nextInt(600));
+        case 2 -> {
+          run(db, "SAVEPOINT s");
+          insertRows(table, 100);
+          nextKey -= 100;
+          run(db, "ROLLBACK TO s");
+        }
+        default -> insertRows(table, 1 + random.nextInt(8));
+      }
+      statementEnds.add(nextKey);
+    }
+    run(db, "COMMIT");
+
+    assertThat(writes).hasSizeBetween(5, 20);
+    Iterator<LoneNode.Write> parts = node.writes.iterator();
+    LongSummaryStatistics stored = new LongSummaryStatistics();
+    for (RowWrite piece : writes) {
+      piece.parts().forEach(_ -> keys(parts.next()).forEach(stored));
+      assertThat(stored.getCount()).isEqualTo(stored.getMax() + 1).isIn(statementEnds);
+    }
+    assertThat(stored.getCount()).isEqualTo(nextKey);
+  }
+
+  @Test
+  void aLastRowShowsOnlyTogetherWithTheTableThatWasFilledBeforeIt() throws Exception {
+    run(db, "BEGIN", "DROP TABLE a", "CREATE TABLE a (k bigint PRIMARY KEY, v text)");
+    copyRows("a", 18_000);
+    insertRows("b", 1);
+    run(db, "COMMIT");
+
+    assertThat(writes.getLast().changes()).isNotNull();
+    assertThat(writes.getLast().parts().getLast().table().name()).isEqualTo("b");
+    assertThat(node.rows()).hasSize(18_001);
+  }
+
+  @Test
+  void changesThatFitNoEntryAreRefusedBeforeTheFirstPiece() throws Exception {
+    run(db, "BEGIN");
+    copyRows("a", 18_000);
+    for (int view = 0; view < 100; view++) {
+      run(db, "CREATE VIEW v" + view + " AS SELECT '" + KILOBYTE.repeat(50) + "'");
+    }
+
+    refused("54000", db, "COMMIT");
+
+    assertThat(writes).isEmpty();
+  }
+
+  private static LongStream keys(LoneNode.Write write) {
+    return LongStream.of(((LongColumn) write.rows().column(0)).values()).limit(write.rows().rows());
+  }
+
+  private void insertRows(String table, int count) throws SQLException {
+    StringJoiner sql = new StringJoiner(", ", "INSERT INTO " + table + " VALUES ", "");
+    for (int row = 0; row < count; row++) {
+      sql.add("(" + nextKey++ + ", '" + KILOBYTE + "')");
+    }
+    run(db, sql.toString());
   }
 
   private void copyRows(String table, int count) throws SQLException, IOException {
