@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.row.Field;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
+import winnow.base.wire.Codec;
 
 /**
  * Something that was read in the catalog, and must still be so when a change that follows from it
@@ -144,9 +145,8 @@ public sealed interface Premise {
   }
 
   private static String digest(List<Field> fields) {
-    // Names are enough, since a table's column never changes its place or its type.
     Hasher hasher = Hashing.sha256().newHasher();
-    fields.forEach(field -> put(hasher, field.name()));
+    fields.forEach(field -> hasher.putBytes(Codec.encode(Field.class, field)));
     return finish(hasher);
   }
 

@@ -12,6 +12,7 @@ import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommand;
+import winnow.cluster.ledger.Premise;
 import winnow.cluster.ledger.RelationCommand;
 import winnow.cluster.ledger.Relations;
 import winnow.cluster.ledger.View;
@@ -29,11 +30,14 @@ record RelationDefinitions(Sessions node, CatalogEdit edit) {
     String name = create.name();
     if (isFree(name, create.ifNotExists())) {
       checkWidth(create.fields().size());
+      // What the transaction itself has renamed or dropped is not another connection's new table.
+      boolean yields =
+          create.ifNotExists() && Relations.fields(edit.state().catalog(), name) == null;
       edit.changes()
           .add(
               new CatalogCommand.CreateTable(name, create.fields(), create.key()),
               name,
-              create.ifNotExists() ? SqlState.DUPLICATE_TABLE : null);
+              yields ? SqlState.DUPLICATE_TABLE : null);
     }
     return "CREATE TABLE";
   }
@@ -104,6 +108,14 @@ record RelationDefinitions(Sessions node, CatalogEdit edit) {
             name ->
                 reads.put(name, new View.Source(name, names(Relations.require(catalog, name)))));
     View view = new View(create.name(), create.query(), fields, reads);
+    // It finds columns by their places, also those that the transaction itself has added.
+    List<Premise> sources =
+        reads.keySet().stream()
+            .map(catalog.tables()::get)
+            .filter(Objects::nonNull)
+            .map(table -> Premise.table(table, false))
+            .toList();
+    edit.add(new CatalogCommand.Require(sources), create.name(), null);
     edit.add(new RelationCommand.DefineView(view, create.replace()), create.name(), null);
     return "CREATE VIEW";
   }

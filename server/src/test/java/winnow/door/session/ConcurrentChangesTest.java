@@ -75,6 +75,8 @@ class ConcurrentChangesTest {
         "ALTER TABLE a ADD COLUMN n int | " + SWAP,
         "CREATE VIEW w AS TABLE a | " + SWAP,
         "CREATE VIEW w AS TABLE a | ALTER TABLE a RENAME COLUMN k TO j",
+        "ALTER TABLE a ADD COLUMN n int; CREATE VIEW w AS TABLE a | ALTER TABLE a ADD COLUMN m int",
+        "ALTER TABLE a ADD COLUMN IF NOT EXISTS n int; CREATE VIEW w AS TABLE a | ALTER TABLE a ADD COLUMN n text",
         "CREATE TABLE z (PRIMARY KEY (k)) AS TABLE a | " + SWAP,
         "CREATE ROLE y; INSERT INTO a VALUES (1) | " + SWAP,
         "INSERT INTO a VALUES (1); CREATE ROLE y | " + SWAP,

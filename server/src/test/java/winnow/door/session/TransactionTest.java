@@ -98,6 +98,21 @@ class TransactionTest {
   }
 
   @Test
+  void rowsDoNotFollowAnEqualTableThatTheTransactionItselfHasRenamed() throws SQLException {
+    long old = node.state().catalog().tables().get("t").id();
+    run(db, "BEGIN", "ALTER TABLE t RENAME TO yesterday");
+    run(
+        db,
+        "CREATE TABLE IF NOT EXISTS t (k int PRIMARY KEY)",
+        "INSERT INTO t VALUES (1)",
+        "COMMIT");
+
+    Map<String, Table> tables = node.state().catalog().tables();
+    assertThat(tables.get("yesterday").id()).isEqualTo(old);
+    assertThat(node.writes.getFirst().table()).isEqualTo(tables.get("t"));
+  }
+
+  @Test
   void rowsAreNotStoredUnderAColumnThatAnotherConnectionAddedFirst() throws SQLException {
     run(db, "BEGIN", "ALTER TABLE t ADD COLUMN mine int", "INSERT INTO t VALUES (1, 2)");
     try (Connection other = node.connect("")) {
