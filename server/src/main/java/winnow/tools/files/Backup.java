@@ -1,7 +1,5 @@
 package winnow.tools.files;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingOutputStream;
 import java.io.IOException;
@@ -29,7 +27,7 @@ import winnow.tools.files.BackupPlan.Span;
 
 /**
  * Brings a backup up to the present. A row below a watermark never changes, so only the rows that
- * the folder lacks are read, whether they are new or an earlier run was interrupted.
+ * the folder lacks are fetched, whether they are new or an earlier run was interrupted.
  */
 public final class Backup {
   private static final Duration BETWEEN_MANIFESTS = Duration.ofSeconds(5);
@@ -63,10 +61,15 @@ public final class Backup {
       if (lock.tryLock() == null) {
         throw Problems.of("another backup is writing to " + folder);
       }
-      CountedCut counted = CountedCut.FORMAT.open(bytes(BackupCalls.of("backup_begin")));
+      CountedCut counted = cut();
       BackupCut cut = counted.cut();
-      BackupManifest earlier = earlier(cut);
-      extend(earlier, cut, BackupPlan.missing(crew, earlier, counted));
+      BackupFolder runs = new BackupFolder(folder, new ClusterHistory(crew.control()));
+      BackupManifest earlier = runs.begin(cut);
+      extend(earlier, BackupPlan.missing(crew, earlier, counted));
+      BackupManifest finished = withParts(earlier).finished(cut, times(earlier, cut));
+      // The retries may have outlasted a restart of all nodes from older copies.
+      runs.requireHistory(cut, cut().cut());
+      runs.finish(finished);
       out.printf(
           "%,d rows added, from watermark %s to %s%n",
           rows.get(), earlier.watermark(), cut.watermark());
@@ -77,36 +80,11 @@ public final class Backup {
     }
   }
 
-  private BackupManifest earlier(BackupCut cut) throws IOException {
-    BackupManifest earlier = BackupManifest.read(folder);
-    if (earlier == null) {
-      BackupTable.Version1 old = BackupTable.readOld(folder);
-      long cluster = old == null ? cut.cluster() : old.cluster();
-      earlier = new BackupManifest(cluster, null, List.of(), List.of(), List.of());
-    }
-    if (earlier.cluster() != cut.cluster()
-        || earlier.watermark() > cut.watermark()
-        || earlier.parts().stream().anyMatch(part -> part.to() > cut.watermark())) {
-      throw Problems.of(folder + " holds a backup of another cluster", "Use a new folder.");
-    }
-    for (String file :
-        Iterables.concat(
-            Lists.transform(earlier.parts(), Part::file),
-            Lists.transform(earlier.times(), Times::file))) {
-      if (!Files.exists(folder.resolve(file))) {
-        throw Problems.of(folder.resolve(file) + " is missing", "Start a backup in a new folder.");
-      }
-    }
-    try (var drafts = Files.newDirectoryStream(folder, "{contents,times-*,*-*-*.part}*.tmp")) {
-      for (Path ofKilledRun : drafts) {
-        Files.delete(ofKilledRun);
-      }
-    }
-    return earlier;
+  private CountedCut cut() throws SQLException, IOException {
+    return CountedCut.FORMAT.open(crew.control().bytes(BackupCalls.of("backup_begin")));
   }
 
-  private void extend(BackupManifest earlier, BackupCut cut, List<Span> missing)
-      throws SQLException, IOException {
+  private void extend(BackupManifest earlier, List<Span> missing) throws SQLException, IOException {
     long all = missing.stream().mapToLong(Span::rows).sum();
     parts.addAll(earlier.parts());
     try {
@@ -127,7 +105,6 @@ public final class Backup {
     } finally {
       progress.clear();
     }
-    withParts(earlier).finished(cut, times(earlier, cut)).write(folder);
   }
 
   private List<Times> times(BackupManifest earlier, BackupCut cut)
@@ -137,7 +114,7 @@ public final class Backup {
         from < cut.stampPages();
         from = all.getLast().to()) {
       long to = Math.min(cut.stampPages(), from + SavedStamps.MAX_PAGES);
-      byte[] sealed = bytes(BackupCalls.of("backup_stamps", from, to));
+      byte[] sealed = crew.control().bytes(BackupCalls.of("backup_stamps", from, to));
       all.add(new Times(from, to, Hashing.sha256().hashBytes(sealed).toString()));
       try (DraftFile draft = new DraftFile(folder.resolve(all.getLast().file()))) {
         Files.write(draft.path(), sealed);
@@ -147,13 +124,8 @@ public final class Backup {
     return all;
   }
 
-  private byte[] bytes(String call) throws SQLException, IOException {
-    return crew.control().query(call, row -> row.getBytes(1)).getFirst();
-  }
-
   private BackupManifest withParts(BackupManifest earlier) {
-    return new BackupManifest(
-        earlier.cluster(), earlier.cut(), earlier.dropped(), List.copyOf(parts), earlier.times());
+    return earlier.withParts(List.copyOf(parts));
   }
 
   private void copy(Connection open, Span span) throws SQLException, IOException {

@@ -75,6 +75,10 @@ public record BackupManifest(
     return cut == null ? 0 : cut.watermark();
   }
 
+  BackupManifest withParts(List<Part> others) {
+    return new BackupManifest(cluster, cut, dropped, others, times);
+  }
+
   /** This backup once every row below a later cut's watermark is in its parts. */
   BackupManifest finished(BackupCut later, List<Times> allTimes) {
     List<Dropped> gone = new ArrayList<>(dropped);
@@ -92,6 +96,10 @@ public record BackupManifest(
         .filter(part -> part.table == table.id() && part.to <= watermark)
         .sorted(Comparator.comparingLong(Part::from))
         .toList();
+  }
+
+  void checkTimes(Path folder) {
+    times.forEach(some -> check(folder.resolve(some.file()), some.sha256, "a part of the times"));
   }
 
   /** Reads a file, and fails unless it is as it was written. */

@@ -109,6 +109,11 @@ public final class Client implements AutoCloseable {
     return query(sql, row -> row.getLong(1)).getFirst();
   }
 
+  /** The answer of a query that gives one bytea. */
+  byte[] bytes(String sql) throws SQLException, IOException {
+    return query(sql, row -> row.getBytes(1)).getFirst();
+  }
+
   static <T> List<T> query(Connection open, String sql, RowReader<T> reader) throws SQLException {
     try (Statement statement = open.createStatement();
         ResultSet rows = statement.executeQuery(sql)) {

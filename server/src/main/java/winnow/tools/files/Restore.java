@@ -54,9 +54,7 @@ public final class Restore {
   private void check(List<BackupTable> tables) {
     tables.parallelStream().forEach(saved -> saved.check(folder));
     if (whole && manifest != null) {
-      for (BackupManifest.Times times : manifest.times()) {
-        BackupManifest.check(folder.resolve(times.file()), times.sha256(), "a part of the times");
-      }
+      manifest.checkTimes(folder);
     }
     out.println("The backup at watermark " + watermark + " is whole.");
     out.flush();

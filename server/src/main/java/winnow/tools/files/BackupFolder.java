@@ -1,0 +1,107 @@
+package winnow.tools.files;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.WinnowException;
+import winnow.door.session.backup.BackupCut;
+import winnow.tools.files.BackupManifest.Part;
+
+/**
+ * Decides what a run may keep of the runs before it: only what is undamaged, and of the history
+ * that the cluster has now. Until a run ends, the file {@code begun} holds its cut, which says
+ * whose history its parts are.
+ */
+final class BackupFolder {
+  private static final String BEGUN = "begun";
+
+  private final Path folder;
+  private final ClusterHistory history;
+
+  BackupFolder(Path folder, ClusterHistory history) {
+    this.folder = folder;
+    this.history = history;
+  }
+
+  /** Returns what the run adds to. */
+  BackupManifest begin(BackupCut cut) throws SQLException, IOException {
+    BackupTable.Version1 old = BackupTable.readOld(folder);
+    BackupManifest earlier = BackupManifest.read(folder);
+    if (earlier == null) {
+      long cluster = old == null ? cut.cluster() : old.cluster();
+      earlier = new BackupManifest(cluster, null, List.of(), List.of(), List.of());
+    }
+    if (earlier.cluster() != cut.cluster()) {
+      throw Problems.of(folder + " holds a backup of another cluster", "Use a new folder.");
+    }
+    if (earlier.cut() != null) {
+      requireHistory(earlier.cut(), cut);
+    }
+    BackupCut begun = begun();
+    long resumable = begun != null && history.leads(begun, cut) ? begun.watermark() : 0;
+    earlier = withoutPartsAbove(Math.max(earlier.watermark(), resumable), earlier);
+    requireUndamaged(earlier.finished(cut, earlier.times()), old);
+    try (var drafts =
+        Files.newDirectoryStream(folder, "{contents,begun,times-*,*-*-*.part}*.tmp")) {
+      for (Path ofKilledRun : drafts) {
+        Files.delete(ofKilledRun);
+      }
+    }
+    try (DraftFile draft = new DraftFile(folder.resolve(BEGUN))) {
+      Files.write(draft.path(), BackupCut.FORMAT.seal(cut));
+      draft.publish();
+    }
+    return earlier;
+  }
+
+  void requireHistory(BackupCut saved, BackupCut now) throws SQLException, IOException {
+    if (!history.leads(saved, now)) {
+      throw Problems.of(
+          "%s has a history up to watermark %s that this cluster does not have"
+              .formatted(folder, saved.watermark()),
+          "The cluster went back to an earlier state. Keep this folder, which may have rows that"
+              + " the cluster lost, and use a new one.");
+    }
+  }
+
+  void finish(BackupManifest whole) throws IOException {
+    whole.write(folder);
+    Files.delete(folder.resolve(BEGUN));
+  }
+
+  private @Nullable BackupCut begun() throws IOException {
+    Path file = folder.resolve(BEGUN);
+    try {
+      return Files.exists(file) ? BackupCut.FORMAT.open(Files.readAllBytes(file)) : null;
+    } catch (WinnowException damaged) {
+      return null;
+    }
+  }
+
+  private BackupManifest withoutPartsAbove(long watermark, BackupManifest all) throws IOException {
+    List<Part> above = all.parts().stream().filter(part -> part.to() > watermark).toList();
+    if (above.isEmpty()) {
+      return all;
+    }
+    BackupManifest rest =
+        all.withParts(all.parts().stream().filter(part -> part.to() <= watermark).toList());
+    rest.write(folder);
+    for (Part part : above) {
+      Files.deleteIfExists(folder.resolve(part.file()));
+    }
+    return rest;
+  }
+
+  /** Reads all that a restore would. */
+  private void requireUndamaged(BackupManifest manifest, BackupTable.@Nullable Version1 old) {
+    try {
+      BackupTable.all(manifest, old).parallelStream().forEach(saved -> saved.check(folder));
+      manifest.checkTimes(folder);
+    } catch (WinnowException damaged) {
+      throw Problems.of(damaged.getMessage(), "Start a backup in a new folder.");
+    }
+  }
+}
