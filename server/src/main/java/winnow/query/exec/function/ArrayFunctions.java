@@ -33,6 +33,7 @@ public final class ArrayFunctions {
           "is not null",
           "coalesce",
           "single_row",
+          Constants.FIRST,
           "count",
           "any_value",
           "only value",

@@ -25,14 +25,31 @@ public final class Constants {
   private static final Set<String> NULL_ON_NULL =
       Set.of("+", "-", "*", "/", "%", "^", "mod", "div", "=", "<>", "<", "<=", ">", ">=");
 
+  static final String FIRST = "computed first";
+
   private final Compiler compiler;
 
   public Constants(Compiler compiler) {
     this.compiler = compiler;
   }
 
+  /** The same constant, whose error is raised before any row is read, and never left for one. */
+  public static Expr first(Expr constant) {
+    return new Expr.Call(FIRST, List.of(constant), constant.type());
+  }
+
   public Expr fold(Expr expr) {
-    return fold(expr, false);
+    Expr folded = fold(expr, false);
+    raiseFirst(folded);
+    return folded;
+  }
+
+  /** Only those that failed are left, and of them only those that no other constant ruled out. */
+  private void raiseFirst(Expr folded) {
+    if (folded instanceof Expr.Call call && call.function().equals(FIRST)) {
+      compiler.constant(call);
+    }
+    folded.operands().forEach(this::raiseFirst);
   }
 
   /** A guarded operand may never be reached, so an error in it is left for a row to raise. */
@@ -49,7 +66,7 @@ public final class Constants {
     if (folded instanceof Expr.Call call
         && call.function().equals("= any")
         && call.arguments().get(1) instanceof Expr.Literal) {
-      return fold(AnyOf.expanded(call), guarded);
+      return fold(AnyOf.expanded(call), false);
     }
     if (folded.columns().isEmpty() && !SessionFunctions.isVolatile(folded)) {
       try {

@@ -31,6 +31,7 @@ final class Generics {
       case "concat" -> concat(call, context, false);
       case "concat_ws" -> concat(call, context, true);
       case "format" -> format(call, context);
+      case Constants.FIRST -> (arguments, rows) -> arguments[0];
       case "single_row" -> Generics::singleRow;
       default -> Library.kernelFor(call, context);
     };

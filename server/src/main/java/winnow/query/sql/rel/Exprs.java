@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import winnow.base.row.Kind;
 import winnow.base.row.Type;
 import winnow.query.exec.Typing;
 import winnow.query.plan.Datum;
@@ -19,23 +18,6 @@ import winnow.query.sql.rel.Rel.Def;
 public final class Exprs {
   private static final Set<String> NULL_ON_NULL =
       Set.of("=", "<>", "<", "<=", ">", ">=", "+", "-", "*", "/", "like", "ilike", "not");
-
-  private static final Set<String> NEVER_FAILING =
-      Set.of(
-          "=",
-          "<>",
-          "<",
-          "<=",
-          ">",
-          ">=",
-          "and",
-          "or",
-          "not",
-          "is null",
-          "is not null",
-          "is distinct from",
-          "= any",
-          "coalesce");
 
   private Exprs() {}
 
@@ -132,31 +114,6 @@ public final class Exprs {
       values.put(variables.get(i).index(), exprs.get(i));
     }
     return values;
-  }
-
-  /** Whether a row's values show only in its result, and never in an error or a long delay. */
-  static boolean revealsNothing(Expr expr) {
-    if (reads(expr).isEmpty()) {
-      return true;
-    }
-    boolean own =
-        switch (expr) {
-          case Expr.Call call -> NEVER_FAILING.contains(call.function());
-          case Expr.Cast(Expr operand, Type to) ->
-              to.precision() == Type.ANY && neverFails(operand.type(), to);
-          default -> true;
-        };
-    return own && expr.operands().stream().allMatch(Exprs::revealsNothing);
-  }
-
-  /**
-   * A date may lie beyond all timestamps. A stored numeric fits a float, but a computed one may
-   * not.
-   */
-  private static boolean neverFails(Type from, Type to) {
-    return from.kind().isTime()
-        ? from.kind() != Kind.DATE && to.kind().isTime()
-        : from.kind() != Kind.NUMERIC && Typing.widens(from, to);
   }
 
   /** Whether a condition surely fails when all these variables are NULL. */

@@ -65,7 +65,10 @@ public final class PushDown {
           }
           case Rel.Limit limit -> limit(limit);
           case Rel.Sort sort -> into(sort, remove(rest, _ -> true));
-          case Rel.Fence fence -> into(fence, remove(rest, Exprs::revealsNothing));
+          case Rel.Fence fence ->
+              into(
+                  fence,
+                  Expr.map(remove(rest, Discreet::revealsNothing), Discreet::withConstantsFirst));
           case Rel.Extend extend ->
               into(extend, inline(rest, Exprs.values(extend.defs()), _ -> true));
           case Rel.Aggregate aggregate when !aggregate.keys().isEmpty() -> {

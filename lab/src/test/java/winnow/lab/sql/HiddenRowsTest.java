@@ -1,0 +1,75 @@
+package winnow.lab.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.lab.cluster.Sql.execute;
+import static winnow.lab.cluster.Sql.rows;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import winnow.lab.cluster.ProcessCluster;
+
+/** A view that leaves rows out only after the scan, which a query's comparisons do reach. */
+class HiddenRowsTest {
+  @TempDir static Path folder;
+  private static ProcessCluster node;
+  private static Connection db;
+
+  @BeforeAll
+  static void start() throws Exception {
+    node = ProcessCluster.start(folder, 1);
+    db = node.connect(0);
+    execute(
+        db,
+        """
+        CREATE TABLE trades (id int PRIMARY KEY, note text, amount int);
+        CREATE TABLE claims (id int PRIMARY KEY);
+        CREATE VIEW unclaimed AS SELECT * FROM trades t WHERE NOT EXISTS (SELECT FROM claims c WHERE c.id = t.id);
+        INSERT INTO trades VALUES (1, 'secret', 5), (2, 'open', 6);
+        INSERT INTO claims VALUES (1)""");
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    db.close();
+    node.close();
+  }
+
+  /** Row 1 is hidden, and its note is the first of the two. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CASE WHEN id = 1 AND note = '%s' THEN 1 / 0 = 1 ELSE true END",
+        "id = 1 AND note = '%s' AND amount <> 1 / 0",
+        "id <> 1 OR note <> '%s' OR amount <> 'x'::text::int",
+        "id = 1 AND coalesce(nullif(note, '%s'), (1 / 0)::text) = ''",
+        "id = 1 AND note = '%s' AND amount = ANY (('{9' || '9}')::numeric(1,0)[])"
+      })
+  void aConstantThatFailsTellsNothingOfAHiddenRow(String filter) {
+    assertThat(outcome("SELECT count(*) FROM unclaimed WHERE " + filter.formatted("secret")))
+        .isEqualTo(outcome("SELECT count(*) FROM unclaimed WHERE " + filter.formatted("other")));
+  }
+
+  @Test
+  void aConstantThatAnotherRulesOutDoesNotFailOnAView() {
+    for (String filter :
+        List.of("'' = '' OR id = ''::text::int", "CASE WHEN id < 0 THEN 1 / 0 = 1 ELSE true END")) {
+      assertThat(outcome("SELECT count(*) FROM unclaimed WHERE " + filter)).isEqualTo("[1]");
+    }
+  }
+
+  private static String outcome(String query) {
+    try {
+      return rows(db, query).toString();
+    } catch (SQLException refused) {
+      return refused.getSQLState();
+    }
+  }
+}

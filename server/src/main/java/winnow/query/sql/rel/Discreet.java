@@ -1,0 +1,87 @@
+package winnow.query.sql.rel;
+
+import java.util.List;
+import java.util.Set;
+import winnow.base.row.Kind;
+import winnow.base.row.Type;
+import winnow.query.exec.Typing;
+import winnow.query.exec.function.Constants;
+import winnow.query.plan.Expr;
+
+/** Which conditions may be tested on rows that the query is not meant to see. */
+final class Discreet {
+  private static final Set<String> NEVER_FAILING =
+      Set.of(
+          "=",
+          "<>",
+          "<",
+          "<=",
+          ">",
+          ">=",
+          "and",
+          "or",
+          "not",
+          "is null",
+          "is not null",
+          "is distinct from",
+          "= any",
+          "coalesce");
+
+  private Discreet() {}
+
+  /** Whether a row's values show only in its result, and never in an error or a long delay. */
+  static boolean revealsNothing(Expr expr) {
+    if (isConstant(expr)) {
+      return true;
+    }
+    boolean own =
+        switch (expr) {
+          case Expr.Call(String function, List<Expr> arguments, _) when function.equals("= any") ->
+              comparesSafely(arguments.getFirst().type(), arguments.getLast().type());
+          case Expr.Call call -> NEVER_FAILING.contains(call.function());
+          case Expr.Cast cast -> neverFails(cast);
+          // A CASE may keep all rows from a constant that fails, so that cannot be computed first.
+          case Expr.Case _ -> withConstantsFirst(expr).equals(expr);
+          default -> true;
+        };
+    return own && expr.operands().stream().allMatch(Discreet::revealsNothing);
+  }
+
+  /** A constant that fails would otherwise tell whether some row got as far as needing it. */
+  static Expr withConstantsFirst(Expr expr) {
+    if (!isConstant(expr)) {
+      return expr.mapOperands(Discreet::withConstantsFirst);
+    }
+    return isPlain(expr) ? expr : Constants.first(expr);
+  }
+
+  private static boolean isConstant(Expr expr) {
+    return Exprs.reads(expr).isEmpty();
+  }
+
+  private static boolean isPlain(Expr constant) {
+    return constant instanceof Expr.Cast cast
+        ? neverFails(cast) && isPlain(cast.operand())
+        : constant instanceof Expr.Literal || constant instanceof Expr.Parameter;
+  }
+
+  private static boolean comparesSafely(Type operand, Type element) {
+    return operand.kind() == element.kind()
+        || !Typing.widens(operand, element)
+        || neverFails(operand, element);
+  }
+
+  private static boolean neverFails(Expr.Cast cast) {
+    return cast.type().precision() == Type.ANY && neverFails(cast.operand().type(), cast.type());
+  }
+
+  /**
+   * A date may lie beyond all timestamps. A stored numeric fits a float, but a computed one may
+   * not.
+   */
+  private static boolean neverFails(Type from, Type to) {
+    return from.kind().isTime()
+        ? from.kind() != Kind.DATE && to.kind().isTime()
+        : from.kind() != Kind.NUMERIC && Typing.widens(from, to);
+  }
+}
