@@ -286,3 +286,13 @@ select span::text, n from (values (interval '1 month'), ('30 days')) v (span), l
 select x::text, (select max((x * n)::text) from generate_series(1, 3) n) from (values (2.0), (2.000), (2)) v (x)
 select f::text, (select min(atan2(f, -n)) from generate_series(1, 3) n) from (values (0::float8), ('-0')) v (f)
 select concat(c), (select max(octet_length(c) + n) from generate_series(1, 3) n) from (values ('a'::char(2)), ('a'::char(5))) v (c)
+select c = any(array['x ', 'z']), c = any('{"x ",z}') from (values ('x'::char(3))) v (c)
+
+-- A correlated subquery draws its random values for each outer row.
+select count(distinct u) from generate_series(1, 50) n, lateral (select n % 2 as odd) k, lateral (select gen_random_uuid() as u, odd) s
+select count(distinct (select gen_random_uuid()::text || odd)) from (select n % 2 as odd from generate_series(1, 50) n) k
+select count(distinct u) from (select n % 2 as odd from generate_series(1, 50) n) k, lateral (select gen_random_uuid() as u from generate_series(0, 1) m where m = odd) s
+select count(distinct m) > 2 from (select n % 2 as odd from generate_series(1, 200) n) k, lateral (select m from generate_series(1, 99) m where m % 2 = odd order by random() limit 1) s
+
+-- An infinite offset from an infinite value reaches every number.
+select f::text, count(*) over (order by f range 'Infinity'::float8 preceding), count(*) over (order by f desc range between current row and 'Infinity'::float8 following), count(*) over (order by f range between 'Infinity'::float8 following and unbounded following), count(*) over (order by f desc range between unbounded preceding and 'Infinity'::float8 preceding) from (values (1::float8), ('Infinity'), ('-Infinity'), ('NaN'), (null)) v (f)

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import winnow.base.row.Kind;
 import winnow.base.row.Type;
 import winnow.query.exec.Typing;
 import winnow.query.plan.Expr;
@@ -147,15 +148,23 @@ record ComparisonBinder(TermBinder terms) {
     if (written == null) {
       return anyOfText(left.getFirst(), operator, negated, quantified.right());
     }
+    Expr sought = left.getFirst();
     List<Expr> elements = Typing.elements(terms.bindAll(written));
-    if (operator.equals("=")) {
-      return Typing.equalsAny(left.getFirst(), elements);
+    if (quantified.right() instanceof Term.Array && sought.type().kind() == Kind.CHAR) {
+      // Strings in ARRAY[...] are text, in which trailing spaces count.
+      elements = Expr.map(elements, Typing::typed);
     }
-    List<Expr> tests = new ArrayList<>();
-    elements.forEach(
-        element ->
-            tests.add(test(operator, negated, Expr.map(left, this::copy), List.of(element))));
-    return either(tests);
+    Expr any =
+        operator.equals("=")
+            ? Typing.equalsAny(sought, elements)
+            : either(
+                Expr.map(
+                    elements,
+                    element -> test(operator, negated, List.of(copy(sought)), List.of(element))));
+    if (Typing.isVolatile(sought) && elements.size() > 1 && !(any instanceof Expr.In)) {
+      throw Tokens.unsupported("a random value before ANY or ALL, other than = ANY of constants,");
+    }
+    return any;
   }
 
   private Expr test(String operator, boolean negated, List<Expr> left, List<Expr> right) {

@@ -51,6 +51,9 @@ final class QueryBinder {
 
   Scope with(List<QuerySyntax.With> entries, Scope outer) {
     Scope scope = outer;
+    for (QuerySyntax.With written : entries) {
+      scope = written.recursive() ? scope.inner(WithEntry.later(written.name())) : scope;
+    }
     Set<String> names = new HashSet<>();
     for (QuerySyntax.With written : entries) {
       if (!names.add(written.name())) {

@@ -10,6 +10,7 @@ import winnow.query.plan.Expr.Ref;
 import winnow.query.sql.rel.Rel;
 import winnow.query.sql.rel.RelVariables;
 import winnow.query.sql.syntax.QuerySyntax;
+import winnow.query.sql.syntax.Tokens;
 
 /** A query named by WITH. Each use is planned for its own needs, yet all see the same rows. */
 final class WithEntry {
@@ -17,9 +18,17 @@ final class WithEntry {
   private @Nullable Bound query;
   private boolean used;
   private boolean recursing;
+  private boolean later;
 
   WithEntry(String name) {
     this.name = name;
+  }
+
+  /** In WITH RECURSIVE, an entry's name hides a table's also from the entries before it. */
+  static WithEntry later(String name) {
+    WithEntry entry = new WithEntry(name);
+    entry.later = true;
+    return entry;
   }
 
   String name() {
@@ -48,6 +57,9 @@ final class WithEntry {
 
   /** The rows, under variables that no other use has. */
   Bound use(RelVariables variables) {
+    if (later) {
+      throw Tokens.unsupported("an entry of WITH RECURSIVE that reads a later one");
+    }
     if (query == null || (recursing && used)) {
       throw new WinnowException(
           new SqlState("42P19"),

@@ -203,6 +203,9 @@ class PlannerTest {
           select concat(variadic array['a']) | VARIADIC
           select '1'::interval day | qualifier
           select * from trades tablesample system (1) | TABLESAMPLE
+          with recursive a as (table trades), trades as (select 1) table a | a later one
+          select floor(random() * 2) = any (array[n, n + 1]) from (values (0)) v (n) | a random value
+          select random() < all (array[0.3, 0.7]) | a random value
           """)
   void whatIsNotSupportedIsNamed(String sql, String name) {
     assertRefused(sql, "0A000");

@@ -110,6 +110,13 @@ final class Frames {
                 : kind.isFloat() ? Kind.FLOAT8 : kind == Kind.DATE ? Kind.TIMESTAMP : kind);
     Expr moved = Calls.of(preceding == key.descending() ? "+" : "-", value, offset);
     checked(moved.operands().get(1), moved.operands().get(1).type(), compiler);
+    if (kind.isFloat()) {
+      // Infinity less Infinity is NaN, but as an edge it leaves out no number.
+      Expr nan = new Expr.Untyped("NaN");
+      Expr undefined = Calls.of("and", Calls.of("=", moved, nan), Calls.of("<>", value, nan));
+      Expr farthest = new Expr.Untyped((past == 0) == key.descending() ? "Infinity" : "-Infinity");
+      moved = Calls.caseOf(List.of(undefined), List.of(farthest), moved);
+    }
     return new ByValue(
         compiler.projection(List.of(Coercions.toType(value, moved.type()))),
         compiler.projection(List.of(moved)),

@@ -11,6 +11,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
+import winnow.query.exec.Typing;
 import winnow.query.exec.aggregate.AnyOrder;
 import winnow.query.plan.AggregateCall;
 import winnow.query.plan.Expr;
@@ -117,6 +118,12 @@ final class Unnesting {
     Expr condition = join.condition();
     BitSet outer = right.free();
     outer.and(left.yielded());
+    if (drawsRandomValues(right)) {
+      // No two outer rows may share a result, so each row's number is one more outer value.
+      Def<WindowCall> number = new Def<>(variables.fresh(Type.INT8), Exprs.rowNumber());
+      left = new Rel.Window(left, List.of(), List.of(), List.of(number));
+      outer.set(number.variable().index());
+    }
     Unnesting unnesting = new Unnesting(variables, left, outer, unread, tableRows);
     if (kind == JoinKind.INNER && right instanceof Rel.Aggregate total && total.keys().isEmpty()) {
       Lifted groups = unnesting.group(total);
@@ -140,7 +147,7 @@ final class Unnesting {
     return switch (rel) {
       case Rel.Filter filter -> filter(lift(filter.input()), filter.condition());
       case Rel.Sort sort -> lift(sort.input());
-      case Rel.Extend extend when !readsOuter(extend) -> {
+      case Rel.Extend extend when !variesByOuterRow(extend) -> {
         Lifted input = lift(extend.input());
         yield new Lifted(new Rel.Extend(input.rel(), extend.defs()), input.conditions());
       }
@@ -159,8 +166,16 @@ final class Unnesting {
     };
   }
 
-  private boolean readsOuter(Rel rel) {
-    return Exprs.reads(rel.exprs()).intersects(outer);
+  private boolean variesByOuterRow(Rel rel) {
+    return Exprs.reads(rel.exprs()).intersects(outer)
+        || rel.exprs().stream().anyMatch(Typing::isVolatile);
+  }
+
+  /** What reads no outer row is computed once, as in PostgreSQL. */
+  private static boolean drawsRandomValues(Rel rel) {
+    return !rel.free().isEmpty()
+        && (rel.exprs().stream().anyMatch(Typing::isVolatile)
+            || rel.inputs().stream().anyMatch(Unnesting::drawsRandomValues));
   }
 
   private Lifted filter(Lifted input, Expr condition) {
@@ -175,7 +190,7 @@ final class Unnesting {
   /** The input of an operator that must treat the rows of each outer row apart. */
   private Keyed keyedInput(Rel rel) {
     Lifted input = lift(rel.inputs().getFirst());
-    if (readsOuter(rel)) {
+    if (variesByOuterRow(rel)) {
       return overDomain(input);
     }
     BitSet inner = input.rel().yielded();
