@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import winnow.base.wire.Codec;
+import winnow.cluster.ledger.Bookmark;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.LedgerState;
@@ -27,12 +28,17 @@ public final class Consensus {
 
   private final World world;
   private final List<LedgerState> states = new ArrayList<>();
+
+  /** For each entry, how often the history had gone back before it. */
+  private final List<Long> reigns = new ArrayList<>();
+
   private final List<BiConsumer<Command, LedgerState>> observers = new ArrayList<>();
   private final List<SimLedger> followers = new ArrayList<>();
   private final Map<Integer, SimNode> machines = new HashMap<>();
   private final Map<Integer, Integer> silence = new HashMap<>();
   private LedgerState state = LedgerState.EMPTY;
   private @Nullable SimNode leader;
+  private long reign;
   private int leaderlessWatches;
   private @Nullable Cluster votersOf;
   private List<SimNode> voters = List.of();
@@ -69,6 +75,7 @@ public final class Consensus {
       return entry;
     } finally {
       states.add(state);
+      reigns.add(reign);
       followers.removeIf(follower -> !follower.isAlive());
       boolean quiet = state.index() < entry;
       Set<Integer> writers = quiet ? state.writersFrom(before.order().numbered()) : Set.of();
@@ -80,8 +87,22 @@ public final class Consensus {
     }
   }
 
+  /**
+   * Loses the entries after this one. A node that has applied any of them must be stopped first.
+   */
+  public void goBackTo(long entry) {
+    states.subList((int) entry + 1, states.size()).clear();
+    reigns.subList((int) entry + 1, reigns.size()).clear();
+    state = states.getLast();
+    reign++;
+  }
+
+  Bookmark bookmark(long entry) {
+    return entry < 0 ? Bookmark.NONE : new Bookmark(reigns.get((int) entry), entry);
+  }
+
   /** The last entry, quiet or not. */
-  long position() {
+  public long position() {
     return states.size() - 1L;
   }
 

@@ -6,6 +6,7 @@ import winnow.base.host.Loop;
 import winnow.base.host.Network;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Bookmark;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
@@ -46,6 +47,16 @@ final class SimLedger implements Ledger {
   @Override
   public int leader() {
     return leader;
+  }
+
+  @Override
+  public Bookmark bookmark(long index) {
+    return consensus.bookmark(Math.min(index, replica.position()));
+  }
+
+  @Override
+  public boolean includes(Bookmark bookmark) {
+    return bookmark.index() <= replica.position() && bookmark.equals(bookmark(bookmark.index()));
   }
 
   @Override

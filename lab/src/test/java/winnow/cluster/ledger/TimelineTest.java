@@ -3,12 +3,14 @@ package winnow.cluster.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import winnow.base.host.Settings;
 import winnow.base.wire.Codec;
+import winnow.base.wire.Envelope;
 import winnow.sim.SimNode;
 import winnow.sim.World;
 
@@ -36,6 +38,44 @@ class TimelineTest {
       found.addAll(reader().page(timeline(), page));
     }
     assertThat(found).startsWith(stamps.toArray(Stamp[]::new));
+  }
+
+  @Test
+  void aVoterThatWasAwayGivesNoPageOfALostHistory() {
+    List<Stamp> lost = imported();
+    world.nodes().forEach(SimNode::kill);
+    world.consensus().goBackTo(world.nodes().size());
+    world.nodes().subList(1, 3).forEach(SimNode::start);
+    List<Stamp> later =
+        lost.stream()
+            .map(
+                s ->
+                    new Stamp(
+                        s.firstMillis() + 7,
+                        s.lastMillis() + 7,
+                        s.firstSeq(),
+                        s.endSeq(),
+                        s.watermark(),
+                        s.joint()))
+            .toList();
+    world.consensus().commit(new TimelineCommand.Import(later));
+    world.runFor(20_000);
+    world.nodes().getFirst().start();
+    world.runFor(300);
+
+    assertThat(later).startsWith(reader().page(timeline(), 0).toArray(Stamp[]::new));
+  }
+
+  @Test
+  void aPageWithoutABookmarkIsReadAndCopiedAsItIs() {
+    var old = new StampPage.Version1(1, 0, List.of(new Stamp(1, 2, 0, 5, 5, false)));
+    byte[] sealed = new Envelope<>("stamps", 1, StampPage.Version1.class).seal(old);
+    byte[] bytes = ByteBuffer.allocate(StampPage.BYTES).putInt(sealed.length).put(sealed).array();
+
+    StampPage page = StampPage.read(bytes, 1, 0);
+
+    assertThat(page).isEqualTo(new StampPage(1, 0, old.steps(), Bookmark.NONE));
+    assertThat(page.bytes()).isEqualTo(bytes);
   }
 
   @Test

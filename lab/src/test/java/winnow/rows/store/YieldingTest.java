@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import winnow.base.host.Settings;
 import winnow.base.row.Batch;
 import winnow.base.row.LongColumn;
+import winnow.cluster.ledger.Bookmark;
 import winnow.sim.SimNode;
 import winnow.sim.World;
 
@@ -32,7 +33,12 @@ class YieldingTest {
         LogBlock.encode(Batch.of(LongColumn.of(new SplittableRandom(1).longs(500).toArray())))
             .getFirst();
     new LogBlock(block, 0).place(7, 0);
-    world.await(nodes.getLast().host().network().call(1, new Append(1, 7, List.of(block)), 5_000));
+    world.await(
+        nodes
+            .getLast()
+            .host()
+            .network()
+            .call(1, new Append(1, new Bookmark(0, 7), List.of(block)), 5_000));
 
     for (int append = 0; append < 20; append++) {
       stores.get(end).health().appended(nodes.get(end).host().nowMillis() - appendMillis);

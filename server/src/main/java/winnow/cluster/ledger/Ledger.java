@@ -35,6 +35,19 @@ public interface Ledger {
     return replica().state();
   }
 
+  /** The bookmark of an entry that this node has applied. */
+  default Bookmark bookmark(long index) {
+    return new Bookmark(0, index);
+  }
+
+  /**
+   * Whether this node has applied that very entry. A node's services start only after a
+   * linearizable read, so a bookmark from an earlier process that fails this is of a lost history.
+   */
+  default boolean includes(Bookmark bookmark) {
+    return bookmark.index() <= state().index();
+  }
+
   /** False on a voter that has restarted and has yet to show that its log is current. */
   default boolean isCurrent() {
     return true;

@@ -96,7 +96,12 @@ public final class StampKeeper {
       loop.after(PAUSE_MILLIS, this::shelve);
       return;
     }
-    StampPage page = StampPage.of(state.cluster().id(), timeline.pages(), timeline.recent());
+    StampPage page =
+        StampPage.of(
+            state.cluster().id(),
+            timeline.pages(),
+            timeline.recent(),
+            ledger.bookmark(state.index()));
     TimelineCommand shelve = new TimelineCommand.Shelve(page.number(), page.steps().size());
     Callbacks.on(
         loop,
@@ -179,7 +184,8 @@ public final class StampKeeper {
     } catch (UncheckedIOException | WinnowException unreadable) {
       return null;
     }
-    return StampPage.read(bytes, cluster, number);
+    StampPage page = StampPage.read(bytes, cluster, number);
+    return page != null && ledger.includes(page.source()) ? page : null;
   }
 
   private boolean write(StampPage page) {

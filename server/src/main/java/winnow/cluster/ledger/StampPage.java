@@ -10,20 +10,25 @@ import winnow.base.wire.Envelope;
 
 /**
  * The format of the file {@code timeline/stamps}: page n at n times {@link #BYTES}. A page is a
- * big-endian length, an {@link Envelope} of this record, and zeros. Pages never change, and one
- * that is damaged or was never written reads as missing.
+ * big-endian length, an {@link Envelope} of this record, and zeros. Within one history pages never
+ * change. One that is damaged or was never written reads as missing.
  *
  * @param steps each stamp as its differences from the one before, which are small numbers
+ * @param source the entry whose state had these stamps
  */
-record StampPage(long cluster, long number, List<Stamp> steps) {
+record StampPage(long cluster, long number, List<Stamp> steps, Bookmark source) {
   static final int BYTES = 8 << 10;
   static final int MOST_STAMPS = 1000;
 
-  private static final Envelope<StampPage> FORMAT = new Envelope<>("stamps", 1, StampPage.class);
+  private static final Envelope<StampPage> FORMAT = new Envelope<>("stamps", 2, StampPage.class);
+  private static final Envelope<Version1> FORMAT_1 = new Envelope<>("stamps", 1, Version1.class);
   private static final Stamp ORIGIN = new Stamp(0, 0, 0, 0, 0, false);
 
+  /** It has no bookmark, and may have no room for one, so it is copied in this form. */
+  record Version1(long cluster, long number, List<Stamp> steps) {}
+
   /** A page with as many of the first stamps as fit. There are over {@link #MOST_STAMPS}. */
-  static StampPage of(long cluster, long number, List<Stamp> stamps) {
+  static StampPage of(long cluster, long number, List<Stamp> stamps, Bookmark source) {
     List<Stamp> steps = new ArrayList<>();
     Stamp before = ORIGIN;
     for (Stamp stamp : stamps.subList(0, MOST_STAMPS)) {
@@ -37,9 +42,11 @@ record StampPage(long cluster, long number, List<Stamp> steps) {
               stamp.joint()));
       before = stamp;
     }
-    StampPage page = new StampPage(cluster, number, steps);
+    StampPage page = new StampPage(cluster, number, steps, source);
     for (int size = page.size(); size > BYTES; size = page.size()) {
-      page = new StampPage(cluster, number, steps.subList(0, page.steps.size() * BYTES / size));
+      page =
+          new StampPage(
+              cluster, number, steps.subList(0, page.steps.size() * BYTES / size), source);
     }
     return page;
   }
@@ -51,16 +58,24 @@ record StampPage(long cluster, long number, List<Stamp> steps) {
       return null;
     }
     try {
-      StampPage page =
-          FORMAT.open(Arrays.copyOfRange(bytes, Integer.BYTES, Integer.BYTES + length));
+      StampPage page = open(Arrays.copyOfRange(bytes, Integer.BYTES, Integer.BYTES + length));
       return page.cluster == cluster && page.number == number ? page : null;
     } catch (WinnowException damaged) {
       return null;
     }
   }
 
+  private static StampPage open(byte[] sealed) {
+    try {
+      return FORMAT.open(sealed);
+    } catch (WinnowException _) {
+      Version1 old = FORMAT_1.open(sealed);
+      return new StampPage(old.cluster, old.number, old.steps, Bookmark.NONE);
+    }
+  }
+
   byte[] bytes() {
-    byte[] sealed = FORMAT.seal(this);
+    byte[] sealed = seal();
     return ByteBuffer.allocate(BYTES).putInt(sealed.length).put(sealed).array();
   }
 
@@ -80,6 +95,12 @@ record StampPage(long cluster, long number, List<Stamp> steps) {
   }
 
   private int size() {
-    return Integer.BYTES + FORMAT.seal(this).length;
+    return Integer.BYTES + seal().length;
+  }
+
+  private byte[] seal() {
+    return source.equals(Bookmark.NONE)
+        ? FORMAT_1.seal(new Version1(cluster, number, steps))
+        : FORMAT.seal(this);
   }
 }

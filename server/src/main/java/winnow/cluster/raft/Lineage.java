@@ -32,6 +32,12 @@ record Lineage(List<Tip> past, Tip tip) {
     return forgotten;
   }
 
+  /** A tip that only histories with this one's entries up to the index contain. */
+  Tip tipAt(long index) {
+    Tip reign = past.stream().filter(end -> end.index() >= index).findFirst().orElse(tip);
+    return new Tip(reign.reign(), Math.min(index, reign.index()));
+  }
+
   Lineage extendedTo(Tip next) {
     if (next.reign() == tip.reign()) {
       return new Lineage(past, next);

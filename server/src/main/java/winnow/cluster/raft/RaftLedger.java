@@ -19,6 +19,7 @@ import winnow.base.host.Loop;
 import winnow.base.host.Network;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Bookmark;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.Ledger;
@@ -310,6 +311,18 @@ public final class RaftLedger implements Ledger, AutoCloseable {
   @Override
   public boolean isCurrent() {
     return core.voter().isCurrentOrNoVoter();
+  }
+
+  @Override
+  public Bookmark bookmark(long index) {
+    Lineage.Tip tip = core.history().image().lineage().tipAt(index);
+    return new Bookmark(tip.reign(), tip.index());
+  }
+
+  @Override
+  public boolean includes(Bookmark bookmark) {
+    Lineage.Tip tip = new Lineage.Tip(bookmark.reign(), bookmark.index());
+    return core.history().image().lineage().contains(tip);
   }
 
   @Override

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Callbacks;
+import winnow.cluster.ledger.Bookmark;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.ExtentCommand;
 import winnow.cluster.ledger.Frozen;
@@ -39,6 +40,7 @@ final class OpenExtent implements Replication.Listener {
   private final WriterContext context;
   private final long table;
   private final long id;
+  private final Bookmark opening;
   private final List<Integer> holders;
   private final long doubts;
   private final Runnable onChange;
@@ -69,6 +71,7 @@ final class OpenExtent implements Replication.Listener {
     this.context = context;
     this.table = table;
     this.id = id;
+    this.opening = context.ledger().bookmark(id);
     this.holders = holders;
     this.doubts = doubts;
     this.onChange = onChange;
@@ -154,7 +157,7 @@ final class OpenExtent implements Replication.Listener {
         bytes += block.plainBytes();
         appendBytes += encoded.length;
         if (appendBytes >= APPEND_BYTES) {
-          replication.send(new Append(table, id, blocks), rows);
+          replication.send(new Append(table, opening, blocks), rows);
           blocks = new ArrayList<>();
           appendBytes = 0;
         }
@@ -163,7 +166,7 @@ final class OpenExtent implements Replication.Listener {
       unnumbered.add(new Placed(piece, rows, context.host().nowMillis()));
     }
     if (!blocks.isEmpty()) {
-      replication.send(new Append(table, id, blocks), rows);
+      replication.send(new Append(table, opening, blocks), rows);
     }
   }
 

@@ -13,6 +13,7 @@ import winnow.base.host.Loop;
 import winnow.base.host.Request;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.ExtentCommand;
 import winnow.cluster.ledger.Holding;
 import winnow.cluster.ledger.Ledger;
@@ -83,7 +84,20 @@ final class Mender {
       return CompletableFuture.failedFuture(
           new WinnowException(SqlState.UNAVAILABLE, "no holder is up"));
     }
-    return store.transfers().fetch(FileId.of(holding), holding.rows(), sources, throttle);
+    return store
+        .transfers()
+        .fetch(FileId.of(holding), holding.rows(), sources, throttle)
+        .exceptionallyCompose(failure -> thaw(holding, failure));
+  }
+
+  /** Fails as the fetch did, unless this is a log of which only a segment is left. */
+  private CompletableFuture<Boolean> thaw(Holding holding, Throwable unfetched) {
+    Extent extent = ledger.state().extents().unfrozen().get(holding.extent());
+    CompletableFuture<Boolean> thawed =
+        extent == null
+            ? completedFuture(false)
+            : store.transfers().thaw(FileId.of(holding), extent.seqs());
+    return thawed.thenCompose(done -> done ? thawed : CompletableFuture.failedFuture(unfetched));
   }
 
   /** Makes this node one more holder. The rate is asked for anew for each segment of a lot. */

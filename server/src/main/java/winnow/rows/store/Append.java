@@ -2,12 +2,21 @@ package winnow.rows.store;
 
 import java.util.List;
 import winnow.base.host.Request;
+import winnow.cluster.ledger.Bookmark;
 
-/** From a writer to a holder: placed {@link LogBlock}s. Repeating it is harmless. */
-public record Append(long table, long extent, List<byte[]> blocks)
+/**
+ * From a writer to a holder: placed {@link LogBlock}s. Repeating it is harmless.
+ *
+ * @param opening the entry that opened the extent
+ */
+public record Append(long table, Bookmark opening, List<byte[]> blocks)
     implements Request<Append.Stored> {
   /** The log is durable to this row. One short of the blocks' end means that there was a gap. */
   public record Stored(int rows) {}
+
+  public long extent() {
+    return opening.index();
+  }
 
   @Override
   public Lane lane() {

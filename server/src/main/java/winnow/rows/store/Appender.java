@@ -21,24 +21,26 @@ final class Appender {
 
   private final LogLoops loops;
   private final Shelf shelf;
+  private final LogOrigins origins;
   private final DiskHealth health;
   private final Map<FileId, Unsynced> unsynced = new ConcurrentHashMap<>();
 
-  private Appender(LogLoops loops, Shelf shelf, DiskHealth health) {
+  private Appender(LogLoops loops, Shelf shelf, LogOrigins origins, DiskHealth health) {
     this.loops = loops;
     this.shelf = shelf;
+    this.origins = origins;
     this.health = health;
   }
 
   /** Several loops run side by side, so that the fsyncs of different logs overlap. */
-  static void start(Host host, Shelf shelf, DiskHealth health) {
+  static void start(Host host, Shelf shelf, LogOrigins origins, DiskHealth health) {
     long affordable =
         Math.min(4L * Math.max(LEAST_CORES, host.cores()), host.memoryBytes() / HEAP_PER_LOOP);
     List<Loop> loops =
         IntStream.range(0, Math.clamp(affordable, 2, MAX_LOOPS))
             .mapToObj(i -> host.loop("log-" + i))
             .toList();
-    Appender appender = new Appender(new LogLoops(loops), shelf, health);
+    Appender appender = new Appender(new LogLoops(loops), shelf, origins, health);
     host.network()
         .serve(
             Append.class,
@@ -56,6 +58,11 @@ final class Appender {
     FileId id = FileId.log(append.table(), append.extent());
     try {
       health.reserve(append.blocks().stream().mapToLong(block -> block.length).sum());
+      if (shelf.has(id)) {
+        origins.require(append.opening());
+      } else {
+        origins.note(append.opening());
+      }
       Unsynced group = unsynced.get(id);
       if (group == null) {
         group = new Unsynced(shelf.leaseOrCreateLog(id), new ArrayList<>());

@@ -25,6 +25,7 @@ final class Download {
   private final Host host;
   private final Loop loop;
   private final Shelf shelf;
+  private final LogOrigins origins;
   private final DiskHealth health;
   private final Order order;
   private final CompletableFuture<Boolean> done = new CompletableFuture<>();
@@ -35,10 +36,11 @@ final class Download {
   private int source;
   private int failuresInARow;
 
-  Download(Host host, Loop loop, Shelf shelf, DiskHealth health, Order order) {
+  Download(Host host, Loop loop, Shelf shelf, LogOrigins origins, DiskHealth health, Order order) {
     this.host = host;
     this.loop = loop;
     this.shelf = shelf;
+    this.origins = origins;
     this.health = health;
     this.order = order;
   }
@@ -71,6 +73,8 @@ final class Download {
       }
       if (order.file.segment()) {
         SharedFile.verifySegment(target.reopen(), order.file);
+      } else {
+        origins.note(order.file.extent());
       }
       shelf.install(target, order.file);
       discard();

@@ -33,10 +33,11 @@ public final class LocalStore implements Store {
 
   private LocalStore(Host host, Ledger ledger) {
     this.ledger = ledger;
+    LogOrigins origins = LogOrigins.sift(host.disk(), ledger);
     this.shelf = new Shelf(host.disk(), host.settings().getInt(Setting.STORE_OPEN_SEGMENTS));
     this.health = DiskHealth.start(host, ledger);
-    this.transfers = Transfers.start(host, shelf, health);
-    Appender.start(host, shelf, health);
+    this.transfers = Transfers.start(host, shelf, origins, health);
+    Appender.start(host, shelf, origins, health);
     host.loop("unmap").every(TRIM_MILLIS, shelf::closeIdleSegments);
   }
 

@@ -9,6 +9,7 @@ import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Message.Lane;
 import winnow.base.host.Request;
+import winnow.base.row.SeqMap;
 
 /** Copies logs and segments between nodes. The node that needs one pulls it. */
 public final class Transfers {
@@ -42,17 +43,19 @@ public final class Transfers {
   private final Host host;
   private final List<Loop> loops;
   private final Shelf shelf;
+  private final LogOrigins origins;
   private final DiskHealth health;
 
-  private Transfers(Host host, Shelf shelf, DiskHealth health) {
+  private Transfers(Host host, Shelf shelf, LogOrigins origins, DiskHealth health) {
     this.host = host;
     this.loops = IntStream.range(0, LOOPS).mapToObj(i -> host.loop("transfer-" + i)).toList();
     this.shelf = shelf;
+    this.origins = origins;
     this.health = health;
   }
 
-  static Transfers start(Host host, Shelf shelf, DiskHealth health) {
-    Transfers transfers = new Transfers(host, shelf, health);
+  static Transfers start(Host host, Shelf shelf, LogOrigins origins, DiskHealth health) {
+    Transfers transfers = new Transfers(host, shelf, origins, health);
     host.network()
         .serve(
             Pull.class,
@@ -69,10 +72,13 @@ public final class Transfers {
    */
   public CompletableFuture<Boolean> fetch(
       FileId file, int rows, List<Integer> sources, Throttle throttle) {
-    // One file is always installed by the same loop.
-    Loop loop = loops.get(Math.floorMod(Long.hashCode(file.extent() * 0x9E3779B97F4A7C15L), LOOPS));
     return new Download(
-            host, loop, shelf, health, new Download.Order(file, rows, sources, throttle))
+            host,
+            loopOf(file),
+            shelf,
+            origins,
+            health,
+            new Download.Order(file, rows, sources, throttle))
         .start();
   }
 
@@ -80,6 +86,18 @@ public final class Transfers {
   public CompletableFuture<Boolean> fetch(
       FileId file, int rows, List<Integer> sources, long bytesPerSecond) {
     return fetch(file, rows, sources, new Throttle(bytesPerSecond));
+  }
+
+  /**
+   * Makes a log again, if a segment here has its rows, and says whether one had. See {@link Thaw}.
+   */
+  public CompletableFuture<Boolean> thaw(FileId log, SeqMap seqs) {
+    return loopOf(log).submit(() -> new Thaw(shelf, origins, health).remake(log, seqs));
+  }
+
+  /** One file is always installed by the same loop. */
+  private Loop loopOf(FileId file) {
+    return loops.get(Math.floorMod(Long.hashCode(file.extent() * 0x9E3779B97F4A7C15L), LOOPS));
   }
 
   private Chunk lend(Pull pull) {

@@ -32,6 +32,7 @@ public final class KeyIndex implements AutoCloseable {
   private static final int CHUNK_ROWS = 512;
 
   private final IndexFiles files;
+  private final KeySource source;
   private final KeyHash hash;
   private final int fingerprintBits;
   private final long salt;
@@ -54,6 +55,7 @@ public final class KeyIndex implements AutoCloseable {
 
   private KeyIndex(
       IndexFiles files,
+      KeySource source,
       KeyHash hash,
       int bits,
       long salt,
@@ -62,6 +64,7 @@ public final class KeyIndex implements AutoCloseable {
       long memoryBytes) {
     this.guard = guard;
     this.files = files;
+    this.source = source;
     this.hash = hash;
     this.fingerprintBits = bits;
     this.salt = salt;
@@ -74,21 +77,33 @@ public final class KeyIndex implements AutoCloseable {
     this.upkeep = new Upkeep(guard, runs, log, judging, List.of(fewKeys, manyKeys));
   }
 
+  /** Opens an index of rows that are not a ledger's. */
+  public static KeyIndex open(
+      IndexFiles files, KeyHash hash, int fingerprintBits, long memoryBytes, long salt) {
+    return open(files, KeySource.FIXED, hash, fingerprintBits, memoryBytes, salt);
+  }
+
   /**
    * Opens an index at its last checkpoint, or an empty one if it has none.
    *
    * @param fingerprintBits from 8 to 64; entries have room for 36, and more are not used
    * @param salt a random number, which a new index seals its blocks with
    * @throws WinnowException DATA_CORRUPTED if the files are damaged, or were made for another hash
+   *     or history
    */
   public static KeyIndex open(
-      IndexFiles files, KeyHash hash, int fingerprintBits, long memoryBytes, long salt) {
+      IndexFiles files,
+      KeySource source,
+      KeyHash hash,
+      int fingerprintBits,
+      long memoryBytes,
+      long salt) {
     int bits = Math.min(fingerprintBits, RunEntry.FINGERPRINT_BITS);
     Guard guard = new Guard();
     if (!files.disk().exists(files.manifest())) {
       files.delete();
       KeyLog log = KeyLog.create(guard, files.disk(), files.log(), salt);
-      KeyIndex index = new KeyIndex(files, hash, bits, salt, guard, log, memoryBytes);
+      KeyIndex index = new KeyIndex(files, source, hash, bits, salt, guard, log, memoryBytes);
       index.tidy();
       return index;
     }
@@ -96,8 +111,12 @@ public final class KeyIndex implements AutoCloseable {
     if (manifest.hashSeed() != hash.seed() || manifest.fingerprintBits() != bits) {
       throw Damage.in(files.manifest(), "it was made for another hash");
     }
+    if (!source.has(manifest.source(), manifest.judged())) {
+      throw Damage.in(files.manifest(), "it follows from entries that the ledger has lost");
+    }
     KeyLog log = KeyLog.open(guard, files.disk(), files.log(), manifest.salt(), manifest.endPage());
-    KeyIndex index = new KeyIndex(files, hash, bits, manifest.salt(), guard, log, memoryBytes);
+    KeyIndex index =
+        new KeyIndex(files, source, hash, bits, manifest.salt(), guard, log, memoryBytes);
     try {
       index.recover(manifest);
     } catch (RuntimeException failure) {
@@ -315,7 +334,8 @@ public final class KeyIndex implements AutoCloseable {
         kept.indexedPage(),
         named.stream().map(Run::shape).toList(),
         new TreeMap<>(keysByTable),
-        rising.store());
+        rising.store(),
+        source.latest());
   }
 
   private void recover(Manifest manifest) {

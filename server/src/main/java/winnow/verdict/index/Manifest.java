@@ -7,6 +7,7 @@ import winnow.base.host.Disk;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.wire.Envelope;
+import winnow.cluster.ledger.Bookmark;
 
 /**
  * A checkpoint, stored in an envelope whose version stands for all of the index's files. It names
@@ -17,6 +18,7 @@ import winnow.base.wire.Envelope;
  * @param endPage the key log's length
  * @param indexedPage the runs have every key of the blocks before it
  * @param keysByTable how many keys the log holds, by table id
+ * @param source an entry by which the ledger had numbered all rows below {@code judged}
  */
 record Manifest(
     long hashSeed,
@@ -27,11 +29,39 @@ record Manifest(
     int indexedPage,
     List<Run.Shape> runs,
     Map<Long, Long> keysByTable,
-    Rising.Stored rising) {
+    Rising.Stored rising,
+    Bookmark source) {
   private static final String NAME = "key-index";
-  private static final Envelope<Manifest> FORMAT = new Envelope<>(NAME, 3, Manifest.class);
+  private static final Envelope<Manifest> FORMAT = new Envelope<>(NAME, 4, Manifest.class);
+  private static final Envelope<Version3> FORMAT_3 = new Envelope<>(NAME, 3, Version3.class);
   private static final Envelope<Version2> FORMAT_2 = new Envelope<>(NAME, 2, Version2.class);
   private static final Envelope<Version1> FORMAT_1 = new Envelope<>(NAME, 1, Version1.class);
+
+  /** It has no bookmark. */
+  record Version3(
+      long hashSeed,
+      int fingerprintBits,
+      long salt,
+      long judged,
+      int endPage,
+      int indexedPage,
+      List<Run.Shape> runs,
+      Map<Long, Long> keysByTable,
+      Rising.Stored rising) {
+    Manifest upgrade() {
+      return new Manifest(
+          hashSeed,
+          fingerprintBits,
+          salt,
+          judged,
+          endPage,
+          indexedPage,
+          runs,
+          keysByTable,
+          rising,
+          Bookmark.NONE);
+    }
+  }
 
   /** It has no maxima. */
   record Version2(
@@ -43,9 +73,17 @@ record Manifest(
       int indexedPage,
       List<Run.Shape> runs,
       Map<Long, Long> keysByTable) {
-    Manifest with(Rising.Stored rising) {
-      return new Manifest(
-          hashSeed, fingerprintBits, salt, judged, endPage, indexedPage, runs, keysByTable, rising);
+    Version3 upgrade() {
+      return new Version3(
+          hashSeed,
+          fingerprintBits,
+          salt,
+          judged,
+          endPage,
+          indexedPage,
+          runs,
+          keysByTable,
+          Rising.Stored.NONE);
     }
   }
 
@@ -75,11 +113,9 @@ record Manifest(
 
   static Manifest read(Disk disk, String name) {
     byte[] bytes = disk.readAll(name);
-    return openOr(
-        FORMAT,
-        bytes,
-        () ->
-            openOr(FORMAT_2, bytes, () -> FORMAT_1.open(bytes).upgrade()).with(Rising.Stored.NONE));
+    Supplier<Version2> second = () -> openOr(FORMAT_2, bytes, () -> FORMAT_1.open(bytes).upgrade());
+    Supplier<Version3> third = () -> openOr(FORMAT_3, bytes, () -> second.get().upgrade());
+    return openOr(FORMAT, bytes, () -> third.get().upgrade());
   }
 
   private static <T> T openOr(Envelope<T> format, byte[] bytes, Supplier<T> older) {

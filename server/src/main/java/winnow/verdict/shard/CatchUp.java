@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import winnow.cluster.ledger.Bookmark;
 import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.LedgerState;
 import winnow.verdict.index.HashRange;
@@ -92,6 +93,7 @@ final class CatchUp {
     ReadWinners request =
         new ReadWinners(range, fromSeq, untilSeq, context.tuning().stretchBytes());
     // This node must know of a drop before it lacks the table's keys, or it would call them absent.
+    // And a donor that has yet to raise the alarm may have the winners of a lost history.
     return context
         .network()
         .call(donor, request, context.host().patience().millis(DONOR_TIMEOUT_MILLIS))
@@ -99,9 +101,12 @@ final class CatchUp {
             donation ->
                 context
                     .ledger()
-                    .await(
-                        s -> s.catalog().version() >= donation.catalogVersion(), LEDGER_LAG_MILLIS)
+                    .await(state -> hasApplied(state, donation.source()), LEDGER_LAG_MILLIS)
                     .thenApply(_ -> donation.stretch()));
+  }
+
+  private boolean hasApplied(LedgerState state, Bookmark entry) {
+    return state.index() >= entry.index() && context.ledger().includes(entry);
   }
 
   private CompletableFuture<Step> fromRawRows(LedgerState state, long fromSeq) {

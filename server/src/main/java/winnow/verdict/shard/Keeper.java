@@ -155,7 +155,14 @@ final class Keeper {
             files.delete();
           }
           if (wanted) {
-            opened[0] = KeyIndex.open(files, hash, context.tuning().fingerprintBits(), bytes, salt);
+            opened[0] =
+                KeyIndex.open(
+                    files,
+                    new LedgerSource(context.ledger()),
+                    hash,
+                    context.tuning().fingerprintBits(),
+                    bytes,
+                    salt);
           }
         },
         failure -> {

@@ -60,7 +60,7 @@ final class KeySupply {
                   request.untilSeq(),
                   request.maxBytes(),
                   table -> !Shards.isDropped(state, table));
-          return new Donation(state.catalog().version(), stretch);
+          return new Donation(context.ledger().bookmark(state.index()), stretch);
         });
   }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import winnow.base.host.Message;
 import winnow.base.host.Request;
 import winnow.base.row.BytesColumn;
+import winnow.cluster.ledger.Bookmark;
 import winnow.verdict.index.HashRange;
 import winnow.verdict.index.KeyPack;
 import winnow.verdict.index.Stretch;
@@ -108,8 +109,8 @@ final class Messages {
     }
   }
 
-  /** Winners, without those of tables that were dropped by this version of the catalog. */
-  record Donation(long catalogVersion, Stretch stretch) {}
+  /** Winners in the history up to that entry, without those of tables that were dropped by then. */
+  record Donation(Bookmark source, Stretch stretch) {}
 
   /** Looks up keys that all fall in one range. */
   record FindWinners(HashRange range, long watermark, long table, BytesColumn keys)

@@ -48,6 +48,18 @@ class HistoryTest {
   }
 
   @Test
+  void theTipAtAnEntryIsContainedOnlyInHistoriesThatHaveIt() {
+    Lineage common = Lineage.EMPTY.extendedTo(new Lineage.Tip(11, 5));
+    Lineage lost = common.extendedTo(new Lineage.Tip(11, 9)).extendedTo(new Lineage.Tip(12, 20));
+    Lineage kept = common.extendedTo(new Lineage.Tip(13, 30));
+
+    for (long index = 0; index <= 21; index++) {
+      assertThat(lost.contains(lost.tipAt(index))).isTrue();
+      assertThat(kept.contains(lost.tipAt(index))).isEqualTo(index <= 5);
+    }
+  }
+
+  @Test
   void raftsOwnEntriesAndThoseOfAnEndedReignOnlyAdvanceTheIndex() {
     history.offer(new LedgerEntry(2, 1, new byte[0]));
     history.offer(new LedgerEntry(2, 2, LedgerEntry.seal(FIRST, setUp(0, 0, false).encode())));

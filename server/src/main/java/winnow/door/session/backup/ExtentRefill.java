@@ -109,7 +109,7 @@ public final class ExtentRefill {
   private void send() {
     awaitHolders();
     if (!unsent.isEmpty()) {
-      Append append = new Append(table.id(), id, unsent);
+      Append append = new Append(table.id(), ledger.bookmark(id), unsent);
       holders.forEach(holder -> underWay.add(host.network().call(holder, append, APPEND_MILLIS)));
       sentRows = seqs.rows();
       unsent = new ArrayList<>();

@@ -1,0 +1,150 @@
+package winnow.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import winnow.cluster.ledger.Extent;
+import winnow.cluster.ledger.ExtentCommand;
+
+/** The ledger goes back, and the nodes keep the files that followed from what it has lost. */
+class LostEntriesTest {
+  private static final Map<String, String> SETTINGS = Map.of("index.checkpointMillis", "500");
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void rowsThatWereLostWinWhenTheWholeFileIsSentAgain(int nodes) {
+    KeyedTable t = new KeyedTable(1, nodes, SETTINGS);
+    t.write(0, 1000, 1);
+    long kept = t.world.consensus().position();
+    t.write(1000, 2000, 1);
+    goBack(t, kept, t.world.nodes());
+
+    t.write(0, 2000, 2);
+
+    assertThat(t.winners()).isEqualTo(values(1000, 2000));
+  }
+
+  @Test
+  void anIndexThatWasAwayUntilTheNewHistoryHadPassedItDoesNotJudge() {
+    KeyedTable t = new KeyedTable(2, 3, SETTINGS);
+    t.write(0, 1000, 1);
+    long kept = t.world.consensus().position();
+    t.write(1000, 2000, 1);
+    List<SimNode> present = t.world.nodes().subList(0, 2);
+    goBack(t, kept, present);
+    t.write(2000, 4000, 2);
+    t.node(2).start();
+    t.world.runFor(3_000);
+    // Their copies are made again from the one that was away.
+    for (SimNode node : present) {
+      node.kill();
+      node.disk().names().stream()
+          .filter(name -> name.startsWith("keys/"))
+          .toList()
+          .forEach(node.disk()::lose);
+    }
+    for (SimNode node : present) {
+      node.start();
+      t.world.runFor(3_000);
+    }
+
+    t.write(1000, 2000, 2);
+    t.write(0, 4000, 3);
+
+    assertThat(t.winners()).isEqualTo(values(1000, 4000));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void rowsThatTheLedgerStillHasOutliveTheLossOfTheEntryThatFrozeThem(int nodes) {
+    KeyedTable t = new KeyedTable(3, nodes, SETTINGS);
+    t.write(0, 9000, 1);
+    long kept = t.world.consensus().position();
+    t.write(8000, 12_000, 1);
+    closeExtents(t);
+    t.world.runFor(5_000);
+    assertThat(t.node(0).disk().names()).noneMatch(name -> name.startsWith("logs/"));
+    goBack(t, kept, t.world.nodes());
+
+    assertThat(t.winners()).isEqualTo(values(9000, 9000));
+    t.write(0, 12_000, 2);
+    assertThat(t.winners()).isEqualTo(values(9000, 12_000));
+  }
+
+  @Test
+  void aLogIsNotTakenForThatOfALaterExtentWithItsId() {
+    KeyedTable t = new KeyedTable(4, 3, SETTINGS);
+    long kept = t.world.consensus().position();
+    padTo(t, kept + 50);
+    t.write(0, 1000, 1);
+    List<SimDisk> old = t.world.nodes().stream().map(node -> node.disk().copy()).toList();
+    List<Long> ids = List.copyOf(t.state().extents().unfrozen().keySet());
+    goBack(t, kept, t.world.nodes());
+    padTo(t, kept + 50);
+    t.world.runFor(2_000);
+    t.write(0, 1000, 2);
+    assertThat(t.state().extents().unfrozen().keySet()).containsExactlyElementsOf(ids);
+
+    t.node(1).restore(old.get(1));
+    t.node(1).start();
+    t.world.runFor(3_000);
+    t.node(0).wipe();
+    t.node(0).start();
+    t.world.runFor(3_000);
+
+    assertThat(t.winners(t.node(1))).isEqualTo(values(0, 1000));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void everyKeyHasItsWinnerWhereverTheHistoryIsCut(long seed) {
+    KeyedTable t =
+        new KeyedTable(seed, 3, Map.of("index.checkpointMillis", "200", "extent.rows", "300"));
+    long first = t.world.consensus().position();
+    for (long key = 0; key < 2000; key += 100) {
+      t.write(key / 2, key + 100, 1);
+      t.world.runFor(150);
+    }
+    goBack(t, t.world.random().nextLong(first, t.world.consensus().position()), t.world.nodes());
+    t.world.runUntil(() -> t.state().watermark() == t.state().order().numbered(), 60_000);
+    int kept = t.winners().size();
+
+    t.write(0, 2000, 2);
+
+    assertThat(t.winners()).isEqualTo(values(kept, 2000));
+  }
+
+  private static void goBack(KeyedTable t, long entry, List<SimNode> restarted) {
+    t.world.runFor(2_000);
+    t.world.nodes().forEach(SimNode::kill);
+    t.world.consensus().goBackTo(entry);
+    restarted.forEach(SimNode::start);
+    t.world.runFor(10_000);
+  }
+
+  private static void closeExtents(KeyedTable t) {
+    for (Extent extent : t.state().extents().unfrozen().values()) {
+      t.world.consensus().commit(new ExtentCommand.Close(extent.id()));
+    }
+  }
+
+  /** With entries that change nothing. */
+  private static void padTo(KeyedTable t, long entry) {
+    while (t.world.consensus().position() < entry) {
+      t.world.consensus().commit(new ExtentCommand.Close(-1));
+    }
+  }
+
+  /** The first keys have the value 1, and the rest 2. */
+  private static Map<Long, Long> values(long first, long keys) {
+    Map<Long, Long> values = new TreeMap<>();
+    LongStream.range(0, keys).forEach(key -> values.put(key, key < first ? 1L : 2L));
+    return values;
+  }
+}

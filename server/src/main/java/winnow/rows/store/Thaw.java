@@ -1,0 +1,65 @@
+package winnow.rows.store;
+
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import winnow.base.row.Batch;
+import winnow.base.row.SeqMap;
+import winnow.rows.segment.Segment;
+
+/**
+ * Makes a log from a segment of its extent. A ledger that has lost the entry which froze an extent
+ * expects logs that were deleted, and may know fewer rows and losers than the segment has.
+ */
+record Thaw(Shelf shelf, LogOrigins origins, DiskHealth health) {
+  /**
+   * Returns false if no segment here begins with the log's rows.
+   *
+   * @param seqs the ledger's numbers of those
+   */
+  boolean remake(FileId log, SeqMap seqs) {
+    for (FileId file : shelf.segmentsOf(log.table(), log.extent())) {
+      try (SharedFile.Lease lease = shelf.lease(file)) {
+        Segment segment = (Segment) lease.rows();
+        if (beginsWith(segment.seqs(), seqs)) {
+          write(segment, seqs.rows(), log);
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static boolean beginsWith(SeqMap all, SeqMap first) {
+    boolean same = all.rows() >= first.rows();
+    for (int from = 0; same && from < first.rows(); from += Segment.WINDOW_ROWS) {
+      int to = Math.min(first.rows(), from + Segment.WINDOW_ROWS);
+      same = Arrays.equals(all.seqs(from, to), first.seqs(from, to));
+    }
+    return same;
+  }
+
+  private void write(Segment segment, int rows, FileId id) {
+    int[] columns = IntStream.range(0, segment.columnCount()).toArray();
+    try (Draft draft = shelf.draft()) {
+      ExtentLog log = ExtentLog.create(id.extent(), draft);
+      // A row may have megabytes, so a step takes only as many as the last have shown to fit.
+      for (int step = 1; log.rows() < rows; ) {
+        Batch batch = segment.read(columns, log.rows(), Math.min(rows, log.rows() + step));
+        for (byte[] block : LogBlock.encode(batch)) {
+          health.reserve(block.length);
+          new LogBlock(block, 0).place(id.extent(), log.rows());
+          log.append(List.of(block));
+        }
+        long fitting = (long) LogBlock.TARGET_BYTES * batch.rows() / Math.max(1, batch.sizeBytes());
+        step = Math.clamp(fitting, 1, Math.min(2 * step, LogBlock.MAX_ROWS));
+      }
+      origins.note(id.extent());
+      shelf.install(draft, id);
+    } catch (UncheckedIOException failure) {
+      health.failed(failure);
+      throw failure;
+    }
+  }
+}
