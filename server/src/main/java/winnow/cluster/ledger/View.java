@@ -9,15 +9,34 @@ import winnow.base.row.Field;
 import winnow.base.wire.Envelope;
 
 /**
- * A saved query. It is the catalog property {@code view/NAME}, holding this record's {@link
- * Envelope} in base 64.
+ * A saved query. It is the catalog property {@code view/NAME}, holding an {@link Envelope} in base
+ * 64, and then a space and the zone, if it has one.
  *
  * @param sql as it was written
  * @param reads the tables and views that it names, by the name that {@code sql} has for them
+ * @param zone that of its constant times; null if a release before 0.5.0 made it
  */
-public record View(String name, String sql, List<Field> fields, Map<String, Source> reads) {
+public record View(
+    String name, String sql, List<Field> fields, Map<String, Source> reads, @Nullable String zone) {
   private static final String PREFIX = "view/";
-  private static final Envelope<View> FORMAT = new Envelope<>("view", 1, View.class);
+  private static final Envelope<Written> FORMAT = new Envelope<>("view", 1, Written.class);
+
+  record Written(String name, String sql, List<Field> fields, Map<String, Source> reads) {}
+
+  record Zoned(Written view, @Nullable String zone) {}
+
+  static View fromWire(Written view) {
+    return fromWire2(new Zoned(view, null));
+  }
+
+  static View fromWire2(Zoned stored) {
+    Written view = stored.view;
+    return new View(view.name, view.sql, view.fields, view.reads, stored.zone);
+  }
+
+  Zoned toWire2() {
+    return new Zoned(new Written(name, sql, fields, reads), zone);
+  }
 
   /**
    * What a view reads, which it follows through renames.
@@ -47,7 +66,9 @@ public record View(String name, String sql, List<Field> fields, Map<String, Sour
   }
 
   private static View decode(String text) {
-    return FORMAT.open(Base64.getDecoder().decode(text));
+    String[] parts = text.split(" ", 2);
+    Written view = FORMAT.open(Base64.getDecoder().decode(parts[0]));
+    return fromWire2(new Zoned(view, parts.length == 1 ? null : parts[1]));
   }
 
   public List<String> sources() {
@@ -59,12 +80,12 @@ public record View(String name, String sql, List<Field> fields, Map<String, Sour
     Map<String, Source> renamed = new TreeMap<>(reads);
     renamed.replaceAll(
         (_, source) -> source.name.equals(from) ? new Source(to, source.columns) : source);
-    return new View(name.equals(from) ? to : name, sql, fields, renamed);
+    return new View(name.equals(from) ? to : name, sql, fields, renamed, zone);
   }
 
   Catalog storeIn(Catalog catalog) {
-    return catalog.withProperty(
-        PREFIX + name, Base64.getEncoder().encodeToString(FORMAT.seal(this)));
+    String view = Base64.getEncoder().encodeToString(FORMAT.seal(toWire2().view));
+    return catalog.withProperty(PREFIX + name, zone == null ? view : view + " " + zone);
   }
 
   Catalog removeFrom(Catalog catalog) {

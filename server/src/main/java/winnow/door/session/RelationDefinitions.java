@@ -107,7 +107,8 @@ record RelationDefinitions(Sessions node, CatalogEdit edit) {
         .forEach(
             name ->
                 reads.put(name, new View.Source(name, names(Relations.require(catalog, name)))));
-    View view = new View(create.name(), create.query(), fields, reads);
+    String zone = edit.session().variables().zone().getId();
+    View view = new View(create.name(), create.query(), fields, reads, zone);
     // It finds columns by their places, also those that the transaction itself has added.
     List<Premise> sources =
         reads.keySet().stream()

@@ -1,5 +1,6 @@
 package winnow.query.sql;
 
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -118,11 +119,13 @@ final class Tables {
     QuerySyntax query = new QueryParser(new Tokens(view.sql())).statement();
     Bound rows =
         new QueryBinder(statement).bind(query, scope.inside(view)).computed(statement.variables());
+    Rel rel =
+        view.zone() == null
+            ? rows.rel()
+            : new ConstantTimes(ZoneId.of(view.zone())).fix(rows.rel());
     return Rows.of(
         new Bound(
-            new Rel.Fence(rows.rel()),
-            rows.outputs(),
-            view.fields().stream().map(Field::name).toList()));
+            new Rel.Fence(rel), rows.outputs(), view.fields().stream().map(Field::name).toList()));
   }
 
   private Rows scan(Table table, Mode mode) {
