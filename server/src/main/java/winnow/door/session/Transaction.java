@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
@@ -40,6 +41,7 @@ final class Transaction {
   private long startMicros = UNPINNED;
   private long acknowledged;
   private boolean caughtUp;
+  private boolean inStatement;
   private boolean storedForRead;
 
   private record Savepoint(
@@ -103,7 +105,18 @@ final class Transaction {
 
   /** Whether an earlier read has fixed the watermark. */
   boolean isPinned() {
-    return watermark != UNPINNED && status != Session.Status.IDLE;
+    return watermark != UNPINNED && (status != Session.Status.IDLE || inStatement);
+  }
+
+  /** Runs a statement that is made of several queries. They share the first one's watermark. */
+  long atOneWatermark(LongSupplier statement) {
+    watermark = isPinned() ? watermark : UNPINNED;
+    inStatement = true;
+    try {
+      return statement.getAsLong();
+    } finally {
+      inStatement = false;
+    }
   }
 
   /** Forgets the watermark of a first read that has shown nothing. */

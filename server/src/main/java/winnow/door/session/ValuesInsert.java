@@ -99,6 +99,10 @@ final class ValuesInsert {
 
   /** Adds the rows to the transaction, and returns how many there are. */
   long run(List<Argument> arguments) {
+    return session.transaction().atOneWatermark(() -> addRows(arguments));
+  }
+
+  private long addRows(List<Argument> arguments) {
     if (arguments.size() < insert.parameters()) {
       throw new WinnowException(
           SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + insert.parameters());
