@@ -89,14 +89,18 @@ final class HashAggregation implements Aggregation {
       calculator.ensure(table.size());
     }
     if (plan.phase().takesStates()) {
-      calculator.merge(
-          Vectors.columns(batch, keys.size(), batch.columns().size()),
-          rows,
-          keys.isEmpty() ? Vectors.zeros(count) : groups,
-          count);
+      merge(batch, rows, count);
     } else {
       calculator.add(batch, rows, keys.isEmpty() ? null : groups, count);
     }
+  }
+
+  private void merge(Batch states, int[] rows, int count) {
+    calculator.merge(
+        Vectors.columns(states, keys.size(), states.columns().size()),
+        rows,
+        keys.isEmpty() ? Vectors.zeros(count) : groups,
+        count);
   }
 
   private void reserve() {
@@ -105,27 +109,41 @@ final class HashAggregation implements Aggregation {
     if (bytes <= reserved) {
       return;
     }
+    int kept = plan.phase() == Plan.Phase.COMPLETE ? 1 : 0;
     if (keys.isEmpty()
+        || (kept > 0 && table.size() == kept)
         || depth >= SpilledParts.MAX_DEPTH
         || (depth > 0 && table.size() <= SpilledParts.PARTS)) {
       memory.require(bytes, "an aggregate's group");
     } else if (!memory.tryResize(bytes)) {
-      spill();
+      spill(kept);
       return;
     }
     reserved = bytes;
   }
 
-  private void spill() {
+  /**
+   * The newest group may stay in memory. Rows that come group by group are then added to one state
+   * each, in their order, which shows in a sum of floats.
+   */
+  private void spill(int kept) {
     if (spilled == null) {
       spilled =
           new SpilledParts(
               scratch, plan.as(Plan.Phase.PARTIAL, plan.input()).types(), keys.size(), depth);
     }
     spilledBytes = sizeBytes();
-    Streams.drain(inMemory(true), spilled::add);
+    int leaving = table.size() - kept;
+    Streams.drain(inMemory(leaving, true), spilled::add);
+    Batch newest = kept == 0 ? null : groups(leaving, leaving + kept, true);
     table = new KeyTable(Expr.types(plan.keys()));
     calculator = new Calculator(plan.calls(), compiler);
+    if (newest != null) {
+      int[] rows = Vectors.ascending(kept);
+      table.add(Vectors.columns(newest, 0, keys.size()), rows, kept, groups);
+      calculator.ensure(kept);
+      merge(newest, rows, kept);
+    }
     reserved = 0;
     memory.tryResize(0);
   }
@@ -135,26 +153,27 @@ final class HashAggregation implements Aggregation {
     return spilledBytes + table.valueBytes() + calculator.sizeBytes();
   }
 
-  private Batches inMemory(boolean states) {
-    int count = keys.isEmpty() ? 1 : table.size();
+  private Batches inMemory(int count, boolean states) {
     return Streams.ranges(
         count,
         Vectors.rowsPerBatch((table.valueBytes() + calculator.sizeBytes()) / Math.max(1, count)),
-        (from, to) ->
-            Vectors.beside(
-                new Batch(to - from, table.keys(from, to)),
-                new Batch(
-                    to - from,
-                    states ? calculator.states(from, to) : calculator.results(from, to))));
+        (from, to) -> groups(from, to, states));
+  }
+
+  private Batch groups(int from, int to, boolean states) {
+    return Vectors.beside(
+        new Batch(to - from, table.keys(from, to)),
+        new Batch(to - from, states ? calculator.states(from, to) : calculator.results(from, to)));
   }
 
   @Override
   public Batches finish() {
     SpilledParts parts = spilled;
     if (parts == null) {
-      return Streams.closing(inMemory(plan.phase().yieldsStates()), this::close);
+      int count = keys.isEmpty() ? 1 : table.size();
+      return Streams.closing(inMemory(count, plan.phase().yieldsStates()), this::close);
     }
-    spill();
+    spill(0);
     return Streams.closing(
         Streams.concat(
             SpilledParts.PARTS,

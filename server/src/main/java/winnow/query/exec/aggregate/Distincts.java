@@ -104,8 +104,15 @@ public final class Distincts {
             .map(Distincts::orderOf)
             .max(Comparator.comparingInt(List::size))
             .orElseThrow();
+    // Two sums of floats do not add up to one, so a spill must not come between a group's rows.
+    boolean byGroup = calls.stream().anyMatch(call -> call.type().kind().isFloat());
+    List<SortKey> sorted =
+        Stream.concat(
+                aggregate.keys().stream().filter(_ -> byGroup).map(SortKey::ascending),
+                order.stream())
+            .toList();
     return new Plan.Aggregate(
-        order.isEmpty() ? aggregate.input() : new Plan.Sort(aggregate.input(), order),
+        order.isEmpty() ? aggregate.input() : new Plan.Sort(aggregate.input(), sorted),
         aggregate.keys(),
         calls.stream()
             .map(
