@@ -140,11 +140,15 @@ final class AggregateCache {
             .toList());
   }
 
-  /** A reader that follows {@code _seq} never repeats a query. */
+  /**
+   * A reader that follows {@code _seq} never repeats a query. These functions read more than the
+   * row.
+   */
   private static boolean isWorthKeeping(Plan plan, Plan.Scan scan) {
     return !Pushdown.of(scan).follows()
         && !Plans.anyExpr(plan, Typing::isVolatile)
         && !Plans.calls(plan, "current_setting")
-        && !Plans.calls(plan, "age");
+        && !Plans.calls(plan, "age")
+        && !Plans.calls(plan, "arrival_time");
   }
 }
