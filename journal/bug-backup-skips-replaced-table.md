@@ -11,6 +11,9 @@ making of a part never ran. Nothing compared the total with the ledger.
 **Fix.** Counts and parts are read by the table's id, with the name, the plan and the rows from one state of the ledger. The cut comes
 with the ledger's count for each table, and the folder's parts must add up to it. A rename no longer fails a backup; a drop does.
 
+A later tester (a model) found that a role's `winnow.as_of` shortened a backup too. These reads now ignore it
+(`BackupRolesTest.aRoleThatReadsThePastStillSavesThePresent`).
+
 **The same mistake elsewhere.** `verify` listed keys and tables in two statements, and silently left out a table that was renamed between
 them. It now uses one. `load` exited with 0 when its table was replaced meanwhile, with the rows divided between the two. It now fails.
 The slices of `verify`, and `export`, read at a fixed watermark, where a name that has passed to another table is refused. Storing

@@ -20,7 +20,7 @@ import winnow.query.engine.QueryEngine.SystemTable;
 final class Listing<T> implements SystemTable {
   private static final Set<String> DEFINITIONS =
       Identifiers.words(
-          "tables extents columns roles views view_columns view_reads grants privileges changes subscriptions");
+          "tables extents columns roles views view_columns view_reads grants privileges changes subscriptions meters");
 
   private final String name;
   private final Function<LedgerState, List<T>> items;

@@ -7,12 +7,17 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import winnow.base.host.Host;
+import winnow.door.session.ShownLabels;
 import winnow.query.engine.QueryEngine.SystemTable;
 
 /** {@code sys.meters}: this node's counters and gauges, rounded to whole numbers. */
 final class Meters {
+  private record Series(String name, String tags) {}
+
   private Meters() {}
 
   static SystemTable table(Host host) {
@@ -25,10 +30,19 @@ final class Meters {
         .register(host.meters());
     Gauge.builder("winnow.heap.max.bytes", runtime::maxMemory).register(host.meters());
     Gauge.builder("winnow.disk.free.bytes", host.disk()::freeBytes).register(host.meters());
-    return new Listing<>("meters", _ -> plain(host))
-        .text("name", meter -> meter.getId().getName())
-        .text("tags", Meters::tags)
-        .number("value", meter -> Math.round(meter.measure().iterator().next().getValue()));
+    return new Listing<>("meters", state -> values(host, new ShownLabels(state.catalog())))
+        .text("name", row -> row.getKey().name())
+        .text("tags", row -> row.getKey().tags())
+        .number("value", row -> Math.round(row.getValue()));
+  }
+
+  private static List<Map.Entry<Series, Double>> values(Host host, ShownLabels labels) {
+    Map<Series, Double> values = new LinkedHashMap<>();
+    for (Meter meter : plain(host)) {
+      Series series = new Series(meter.getId().getName(), tags(meter, labels));
+      values.merge(series, meter.measure().iterator().next().getValue(), Double::sum);
+    }
+    return List.copyOf(values.entrySet());
   }
 
   private static double cpuMillis(ProcessHandle process) {
@@ -41,9 +55,9 @@ final class Meters {
         .toList();
   }
 
-  private static String tags(Meter meter) {
+  private static String tags(Meter meter, ShownLabels labels) {
     return meter.getId().getTags().stream()
-        .map(tag -> tag.getKey() + "=" + tag.getValue())
+        .map(tag -> tag.getKey() + "=" + labels.value(tag.getKey(), tag.getValue()))
         .collect(joining(","));
   }
 }

@@ -30,6 +30,7 @@ import winnow.door.session.Backend;
 import winnow.door.session.Notice;
 import winnow.door.session.Session;
 import winnow.door.session.Sessions;
+import winnow.door.session.ShownLabels;
 import winnow.door.session.door.Door;
 import winnow.door.session.door.Pipe;
 
@@ -118,7 +119,8 @@ public final class HttpServer implements Door.Protocol {
           text(
               exchange,
               "text/plain; version=0.0.4",
-              ((PrometheusMeterRegistry) host.meters()).scrape());
+              ShownLabels.of(login, node.ledger().state().catalog())
+                  .scrape(((PrometheusMeterRegistry) host.meters()).scrape()));
       case "POST /query" ->
           inSession(
               pipe,

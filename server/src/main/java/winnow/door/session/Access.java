@@ -20,6 +20,9 @@ import winnow.door.session.Roles.Role;
  * @param known the role that it has now
  */
 public record Access(Session.Login login, @Nullable Role known) {
+  /** A property that only a {@link #shown} catalog has, if relations or roles are kept from it. */
+  static final String PARTIAL = "shown/partly";
+
   /** A privilege on one relation. The role may be {@code public}. */
   public record Granted(String relation, String role, String privilege) {}
 
@@ -64,7 +67,7 @@ public record Access(Session.Login login, @Nullable Role known) {
       shown = shown.withProperty(Subscription.remove(subscription.name()).name(), null);
     }
     return Relations.hiding(
-        shown,
+        shown.withProperty(PARTIAL, ""),
         relation ->
             !has(catalog, Privilege.SELECT, relation) && !has(catalog, Privilege.INSERT, relation));
   }

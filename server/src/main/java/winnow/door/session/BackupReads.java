@@ -13,6 +13,8 @@ import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.base.value.Identifiers;
+import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.ChangeLog;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Restoration;
@@ -49,7 +51,8 @@ final class BackupReads {
     awaitWatermark(numbered);
     Roles.Role role = session.role();
     boolean admin = role == null || role.may(Roles.Right.ADMIN);
-    Map<String, String> properties = new TreeMap<>(state.catalog().properties());
+    Catalog allowed = admin ? state.catalog() : ChangeLog.without(state.catalog());
+    Map<String, String> properties = new TreeMap<>(allowed.properties());
     properties
         .keySet()
         .removeIf(name -> name.startsWith("kafka") || (!admin && name.startsWith("password/")));

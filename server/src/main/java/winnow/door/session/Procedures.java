@@ -22,6 +22,7 @@ import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.base.wire.Envelope;
 import winnow.cluster.ledger.AgreedTime;
+import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.RestorationCommand;
@@ -106,7 +107,9 @@ final class Procedures {
   }
 
   private void begin(BackupCut cut) {
-    CatalogRefill.begin(node.ledger(), cut, Set.copyOf(List.of(Roles.FIRST_ADMIN, session.user())));
+    Set<String> kept = Set.copyOf(List.of(Roles.FIRST_ADMIN, session.user()));
+    Catalog now = session.transaction().catchUp().catalog();
+    CatalogRefill.begin(node.ledger(), cut, KeptRoles.in(cut.properties(), now, kept));
   }
 
   /** Takes one sealed value as a COPY's data. The last argument is its length. */

@@ -23,7 +23,6 @@ public final class CatalogRefill {
   /** The one way in which a property may mention a table's id, which a restore changes. */
   private static final Pattern OF_TABLE = Pattern.compile("(?s)table/([0-9]+)/(.*)");
 
-  private static final Pattern OF_LOGIN = Pattern.compile("(?s)(?:role|password/-?[0-9]+)/(.*)");
   private static final int TABLES_AT_ONCE = 32;
   private static final int CHARS_AT_ONCE = 1 << 18;
 
@@ -32,9 +31,9 @@ public final class CatalogRefill {
   /**
    * Blocks until all is in the ledger.
    *
-   * @param keptRoles stay as this cluster has them, so that the restore locks nobody out of it
+   * @param properties the cut's, as this cluster should have them
    */
-  public static void begin(Ledger ledger, BackupCut cut, Set<String> keptRoles) {
+  public static void begin(Ledger ledger, BackupCut cut, Map<String, String> properties) {
     String backup = cut.name();
     if (Restoration.hasFinished(WinnowException.await(ledger.read()).catalog(), backup)) {
       return;
@@ -52,7 +51,7 @@ public final class CatalogRefill {
     }
     Map<String, String> some = new TreeMap<>();
     long chars = 0;
-    for (var property : properties(cut, ledger.state().catalog(), keptRoles).entrySet()) {
+    for (var property : withNewIds(properties, cut, ledger.state().catalog()).entrySet()) {
       some.put(property.getKey(), property.getValue());
       chars += property.getKey().length() + property.getValue().length();
       if (chars >= CHARS_AT_ONCE) {
@@ -68,26 +67,23 @@ public final class CatalogRefill {
     return ledger.propose(new Command.Restore(step));
   }
 
-  private static Map<String, String> properties(BackupCut cut, Catalog now, Set<String> keptRoles) {
+  private static Map<String, String> withNewIds(
+      Map<String, String> properties, BackupCut cut, Catalog now) {
     Map<String, Table> made = new HashMap<>();
     cut.tables().forEach(old -> made.put(Long.toString(old.id()), now.tables().get(old.name())));
     Map<String, String> restored = new TreeMap<>();
-    cut.properties()
-        .forEach(
-            (name, value) -> {
-              Matcher ofTable = OF_TABLE.matcher(name);
-              Matcher ofLogin = OF_LOGIN.matcher(name);
-              if (ofTable.matches()) {
-                Table table = made.get(ofTable.group(1));
-                if (table != null) {
-                  restored.put("table/" + table.id() + "/" + ofTable.group(2), value);
-                }
-              } else if (!(ofLogin.matches()
-                  && keptRoles.contains(ofLogin.group(1))
-                  && now.properties().containsKey("role/" + ofLogin.group(1)))) {
-                restored.put(name, value);
-              }
-            });
+    properties.forEach(
+        (name, value) -> {
+          Matcher ofTable = OF_TABLE.matcher(name);
+          if (ofTable.matches()) {
+            Table table = made.get(ofTable.group(1));
+            if (table != null) {
+              restored.put("table/" + table.id() + "/" + ofTable.group(2), value);
+            }
+          } else {
+            restored.put(name, value);
+          }
+        });
     return restored;
   }
 }
