@@ -29,9 +29,6 @@ final class Subscriber {
   private static final long TROUBLE_PATIENCE_MILLIS = 30_000;
   private static final long LOOK_MILLIS = 5_000;
 
-  /** No role can have an empty name, so nothing limits this login. */
-  private static final Session.Login LOGIN = new Session.Login("", false);
-
   private final Host host;
   private final Sessions sessions;
   private final Subscription subscription;
@@ -88,8 +85,7 @@ final class Subscriber {
   private void run() {
     while (stopped.getCount() > 0) {
       try (budget;
-          Session session =
-              sessions.open(LOGIN, Map.of("timezone", subscription.zone()), _ -> {})) {
+          Session session = subscription.open(sessions)) {
         consume(keys.unseal(subscription), session);
       } catch (IOException | RuntimeException failure) {
         Throwable cause = failure.getCause();

@@ -17,6 +17,7 @@ import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.Premise;
 import winnow.cluster.ledger.Relations;
 import winnow.door.copy.Target;
 import winnow.door.session.Roles.Right;
@@ -50,6 +51,7 @@ public final class Session implements AutoCloseable {
   private final PreparedStatements preparedStatements;
   private final Cancellation cancellation;
   private final Transaction transaction;
+  private List<Premise> mandate = List.of();
   private long steps;
   private long queryBytes;
   private @Nullable Catalog roleCatalog;
@@ -236,6 +238,16 @@ public final class Session implements AutoCloseable {
     node.backends().locks().release(id, true);
     portals.closeAll();
     preparedStatements.clear();
+  }
+
+  /** From now on it stores nothing unless this holds. */
+  void actOnlyWhile(Premise premise) {
+    mandate = List.of(premise);
+  }
+
+  /** What it acts under, besides its role. */
+  List<Premise> premises() {
+    return mandate;
   }
 
   long id() {

@@ -15,6 +15,7 @@ import winnow.base.wire.Envelope;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommand.ReplaceProperty;
 import winnow.cluster.ledger.CatalogCommand.SetProperty;
+import winnow.cluster.ledger.Premise;
 import winnow.door.copy.CopyOptions;
 import winnow.door.copy.Target;
 import winnow.door.session.syntax.Script;
@@ -127,6 +128,26 @@ public record Subscription(
 
   public static Subscription fromProperty(String text) {
     return FORMAT.open(Base64.getDecoder().decode(text));
+  }
+
+  /**
+   * A session for its messages, which stores nothing once it is dropped. Until then its tables keep
+   * their names, so the rows reach no others.
+   */
+  public Session open(Sessions node) {
+    Premise stands = stands(node.ledger().state().catalog());
+    // No role can have an empty name, so nothing limits this login.
+    Session session = node.open(new Session.Login("", false), Map.of("timezone", zone), _ -> {});
+    session.actOnlyWhile(stands);
+    return session;
+  }
+
+  private Premise stands(Catalog catalog) {
+    String stored = catalog.properties().get(PREFIX + name);
+    if (stored == null || !fromProperty(stored).equals(this)) {
+      throw new WinnowException(SqlState.UNDEFINED_OBJECT, this + " has been dropped");
+    }
+    return Premise.property(toString(), PREFIX + name, stored);
   }
 
   SetProperty store() {

@@ -336,10 +336,12 @@ final class Transaction {
     }
     List<Table> tables = changes.size() > 0 ? asTheyAre(rows.written()) : rows.writtenTables();
     Consumer<Catalog> rights = session.writeCheck(rows.writtenTables());
+    List<Premise> premises = session.premises();
     return new RowWrite.Permit(
         session.user(),
-        basis,
+        premises.isEmpty() ? basis : null,
         catalog -> {
+          Premise.require(premises, catalog);
           tables.forEach(table -> CatalogCommit.requireUnchanged(catalog, table));
           rights.accept(catalog);
         });
