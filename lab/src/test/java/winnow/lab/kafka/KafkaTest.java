@@ -212,6 +212,39 @@ class KafkaTest {
   }
 
   @Test
+  void eachLossAndBadMessageHasItsRowAlsoWhereAnEarlierOneHasItsKey() throws Exception {
+    execute(db, "CREATE TABLE twice (id int PRIMARY KEY)");
+    for (String bad : List.of("first", "second")) {
+      broker.createTopic("twice", 1);
+      try (Connection block = cluster.connect(0)) {
+        // The subscription starts at offset 0, and reads nothing before the commit.
+        execute(
+            block,
+            "BEGIN; CREATE SUBSCRIPTION twice CONNECTION '%s' TOPIC 'twice' INTO twice WITH (consumers 1)"
+                .formatted(broker.plain));
+        send("twice", 0, 2);
+        try (var producer = broker.producer(Map.of())) {
+          producer.send(new ProducerRecord<>("twice", 0, 4_000_000L, "", bad)).get();
+        }
+        broker.deleteBefore("twice", 2);
+        execute(block, "COMMIT");
+      }
+      String group =
+          rows(db, "SELECT consumer_group FROM sys.subscriptions WHERE name = 'twice'").getFirst();
+      await(() -> broker.committed(group), 3L);
+      execute(db, "DROP SUBSCRIPTION twice");
+      broker.deleteTopic("twice");
+    }
+    execute(db, "SET winnow.fresh = on");
+    assertThat(
+            rows(
+                db,
+                "SELECT kafka_offset, left(message, 8) FROM twice_rejected ORDER BY 1, kafka_time"))
+        .containsExactly("0|consumer", "0|consumer", "2|first", "2|second");
+    execute(db, "RESET winnow.fresh");
+  }
+
+  @Test
   void abortedMessagesAreNeitherStoredNorMissed() throws Exception {
     broker.createTopic("undone", 1);
     String group = subscribe("undone");

@@ -1,7 +1,5 @@
 package winnow.door.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
 import java.io.ByteArrayInputStream;
@@ -11,16 +9,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
-import winnow.base.row.ColumnBuilder;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.value.ByteSink;
-import winnow.base.value.Times;
 import winnow.door.copy.ClientMemory;
 import winnow.door.copy.CopyOptions;
 import winnow.door.copy.CopyReader;
 import winnow.door.copy.JsonRows;
-import winnow.door.copy.OpenRows;
 import winnow.door.copy.RowScanner;
 import winnow.door.copy.Target;
 import winnow.door.session.Session;
@@ -32,7 +27,6 @@ import winnow.door.session.Subscription;
  */
 final class Delivery {
   private static final int MESSAGES_AT_ONCE = 500;
-  private static final int MAX_KEPT_BYTES = 1 << 20;
 
   private final Subscription subscription;
   private final Session session;
@@ -75,11 +69,7 @@ final class Delivery {
         }
       }
     }
-    for (KafkaMessage rejected : rejections) {
-      session.load(
-          "MESSAGE", subscription.rejectedTable(), List.of(), target -> keep(rejected, target));
-    }
-    session.sync();
+    new Rejections(subscription, session).commit(rejections);
   }
 
   /** Whether a message reads the same among others as it does alone. */
@@ -165,27 +155,5 @@ final class Delivery {
     }
     ByteArrayInputStream in = new ByteArrayInputStream(lines.array(), 0, lines.size());
     return new CopyReader(in::read, target, csv, zone, memory);
-  }
-
-  private Batches keep(KafkaMessage message, Target target) {
-    OpenRows row = new OpenRows(target.table());
-    ColumnBuilder[] columns = row.columns;
-    columns[0].addString(subscription.topic());
-    columns[1].addLong(message.partition());
-    columns[2].addLong(message.offset());
-    columns[3].addLong(Math.clamp(message.timeMillis(), 0, Times.MAX_MICROS / 1000 - 1) * 1000);
-    columns[4].addString(printable(message.problem()));
-    byte[] value = message.value();
-    if (value != null) {
-      int length = Math.min(MAX_KEPT_BYTES, value.length);
-      columns[5].addString(printable(new String(value, 0, length, UTF_8)));
-      columns[6].addBytes(value, 0, length);
-    }
-    row.endRow(0);
-    return Batches.of(List.of(row.batch()));
-  }
-
-  private static String printable(String text) {
-    return text.replace('\0', '\uFFFD');
   }
 }

@@ -152,7 +152,7 @@ final class FetchedMessages {
               ? "the message has " + bytes + " bytes, and this node takes " + maxValueBytes
               : "";
       next = offset + 1;
-      sink.accept(new KafkaMessage(partition, offset, time, value, problem));
+      sink.accept(new KafkaMessage(partition, offset, time, value, problem, ""));
       sink.reached(next, batch.partitionLeaderEpoch());
     }
   }

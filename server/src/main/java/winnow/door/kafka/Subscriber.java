@@ -12,6 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Host;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Catalog;
 import winnow.door.session.Session;
 import winnow.door.session.Sessions;
 import winnow.door.session.Subscription;
@@ -120,7 +121,12 @@ final class Subscriber {
       try (GroupOffsets group = new GroupOffsets(withPassword, topic, start)) {
         TopicReader reader =
             new TopicReader(
-                link, budget, group, start.generation(), some -> store(session, some), lag::set);
+                link,
+                budget,
+                group,
+                start.source(subscription),
+                some -> store(session, some),
+                lag::set);
         long lookedMillis = host.nowMillis();
         long soundMillis = lookedMillis;
         while (stopped.getCount() > 0 && topic.partitions() > 0 && !start.isReplacedBy(topic)) {
@@ -159,8 +165,8 @@ final class Subscriber {
 
   /** Brings what the ledger knows of the topic up to date, and refuses one that cannot be read. */
   private TopicStart start(BrokerLink link, KafkaTopic topic, Session session) throws IOException {
-    TopicStart known =
-        TopicStart.of(WinnowException.await(sessions.ledger().read()).catalog(), subscription);
+    Catalog catalog = WinnowException.await(sessions.ledger().read()).catalog();
+    TopicStart known = TopicStart.of(catalog, subscription);
     TopicStart start =
         known == null
             ? TopicStart.now(link, topic)
@@ -169,10 +175,10 @@ final class Subscriber {
       String problem =
           "the topic was deleted and made again. Its unread messages are lost, and the new one is"
               + " read from its start";
-      store(session, List.of(new KafkaMessage(-1, -1, start.generation(), null, problem)));
+      store(session, List.of(KafkaMessage.note(-1, -1, problem, start.source(subscription))));
     }
     if (!start.equals(known)) {
-      WinnowException.await(sessions.ledger().propose(start.store(subscription)));
+      WinnowException.await(sessions.ledger().propose(start.store(subscription, catalog)));
     }
     if (topic.partitions() == 0) {
       throw new IOException("topic " + subscription.topic() + " does not exist");

@@ -35,7 +35,7 @@ final class TopicReader {
   private final BrokerLink link;
   private final KafkaBudget budget;
   private final GroupOffsets group;
-  private final int generation;
+  private final String source;
   private final Consumer<List<KafkaMessage>> store;
   private final LongConsumer lag;
   private final List<KafkaMessage> inHand = new ArrayList<>();
@@ -49,6 +49,7 @@ final class TopicReader {
   /**
    * Reads for one membership of the group.
    *
+   * @param source see {@link TopicStart#source}
    * @param store returns once the messages are acknowledged
    * @param lag hears how many offsets wait in this node's partitions
    */
@@ -56,13 +57,13 @@ final class TopicReader {
       BrokerLink link,
       KafkaBudget budget,
       GroupOffsets group,
-      int generation,
+      String source,
       Consumer<List<KafkaMessage>> store,
       LongConsumer lag) {
     this.link = link;
     this.budget = budget;
     this.group = group;
-    this.generation = generation;
+    this.source = source;
     this.store = store;
     this.lag = lag;
   }
@@ -173,14 +174,18 @@ final class TopicReader {
           partition,
           from.offset(),
           deleted(from.offset(), offset)
-              + (from.known() ? "" : ", unless that was before Kafka forgot the group's offsets"));
+              + (from.known() ? "" : ", unless that was before Kafka forgot the group's offsets"),
+          "to offset " + offset);
     } else if (offset < from.offset()) {
       note(
           partition,
           from.offset(),
           "the partition lost its messages from offset "
               + offset
-              + " on, so it is read again from there");
+              + " on, so it is read again from there",
+          "back to offset "
+              + offset
+              + from.epoch().map(epoch -> " after leader epoch " + epoch).orElse(""));
     }
     reached.put(partition, new Position(offset, Optional.empty(), true));
   }
@@ -193,9 +198,9 @@ final class TopicReader {
         + " before they were read";
   }
 
-  /** The time is part of a rejection's key, and the same for every node that meets this gap. */
-  private void note(int partition, long offset, String problem) {
-    hold(new KafkaMessage(partition, offset, generation, null, problem));
+  /** The occasion is the same for every node that meets this gap. */
+  private void note(int partition, long offset, String problem, String jump) {
+    hold(KafkaMessage.note(partition, offset, problem, source + ", " + jump));
   }
 
   private void hold(KafkaMessage message) {
@@ -213,7 +218,7 @@ final class TopicReader {
       @Override
       public void hole(long from, long to) {
         requireNoCompaction(topic);
-        note(partition, from, deleted(from, to));
+        note(partition, from, deleted(from, to), "to offset " + to);
       }
 
       @Override

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.wire.Envelope;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommand.SetProperty;
+import winnow.cluster.ledger.Command;
+import winnow.cluster.ledger.Premise;
 import winnow.door.session.Subscription;
 
 /**
@@ -48,8 +50,17 @@ record TopicStart(String topicId, int generation, List<Long> offsets) {
     return subscription.with(OPTION, text());
   }
 
-  SetProperty store(Subscription subscription) {
-    return new SetProperty(PREFIX + subscription.group(), text());
+  /** Stores it, unless another node has stored a different one since this catalog. */
+  Command store(Subscription subscription, Catalog seen) {
+    String name = PREFIX + subscription.group();
+    Premise first =
+        Premise.property("the start of " + subscription, name, seen.properties().get(name), text());
+    return new Command.Provided(List.of(first), new SetProperty(name, text()));
+  }
+
+  /** Tells this reading of this topic from all others that have had the same names. */
+  String source(Subscription subscription) {
+    return "consumer group " + subscription.group() + ", topic id " + topicId;
   }
 
   boolean isReplacedBy(KafkaTopic topic) {
