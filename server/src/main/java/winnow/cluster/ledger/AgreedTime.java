@@ -1,34 +1,54 @@
 package winnow.cluster.ledger;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Request;
 
 /**
- * The time of day for stamps: the median of the voters' clocks. Stamps never fall, so one clock
- * that jumped ahead would otherwise stop them until that time had come.
+ * The time of day for stamps: the median of the voters' clocks. Stamps never fall, so one wrong
+ * time would stop them until it had come. Therefore a time is taken only from enough answers to
+ * outweigh any minority of wrong clocks. Until the next such answers the monotonic clock carries it
+ * on, and before the first there is no time.
  */
 public final class AgreedTime {
+  public static final long UNKNOWN = Long.MIN_VALUE;
+
+  /** For a voter's own clock. */
   record Ask() implements Request<Long> {}
 
+  /** For the time that a voter carries on, which may be {@link #UNKNOWN}. */
+  record AskKept() implements Request<Long> {}
+
+  /** Bounds on the time of day less this node's monotonic clock. */
+  private record Offset(long least, long most) {}
+
   private static final long POLL_MILLIS = 2_000;
+  private static final long SEARCH_MILLIS = 100;
   private static final long CALL_MILLIS = 500;
 
   private final Host host;
   private final Ledger ledger;
+  private final Loop loop;
+  private Loop.Timer nextPoll = () -> {};
+  private @Nullable Cluster observed;
 
   /** From the monotonic clock, so that a jump between two polls changes nothing. */
-  private volatile long offsetMillis;
+  private volatile long offsetMillis = UNKNOWN;
 
   /** Keeps the time for as long as this node is a voter, and so may come to lead. */
   public AgreedTime(Host host, Ledger ledger, Loop loop) {
     this.host = host;
     this.ledger = ledger;
-    offsetMillis = host.wallMillis() - host.nowMillis();
-    loop.execute(this::poll);
-    loop.every(POLL_MILLIS, this::poll);
+    this.loop = loop;
+    host.network()
+        .serve(AskKept.class, Runnable::run, (_, _) -> CompletableFuture.completedFuture(millis()));
+    ledger.replica().subscribe(Runnable::run, this::observe);
   }
 
   static void serve(Host host) {
@@ -39,44 +59,116 @@ public final class AgreedTime {
             (_, _) -> CompletableFuture.completedFuture(host.wallMillis()));
   }
 
-  /** Asks the voters now. It never fails: if none answers, this node's clock does. */
+  /** Asks the voters for a time that has come, or {@link #UNKNOWN}. It never fails. */
   public static CompletableFuture<Long> ask(Host host, Cluster cluster) {
-    return offset(host, cluster).thenApply(offset -> host.nowMillis() + offset);
+    if (cluster.voters().isEmpty()) {
+      return CompletableFuture.completedFuture(host.wallMillis());
+    }
+    CompletableFuture<Long> time = new CompletableFuture<>();
+    Consumer<Offset> found = offset -> time.complete(host.nowMillis() + offset.least);
+    var _ = search(host, cluster, found, time::isDone).thenRun(() -> time.complete(UNKNOWN));
+    return time;
   }
 
+  /** The time of day now, or {@link #UNKNOWN}. */
   public long millis() {
-    return host.nowMillis() + offsetMillis;
+    return at(host.nowMillis());
+  }
+
+  /** The time of day at a reading of the monotonic clock, or {@link #UNKNOWN}. */
+  public long at(long nowMillis) {
+    long offset = offsetMillis;
+    return offset == UNKNOWN ? UNKNOWN : nowMillis + offset;
+  }
+
+  private void observe(LedgerState state) {
+    Cluster before = observed;
+    observed = state.cluster();
+    if (before == null || (before != observed && !before.voters().equals(observed.voters()))) {
+      loop.execute(this::poll);
+    }
   }
 
   private void poll() {
     Cluster cluster = ledger.state().cluster();
-    if (cluster.voters().contains(ledger.self())) {
-      var _ = offset(host, cluster).thenAccept(offset -> offsetMillis = offset);
-    } else {
-      offsetMillis = host.wallMillis() - host.nowMillis();
+    boolean keeps = ledger.leads() || cluster.voters().contains(ledger.self());
+    nextPoll.cancel();
+    nextPoll =
+        loop.after(keeps && offsetMillis == UNKNOWN ? SEARCH_MILLIS : POLL_MILLIS, this::poll);
+    if (!keeps) {
+      offsetMillis = UNKNOWN;
+      return;
     }
+    var _ = search(host, cluster, this::adopt, () -> offsetMillis != UNKNOWN);
   }
 
-  /** Of two in the middle it takes the earlier, which a later stamp can mend. */
-  private static CompletableFuture<Long> offset(Host host, Cluster cluster) {
-    List<CompletableFuture<Long>> answers =
-        cluster.voters().stream()
-            .filter(cluster::isUp)
-            .map(voter -> host.network().call(voter, new Ask(), CALL_MILLIS))
-            .map(answer -> answer.thenApply(wall -> wall - host.nowMillis()))
-            .toList();
-    return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
-        .handle(
-            (_, _) -> {
-              List<Long> offsets =
-                  answers.stream()
-                      .filter(answer -> !answer.isCompletedExceptionally())
-                      .map(CompletableFuture::join)
-                      .sorted()
-                      .toList();
-              return offsets.isEmpty()
-                  ? host.wallMillis() - host.nowMillis()
-                  : offsets.get((offsets.size() - 1) / 2);
-            });
+  /** Moves no further than it must, so that a slow answer does not spoil what a quick one told. */
+  private synchronized void adopt(Offset bounds) {
+    long guess = offsetMillis == UNKNOWN ? host.wallMillis() - host.nowMillis() : offsetMillis;
+    offsetMillis = Math.clamp(guess, bounds.least, bounds.most);
+  }
+
+  /** Asks the voters' clocks, and if the time is still not known, for one that they carry on. */
+  private static CompletableFuture<Void> search(
+      Host host, Cluster cluster, Consumer<Offset> found, BooleanSupplier known) {
+    return askClocks(host, cluster, found)
+        .thenCompose(
+            _ ->
+                known.getAsBoolean()
+                    ? CompletableFuture.completedFuture(null)
+                    : askEach(host, cluster, new AskKept(), found));
+  }
+
+  /** Reports the time after each answer, once they are enough to tell it. */
+  private static CompletableFuture<Void> askClocks(
+      Host host, Cluster cluster, Consumer<Offset> found) {
+    List<Offset> answers = new ArrayList<>();
+    int voters = cluster.voters().size();
+    return askEach(
+        host,
+        cluster,
+        new Ask(),
+        answer -> {
+          synchronized (answers) {
+            answers.add(answer);
+            Offset agreed = agreed(answers, voters / 2);
+            if (agreed != null) {
+              found.accept(agreed);
+            }
+          }
+        });
+  }
+
+  /** One more than {@code wrong} clocks on either side include a right one, which bounds it. */
+  private static @Nullable Offset agreed(List<Offset> answers, int wrong) {
+    if (answers.size() <= wrong) {
+      return null;
+    }
+    long[] least = answers.stream().mapToLong(Offset::least).sorted().toArray();
+    long[] most = answers.stream().mapToLong(Offset::most).sorted().toArray();
+    Offset bounds = new Offset(least[least.length - 1 - wrong], most[wrong]);
+    long travelMillis = answers.stream().mapToLong(one -> one.most - one.least).max().orElseThrow();
+    return bounds.most - bounds.least <= Timeline.GRAIN_MILLIS + travelMillis ? bounds : null;
+  }
+
+  /** An answer that this node took too long to see, as across a pause, tells nothing. */
+  private static CompletableFuture<Void> askEach(
+      Host host, Cluster cluster, Request<Long> request, Consumer<Offset> answered) {
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    for (int voter : cluster.voters()) {
+      long sentMillis = host.nowMillis();
+      calls.add(
+          host.network()
+              .call(voter, request, CALL_MILLIS)
+              .thenAccept(
+                  millis -> {
+                    long now = host.nowMillis();
+                    if (millis != UNKNOWN && now - sentMillis <= CALL_MILLIS) {
+                      answered.accept(new Offset(millis - now, millis - sentMillis));
+                    }
+                  }));
+    }
+    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+        .exceptionally(_ -> null);
   }
 }

@@ -2,19 +2,29 @@ package winnow.cluster.ledger;
 
 /**
  * What some neighbouring entries did to the sequence, and when, by the leader's time of day. From
- * one stamp to the next, nothing in them falls.
+ * one stamp to the next, nothing that they know falls.
  *
  * @param firstSeq with {@code endSeq}, the rows that they numbered, which may be none
- * @param watermark as live reads had it at {@code lastMillis}
+ * @param watermark as live reads had it at {@code lastMillis}, or {@link #BLIND}
  * @param joint whether no read may end among the rows, since that could split a statement or a
  *     transaction. They are then of one round.
  */
 public record Stamp(
     long firstMillis, long lastMillis, long firstSeq, long endSeq, long watermark, boolean joint) {
+  /**
+   * In place of a watermark: nobody knows which one live reads had from this stamp's time until the
+   * next one's, nor when in between its rows were numbered.
+   */
+  static final long BLIND = -1;
+
+  public boolean isBlind() {
+    return watermark == BLIND;
+  }
+
   boolean follows(Stamp earlier) {
     return firstMillis >= earlier.lastMillis
         && firstSeq >= earlier.endSeq
-        && watermark >= earlier.watermark
+        && (isBlind() || watermark >= earlier.watermark)
         && !equals(earlier);
   }
 }

@@ -72,9 +72,12 @@ public final class Stamps {
     return stamp != null && stamp.joint() ? stamp.firstSeq() : watermark;
   }
 
-  /** Moves the timeline's clock past a time that has come, so that its watermark is fixed. */
+  /**
+   * Moves the timeline's clock past a time that has come, so that its watermark is fixed. It does
+   * nothing for {@link AgreedTime#UNKNOWN}.
+   */
   public void settle(long millis) {
-    while (ledger.state().timeline().clockMillis() <= millis) {
+    while (millis != AgreedTime.UNKNOWN && ledger.state().timeline().clockMillis() <= millis) {
       WinnowException.await(ledger.propose(new TimelineCommand.Tick(millis + 1)));
       WinnowException.await(
           ledger.await(
@@ -91,7 +94,9 @@ public final class Stamps {
     if (turn.after == null) {
       throw new IllegalArgumentException("the timeline has not passed " + millis);
     }
-    if (turn.before == null || turn.before.endSeq() != turn.after.firstSeq()) {
+    if (turn.before == null
+        || turn.before.isBlind()
+        || turn.before.endSeq() != turn.after.firstSeq()) {
       throw new WinnowException(
           SqlState.INVALID_PARAMETER,
           "no watermark is known for " + Instant.ofEpochMilli(millis),

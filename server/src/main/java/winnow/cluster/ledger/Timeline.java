@@ -30,20 +30,48 @@ public record Timeline(long pages, List<Stamp> recent) {
         && recent.getLast().watermark() < order.watermark();
   }
 
+  /** No watermark up to this one awaits the time at which it came. */
+  public long stampedWatermark(Order order) {
+    return lacksRise(order) && !recent.getLast().isBlind()
+        ? recent.getLast().watermark()
+        : order.watermark();
+  }
+
   /** Stamps the watermark that the leader saw, and the rows that its entry numbered. */
   Timeline afterStep(Sight sight, Order before, long endSeq, boolean divisible) {
     long firstSeq = before.numbered();
+    boolean sameRound = !before.tail().isEmpty();
+    boolean wasBlind = !recent.isEmpty() && recent.getLast().isBlind();
+    // An old sight ends no blindness, since a stamp before that may have a higher watermark.
+    if (sight.nowMillis() == AgreedTime.UNKNOWN
+        || (wasBlind && sight.watermark() < before.watermark())) {
+      long millis = Math.max(0, clockMillis());
+      return note(new Stamp(millis, millis, firstSeq, endSeq, Stamp.BLIND, divisible), sameRound);
+    }
     long watermark =
         Math.max(sight.watermark(), recent.isEmpty() ? 0 : recent.getLast().watermark());
     Timeline seen = this;
     if (lacksRise(before) && watermark > recent.getLast().watermark()) {
       long since = sight.sinceMillis();
-      seen = note(new Stamp(since, since, firstSeq, firstSeq, watermark, false), false);
+      seen = wasBlind ? this : beforeRise(sight);
+      seen = seen.note(new Stamp(since, since, firstSeq, firstSeq, watermark, false), false);
     }
     long millis = seen.lacksRise(before) ? seen.clockMillis() : sight.nowMillis();
-    return seen.note(
-        new Stamp(millis, millis, firstSeq, endSeq, watermark, divisible),
-        !before.tail().isEmpty());
+    return seen.note(new Stamp(millis, millis, firstSeq, endSeq, watermark, divisible), sameRound);
+  }
+
+  /**
+   * Marks the start of the time in which the watermark may have risen unseen. If that was short,
+   * the rise joins this stamp, and so is as precise as any other.
+   */
+  private Timeline beforeRise(Sight sight) {
+    long stood = Math.max(sight.stoodMillis(), clockMillis());
+    if (stood >= sight.sinceMillis()) {
+      return this;
+    }
+    Stamp last = recent.getLast();
+    long watermark = sight.sinceMillis() - stood < GRAIN_MILLIS ? last.watermark() : Stamp.BLIND;
+    return plus(new Stamp(stood, stood, last.endSeq(), last.endSeq(), watermark, false));
   }
 
   /**
@@ -59,6 +87,7 @@ public record Timeline(long pages, List<Stamp> recent) {
     if (last == null
         || millis - last.firstMillis() >= GRAIN_MILLIS
         || last.endSeq() != next.firstSeq()
+        || last.isBlind() != next.isBlind()
         || (last.joint() ? hasRows && !sameRound : next.joint())) {
       return plus(
           new Stamp(

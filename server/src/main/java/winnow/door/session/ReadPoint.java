@@ -91,6 +91,12 @@ record ReadPoint(LedgerState state, long watermark, boolean chosen) {
   private static long watermarkAt(Sessions node, LedgerState read, long millis) {
     if (millis >= read.timeline().clockMillis()) {
       long now = WinnowException.await(AgreedTime.ask(node.host(), read.cluster()));
+      if (now == AgreedTime.UNKNOWN) {
+        throw new WinnowException(
+            SqlState.UNAVAILABLE,
+            "the time is not known, since too few voters answer with clocks that agree",
+            "Try again, or give winnow.as_of as a watermark.");
+      }
       long aheadMillis = millis - now;
       if (aheadMillis > AHEAD_MILLIS) {
         throw new WinnowException(

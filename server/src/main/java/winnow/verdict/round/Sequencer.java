@@ -118,6 +118,7 @@ public final class Sequencer {
   }
 
   private void lookAround() {
+    sightings.look();
     LedgerState latest = ledger.state();
     Order order = latest.order();
     if (ledger.leads() && (latest.timeline().lacksRise(order) || !order.tail().isEmpty())) {
@@ -267,7 +268,9 @@ public final class Sequencer {
     long waitedMillis = open.isEmpty() ? 0 : now - entry(open.getFirst().number()).sinceMillis;
     Cutter.Cut cut = cutter.next(state, open, waitedMillis, now);
     boolean stampDue =
-        state.timeline().lacksRise(state.order()) && now - proposedMillis >= IDLE_MILLIS;
+        state.timeline().lacksRise(state.order())
+            && sightings.knowsTime()
+            && now - proposedMillis >= IDLE_MILLIS;
     if (cut == null && coverage.isEmpty() && !stampDue) {
       if (!intake.isEmpty() || state.watermark() < state.order().numbered()) {
         long dueMillis = cutter.roundDueMillis(state, open);

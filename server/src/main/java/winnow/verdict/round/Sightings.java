@@ -1,35 +1,79 @@
 package winnow.verdict.round;
 
+import java.util.ArrayDeque;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.cluster.ledger.AgreedTime;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Sight;
+import winnow.cluster.ledger.Timeline;
 
-/** Notes when this node learns of each watermark. Every node does, since any may come to lead. */
+/**
+ * Notes when this node learns of each watermark. Every node does, since any may come to lead. But
+ * only one that has led and been awake since the entry was made learns of it as soon as live reads
+ * do. To any other it may have been committed long before.
+ */
 final class Sightings {
-  private static final long BEFORE_START = Long.MIN_VALUE;
+  private static final long NEVER = Long.MAX_VALUE;
 
-  private record Rise(long watermark, long atMillis) {}
+  /** The time is the monotonic clock's. */
+  private record Rise(long watermark, long atMillis, boolean watched) {}
 
+  private final Host host;
+  private final Ledger ledger;
   private final AgreedTime time;
-  private volatile Rise rise;
+  private final ArrayDeque<Rise> unstamped = new ArrayDeque<>();
+  private Rise last;
+  private long watchingSinceMillis = NEVER;
+  private long lookedMillis;
 
   Sightings(Host host, Ledger ledger, Loop loop) {
+    this.host = host;
+    this.ledger = ledger;
     time = new AgreedTime(host, ledger, loop);
-    rise = new Rise(ledger.state().watermark(), BEFORE_START);
+    last = new Rise(-1, host.nowMillis(), false);
     ledger.replica().subscribe(Runnable::run, this::observe);
   }
 
-  Sight now() {
-    Rise last = rise;
-    return new Sight(last.watermark, last.atMillis, time.millis());
+  boolean knowsTime() {
+    return time.millis() != AgreedTime.UNKNOWN;
   }
 
-  private void observe(LedgerState state) {
-    if (state.watermark() > rise.watermark) {
-      rise = new Rise(state.watermark(), time.millis());
+  /** A leader calls it several times in each {@link Timeline#GRAIN_MILLIS}. */
+  synchronized void look() {
+    long now = host.nowMillis();
+    if (!ledger.leads()) {
+      watchingSinceMillis = NEVER;
+    } else if (watchingSinceMillis == NEVER || now - lookedMillis > Timeline.GRAIN_MILLIS) {
+      watchingSinceMillis = now;
+    }
+    lookedMillis = now;
+  }
+
+  synchronized Sight now() {
+    look();
+    long nowMillis = time.millis();
+    long sinceMillis = time.at(last.atMillis);
+    Rise first = unstamped.isEmpty() ? last : unstamped.getFirst();
+    long stoodMillis =
+        !first.watched ? Long.MIN_VALUE : first == last ? sinceMillis : time.at(first.atMillis);
+    return new Sight(last.watermark, sinceMillis, nowMillis, stoodMillis);
+  }
+
+  private synchronized void observe(LedgerState state) {
+    if (state.watermark() > last.watermark) {
+      look();
+      boolean watched =
+          watchingSinceMillis != NEVER
+              && knowsTime()
+              && time.at(watchingSinceMillis) <= state.timeline().clockMillis();
+      last = new Rise(state.watermark(), host.nowMillis(), watched);
+      unstamped.add(last);
+    }
+    long stamped = state.timeline().stampedWatermark(state.order());
+    while (!unstamped.isEmpty() && unstamped.getFirst().watermark <= stamped) {
+      unstamped.remove();
     }
   }
 }

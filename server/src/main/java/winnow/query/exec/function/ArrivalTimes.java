@@ -32,7 +32,7 @@ final class ArrivalTimes implements Kernel {
     boolean[] nulls = new boolean[rows];
     for (int row = 0; row < rows; row++) {
       Stamp stamp = absent != null && absent[row] ? null : stampOf(seqs[row]);
-      nulls[row] = stamp == null;
+      nulls[row] = stamp == null || stamp.isBlind();
       micros[row] = stamp == null ? 0 : stamp.firstMillis() * 1000;
     }
     return new LongColumn(micros, nulls, rows);
