@@ -9,6 +9,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -33,6 +35,7 @@ final class LogMachine extends BaseStateMachine {
   private final Executor chores;
   private final AtomicBoolean truncated = new AtomicBoolean();
   private volatile boolean paused;
+  private volatile boolean belowFloor;
   private volatile @Nullable Throwable failure;
 
   // Used by the thread that applies entries.
@@ -61,6 +64,20 @@ final class LogMachine extends BaseStateMachine {
 
   void fail(Throwable cause) {
     failure = cause;
+  }
+
+  void setBelowFloor(boolean below) {
+    belowFloor = below;
+  }
+
+  /** Called before a new leader writes anything. One that asked for no votes has met no floor. */
+  @Override
+  public void notifyLeaderChanged(RaftGroupMemberId self, RaftPeerId leader) {
+    if (belowFloor && self.getPeerId().equals(leader)) {
+      IllegalStateException refusal = new IllegalStateException("it stood below its floor");
+      fail(refusal);
+      throw refusal;
+    }
   }
 
   @Override

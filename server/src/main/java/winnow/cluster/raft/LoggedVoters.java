@@ -18,7 +18,7 @@ record LoggedVoters(RaftServer.Division division, LogMachine machine) {
     synchronized (division) {
       try {
         RaftConfiguration used = division.getRaftConf();
-        LogEntryProto logged = last();
+        LogEntryProto logged = lastBefore(Long.MAX_VALUE);
         boolean agree =
             logged == null
                 ? used.getLogEntryIndex() < 0
@@ -33,10 +33,12 @@ record LoggedVoters(RaftServer.Division division, LogMachine machine) {
     }
   }
 
-  private @Nullable LogEntryProto last() throws IOException {
+  /** The last configuration below an index. No change begins until that one is committed. */
+  @Nullable LogEntryProto lastBefore(long index) throws IOException {
     RaftLog log = division.getRaftLog();
-    LogEntryHeader[] headers = log.getEntries(Math.max(0, log.getStartIndex()), Long.MAX_VALUE);
-    for (int i = headers == null ? -1 : headers.length - 1; i >= 0; i--) {
+    long start = Math.max(0, log.getStartIndex());
+    LogEntryHeader[] headers = log.getEntries(start, Math.max(start, index));
+    for (int i = headers.length - 1; i >= 0; i--) {
       if (headers[i].getLogEntryBodyCase() == LogEntryProto.LogEntryBodyCase.CONFIGURATIONENTRY) {
         return log.get(headers[i].getIndex());
       }

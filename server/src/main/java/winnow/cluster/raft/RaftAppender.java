@@ -62,6 +62,10 @@ final class RaftAppender extends LogAppenderBase {
     boolean answering = false;
     while (isRunning()) {
       work.drainPermits();
+      if (hasLeft()) {
+        Thread.sleep(HEARTBEAT_MILLIS);
+        continue;
+      }
       try {
         SnapshotInfo snapshot = answering ? shouldInstallSnapshot() : null;
         if (snapshot == null) {
@@ -153,6 +157,14 @@ final class RaftAppender extends LogAppenderBase {
     if (follower.updateMatchIndex(index) || isNewcomer()) {
       getLeaderState().onFollowerSuccessAppendEntries(follower);
     }
+  }
+
+  /**
+   * Ratis keeps the appender of a voter that was leaving when this leader was elected. The log of
+   * that voter must go on showing that it is leaving, for {@link VoteRequests}.
+   */
+  private boolean hasLeft() {
+    return !isNewcomer() && getServer().getRaftConf().getPeer(getFollowerId()) == null;
   }
 
   private boolean isNewcomer() {

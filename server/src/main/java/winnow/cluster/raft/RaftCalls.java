@@ -30,13 +30,14 @@ final class RaftCalls {
   private final LogMachine machine;
   private final LoggedVoters logged;
 
-  RaftCalls(RaftServer.Division division, Ballots ballots, VoteRequests votes, LogMachine machine) {
+  RaftCalls(
+      RaftServer.Division division, Ballots ballots, VoteRequests votes, LoggedVoters logged) {
     this.division = division;
     this.ratis = (RaftServerProtocol) division;
     this.ballots = ballots;
     this.votes = votes;
-    this.machine = machine;
-    logged = new LoggedVoters(division, machine);
+    this.logged = logged;
+    machine = logged.machine();
   }
 
   byte[] answer(RaftCall call) throws IOException {

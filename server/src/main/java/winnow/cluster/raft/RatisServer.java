@@ -13,6 +13,7 @@ import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.LeaderElectionManagementRequest;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -60,6 +61,7 @@ final class RatisServer {
   private final RaftServer server;
   private final RaftServer.Division division;
   private long unrecordedTerm = -1;
+  private boolean heldBack;
   private final RaftCalls calls;
   private final ClientId client = ClientId.randomId();
   private volatile @Nullable Configuration configuration;
@@ -98,9 +100,10 @@ final class RatisServer {
       server.close();
       throw failure;
     }
-    calls =
-        new RaftCalls(division, ballots, new VoteRequests(division, ballots, this::end), machine);
-    new LoggedVoters(division, machine).check();
+    LoggedVoters logged = new LoggedVoters(division, machine);
+    VoteRequests votes = new VoteRequests(division, ballots, logged, this::end);
+    calls = new RaftCalls(division, ballots, votes, logged);
+    logged.check();
   }
 
   int self() {
@@ -130,6 +133,32 @@ final class RatisServer {
       answer(new RaftCall(RaftCall.Kind.TAKE_OVER, request.toByteArray()));
     } catch (IOException | RuntimeException refused) {
       LOG.info("Could not stand: {}", refused.toString());
+    }
+  }
+
+  /**
+   * Ratis elects a lone voter without asking anyone, so {@link Ballots} cannot hold that to its
+   * floor. {@link LogMachine} does, at the price of a restart, which a pause of elections avoids.
+   * On the voter's loop only.
+   */
+  void setBelowFloor(boolean below) {
+    machine.setBelowFloor(below);
+    boolean hold = below && voters().isOnly(self);
+    if (hold == heldBack) {
+      return;
+    }
+    long call = CallId.getAndIncrement();
+    try {
+      server.leaderElectionManagement(
+          hold
+              ? LeaderElectionManagementRequest.newPause(client, division.getId(), GROUP, call)
+              : LeaderElectionManagementRequest.newResume(client, division.getId(), GROUP, call));
+      heldBack = hold;
+    } catch (IOException asleep) {
+      LOG.debug("Raft holds no elections yet", asleep);
+    }
+    if (!hold && division.getInfo().isCandidate()) {
+      machine.fail(new IOException("Raft does not resume an election that was held back"));
     }
   }
 

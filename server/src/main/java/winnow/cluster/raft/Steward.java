@@ -133,7 +133,7 @@ final class Steward {
     Set<Integer> away = new HashSet<>(server.silentFor(host.patience().millis(awayMillis)));
     away.addAll(failedAtMillis.keySet());
     Set<Integer> silent = Set.copyOf(server.silentFor(REPEAT_MILLIS));
-    List<Integer> next = new VoterPlan(cluster, self, away, silent).next(voters);
+    List<Integer> next = new VoterPlan(cluster, self, away, silent).step(voters);
     if (next.equals(voters)) {
       return false;
     }

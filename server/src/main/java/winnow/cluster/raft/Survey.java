@@ -116,17 +116,24 @@ final class Survey {
 
   private LogEnd end() {
     return answers.entrySet().stream()
-        .filter(Survey::couldLead)
+        .filter(Survey::counts)
         .map(answer -> answer.getValue().end())
         .max(Comparator.naturalOrder())
         .orElse(LogEnd.EMPTY);
   }
 
-  /** The uncommitted tail of a node that is entering or leaving would be a floor nobody reaches. */
-  private static boolean couldLead(Map.Entry<Integer, Standing> answer) {
+  /**
+   * The uncommitted tail of a node that is entering or leaving would be a floor nobody reaches. Its
+   * log can be left out, because F + 1 of the voters that stay have each committed entry. That does
+   * not hold if several enter or leave at once.
+   */
+  private static boolean counts(Map.Entry<Integer, Standing> answer) {
     Voters voters = answer.getValue().voters();
-    return voters.current().contains(answer.getKey())
-        && (!voters.isChanging() || voters.previous().contains(answer.getKey()));
+    int member = answer.getKey();
+    return voters.isLeaping()
+        ? voters.all().contains(member)
+        : voters.current().contains(member)
+            && (!voters.isChanging() || voters.previous().contains(member));
   }
 
   private IntPredicate atLeast(Trust trust) {

@@ -5,14 +5,17 @@ import java.util.Collection;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.RaftServerProtocol;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.LifeCycle;
 
 /**
@@ -24,19 +27,23 @@ final class VoteRequests {
   private final RaftServer.Division division;
   private final RaftServerProtocol ratis;
   private final Ballots ballots;
+  private final LoggedVoters logged;
   private final Supplier<LogEnd> ownEnd;
 
   /** The last term whose vote Ratis recorded under another's name. A restart spends it anyway. */
   private long spentTerm = -1;
 
-  VoteRequests(RaftServer.Division division, Ballots ballots, Supplier<LogEnd> ownEnd) {
+  VoteRequests(
+      RaftServer.Division division, Ballots ballots, LoggedVoters logged, Supplier<LogEnd> ownEnd) {
     this.division = division;
     this.ratis = (RaftServerProtocol) division;
     this.ballots = ballots;
+    this.logged = logged;
     this.ownEnd = ownEnd;
   }
 
-  RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
+  RequestVoteReplyProto vote(RequestVoteRequestProto sent) throws IOException {
+    RequestVoteRequestProto request = overlooksShorterLog(sent) ? withOwnEnd(sent) : sent;
     ballots.screen(request);
     RaftPeerId candidate = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
     boolean stranger = !isKnown(candidate) && !ownEnd.get().reaches(Ballots.logEnd(request));
@@ -52,6 +59,33 @@ final class VoteRequests {
       throw new IOException("this term's vote is spent");
     }
     return ballots.signed(ratis.requestVote(stranger ? underKnownName(request) : request));
+  }
+
+  /**
+   * Ratis lets no voter lead that is leaving, so if its log were the longest, the others might
+   * never get a vote that they need. Of an even number of voters, any two majorities share two. So
+   * some other voter holds a candidate to what is committed, provided that it knows those voters.
+   */
+  private boolean overlooksShorterLog(RequestVoteRequestProto request) throws IOException {
+    RaftConfiguration now = division.getRaftConf();
+    Voters voters = Peers.voters(now);
+    boolean leavesEvenNumber =
+        !isKnown(division.getId())
+            && voters.previous().contains(Peers.member(division.getId()))
+            && !voters.isLeaping()
+            && voters.previous().size() % 2 == 0;
+    LogEntryProto settled = leavesEvenNumber ? logged.lastBefore(now.getLogEntryIndex()) : null;
+    LogEnd candidate = Ballots.logEnd(request);
+    return settled != null
+        && candidate.reaches(new LogEnd(settled.getTerm(), settled.getIndex()))
+        && !candidate.reaches(ownEnd.get());
+  }
+
+  private RequestVoteRequestProto withOwnEnd(RequestVoteRequestProto request) {
+    LogEnd own = ownEnd.get();
+    return request.toBuilder()
+        .setCandidateLastEntry(TermIndex.valueOf(own.term(), own.index()).toProto())
+        .build();
   }
 
   private boolean isKnown(RaftPeerId peer) {

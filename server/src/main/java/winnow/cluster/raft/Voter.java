@@ -220,6 +220,7 @@ final class Voter {
       trust = Trust.CURRENT;
       surveyor.finish();
     }
+    running.setBelowFloor(trust != Trust.CURRENT);
     if (trust == Trust.CURRENT) {
       running.syncedEnd().ifPresent(end -> promised = end);
     }
@@ -251,15 +252,15 @@ final class Voter {
   private void surveyed(Floor found, Voters newest) {
     floor = found;
     surveyedAtMillis = host.nowMillis();
+    Standing own = standing();
     if (server != null) {
       return;
     }
-    Standing own = standing();
     boolean behind = !own.end().reaches(floor.end());
     if (behind) {
       LOG.info("This voter's log ends at {}, below its floor at {}", own.end(), floor.end());
     }
-    // Ratis elects a lone voter without asking anyone, so no floor could stop it.
+    // The others can elect a leader without it, and it may have led a while on its own.
     boolean outgrown = behind && own.voters().isOnly(self) && newest.hasMajority(id -> id != self);
     run(outgrown ? Standing.EMPTY : own, false);
   }
@@ -277,9 +278,11 @@ final class Voter {
       folder.spendVote(floor.term(), self);
       folder.makeSnapshotFolder();
       LogMachine machine = new LogMachine(folder, sink, chores);
+      boolean behind = !own.end().reaches(floor.end());
+      machine.setBelowFloor(behind);
       run = ballots.run();
-      RatisServer started =
-          new RatisServer(host, loop, self, ballots, machine, own.voters(), founder);
+      Voters known = behind ? Voters.NONE : own.voters();
+      RatisServer started = new RatisServer(host, loop, self, ballots, machine, known, founder);
       trust = own.trust();
       server = started;
       watch = new LeaderWatch(host, loop, started, this::testify);

@@ -6,19 +6,35 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.Seating;
 
 /**
- * The next step towards 2F + 1 healthy voters, spread over the zones. A step adds all that are
- * missing, or else replaces all that are retired, or else drops or replaces one.
+ * The way to 2F + 1 healthy voters, spread over the zones.
  *
  * @param away voters that have long been silent, and others that lately failed to become voters
  * @param silent voters that are not answering just now
  */
 record VoterPlan(Cluster cluster, int leader, Set<Integer> away, Set<Integer> silent) {
-  /** The same list if there is nothing to do. */
+  /**
+   * Adds or drops one voter, and adds first. A leader that Ratis elects in the middle of a change
+   * goes by the new voters at once, so every majority of those must meet every majority of the old.
+   */
+  List<Integer> step(List<Integer> voters) {
+    List<Integer> aim = next(voters);
+    return aim.stream()
+        .filter(id -> !voters.contains(id))
+        .findFirst()
+        .map(added -> Stream.concat(voters.stream(), Stream.of(added)).sorted().toList())
+        .orElse(aim);
+  }
+
+  /**
+   * The next aim: to add all that are missing, or else to replace all that are retired, or else to
+   * drop or replace one. The same list if there is nothing to do.
+   */
   List<Integer> next(List<Integer> voters) {
     List<Integer> next = new ArrayList<>(voters);
     int wanted = cluster.wantedVoters();

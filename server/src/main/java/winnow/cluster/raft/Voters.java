@@ -29,6 +29,12 @@ record Voters(List<Integer> current, List<Integer> previous) {
     return !previous.isEmpty();
   }
 
+  /** Whether more than one voter enters or leaves, as only in a log of release 0.4.0 or before. */
+  boolean isLeaping() {
+    long staying = previous.stream().filter(current::contains).count();
+    return isChanging() && all().size() - staying > 1;
+  }
+
   boolean hasMajority(IntPredicate agrees) {
     return 2 * count(current, agrees) > current.size()
         && (!isChanging() || 2 * count(previous, agrees) > previous.size());

@@ -16,7 +16,10 @@ import org.apache.ratis.proto.RaftProtos.FileChunkProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -45,6 +48,7 @@ class RaftCallsTest {
   private RaftFolder folder;
   private RatisServer server;
   private long calls;
+  private boolean belowFloor;
 
   @BeforeEach
   void start() throws IOException {
@@ -125,7 +129,6 @@ class RaftCallsTest {
     assertVoters(FOUR, new LogEnd(2, 1));
   }
 
-  /** Leaders of earlier releases send their latest voters with it. */
   @Test
   void aSnapshotThatComesWithOtherVotersRestartsTheServer() throws Exception {
     install(2, new LogEnd(2, 9), voters(2, 5, FOUR), voters(2, 20, FIVE), true);
@@ -147,6 +150,48 @@ class RaftCallsTest {
     assertVoters(FOUR, new LogEnd(2, 9));
   }
 
+  @Test
+  void aVoterThatLeavesFourBacksAShorterLogThatKnowsTheFour() throws IOException {
+    Voters leaving = new Voters(List.of(2, 3, 4), FOUR.current());
+    append(1, new LogEnd(1, 0), voters(1, 1, FOUR), change(1, 2), voters(1, 3, leaving));
+
+    assertThat(votesFor(3, new LogEnd(1, 0))).isFalse();
+    assertThat(votesFor(5, new LogEnd(1, 1))).isTrue();
+  }
+
+  @Test
+  void aVoterThatLeavesFiveBacksNoShorterLog() throws IOException {
+    Voters leaving = new Voters(List.of(2, 3, 4, 5), FIVE.current());
+    append(1, new LogEnd(1, 0), voters(1, 1, FIVE), change(1, 2), voters(1, 3, leaving));
+
+    assertThat(votesFor(3, new LogEnd(1, 1))).isFalse();
+    assertThat(votesFor(5, new LogEnd(1, 3))).isTrue();
+  }
+
+  @Test
+  void aLoneVoterBelowItsFloorWritesNothingEvenIfItIsElected() throws IOException {
+    Voters alone = Voters.of(List.of(1));
+    append(1, new LogEnd(1, 0), voters(1, 1, alone));
+    belowFloor = true;
+
+    restart();
+
+    TestCluster.await("the election", () -> server.trouble() != null || server.leadsIn(2));
+    assertThat(server.trouble()).contains("floor");
+    assertThat(server.end()).isEqualTo(new LogEnd(1, 1));
+  }
+
+  private boolean votesFor(long term, LogEnd end) throws IOException {
+    RequestVoteRequestProto request =
+        RequestVoteRequestProto.newBuilder()
+            .setServerRequest(fromLeaderOf(term))
+            .setCandidateTerm(term)
+            .setCandidateLastEntry(TermIndex.valueOf(end.term(), end.index()).toProto())
+            .build();
+    byte[] reply = server.answer(new RaftCall(RaftCall.Kind.VOTE, request.toByteArray()));
+    return RequestVoteReplyProto.parseFrom(reply).getServerReply().getSuccess();
+  }
+
   private void assertVoters(Voters voters, LogEnd end) {
     assertThat(server.trouble()).isNull();
     assertThat(server.voters()).isEqualTo(voters);
@@ -164,6 +209,7 @@ class RaftCallsTest {
     folder.makeSnapshotFolder();
     Ballots ballots = new Ballots(host, folder, () -> new Floor(0, LogEnd.EMPTY), () -> true);
     LogMachine machine = new LogMachine(folder, new Drain(), Runnable::run);
+    machine.setBelowFloor(belowFloor);
     server = new RatisServer(host, Runnable::run, 1, ballots, machine, known, false);
   }
 
@@ -225,10 +271,13 @@ class RaftCallsTest {
         .setIndex(index)
         .setConfigurationEntry(
             RaftConfigurationProto.newBuilder()
-                .addAllPeers(
-                    ProtoUtils.toRaftPeerProtos(
-                        voters.current().stream().map(Peers::peer).toList())))
+                .addAllPeers(peers(voters.current()))
+                .addAllOldPeers(peers(voters.previous())))
         .build();
+  }
+
+  private static Iterable<RaftPeerProto> peers(List<Integer> ids) {
+    return ProtoUtils.toRaftPeerProtos(ids.stream().map(Peers::peer).toList());
   }
 
   private static LogEntryProto change(long term, long index) {

@@ -116,6 +116,10 @@ final class TestCluster implements AutoCloseable {
     muted = (_, message) -> kind.isInstance(message);
   }
 
+  void mute(BiPredicate<Integer, Message> fromAndMessage) {
+    muted = fromAndMessage;
+  }
+
   boolean isMuted(int from, Message message) {
     return muted.test(from, message);
   }

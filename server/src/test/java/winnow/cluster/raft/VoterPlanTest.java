@@ -60,6 +60,25 @@ class VoterPlanTest {
   }
 
   @Test
+  void eachStepAddsOrDropsOneVoterAndAddsFirst() {
+    Cluster retiring =
+        after(inZones("aaaaaaa"), new SetPhase(2, Phase.RETIRED), new SetPhase(3, Phase.RETIRED));
+
+    assertThat(steps(inZones("abc").cluster(), 1)).isEqualTo("[1, 2][1, 2, 3]");
+    assertThat(steps(after(inZones("aa"), new SetPhase(1, Phase.DRAINING)), 1))
+        .isEqualTo("[1, 2][2]");
+    assertThat(steps(after(inZones("aaabbc"), new SetTolerance(1)), 1, 2, 3))
+        .isEqualTo("[1, 2, 3, 4][1, 2, 4][1, 2, 4, 6][1, 4, 6]");
+    assertThat(steps(retiring, 1, 2, 3, 4, 5))
+        .isEqualTo("[1, 2, 3, 4, 5, 6][1, 2, 4, 5, 6][1, 2, 4, 5, 6, 7][1, 4, 5, 6, 7]");
+  }
+
+  private static String steps(Cluster cluster, Integer... from) {
+    List<Integer> next = new VoterPlan(cluster, 1, Set.of(), Set.of()).step(List.of(from));
+    return next.equals(List.of(from)) ? "" : next + steps(cluster, next.toArray(Integer[]::new));
+  }
+
+  @Test
   void aVoterThatIsDownKeepsItsVoteUntilItHasStayedAway() {
     Cluster cluster = after(inZones("aaaa"), new SetUp(2, false));
 

@@ -1,0 +1,141 @@
+package winnow.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import winnow.cluster.raft.Standing.Trust;
+
+/**
+ * Stops a change of voters at every point that the logs can be in, and sets any F of them back.
+ *
+ * <p>Entry 0 is the old voters, entry 2 the joint configuration and entry 4 the new voters. An
+ * ordinary entry follows each. A leader's own disk may lag like any other.
+ */
+class SurveyOfChangeTest {
+  private static final int JOINT = 2;
+  private static final int SETTLED = 4;
+  private static final int LAST = 5;
+
+  private Voters old;
+  private Voters joint;
+  private Voters settled;
+
+  @ParameterizedTest
+  @CsvSource({
+    "1,12", "12,123", "123,1234", "1234,12345", "12345,123456",
+    "12,1", "123,12", "1234,123", "12345,1234", "123456,12345"
+  })
+  void aStepOfOneVoterLeavesAFloorThatIsSoundAndCanBeReached(String from, String to) {
+    assertThat(check(from, to, true)).isPositive();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,2", "1,123", "123,124", "123,12345"})
+  void aLargerStepOfAnEarlierReleaseLeavesASoundFloor(String from, String to) {
+    assertThat(check(from, to, false)).isPositive();
+  }
+
+  private int check(String from, String to, boolean reachable) {
+    old = Voters.of(from.chars().mapToObj(id -> id - '0').toList());
+    settled = Voters.of(to.chars().mapToObj(id -> id - '0').toList());
+    joint = new Voters(settled.current(), old.current());
+    int tolerance = (Math.min(from.length(), to.length()) - 1) / 2;
+    int[] cases = {0};
+    eachStop(
+        new int[joint.all().size() + 1],
+        1,
+        ends -> {
+          int committed = committed(ends);
+          eachLoss(
+              ends,
+              1,
+              tolerance,
+              left -> {
+                cases[0]++;
+                check(left, committed, reachable);
+              });
+        });
+    return cases[0];
+  }
+
+  private void check(int[] ends, int committed, boolean reachable) {
+    Survey survey = new Survey(1, Standing.EMPTY);
+    List<Integer> leaders = new ArrayList<>();
+    for (int id : joint.all()) {
+      Voters known = ends[id] < JOINT ? old : ends[id] < SETTLED ? joint : settled;
+      boolean empty = ends[id] < 0;
+      survey.add(
+          id,
+          empty
+              ? Standing.EMPTY
+              : new Standing(1, new LogEnd(1, ends[id]), known, Trust.UNCHECKED));
+      if (!empty && known.current().contains(id)) {
+        leaders.add(ends[id]);
+      }
+    }
+    Optional<Long> floor = survey.floor(0, false).map(found -> found.end().index());
+    boolean wrong =
+        floor.isEmpty()
+            ? Arrays.stream(ends).allMatch(end -> end >= 0)
+            : floor.get() < committed
+                || (reachable && leaders.stream().noneMatch(end -> end >= floor.get()));
+    if (wrong) {
+      fail("%s from the ends %s, with %d committed", floor, Arrays.toString(ends), committed);
+    }
+  }
+
+  /** The most that a leader can have committed, by the voters that it had when it wrote each. */
+  private int committed(int[] ends) {
+    int committed = 0;
+    for (int index = 1; index <= LAST; index++) {
+      int entry = index;
+      boolean bySettled = isJointCommitted(ends) && settled.hasMajority(id -> ends[id] >= entry);
+      if (bySettled || (entry < JOINT ? old : joint).hasMajority(id -> ends[id] >= entry)) {
+        committed = entry;
+      }
+    }
+    return committed;
+  }
+
+  private boolean isJointCommitted(int[] ends) {
+    return joint.hasMajority(id -> ends[id] >= JOINT);
+  }
+
+  /** Members that play the same part are alike, so their logs are taken in one order only. */
+  private void eachStop(int[] ends, int id, Consumer<int[]> then) {
+    if (id == ends.length) {
+      if (isJointCommitted(ends) || Arrays.stream(ends).allMatch(end -> end < SETTLED)) {
+        then.accept(ends);
+      }
+      return;
+    }
+    boolean stays = settled.current().contains(id);
+    boolean alike =
+        id > 1
+            && stays == settled.current().contains(id - 1)
+            && old.current().contains(id) == old.current().contains(id - 1);
+    // One that leaves is sent nothing from the new voters on.
+    for (int end = alike ? ends[id - 1] : 0; end <= (stays ? LAST : SETTLED - 1); end++) {
+      ends[id] = end;
+      eachStop(ends, id + 1, then);
+    }
+  }
+
+  private static void eachLoss(int[] ends, int first, int losses, Consumer<int[]> then) {
+    then.accept(ends);
+    for (int id = first; id < ends.length && losses > 0; id++) {
+      for (int end = -1; end < ends[id]; end++) {
+        int[] left = ends.clone();
+        left[id] = end;
+        eachLoss(left, id + 1, losses - 1, then);
+      }
+    }
+  }
+}

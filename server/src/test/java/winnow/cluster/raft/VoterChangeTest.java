@@ -1,0 +1,163 @@
+package winnow.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.cluster.raft.TestCluster.await;
+import static winnow.cluster.raft.TestCluster.awaitState;
+import static winnow.cluster.raft.TestCluster.version;
+import static winnow.cluster.raft.TestCluster.write;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import winnow.base.host.Message;
+import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.MemberCommand;
+
+/** Elections, stops and old disks in the middle of a change of voters, on real Ratis servers. */
+class VoterChangeTest {
+  @TempDir Path folder;
+
+  /** The followers never hear of the change, and so are a majority of the voters that they know. */
+  @Test
+  void aLeaderElectedDuringAChangeCommitsNothingWithoutTheOldVoters() {
+    try (TestCluster cluster = new TestCluster(folder, 5, 1, Map.of())) {
+      TestNode leader = cluster.leader();
+      List<TestNode> unaware = followers(cluster, leader);
+      List<Integer> ids = unaware.stream().map(TestNode::id).toList();
+      cluster.mute(
+          appends((to, voters) -> ids.contains(to) && voters.all().size() > 3)
+              .or((from, message) -> ids.contains(from) && isCall(message, RaftCall.Kind.VOTE)));
+      leader.ledger().propose(new MemberCommand.SetTolerance(2));
+      awaitVoters(leader, Voters::isChanging);
+
+      leader.ledger().server().stepDown();
+      awaitVoters(leader, voters -> !voters.isChanging());
+      cluster.cut((from, to) -> ids.contains(from) != ids.contains(to));
+      cluster.mute((_, _) -> false);
+      long version = write(unaware.getFirst(), 3);
+      cluster.heal();
+
+      cluster.nodes.forEach(node -> assertThat(version(node)).isEqualTo(version));
+    }
+  }
+
+  /** Of the first three voters, only the one that is drained keeps the last changes. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aStopDuringADrainLosesNothingThoughTheLeaderIsRestored(boolean whileAdding) {
+    try (TestCluster cluster = new TestCluster(folder, 4)) {
+      TestNode leader = cluster.leader();
+      TestNode behind = followers(cluster, leader).get(0);
+      TestNode drained = followers(cluster, leader).get(1);
+      int leaving = drained.id();
+      Path old = leader.backUp();
+      behind.stop();
+      long version = write(leader, 5);
+      Predicate<Voters> last =
+          voters ->
+              voters.previous().size() >= 3 && (whileAdding || !voters.current().contains(leaving));
+      cluster.mute(appends((to, voters) -> to != leaving && last.test(voters)));
+      leader.ledger().propose(new MemberCommand.SetPhase(leaving, Member.Phase.DRAINING));
+      awaitVoters(drained, last);
+
+      cluster.cut((_, _) -> true);
+      cluster.nodes.forEach(TestNode::stop);
+      leader.restore(old);
+      cluster.heal();
+      cluster.nodes.forEach(node -> node.start(cluster.links(), null));
+
+      assertThat(version(behind)).isEqualTo(version);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aStopWhileTheOnlyVoteMovesNeedsNoOperator(boolean whileAdding) {
+    try (TestCluster cluster = new TestCluster(folder, 2)) {
+      TestNode heir = cluster.node(1);
+      long version = write(heir, 3);
+      Predicate<Voters> last =
+          voters -> voters.isChanging() && (whileAdding || !voters.current().contains(1));
+      cluster.mute(appends((_, voters) -> last.test(voters)));
+      heir.ledger().propose(new MemberCommand.SetPhase(1, Member.Phase.DRAINING));
+      await("the change", () -> cluster.nodes.stream().anyMatch(node -> votes(node, last)));
+
+      cluster.nodes.forEach(TestNode::stop);
+      cluster.heal();
+      cluster.nodes.forEach(TestNode::start);
+
+      assertThat(version(heir)).isEqualTo(version);
+      awaitState(heir, state -> state.cluster().voters().equals(List.of(2)));
+    }
+  }
+
+  @Test
+  void aFounderRestoredToWhenItWasAloneFollowsTheOneOtherVoter() {
+    try (TestCluster cluster = new TestCluster(folder, 2)) {
+      TestNode founder = cluster.node(0);
+      TestNode second = cluster.node(1);
+      Path old = founder.backUp();
+      second.stop();
+      awaitState(founder, state -> !state.cluster().isUp(2));
+      TestNode third = cluster.add("");
+      awaitState(third, state -> state.cluster().voters().equals(List.of(1, 3)));
+      long version = write(third, 5);
+      founder.stop();
+      founder.restore(old);
+
+      founder.start(cluster.links(), null);
+      second.start();
+
+      cluster.nodes.forEach(node -> assertThat(version(node)).isEqualTo(version));
+    }
+  }
+
+  private static List<TestNode> followers(TestCluster cluster, TestNode leader) {
+    List<Integer> voters = leader.ledger().state().cluster().voters();
+    List<TestNode> followers =
+        cluster.others(leader).stream().filter(node -> voters.contains(node.id())).toList();
+    followers.forEach(node -> await("a whole log", node::hasWholeLog));
+    return followers;
+  }
+
+  private static void awaitVoters(TestNode node, Predicate<Voters> test) {
+    await("other voters", () -> votes(node, test));
+  }
+
+  private static boolean votes(TestNode node, Predicate<Voters> test) {
+    RatisServer server = node.ledger().server();
+    return server != null && test.test(server.voters());
+  }
+
+  private static boolean isCall(Message message, RaftCall.Kind kind) {
+    return message instanceof RaftCall call && call.kind() == kind;
+  }
+
+  /** The appends that would bring some member some configuration. */
+  private static BiPredicate<Integer, Message> appends(BiPredicate<Integer, Voters> toAndVoters) {
+    return (_, message) -> {
+      if (!isCall(message, RaftCall.Kind.APPEND)) {
+        return false;
+      }
+      try {
+        var append = AppendEntriesRequestProto.parseFrom(((RaftCall) message).request());
+        int to = Peers.member(RaftPeerId.valueOf(append.getServerRequest().getReplyId()));
+        return append.getEntriesList().stream()
+            .filter(LogEntryProto::hasConfigurationEntry)
+            .anyMatch(entry -> toAndVoters.test(to, Peers.voters(entry.getConfigurationEntry())));
+      } catch (InvalidProtocolBufferException malformed) {
+        throw new AssertionError(malformed);
+      }
+    };
+  }
+}
