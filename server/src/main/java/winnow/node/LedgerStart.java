@@ -32,11 +32,11 @@ final class LedgerStart {
             ? config.seedLinks()
             : Stream.concat(config.seedLinks().stream(), record.others().stream()).toList();
     VoterRecord voters = new VoterRecord(voterRecord(config));
-    voters.remind(host.disk());
     RaftLedger ledger =
         RaftLedger.start(
             host,
             config.folder(),
+            voters,
             config.place(),
             seeds,
             blank ? founding(config, record, network) : null);

@@ -33,6 +33,7 @@ final class Core implements Voter.Sink {
   private final Host host;
   private final Loop loop;
   private final Roster roster;
+  private final VoterRecord record;
   private final String link;
   private final RandomGenerator random;
   private final Counter entries;
@@ -53,10 +54,18 @@ final class Core implements Voter.Sink {
   private boolean closed;
 
   /** Call it on the loop, so that no message is taken before all the parts exist. */
-  Core(Host host, Loop loop, Loop chores, Roster roster, RaftFolder folder, String link) {
+  Core(
+      Host host,
+      Loop loop,
+      Loop chores,
+      Roster roster,
+      RaftFolder folder,
+      VoterRecord record,
+      String link) {
     this.host = host;
     this.loop = loop;
     this.roster = roster;
+    this.record = record;
     this.link = link;
     random = host.random();
     entries = host.meters().counter("winnow.ledger.entries");
@@ -196,6 +205,11 @@ final class Core implements Voter.Sink {
   @Override
   public void deposed() {
     loop.execute(this::beat);
+  }
+
+  @Override
+  public void changesFrom(long configuration) {
+    record.noteChangeFrom(configuration, roster);
   }
 
   /** Not before the term's first entry has arrived, so that the history has all earlier terms. */

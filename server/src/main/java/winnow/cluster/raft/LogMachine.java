@@ -66,6 +66,10 @@ final class LogMachine extends BaseStateMachine {
     failure = cause;
   }
 
+  void changesFrom(long configuration) {
+    sink.changesFrom(configuration);
+  }
+
   void setBelowFloor(boolean below) {
     belowFloor = below;
   }

@@ -12,6 +12,7 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.server.protocol.RaftServerProtocol;
@@ -29,6 +30,7 @@ final class RaftCalls {
   private final VoteRequests votes;
   private final LogMachine machine;
   private final LoggedVoters logged;
+  private long recordedChange = -1;
 
   RaftCalls(
       RaftServer.Division division, Ballots ballots, VoteRequests votes, LoggedVoters logged) {
@@ -62,12 +64,33 @@ final class RaftCalls {
         request.getEntriesCount() > 0
             && request.getEntries(0).getIndex() < division.getRaftLog().getNextIndex();
     try {
-      return awaitDurable(configures ? offerTwice(request) : offer(request));
+      AppendEntriesReplyProto reply =
+          awaitDurable(configures ? offerTwice(request) : offer(request));
+      if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+        recordChange(sent);
+      }
+      return reply;
     } finally {
       if (configures || cuts) {
         logged.check();
       }
     }
+  }
+
+  /** After a restart, even a heartbeat may be the first to acknowledge a change. */
+  private void recordChange(AppendEntriesRequestProto request) throws IOException {
+    RaftConfiguration now = division.getRaftConf();
+    long change = now.getPreviousPeers().isEmpty() ? recordedChange : now.getLogEntryIndex();
+    for (LogEntryProto entry : request.getEntriesList()) {
+      if (entry.getConfigurationEntry().getOldPeersCount() > 0) {
+        change = entry.getIndex();
+      }
+    }
+    LogEntryProto settled = change == recordedChange ? null : logged.lastBefore(change);
+    if (settled != null) {
+      machine.changesFrom(settled.getIndex());
+    }
+    recordedChange = change;
   }
 
   /** Ratis forgets every configuration from the first entry that it is sent, even by a repeat. */

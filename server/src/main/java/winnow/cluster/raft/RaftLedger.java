@@ -64,18 +64,26 @@ public final class RaftLedger implements Ledger, AutoCloseable {
   private NodeIdentity papers;
 
   private RaftLedger(
-      Host host, Path nodeFolder, Member.Place place, NodeIdentity papers, long clusterId) {
+      Host host,
+      Path nodeFolder,
+      VoterRecord record,
+      Member.Place place,
+      NodeIdentity papers,
+      long clusterId) {
     this.host = host;
     this.place = place;
     this.papers = papers;
     roster = new Roster(papers, place.link());
+    if (!Voter.acceptsDamage(host)) {
+      roster.noteCommitted(record.settledIn(clusterId));
+    }
     host.network().identify(clusterId, papers.member(), roster);
     loop = host.loop("ledger");
     chores = host.loop("ledger-chores");
     RaftFolder folder = new RaftFolder(host.disk(), nodeFolder.toAbsolutePath());
     core =
         WinnowException.await(
-            loop.submit(() -> new Core(host, loop, chores, roster, folder, place.link())));
+            loop.submit(() -> new Core(host, loop, chores, roster, folder, record, place.link())));
     core.replica().subscribe(loop, this::watchForRetirement);
     Gauge.builder("winnow.ledger.term", core.history()::term).register(host.meters());
     markedDown = host.meters().counter("winnow.nodes.marked.down");
@@ -94,15 +102,17 @@ public final class RaftLedger implements Ledger, AutoCloseable {
   public static RaftLedger start(
       Host host,
       Path nodeFolder,
+      VoterRecord record,
       Member.Place place,
       List<String> seeds,
       @Nullable Founding founding) {
     NodeIdentity saved = NodeIdentity.load(host.disk());
-    NodeIdentity papers = saved != null ? saved : NodeIdentity.blank(host.random().nextLong());
+    NodeIdentity papers =
+        saved != null ? record.remind(saved) : NodeIdentity.blank(host.random().nextLong());
     CompletableFuture<Roster> joined = new CompletableFuture<>();
     Occupant.serve(host.network(), papers, joined);
     if (saved == null && founding != null) {
-      RaftLedger ledger = found(host, nodeFolder, place, papers, founding);
+      RaftLedger ledger = found(host, nodeFolder, record, place, papers, founding);
       joined.complete(ledger.roster);
       return ledger;
     }
@@ -114,7 +124,8 @@ public final class RaftLedger implements Ledger, AutoCloseable {
           "ledger.accept_damage is set, so lost entries go unnoticed. Start without it next time");
       papers = papers.forgetting();
     }
-    RaftLedger ledger = new RaftLedger(host, nodeFolder, place, papers, papers.cluster().id());
+    RaftLedger ledger =
+        new RaftLedger(host, nodeFolder, record, place, papers, papers.cluster().id());
     joined.complete(ledger.roster);
     return ledger.finish(() -> ledger.resume(seeds));
   }
@@ -126,7 +137,12 @@ public final class RaftLedger implements Ledger, AutoCloseable {
 
   /** The papers are written last, so a founding that is cut short leaves no cluster behind. */
   private static RaftLedger found(
-      Host host, Path nodeFolder, Member.Place place, NodeIdentity blank, Founding founding) {
+      Host host,
+      Path nodeFolder,
+      VoterRecord record,
+      Member.Place place,
+      NodeIdentity blank,
+      Founding founding) {
     RandomGenerator random = host.random();
     NodeIdentity papers =
         new NodeIdentity(blank.identity(), FOUNDER, blank.index(), blank.cluster(), blank.tip());
@@ -134,7 +150,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     Command found =
         new MemberCommand.Found(
             clusterId, random.nextLong(), founding.tolerance(), papers.identity(), place);
-    RaftLedger ledger = new RaftLedger(host, nodeFolder, place, papers, clusterId);
+    RaftLedger ledger = new RaftLedger(host, nodeFolder, record, place, papers, clusterId);
     return ledger.finish(
         () -> {
           ledger.core.start(true);

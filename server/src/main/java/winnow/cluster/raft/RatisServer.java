@@ -300,7 +300,13 @@ final class RatisServer {
             GROUP,
             CallId.getAndIncrement(),
             voters.stream().map(Peers::peer).toList());
-    return order(() -> server.setConfigurationAsync(request));
+    return order(
+        () -> {
+          if (isConfigurationSettled()) {
+            machine.changesFrom(division.getRaftConf().getLogEntryIndex());
+          }
+          return server.setConfigurationAsync(request);
+        });
   }
 
   CompletableFuture<?> handOver(int heir) {

@@ -24,6 +24,7 @@ final class Roster implements Network.Directory {
   private final Set<Integer> replaced = ConcurrentHashMap.newKeySet();
   private volatile Cluster cluster;
   private long index;
+  private long committed = -1;
 
   Roster(NodeIdentity papers, String link) {
     self = papers.member();
@@ -42,7 +43,11 @@ final class Roster implements Network.Directory {
 
   /** An index that is known to have been committed. */
   synchronized long index() {
-    return index;
+    return Math.max(index, committed);
+  }
+
+  synchronized void noteCommitted(long atIndex) {
+    committed = Math.max(committed, atIndex);
   }
 
   synchronized MemberAdmission.Welcome welcome(int member) {

@@ -37,6 +37,9 @@ final class Voter {
 
     void deposed();
 
+    /** Before this voter proposes or acknowledges a change of voters, on its loop. */
+    void changesFrom(long configuration);
+
     CompletableFuture<LedgerState> read();
   }
 

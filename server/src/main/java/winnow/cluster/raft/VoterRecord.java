@@ -22,71 +22,108 @@ import winnow.cluster.ledger.LedgerState;
  * grown past their number since.
  */
 public final class VoterRecord {
-  /** The members as of a committed entry. */
-  record Noted(long index, Cluster cluster) {}
+  /**
+   * @param index of the committed entry as of which {@code cluster} holds
+   * @param settled the index of a committed configuration, which may not have been applied yet
+   */
+  record Noted(long index, Cluster cluster, long settled) {}
+
+  /** Of releases up to 0.4.0. */
+  record NotedEarlier(long index, Cluster cluster) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(VoterRecord.class);
-  private static final Envelope<Noted> FORMAT = new Envelope<>("voter record", 1, Noted.class);
+  private static final Envelope<Noted> FORMAT = new Envelope<>("voter record", 2, Noted.class);
+  private static final Envelope<NotedEarlier> EARLIER_FORMAT =
+      new Envelope<>("voter record", 1, NotedEarlier.class);
 
   private final Disk outside;
   private final String name;
   private @Nullable Noted noted;
   private @Nullable Cluster seen;
 
+  /** The configuration that the latest change in this process began from. */
+  private long settled = -1;
+
   public VoterRecord(Path file) {
     outside = new LocalDisk(requireNonNull(file.getParent()));
     name = file.getFileName().toString();
     try {
-      noted = outside.exists(name) ? FORMAT.open(outside.readAll(name)) : null;
+      noted = outside.exists(name) ? open(outside.readAll(name)) : null;
     } catch (WinnowException | UncheckedIOException failure) {
       LOG.warn("{} cannot be read, and will be written anew: {}", file, failure.getMessage());
     }
   }
 
-  /**
-   * Tells a folder that is older than the record what it has missed. Its voter then knows of a
-   * committed entry that its log lacks, and says so to all who ask. Call it before the ledger
-   * starts.
-   */
-  public void remind(Disk folder) {
-    NodeIdentity papers = NodeIdentity.load(folder);
-    if (papers != null
-        && noted != null
-        && papers.cluster().id() == noted.cluster.id()
-        && papers.index() < noted.index) {
-      new NodeIdentity(papers.identity(), papers.member(), noted.index, noted.cluster, papers.tip())
-          .saveWithSpare(folder);
+  private static Noted open(byte[] bytes) {
+    try {
+      NotedEarlier earlier = EARLIER_FORMAT.open(bytes);
+      return new Noted(earlier.index, earlier.cluster, -1);
+    } catch (WinnowException _) {
+      return FORMAT.open(bytes);
     }
   }
 
-  /** Keeps the record from now on, for a ledger that has started. */
+  /**
+   * Tells papers that are older than the record what they have missed. Their voter then knows of a
+   * committed entry that its log lacks, and says so to all who ask.
+   */
+  synchronized NodeIdentity remind(NodeIdentity papers) {
+    return noted != null
+            && papers.cluster().id() == noted.cluster.id()
+            && papers.index() < noted.index
+        ? new NodeIdentity(
+            papers.identity(), papers.member(), noted.index, noted.cluster, papers.tip())
+        : papers;
+  }
+
+  /** An index that is committed in that cluster, though no papers may have it, or else -1. */
+  synchronized long settledIn(long clusterId) {
+    return noted != null && noted.cluster.id() == clusterId ? noted.settled : -1;
+  }
+
+  /**
+   * Must precede this voter's part in a change. F rises only with the second of two changes, so a
+   * majority has then recorded the first, whether or not it lives to apply either.
+   */
+  synchronized void noteChangeFrom(long configuration, Roster roster) {
+    MemberAdmission.Welcome known = roster.welcome(roster.self());
+    settled = configuration;
+    save(known.index(), known.cluster());
+  }
+
+  /** Keeps the record up to date from now on, for a ledger that has started. */
   public void follow(Host host, Ledger ledger) {
     ledger.subscribe(host.loop("voter-record"), state -> note(state, ledger.self()));
   }
 
-  private void note(LedgerState state, int self) {
+  private synchronized void note(LedgerState state, int self) {
     Cluster cluster = state.cluster();
     if (cluster == seen) {
       return;
     }
     seen = cluster;
-    // The index falls only where an operator has accepted a loss.
+    // The record is ahead for good only where an operator has accepted a loss.
     boolean due =
         noted == null
             ? cluster.voters().contains(self)
             : noted.cluster.id() != cluster.id()
                 || noted.index > state.index()
+                || noted.settled > Math.max(settled, state.index())
                 || !noted.cluster.voters().equals(cluster.voters());
     if (due) {
-      try {
-        Noted now = new Noted(state.index(), cluster);
-        outside.replace(name, FORMAT.seal(now));
-        noted = now;
-      } catch (UncheckedIOException failure) {
-        LOG.warn(
-            "Could not keep the voter record. Name the newest nodes in --join: {}",
-            failure.getMessage());
-      }
+      save(state.index(), cluster);
+    }
+  }
+
+  private void save(long index, Cluster cluster) {
+    try {
+      Noted now = new Noted(index, cluster, settled);
+      outside.replace(name, FORMAT.seal(now));
+      noted = now;
+    } catch (UncheckedIOException failure) {
+      LOG.warn(
+          "Could not keep the voter record. Name the newest nodes in --join: {}",
+          failure.getMessage());
     }
   }
 }

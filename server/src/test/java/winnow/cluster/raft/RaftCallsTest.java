@@ -313,6 +313,9 @@ class RaftCallsTest {
     public void deposed() {}
 
     @Override
+    public void changesFrom(long configuration) {}
+
+    @Override
     public CompletableFuture<LedgerState> read() {
       return new CompletableFuture<>();
     }

@@ -35,6 +35,9 @@ final class TestCluster implements AutoCloseable {
    */
   volatile boolean keepsVoterRecords;
 
+  /** As if each node died just before it recorded a change of voters that it had applied. */
+  volatile boolean recordsNothingApplied;
+
   private final Path folder;
   private volatile BiPredicate<Integer, Message> muted = (_, _) -> false;
   private volatile BiPredicate<Integer, Integer> cut = (_, _) -> false;

@@ -88,6 +88,9 @@ final class TestNode {
 
   /** Returns at once, as the node may need others to start too. */
   void start(List<String> seeds, RaftLedger.Founding founding) {
+    if (!cluster.keepsVoterRecords) {
+      var _ = voterRecord().toFile().delete();
+    }
     SimpleMeterRegistry meters = new SimpleMeterRegistry();
     network = new NettyNetwork(link, null, meters);
     cuts = new CutNetwork(network, cluster);
@@ -109,9 +112,9 @@ final class TestNode {
                 () -> {
                   try {
                     VoterRecord record = new VoterRecord(voterRecord());
-                    record.remind(host.disk());
-                    RaftLedger running = RaftLedger.start(host, folder, place, seeds, founding);
-                    if (cluster.keepsVoterRecords) {
+                    RaftLedger running =
+                        RaftLedger.start(host, folder, record, place, seeds, founding);
+                    if (cluster.keepsVoterRecords && !cluster.recordsNothingApplied) {
                       record.follow(host, running);
                     }
                     started.complete(running);

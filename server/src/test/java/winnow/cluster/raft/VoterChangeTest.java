@@ -3,10 +3,14 @@ package winnow.cluster.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.cluster.raft.TestCluster.await;
 import static winnow.cluster.raft.TestCluster.awaitState;
+import static winnow.cluster.raft.TestCluster.retry;
 import static winnow.cluster.raft.TestCluster.version;
 import static winnow.cluster.raft.TestCluster.write;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
@@ -119,6 +123,54 @@ class VoterChangeTest {
       second.start();
 
       cluster.nodes.forEach(node -> assertThat(version(node)).isEqualTo(version));
+    }
+  }
+
+  /** The old leader is as if it had been down since. So only followers have a record. */
+  @Test
+  void votersRecordARiseOfToleranceBeforeTheyTakePartInIt() throws IOException {
+    try (TestCluster cluster = new TestCluster(folder, 5, 1, Map.of())) {
+      TestNode slept = cluster.leader();
+      List<TestNode> first = new ArrayList<>(followers(cluster, slept));
+      first.add(slept);
+      cluster.keepsVoterRecords = true;
+      cluster.recordsNothingApplied = true;
+      List<Path> copies = first.stream().map(TestNode::backUp).toList();
+      retry(() -> slept.ledger().propose(new MemberCommand.SetTolerance(2)));
+      awaitState(slept, state -> state.cluster().voters().size() == 5);
+      long version = write(slept, 5);
+      cluster.nodes.forEach(TestNode::stop);
+      first.forEach(node -> node.restore(copies.get(first.indexOf(node))));
+      Files.deleteIfExists(slept.voterRecord());
+
+      first.forEach(TestNode::start);
+
+      await("a verdict", () -> slept.serves() || slept.giveUp().isNotable());
+      assertThat(first).noneMatch(TestNode::serves);
+      cluster.others(first.toArray(TestNode[]::new)).forEach(TestNode::start);
+      cluster.nodes.forEach(node -> assertThat(version(node)).isEqualTo(version));
+    }
+  }
+
+  /** Folders in the place of the drafts make each save fail, as a full disk does. */
+  @Test
+  void aNodeThatCannotSaveItsPapersStartsAfterAChangeOfVoters() throws IOException {
+    try (TestCluster cluster = new TestCluster(folder, 1)) {
+      cluster.keepsVoterRecords = true;
+      TestNode full = cluster.add("");
+      full.ledger();
+      for (String draft : List.of("papers.tmp", "papers.spare.tmp")) {
+        Files.createDirectories(full.folder.resolve("ledger").resolve(draft).resolve("full"));
+      }
+      cluster.add("");
+      awaitState(full, state -> state.cluster().voters().size() == 3);
+      await("the record", () -> Files.exists(full.voterRecord()));
+      long version = write(full, 1);
+      full.stop();
+
+      full.start();
+
+      assertThat(version(full)).isEqualTo(version);
     }
   }
 
