@@ -425,6 +425,7 @@ class RaftLedgerTest {
       Command drain = new MemberCommand.SetPhase(leaving.id(), Member.Phase.DRAINING);
       retry(() -> leader.ledger().propose(drain));
       awaitState(newcomer, state -> state.cluster().member(newcomer.id()).voter());
+      awaitState(newcomer, state -> !state.cluster().member(leaving.id()).voter());
       long version = write(newcomer, 1);
       leader.stop();
       leaving.stop();
