@@ -168,7 +168,7 @@ final class Definitions {
 
   private String tolerate(int nodes) {
     String tag = alterCluster(new MemberCommand.SetTolerance(nodes));
-    int inForce = session.transaction().catchUp().cluster().tolerance();
+    int inForce = node.ledger().state().cluster().tolerance();
     if (inForce < nodes) {
       session.notify(
           Notice.warning(
@@ -181,8 +181,9 @@ final class Definitions {
 
   private String alterCluster(MemberCommand command) {
     session.transaction().refuseBlock("ALTER CLUSTER");
-    WinnowException.await(
-        node.ledger().propose(new Command.Provided(List.copyOf(edit.premises()), command)));
+    Command change = new Command.Provided(List.copyOf(edit.premises()), command);
+    Outcomes.ofProposing("the change", () -> WinnowException.await(node.ledger().propose(change)));
+    session.transaction().noteCommitted("ALTER CLUSTER");
     return "ALTER CLUSTER";
   }
 }

@@ -46,6 +46,7 @@ import winnow.verdict.shard.IndexProgress;
  * restore}. Each may be called through any node, and again after a failure.
  */
 final class Procedures {
+  private static final String STEP = "this step of the restore";
   private static final long FREEZE_MILLIS = 20_000;
   private static final int UNFROZEN_PER_NODE = 4;
   private static final int MAX_SEALED_BYTES = 64 << 20;
@@ -268,7 +269,7 @@ final class Procedures {
         Type.INT8,
         () -> {
           requireRestorer();
-          return Batch.of(LongColumn.of(restoreStep.getAsLong()));
+          return Batch.of(LongColumn.of(Outcomes.ofProposing(STEP, restoreStep)));
         });
   }
 
@@ -276,7 +277,8 @@ final class Procedures {
     return plain(
         () -> {
           requireRestorer();
-          return new Result.CopyIn(true, 1, restoreStep);
+          return new Result.CopyIn(
+              true, 1, source -> Outcomes.ofProposing(STEP, () -> restoreStep.applyAsLong(source)));
         });
   }
 

@@ -89,8 +89,8 @@ public final class Session implements AutoCloseable {
     } catch (RuntimeException | StackOverflowError failure) {
       cancellation.end();
       portals.closeInterrupted();
+      WinnowException error = transaction.explain(cancellation.explain(coded(failure)));
       transaction.fail();
-      WinnowException error = cancellation.explain(coded(failure));
       if (error.state().equals(SqlState.INTERNAL)) {
         LOG.error("A statement of {} failed unexpectedly", login.user(), failure);
       }

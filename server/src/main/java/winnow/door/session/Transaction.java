@@ -42,7 +42,9 @@ final class Transaction {
   private long acknowledged;
   private boolean caughtUp;
   private boolean inStatement;
-  private boolean storedForRead;
+
+  /** Says what of it has been committed ahead of its end, if anything has. */
+  private @Nullable String committedPart;
 
   private record Savepoint(
       String name, Map<Long, Integer> rows, int changes, Variables.Mark variables, long portals) {}
@@ -192,6 +194,7 @@ final class Transaction {
         status == Session.Status.IDLE
             && written().size() == 1
             && !changes.isUsed()
+            && committedPart == null
             && startMicros == UNPINNED
             && !session.variables().haveChanged();
     long id = onlyRows ? written().iterator().next() : 0;
@@ -215,6 +218,16 @@ final class Transaction {
     }
   }
 
+  /** Notes that a statement has taken effect at once, whatever becomes of the others. */
+  void noteCommitted(String statement) {
+    committedPart = statement + " was already committed";
+  }
+
+  /** The error to report. Call it before {@link #fail}. */
+  WinnowException explain(WinnowException error) {
+    return committedPart == null ? error : Outcomes.afterPart(committedPart, error);
+  }
+
   void fail() {
     if (status == Session.Status.IDLE) {
       rollBack();
@@ -231,7 +244,7 @@ final class Transaction {
     boolean any = status == Session.Status.IDLE && !written().isEmpty();
     if (any) {
       store();
-      storedForRead = true;
+      committedPart = "the statements before the last read were already committed";
     }
     return any;
   }
@@ -255,7 +268,6 @@ final class Transaction {
     savepoints.clear();
     caughtUp = false;
     basis = null;
-    storedForRead = false;
     status = Session.Status.IDLE;
     watermark = UNPINNED;
     startMicros = UNPINNED;
@@ -295,19 +307,21 @@ final class Transaction {
   }
 
   private void rollBack() {
-    boolean partly = storedForRead;
+    String part = committedPart;
+    committedPart = null;
     finish(false);
-    if (partly) {
-      session.notify(
-          Notice.warning("01000", "the statements before the last read were already committed"));
+    if (part != null) {
+      session.notify(Notice.warning("01000", part));
     }
   }
 
+  /** If it fails, {@link #committedPart} stays for {@link #explain} and {@link #fail}. */
   private void commit() {
     boolean committed = false;
     try {
       store();
       committed = true;
+      committedPart = null;
     } finally {
       finish(committed);
     }

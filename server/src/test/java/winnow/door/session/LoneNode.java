@@ -91,6 +91,9 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
   /** Sees each write first, on its sender's thread. */
   public volatile Consumer<RowWrite> beforeWrite = _ -> {};
 
+  /** What a proposal is answered with once it has been applied, instead of its index. */
+  public volatile CompletableFuture<Long> proposalsEnd;
+
   private final NettyNetwork network =
       new NettyNetwork("127.0.0.1:0", null, new SimpleMeterRegistry());
   private final Machine machine;
@@ -257,7 +260,9 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
     LedgerState before = state().at(state().index() + 1);
     try {
       replica.install(command.apply(before));
-      return CompletableFuture.completedFuture(before.index());
+      return proposalsEnd != null
+          ? proposalsEnd
+          : CompletableFuture.completedFuture(before.index());
     } catch (WinnowException rejection) {
       replica.install(before);
       return CompletableFuture.failedFuture(rejection);

@@ -11,11 +11,14 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.base.row.SqlState;
 import winnow.base.row.Table;
+import winnow.base.row.WinnowException;
 
 /** Where a transaction cannot behave as PostgreSQL's does, it says so. */
 class TransactionTest {
@@ -169,6 +172,40 @@ class TransactionTest {
         db,
         "INSERT INTO t VALUES (1); INSERT INTO t TABLE stage; INSERT INTO t VALUES ('x')");
     assertThat(node.rows()).isEmpty();
+  }
+
+  @Test
+  void noErrorSaysThatNothingWasStoredOnceAReadHasCommittedRows() throws SQLException {
+    node.writesAllowed = 1;
+    try (Statement statement = db.createStatement()) {
+      String sql = "INSERT INTO t VALUES (1); TABLE t; INSERT INTO stage VALUES (2)";
+      refused("40003", () -> statement.execute(sql));
+      assertThat(statement.getWarnings().getMessage()).contains("already committed");
+    }
+    assertThat(node.rows()).containsExactly("1");
+    refused("57P03", db, "INSERT INTO stage VALUES (2)");
+
+    node.writesAllowed = 2;
+    run(db, "SET statement_timeout = 500");
+    refused("40003", db, "INSERT INTO t VALUES (3); SELECT forever()");
+  }
+
+  @Test
+  void norDoesOneAfterAChangeToTheCluster() {
+    node.writesAllowed = 0;
+    refused("40003", db, "ALTER CLUSTER SET TOLERATE 0; INSERT INTO t VALUES (1)");
+  }
+
+  @Test
+  void aProposalWithoutAnAnswerHasAnUnknownOutcome() throws SQLException {
+    node.proposalsEnd =
+        CompletableFuture.failedFuture(new WinnowException(SqlState.UNAVAILABLE, "no majority"));
+    refused("40003", db, "ALTER CLUSTER SET TOLERATE 0");
+    refused("40003", db, "CALL sys.restore_skip(1)");
+
+    node.proposalsEnd = new CompletableFuture<>();
+    run(db, "SET statement_timeout = 500");
+    refused("40003", db, "ALTER CLUSTER SET TOLERATE 1");
   }
 
   @Test
