@@ -123,7 +123,7 @@ public final class Session implements AutoCloseable {
             ? portals.get(((Statement.Fetch) prepared.statement()).name()).formats()
             : formats,
         () -> {
-          transaction.admit(prepared.statement());
+          transaction.start(prepared.statement());
           node.countStatement();
           return prepared.start().apply(arguments);
         });

@@ -122,7 +122,7 @@ final class SessionCalls {
             boolean local =
                 !batch.column(2).isNull(row) && ValueWriter.longAt(batch.column(2), row) != 0;
             session
-                .variables()
+                .transaction()
                 .set(
                     name,
                     batch.column(1).isNull(row) ? null : text.string(batch.column(1), row),

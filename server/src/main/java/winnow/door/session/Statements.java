@@ -152,7 +152,7 @@ final class Statements {
     if (assign.name() == null) {
       session.variables().resetAll();
     } else {
-      session.variables().set(assign.name(), assign.value(), assign.local());
+      session.transaction().set(assign.name(), assign.value(), assign.local());
     }
     return assign.tag();
   }

@@ -41,6 +41,7 @@ final class Transaction {
   private long startMicros = UNPINNED;
   private long acknowledged;
   private boolean caughtUp;
+  private boolean queried;
   private boolean inStatement;
 
   /** Says what of it has been committed ahead of its end, if anything has. */
@@ -148,6 +149,36 @@ final class Transaction {
         || statement instanceof Statement.RollbackTo
         || statement instanceof Statement.Empty)) {
       requireSound();
+    }
+  }
+
+  /** Admits a statement that is about to run. */
+  void start(Statement statement) {
+    admit(statement);
+    queried |=
+        switch (statement) {
+          case Statement.Control _,
+              Statement.Assign _,
+              Statement.Show _,
+              Statement.Lock _,
+              Statement.Fetch _,
+              Statement.Empty _ ->
+              false;
+          default -> true;
+        };
+  }
+
+  /** As {@link Variables#set}. As in PostgreSQL, it can become writable only at its start. */
+  void set(String name, @Nullable String value, boolean local) {
+    Variables variables = session.variables();
+    Variables.Mark before = variables.mark();
+    boolean wasReadOnly = variables.readOnly();
+    variables.set(name, value, local);
+    if (wasReadOnly && !variables.readOnly() && (queried || !savepoints.isEmpty())) {
+      variables.restore(before);
+      throw new WinnowException(
+          new SqlState("25001"),
+          "transaction read-write mode must be set before any query or savepoint");
     }
   }
 
@@ -267,6 +298,7 @@ final class Transaction {
     discard();
     savepoints.clear();
     caughtUp = false;
+    queried = false;
     basis = null;
     status = Session.Status.IDLE;
     watermark = UNPINNED;
@@ -285,7 +317,7 @@ final class Transaction {
       session.notify(Notice.warning("25001", "there is already a transaction in progress"));
     }
     if (readOnly != null) {
-      session.variables().set("transaction_read_only", readOnly.toString(), true);
+      set("transaction_read_only", readOnly.toString(), true);
     }
   }
 

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -124,6 +125,25 @@ class TransactionTest {
 
     refused("40001", db, "COMMIT");
     assertThat(node.rows()).isEmpty();
+  }
+
+  @Test
+  void aReadOnlyBlockBecomesWritableOnlyAtItsStart() throws SQLException {
+    for (String first : List.of("TABLE t", "SAVEPOINT s")) {
+      for (String change :
+          List.of(
+              "SET transaction_read_only = off",
+              "RESET transaction_read_only",
+              "SET TRANSACTION READ WRITE",
+              "BEGIN READ WRITE")) {
+        run(db, "BEGIN READ ONLY", first);
+        refused("25001", db, change);
+        run(db, "ROLLBACK");
+      }
+    }
+    run(db, "BEGIN READ ONLY", "SHOW TimeZone", "SET TRANSACTION READ WRITE");
+    run(db, "INSERT INTO t VALUES (1)", "SET TRANSACTION READ WRITE", "COMMIT");
+    assertThat(node.rows()).containsExactly("1");
   }
 
   @Test
