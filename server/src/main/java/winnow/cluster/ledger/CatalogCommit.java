@@ -44,27 +44,48 @@ public record CatalogCommit(List<Step> steps, List<Table> written) implements Co
 
   @Override
   public LedgerState apply(LedgerState state) {
-    LedgerState next = change(state);
-    if (Remakes.any(state.catalog(), next.catalog())) {
+    if (reusesAName(state)) {
       throw conflict("one of its names was dropped meanwhile");
     }
-    return next.with(Remakes.note(state.catalog(), next.catalog(), 0));
+    return marked(state, 0);
   }
 
   /** Applies it along with rows that end at this sequence number. */
   LedgerState apply(LedgerState state, long endSeq) {
-    LedgerState next = change(state);
-    return next.with(Remakes.note(state.catalog(), next.catalog(), endSeq))
-        .with(new Barriers(next.barriers().fence(), endSeq));
+    LedgerState next = marked(state, endSeq);
+    return next.with(new Barriers(next.barriers().fence(), endSeq));
+  }
+
+  /** Whether it can be applied only along with rows. See {@link Remakes}. */
+  public boolean reusesAName(LedgerState state) {
+    Reuses reuses = new Reuses();
+    return Remakes.any(state.catalog(), change(state, reuses).catalog()) || reuses.any();
+  }
+
+  private LedgerState marked(LedgerState state, long endSeq) {
+    Reuses reuses = new Reuses();
+    LedgerState next = change(state, reuses);
+    return next.with(reuses.noteIn(Remakes.note(state.catalog(), next.catalog(), endSeq), endSeq));
   }
 
   /** The state with the steps taken. Throws what the ledger would reject them with. */
   public LedgerState change(LedgerState state) {
+    return change(state, new Reuses());
+  }
+
+  private LedgerState change(LedgerState state, Reuses reuses) {
+    // Releases before 0.5.0 stated no premises, and their entries must replay as they first did.
+    boolean followsNames =
+        !steps.isEmpty() && steps.getFirst().command() instanceof CatalogCommand.Require;
     LedgerState next = state;
     boolean missedADrop = false;
     for (Step step : steps) {
       try {
+        Catalog before = next.catalog();
         next = Restoration.apply(step.command(), next);
+        if (followsNames) {
+          reuses.see(step.command(), before);
+        }
       } catch (WinnowException rejected) {
         if (!rejected.state().equals(step.tolerated())) {
           // What the transaction dropped has been replaced, so the name that it freed is in use.

@@ -3,11 +3,15 @@ package winnow.cluster.ledger;
 import winnow.base.row.Table;
 
 /**
- * Which names have stood for another table. The property {@code remade/NAME} exists once a table
- * has lost that name, and holds the first watermark at which it means the table that has it now.
+ * Which names have stood for something else. The property {@code remade/NAME} exists once a table
+ * or view has lost that name, and holds the first watermark at which it means what has it now.
+ * {@code table/ID/remade/NAME} is the same for a column.
  *
- * <p>A table that is made along with rows has the property too, so that it is never seen without
- * them. A name is given again only along with rows, so no watermark belongs to both tables.
+ * <p>A table that is made or renamed along with rows has the property too, so that it is never seen
+ * without them. A name is given again only along with rows, so no watermark has both meanings.
+ *
+ * <p>The rules here compare the tables of two catalogs, and hold for the entries of every release.
+ * {@link Reuses} adds the rest.
  */
 public final class Remakes {
   private static final String PREFIX = "remade/";
@@ -19,8 +23,21 @@ public final class Remakes {
     return Long.parseLong(catalog.properties().getOrDefault(PREFIX + name, "0"));
   }
 
+  /** The same for a column of a table. */
+  public static long firstWatermark(Catalog catalog, long table, String column) {
+    return Long.parseLong(catalog.properties().getOrDefault(property(table, column), "0"));
+  }
+
+  static String property(String name) {
+    return PREFIX + name;
+  }
+
+  static String property(long table, String column) {
+    return "table/" + table + "/" + PREFIX + column;
+  }
+
   /** Whether the change from one catalog to the other gives a table a name that was used before. */
-  public static boolean any(Catalog before, Catalog after) {
+  static boolean any(Catalog before, Catalog after) {
     return before.tables() != after.tables()
         && after.tables().values().stream().anyMatch(table -> isRemade(before, table));
   }

@@ -19,7 +19,6 @@ import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.CatalogCommit.Step;
 import winnow.cluster.ledger.EntrySize;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.Remakes;
 import winnow.cluster.ledger.StagingCommand;
 import winnow.door.session.PendingRows.Chunk;
 import winnow.rows.ingest.RowWrite;
@@ -149,7 +148,12 @@ final class Commit {
         String name = CatalogCommand.find(node.ledger().state(), table.id()).name();
         widened.add(new Table(table.id(), name, table.fields(), table.key()));
       }
-      propose(changes.commit(first, widened));
+      CatalogCommit commit = changes.commit(first, widened);
+      if (commit.reusesAName(node.ledger().state())) {
+        finish(first, Map.of(), widened);
+      } else {
+        propose(commit);
+      }
       visible = !published(written).isEmpty();
     }
     return rest;
@@ -181,8 +185,7 @@ final class Commit {
     if (!tables.isEmpty()) {
       return writer.writeAtOnce(tables, List.of(), true, commit);
     }
-    LedgerState state = node.ledger().state();
-    if (written.isEmpty() && !Remakes.any(state.catalog(), commit.change(state).catalog())) {
+    if (written.isEmpty() && !commit.reusesAName(node.ledger().state())) {
       propose(commit);
       return 0;
     }

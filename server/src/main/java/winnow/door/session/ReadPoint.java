@@ -3,14 +3,10 @@ package winnow.door.session;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Set;
 import winnow.base.row.SqlState;
-import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.AgreedTime;
-import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.Remakes;
 import winnow.verdict.round.Sequencer;
 
 /**
@@ -32,23 +28,6 @@ record ReadPoint(LedgerState state, long watermark, boolean chosen) {
       case AsOf.Watermark(long value) -> at(node, state, value);
       case AsOf.Time(long millis) -> at(node, state, watermarkAt(node, state, millis));
     };
-  }
-
-  /** Refuses tables whose names meant others, or none, at this watermark. */
-  void requireSameTables(Set<Long> ids) {
-    for (long id : ids) {
-      Table table = state.catalog().table(id);
-      long first = table == null ? 0 : Remakes.firstWatermark(state.catalog(), table.name());
-      if (table != null && watermark < first) {
-        String what = "\"" + table.name() + "\" was made after watermark " + watermark;
-        throw chosen
-            ? new WinnowException(
-                SqlState.INVALID_PARAMETER,
-                "table " + what,
-                "It can be read from watermark " + first + " on. A dropped table has no past.")
-            : CatalogCommit.conflict(what);
-      }
-    }
   }
 
   /** The end of all rows that were acknowledged before this node's last linearizable read. */

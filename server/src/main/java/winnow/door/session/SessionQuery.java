@@ -103,7 +103,7 @@ public final class SessionQuery {
     }
     if (point != null) {
       refuseOwnRows();
-      point.requireSameTables(plan.tables());
+      new SameNames(point).require(plan);
       Restoration.requireReadable(state.catalog(), watermark);
     }
     Variables variables = session.variables();

@@ -75,6 +75,7 @@ public final class Queries implements QueryEngine {
       List<Field> fields,
       boolean needsWatermark,
       Set<Long> tables,
+      Map<String, Long> remadeColumns,
       Set<String> relations,
       WeakReference<Weighed> plan)
       implements Prepared {
@@ -165,6 +166,7 @@ public final class Queries implements QueryEngine {
                 || Plans.calls(plan, "watermark")
                 || Plans.calls(plan, "arrival_time"),
             Plans.tables(plan),
+            Plans.remadeColumns(plan, catalog),
             planned.relations(),
             new WeakReference<>(weighed)),
         weighed);

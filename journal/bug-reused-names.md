@@ -1,0 +1,20 @@
+# One watermark gave two answers after a name was given again
+
+**Found by** the history tester (a model), in 0.4.0.
+
+**How it showed.** By `as_of` and in an open block alike, with no error: a sum turned NULL after its column was renamed and another took the name; likewise
+when a table took a view's name, or a view a table's. A table that was renamed in a transaction with rows showed without them, and one that was made with
+rows showed as empty once it was renamed.
+
+**Cause.** `Remakes` compared only the tables of two catalogs, by name. It knew no views or columns, and a mark did not follow a rename.
+
+**Fix.** `Reuses` follows each step of a commit, and marks every name that is freed or given again. A read checks the names that it uses, and the columns
+that it scans, so a column's mark costs the table's other columns nothing.
+
+**Format.** An old entry must replay as it first did, or a node that reads it from the log would differ from one that has it in a snapshot. The new rule
+therefore holds only for commits that begin with their premises, as no earlier release's do. Names that were given again before the upgrade have no mark.
+
+**Test.** `ReusedNamesTest`. Its nine cases failed before.
+
+**Cost.** Giving a view's or a column's name again takes one sequence number. After `DROP VIEW` and `CREATE VIEW` of one name, earlier watermarks are
+refused for it. `CREATE OR REPLACE VIEW` still applies the new query to the past, as the manual says: it is the way to ask for that.

@@ -1,0 +1,98 @@
+package winnow.cluster.ledger;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import winnow.base.row.Table;
+
+/**
+ * Follows the names that one commit's steps free and give, of tables, views and columns alike, and
+ * leaves the marks that {@link Remakes} describes.
+ */
+final class Reuses {
+  /** The marks that the steps have set so far, by their properties. */
+  private final Map<String, Long> marks = new HashMap<>();
+
+  private final Set<String> reused = new HashSet<>();
+  private final Set<String> renamedTables = new HashSet<>();
+  private final Set<Long> dropped = new HashSet<>();
+
+  /** Notes a step that was taken in this catalog. */
+  void see(CatalogCommand step, Catalog before) {
+    switch (step) {
+      case StagingCommand.Publish(_, String name) -> give(Remakes.property(name), before);
+      case RelationCommand.DefineView(View view, _) when View.text(before, view.name()) == null ->
+          give(Remakes.property(view.name()), before);
+      case RelationCommand.DropView(String name) -> free(Remakes.property(name));
+      case CatalogCommand.DropTable(long id) -> drop(id, before);
+      case RelationCommand.Rename(String from, String to) -> rename(from, to, before);
+      case CatalogCommand.AddColumn add ->
+          give(Remakes.property(add.table(), add.field().name()), before);
+      case RelationCommand.RenameColumn(long table, String from, String to) -> {
+        give(Remakes.property(table, to), before);
+        free(Remakes.property(table, from));
+      }
+      default -> {}
+    }
+  }
+
+  private void drop(long id, Catalog before) {
+    dropped.add(id);
+    Table table = before.table(id);
+    if (table != null && !StagingCommand.isStaged(table)) {
+      free(Remakes.property(table.name()));
+    }
+  }
+
+  /** A table takes its mark along, so that it is never seen without the rows it was made with. */
+  private void rename(String from, String to, Catalog before) {
+    String old = Remakes.property(from);
+    String property = Remakes.property(to);
+    give(property, before);
+    if (before.tables().containsKey(from)) {
+      renamedTables.add(property);
+      long first = marks.getOrDefault(old, Remakes.firstWatermark(before, from));
+      if (first > 0) {
+        marks.put(property, first);
+      }
+    }
+    free(old);
+  }
+
+  private void give(String property, Catalog before) {
+    if (marks.containsKey(property) || before.properties().containsKey(property)) {
+      reused.add(property);
+    }
+  }
+
+  private void free(String property) {
+    marks.put(property, 0L);
+    reused.remove(property);
+    renamedTables.remove(property);
+  }
+
+  /** Whether a name is given again, which only a commit that numbers rows may do. */
+  boolean any() {
+    return !reused.isEmpty();
+  }
+
+  /** With the marks, for a commit whose rows end at this number; 0 if it has none. */
+  Catalog noteIn(Catalog catalog, long endSeq) {
+    Map<String, Long> all = new HashMap<>(marks);
+    if (endSeq > 0) {
+      reused.forEach(property -> all.put(property, endSeq));
+      renamedTables.forEach(property -> all.put(property, endSeq));
+    }
+    Catalog noted = catalog;
+    for (Map.Entry<String, Long> mark : all.entrySet()) {
+      noted = noted.withProperty(mark.getKey(), mark.getValue().toString());
+    }
+    for (long table : dropped) {
+      for (String column : Relations.properties(noted, Remakes.property(table, "")).keySet()) {
+        noted = noted.withProperty(column, null);
+      }
+    }
+    return noted;
+  }
+}
