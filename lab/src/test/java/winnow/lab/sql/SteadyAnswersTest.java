@@ -15,6 +15,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import winnow.lab.cluster.ProcessCluster;
 
 /** An answer depends on its watermark, and not on who asks, on the cache or on spilling. */
@@ -53,6 +55,24 @@ class SteadyAnswersTest {
         assertThat(number(reader, "SELECT count(*) FROM published")).isEqualTo(1);
         assertThat(number(reader, "SELECT count(*) FROM listed")).isEqualTo(1);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "-5, 15:00",
+    "-05, 15:00",
+    "+02, 08:00",
+    "09, 01:00",
+    "05.50, 04:30",
+    "-05:00, 05:00"
+  })
+  void aZoneOfBareHoursIsEastOfGreenwichHoweverItIsSpelled(String zone, String utc)
+      throws SQLException {
+    try (Connection other = node.connect(0)) {
+      execute(other, "SET TIME ZONE '" + zone + "'");
+      assertThat(rows(other, "SELECT timestamptz '2030-01-01 10:00' AT TIME ZONE 'UTC'"))
+          .containsExactly("2030-01-01 " + utc + ":00");
     }
   }
 

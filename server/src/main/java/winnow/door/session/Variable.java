@@ -1,6 +1,5 @@
 package winnow.door.session;
 
-import java.math.BigDecimal;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
@@ -38,6 +37,7 @@ public record Variable(String name, String initial, Function<String, @Nullable S
           "standard_conforming_strings",
           "TimeZone");
 
+  private static final int MAX_ZONE_HOURS = 18;
   private static final Pattern DURATION = Pattern.compile("(\\d{1,9}) *(ms|s|min|h|d)?");
   private static final Map<String, Long> MILLIS =
       Map.of("ms", 1L, "s", 1000L, "min", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
@@ -133,9 +133,12 @@ public record Variable(String name, String initial, Function<String, @Nullable S
 
   /** A bare number counts hours east of Greenwich, and is kept in POSIX's form, which is west. */
   private static @Nullable String zone(String value) {
-    if (value.matches("[+-]?(1[0-5]|\\d)(\\.(0|25|5|75))?")) {
-      int west = new BigDecimal(value).multiply(BigDecimal.valueOf(-3600)).intValue();
-      return west == 0 ? "UTC" : ZoneOffset.ofTotalSeconds(west).getId();
+    if (value.matches("[+-]?[0-9]+(\\.[0-9]*)?")) {
+      double westMinutes = -60 * Double.parseDouble(value);
+      if (westMinutes != Math.rint(westMinutes) || Math.abs(westMinutes) > 60 * MAX_ZONE_HOURS) {
+        return null;
+      }
+      return westMinutes == 0 ? "UTC" : ZoneOffset.ofTotalSeconds(60 * (int) westMinutes).getId();
     }
     return Times.zone(value) == null ? null : lower(value).equals("utc") ? "UTC" : value;
   }
