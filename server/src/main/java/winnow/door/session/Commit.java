@@ -143,11 +143,7 @@ final class Commit {
       (widens ? first : rest).add(step);
     }
     if (!first.isEmpty()) {
-      List<Table> widened = new ArrayList<>();
-      for (Table table : written) {
-        String name = CatalogCommand.find(node.ledger().state(), table.id()).name();
-        widened.add(new Table(table.id(), name, table.fields(), table.key()));
-      }
+      List<Table> widened = written.stream().map(table -> widened(table, first)).toList();
       CatalogCommit commit = changes.commit(first, widened);
       if (commit.reusesAName(node.ledger().state())) {
         finish(first, Map.of(), widened);
@@ -157,6 +153,27 @@ final class Commit {
       visible = !published(written).isEmpty();
     }
     return rest;
+  }
+
+  /** A table as these steps alone leave it, with the columns in the places that its rows have. */
+  private Table widened(Table filled, List<Step> additions) {
+    List<Field> added = new ArrayList<>();
+    for (Step step : additions) {
+      if (step.command() instanceof CatalogCommand.AddColumn add && add.table() == filled.id()) {
+        added.add(add.field());
+      }
+    }
+    Table now = CatalogCommand.find(node.ledger().state(), filled.id());
+    List<Field> fields =
+        new ArrayList<>(now.fields().subList(0, filled.fields().size() - added.size()));
+    fields.addAll(added);
+    if (fields.stream().map(Field::name).distinct().count() < fields.size()) {
+      throw new WinnowException(
+          SqlState.NOT_SUPPORTED,
+          "a transaction of over 16 MiB cannot give a new column a name that it takes from another",
+          "Commit the changes to the columns first.");
+    }
+    return new Table(now.id(), now.name(), fields, now.key());
   }
 
   private long storeInPieces(Pieces pieces, Set<Table> tables) {
