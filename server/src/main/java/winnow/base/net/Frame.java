@@ -90,28 +90,42 @@ record Frame(Kind kind, long call, int tag, long cluster, int from, int to) {
 
   /** The whole frame. Raises UNAVAILABLE without direct memory, since any message may be lost. */
   ByteBuf with(Type bodyType, Object body) {
+    return with(bodyType, body, false);
+  }
+
+  /**
+   * The same.
+   *
+   * @param borrows whether the body's large arrays stay as they are until the frame is sent. One
+   *     that has such arrays is then not {@link ByteBuf#isDirect direct}.
+   */
+  ByteBuf with(Type bodyType, Object body, boolean borrows) {
     try {
-      return encode(bodyType, body);
+      return encode(bodyType, body, borrows);
     } catch (OutOfMemoryError _) {
       throw new WinnowException(SqlState.UNAVAILABLE, "the node is out of network memory");
     }
   }
 
-  private ByteBuf encode(Type bodyType, Object body) {
+  private ByteBuf encode(Type bodyType, Object body, boolean borrows) {
     AtomicInteger usualBytes = USUAL_BYTES.computeIfAbsent(bodyType, _ -> new AtomicInteger());
     ByteBuf out = ByteBufAllocator.DEFAULT.ioBuffer(LEAST_BYTES + usualBytes.getPlain());
+    Borrowing borrowing = borrows ? new Borrowing(out) : null;
     try {
       Message.Lane lane = body instanceof Message message ? message.lane() : Message.Lane.CONTROL;
       out.writeInt(0).writeByte(VERSION).writeByte(lane.ordinal()).writeByte(kind.ordinal());
       out.writeLong(call).writeInt(tag).writeLong(cluster).writeInt(from).writeInt(to);
-      Codec.write(out, bodyType, body);
-      if (out.readableBytes() > Network.MAX_MESSAGE_BYTES) {
+      Codec.write(borrowing == null ? out : borrowing, bodyType, body);
+      ByteBuf frame = borrowing == null ? out.retain() : borrowing.whole();
+      int bytes = frame.readableBytes();
+      if (bytes > Network.MAX_MESSAGE_BYTES) {
+        frame.release();
         throw new WinnowException(
             SqlState.LIMIT_EXCEEDED,
-            "a message of " + out.readableBytes() + " bytes is too large to send between nodes");
+            "a message of " + bytes + " bytes is too large to send between nodes");
       }
       usualBytes.setPlain(Math.min(out.readableBytes(), MOST_PRESIZED_BYTES));
-      return out.setInt(0, out.readableBytes() - Integer.BYTES).retain();
+      return frame.setInt(0, bytes - Integer.BYTES);
     } finally {
       out.release();
     }

@@ -3,6 +3,7 @@ package winnow.base.net;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -39,6 +40,7 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
   private static final long SUSPECT_MILLIS = 1000;
   static final int CLOSE_AT_TICK = 16;
   private static final int IDLE_TICKS = 240;
+  private static final int SLICE_BYTES = 256 << 10;
 
   /** Learns how the peer is doing. */
   interface Watcher {
@@ -65,10 +67,14 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
   private final Queues queues;
   private final Watcher watcher;
   private final Map<Long, Call> calls = new HashMap<>();
+
+  /** Frames that wait for the connection, or for the end of one that goes in slices. */
   private final List<ByteBuf> early = new ArrayList<>();
+
   private final Queue<Held> held = new ArrayDeque<>();
   private final AtomicInteger idleTicks = new AtomicInteger();
   private volatile boolean waiting;
+  private @Nullable ByteBuf sliced;
   private long earlyBytes;
   private boolean connected;
   private boolean closed;
@@ -96,16 +102,21 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
           connected = result.isSuccess();
           givenUp |= result.cause() instanceof ConnectTimeoutException;
           if (connected) {
-            // A write that fails closes the channel at once, which frees whatever is still early.
-            List<ByteBuf> frames = List.copyOf(early);
-            early.clear();
-            frames.forEach(channel::writeAndFlush);
+            sendEarly();
             release();
           } else {
             channel.close();
           }
         });
     channel.closeFuture().addListener(_ -> onClose());
+  }
+
+  private void sendEarly() {
+    // A write that fails closes the channel at once, which frees whatever is still early.
+    List<ByteBuf> frames = List.copyOf(early);
+    early.clear();
+    earlyBytes = 0;
+    frames.forEach(channel::writeAndFlush);
   }
 
   void send(ByteBuf frame) {
@@ -163,15 +174,41 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
 
   /** Sends held calls while the socket takes them. One whose caller has given up is dropped. */
   private void release() {
-    while (!held.isEmpty() && connected && channel.isWritable()) {
-      Held next = held.remove();
-      try {
-        if (calls.containsKey(next.id)) {
-          channel.writeAndFlush(next.frame.get());
-        }
-      } catch (WinnowException unsent) {
-        Objects.requireNonNull(take(next.id)).answer.completeExceptionally(unsent);
+    while ((sliced != null || !held.isEmpty()) && connected && channel.isWritable()) {
+      if (sliced != null) {
+        sendSlice(sliced);
+      } else {
+        sendHeld(held.remove());
       }
+    }
+  }
+
+  private void sendHeld(Held next) {
+    try {
+      if (calls.containsKey(next.id)) {
+        ByteBuf frame = next.frame.get();
+        if (frame.isDirect()) {
+          channel.writeAndFlush(frame);
+        } else {
+          sliced = frame;
+        }
+      }
+    } catch (WinnowException unsent) {
+      Objects.requireNonNull(take(next.id)).answer.completeExceptionally(unsent);
+    }
+  }
+
+  /** The socket would copy all of a frame to direct memory at once. */
+  private void sendSlice(ByteBuf frame) {
+    ByteBuf slice = frame.readRetainedSlice(Math.min(SLICE_BYTES, frame.readableBytes()));
+    if (!frame.isReadable()) {
+      sliced = null;
+      frame.release();
+    }
+    // A slice that is lost would make nonsense of all that follows.
+    channel.writeAndFlush(slice).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    if (sliced == null) {
+      sendEarly();
     }
   }
 
@@ -246,14 +283,14 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
   }
 
   private boolean write(ByteBuf frame) {
-    if (closed || !queues.admits(connected ? channel.bytesBeforeWritable() : earlyBytes)) {
+    if (closed || !queues.admits(earlyBytes + (connected ? channel.bytesBeforeWritable() : 0))) {
       frame.release();
       return false;
     }
     owesAnswer = true;
     waiting = true;
     idleTicks.set(0);
-    if (connected) {
+    if (connected && sliced == null) {
       channel.writeAndFlush(frame);
     } else {
       early.add(frame);
@@ -285,6 +322,10 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
     early.forEach(ByteBuf::release);
     early.clear();
     held.clear();
+    if (sliced != null) {
+      sliced.release();
+      sliced = null;
+    }
     watcher.closed(this);
     if (givenUp) {
       watcher.silent();

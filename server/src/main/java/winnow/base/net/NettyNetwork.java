@@ -129,7 +129,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   private void send(int node, String address, Message message) {
     try {
-      link(node, address, message.lane()).send(frame(Frame.Kind.MESSAGE, 0, node, message));
+      link(node, address, message.lane()).send(frame(Frame.Kind.MESSAGE, 0, node, message, false));
     } catch (WinnowException refused) {
       if (!refused.state().equals(SqlState.UNAVAILABLE)) {
         throw refused;
@@ -161,9 +161,10 @@ public final class NettyNetwork implements Network, AutoCloseable {
     try {
       Link link = link(node, address, request.lane());
       Type answerType = Handlers.answerType(request.getClass());
-      Supplier<ByteBuf> frame = () -> frame(Frame.Kind.REQUEST, id, node, request);
+      boolean waitsForRoom = request.lane() == Message.Lane.INGEST;
+      Supplier<ByteBuf> frame = () -> frame(Frame.Kind.REQUEST, id, node, request, waitsForRoom);
       return typed(
-          request.lane() == Message.Lane.INGEST
+          waitsForRoom
               ? link.callWhenRoom(id, frame, answerType, timeoutMillis)
               : link.call(id, frame.get(), answerType, timeoutMillis));
     } catch (WinnowException unsent) {
@@ -235,10 +236,10 @@ public final class NettyNetwork implements Network, AutoCloseable {
     return (CompletableFuture<R>) answer;
   }
 
-  private ByteBuf frame(Frame.Kind kind, long call, int to, Message body) {
+  private ByteBuf frame(Frame.Kind kind, long call, int to, Message body, boolean borrows) {
     Identity me = identity;
     Frame header = new Frame(kind, call, Codec.tag(body.getClass()), me.cluster, me.self, to);
-    return traffic.sent(body.getClass(), header.with(body.getClass(), body));
+    return traffic.sent(body.getClass(), header.with(body.getClass(), body, borrows));
   }
 
   private Link link(int node, String address, Message.Lane lane) {
