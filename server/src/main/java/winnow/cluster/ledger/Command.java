@@ -13,6 +13,7 @@ public sealed interface Command
         CatalogCommand,
         CatalogCommit,
         ExtentCommand,
+        LockCommand,
         OrderCommand,
         ShardCommand,
         TimelineCommand,

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.LedgerState;
 import winnow.door.session.door.Pipe;
 import winnow.query.plan.Caller;
 import winnow.query.sql.syntax.Sql;
@@ -200,6 +201,17 @@ public final class Backend implements Caller, AutoCloseable {
     } else if (!orphaned) {
       String timeout = Roles.settings(catalog, user()).getOrDefault("statement_timeout", "0");
       limitMillis = role == null || role.may(Roles.Right.ADMIN) ? 0 : Variable.millis(timeout);
+    }
+  }
+
+  /** A client takes it that it has its locks for as long as it is connected. */
+  void followLocks(LedgerState state) {
+    if (all.locks().hasLostAny(session.id(), state)) {
+      pipe.expel(
+          new WinnowException(
+              new SqlState("57P01"),
+              "terminating connection because it lost an advisory lock while its node was marked down"));
+      session.cancel();
     }
   }
 

@@ -58,15 +58,15 @@ public final class Backends {
     this.ledger = ledger;
     followed = ledger.state().catalog();
     loop = host.loop("backends");
-    locks = new AdvisoryLocks(host, ledger);
-    ledger.subscribe(loop, this::follow);
+    locks = new AdvisoryLocks(host, ledger, loop);
+    // Only the newest state matters, so that locks which change hands quickly leave no backlog.
+    ledger.subscribe(loop, _ -> follow(ledger.state()));
   }
 
   /** Starts answering other nodes. */
   public void serve() {
     host.network().serve(Signal.class, loop, (_, signal) -> answer(signal));
     host.network().serve(Count.class, loop, (_, _) -> CompletableFuture.completedFuture(census()));
-    locks.serve(loop);
   }
 
   AdvisoryLocks locks() {
@@ -93,7 +93,10 @@ public final class Backends {
   private synchronized void follow(LedgerState state) {
     if (state.catalog() != followed) {
       followed = state.catalog();
-      byPid.values().forEach(backend -> backend.follow(followed));
+      for (Backend backend : byPid.values()) {
+        backend.follow(followed);
+        backend.followLocks(state);
+      }
     }
   }
 

@@ -17,6 +17,7 @@ import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.ChangeLog;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.LockCommand;
 import winnow.cluster.ledger.Restoration;
 import winnow.door.copy.CopyWriter;
 import winnow.door.session.backup.BackupCut;
@@ -55,7 +56,11 @@ final class BackupReads {
     Map<String, String> properties = new TreeMap<>(allowed.properties());
     properties
         .keySet()
-        .removeIf(name -> name.startsWith("kafka") || (!admin && name.startsWith("password/")));
+        .removeIf(
+            name ->
+                name.startsWith("kafka")
+                    || name.startsWith(LockCommand.PREFIX)
+                    || (!admin && name.startsWith("password/")));
     List<Table> tables = List.copyOf(state.catalog().published().tables().values());
     return new CountedCut(
         new BackupCut(

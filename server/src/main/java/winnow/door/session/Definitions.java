@@ -181,6 +181,7 @@ final class Definitions {
 
   private String alterCluster(MemberCommand command) {
     session.transaction().refuseBlock("ALTER CLUSTER");
+    edit.premises().addAll(session.premises());
     Command change = new Command.Provided(List.copyOf(edit.premises()), command);
     Outcomes.ofProposing("the change", () -> WinnowException.await(node.ledger().propose(change)));
     session.transaction().noteCommitted("ALTER CLUSTER");

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -245,9 +246,10 @@ public final class Session implements AutoCloseable {
     mandate = List.of(premise);
   }
 
-  /** What it acts under, besides its role. */
+  /** What it acts under, besides its role: its advisory locks, or its subscription. */
   List<Premise> premises() {
-    return mandate;
+    List<Premise> locks = node.backends().locks().premises(id);
+    return locks.isEmpty() ? mandate : Stream.concat(mandate.stream(), locks.stream()).toList();
   }
 
   long id() {

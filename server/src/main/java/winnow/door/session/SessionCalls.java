@@ -143,13 +143,10 @@ final class SessionCalls {
     if (function.endsWith("unlock")) {
       result.addLong(locks.unlock(session.id(), key) ? 1 : 0);
     } else if (function.contains("try")) {
-      result.addLong(locks.tryLock(session.id(), key, forTransaction) ? 1 : 0);
+      result.addLong(locks.tryLock(session, key, forTransaction) ? 1 : 0);
     } else {
       locks.lock(
-          session.id(),
-          key,
-          forTransaction,
-          Variable.millis(session.variables().get("lock_timeout")));
+          session, key, forTransaction, Variable.millis(session.variables().get("lock_timeout")));
       result.addString("");
     }
   }

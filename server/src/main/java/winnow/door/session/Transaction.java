@@ -87,9 +87,15 @@ final class Transaction {
     return Math.max(acknowledged, pipelined.settle());
   }
 
+  /** Has later reads wait for the rows below this number, as they do for the session's own. */
+  void readAtLeast(long endSeq) {
+    acknowledged = Math.max(acknowledged, endSeq);
+  }
+
   /** A linearizable read, which also brings this node's own state up to date. */
   LedgerState catchUp() {
     LedgerState state = node.lease().renew();
+    Premise.require(session.premises(), state.catalog());
     caughtUp = true;
     return state;
   }
@@ -226,6 +232,8 @@ final class Transaction {
             && written().size() == 1
             && !changes.isUsed()
             && committedPart == null
+            // A lock is kept until the rows that were written under it are acknowledged.
+            && session.premises().isEmpty()
             && startMicros == UNPINNED
             && !session.variables().haveChanged();
     long id = onlyRows ? written().iterator().next() : 0;
@@ -367,10 +375,16 @@ final class Transaction {
       pipelined.settle();
       if (changes.size() > 0) {
         changes.relyOn(premisesOfRows());
+        changes.relyOn(session.premises());
       }
       RowCommit writer = new RowCommit(node, session.id(), rows, permit());
       long endSeq = new Commit(node, changes, rows, writer).run(status != Session.Status.IDLE);
-      acknowledged = Math.max(acknowledged, endSeq);
+      readAtLeast(endSeq);
+    } catch (WinnowException failure) {
+      if (failure.state().equals(SqlState.OUTCOME_UNKNOWN)) {
+        node.backends().locks().noteUnsettled(session.id());
+      }
+      throw failure;
     } finally {
       discard();
     }

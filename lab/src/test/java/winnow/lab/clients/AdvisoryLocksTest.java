@@ -1,0 +1,102 @@
+package winnow.lab.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static winnow.lab.cluster.Sql.execute;
+import static winnow.lab.cluster.Sql.rows;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.lab.cluster.ProcessCluster;
+
+class AdvisoryLocksTest {
+  private static ProcessCluster cluster;
+
+  @BeforeAll
+  static void start(@TempDir Path folder) throws IOException {
+    cluster = ProcessCluster.start(folder, 3);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aHolderWhoseLockWasTakenOverDoesNothingMore() throws Exception {
+    List<String> acts =
+        List.of("INSERT INTO t VALUES (1); COMMIT", "DROP TABLE t; COMMIT", "SELECT * FROM t");
+    try (Connection rival = cluster.connect(0);
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      execute(rival, "CREATE TABLE t (k int PRIMARY KEY); SET lock_timeout = '60s'");
+      List<Connection> holders = new ArrayList<>();
+      for (int key = 0; key < acts.size(); key++) {
+        holders.add(cluster.connect(2));
+        execute(holders.getLast(), "BEGIN; SELECT pg_advisory_xact_lock(" + key + ")");
+      }
+      List<Future<?>> late = new ArrayList<>();
+      cluster.pause(2);
+      try {
+        for (int key = 0; key < acts.size(); key++) {
+          execute(rival, "SELECT pg_advisory_lock(" + key + ")");
+          Connection holder = holders.get(key);
+          String act = acts.get(key);
+          late.add(
+              threads.submit(
+                  () -> {
+                    try (holder) {
+                      execute(holder, act);
+                    }
+                    return null;
+                  }));
+        }
+      } finally {
+        cluster.resume(2);
+      }
+      for (Future<?> act : late) {
+        assertThatThrownBy(act::get).hasCauseInstanceOf(SQLException.class);
+      }
+      execute(rival, "SET winnow.fresh = on");
+      assertThat(rows(rival, "SELECT k FROM raw.t")).isEmpty();
+    }
+  }
+
+  @Test
+  void eachHolderSeesWhatTheOneBeforeItWrote() throws Exception {
+    try (Connection db = cluster.connect(0);
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      execute(db, "CREATE TABLE counter (n bigint PRIMARY KEY)");
+      List<Callable<Void>> counters =
+          IntStream.of(0, 0, 1, 1).<Callable<Void>>mapToObj(node -> () -> count(node, 10)).toList();
+      for (Future<Void> counter : threads.invokeAll(counters)) {
+        counter.get();
+      }
+      execute(db, "SET winnow.fresh = on");
+      assertThat(rows(db, "SELECT count(*), max(n) FROM counter")).containsExactly("40|39");
+    }
+  }
+
+  private static Void count(int node, int times) throws SQLException {
+    try (Connection db = cluster.connect(node)) {
+      for (int i = 0; i < times; i++) {
+        execute(
+            db,
+            "SELECT pg_advisory_xact_lock(9); INSERT INTO counter SELECT count(*) FROM counter");
+      }
+    }
+    return null;
+  }
+}
