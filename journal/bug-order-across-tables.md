@@ -17,3 +17,5 @@ first piece.
 **Test.** `LargeTransactionTest`.
 
 **Cost.** One acknowledgement's wait at each change of table, or for each 2 MiB of a transaction with over 100 of them.
+On three nodes that shared a busy machine, 40 MB in 100 COPYs that alternate between two tables took 0.9 to 1.4 s, from 0.2 to 0.3.
+Within the noise were 8 MB and 40 MB into one table, 40 MB with a marker, 1,000 alternating COPYs and alternating single rows.

@@ -14,12 +14,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.base.host.Request;
+import winnow.base.net.WideCallsTest.Rows;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 
@@ -49,6 +51,22 @@ class NettyNetworkTest {
     assertThatThrownBy(() -> await(caller.call(2, new Measure(new byte[0]), PATIENCE_MILLIS)))
         .isInstanceOfSatisfying(
             WinnowException.class, e -> assertThat(e.state()).isEqualTo(SqlState.OUT_OF_RANGE));
+  }
+
+  @Test
+  void soDoRowsThatGoInSlices() throws Exception {
+    Secrets secrets = secrets("ours");
+    NettyNetwork caller = node(1, secrets.issue(List.of("127.0.0.1")));
+    node(2, secrets.issue(List.of("localhost")))
+        .serve(
+            Rows.class,
+            Runnable::run,
+            (_, rows) -> CompletableFuture.completedFuture(rows.checksum()));
+    byte[] wide = new byte[5 << 20];
+    new Random(1).nextBytes(wide);
+    Rows rows = new Rows(List.of(new byte[3], wide));
+
+    assertThat(await(caller.call(2, rows, PATIENCE_MILLIS))).isEqualTo(rows.checksum());
   }
 
   @Test
