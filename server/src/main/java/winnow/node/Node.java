@@ -70,7 +70,7 @@ public final class Node {
       }
       serve(config, host, ledger, credentials);
       LOG.info("Node {} serves SQL at {}", ledger.self(), config.place().sql());
-      LOG.warn("Stopping: {}", ledger.stopped().join());
+      LOG.warn("Stopping: {}", WinnowException.await(ledger.stopped()));
       return 0;
     }
   }

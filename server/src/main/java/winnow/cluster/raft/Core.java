@@ -34,7 +34,6 @@ final class Core implements Voter.Sink {
   private final Loop loop;
   private final Roster roster;
   private final VoterRecord record;
-  private final String link;
   private final RandomGenerator random;
   private final Counter entries;
   private final Replica replica;
@@ -54,19 +53,11 @@ final class Core implements Voter.Sink {
   private boolean closed;
 
   /** Call it on the loop, so that no message is taken before all the parts exist. */
-  Core(
-      Host host,
-      Loop loop,
-      Loop chores,
-      Roster roster,
-      RaftFolder folder,
-      VoterRecord record,
-      String link) {
+  Core(Host host, Loop loop, Loop chores, Roster roster, RaftFolder folder, VoterRecord record) {
     this.host = host;
     this.loop = loop;
     this.roster = roster;
     this.record = record;
-    this.link = link;
     random = host.random();
     entries = host.meters().counter("winnow.ledger.entries");
     replica = new Replica(loop);
@@ -148,7 +139,7 @@ final class Core implements Voter.Sink {
   /** Safe from any thread. */
   private CompletableFuture<Answer> answerRead() {
     RatisServer server = voter.server();
-    if (server == null || server.trouble() != null) {
+    if (server == null || server.trouble() != null || !voter.knowsWhoLeads()) {
       return CompletableFuture.completedFuture(Answer.ABSTAIN);
     }
     Steward office = steward;
@@ -221,7 +212,7 @@ final class Core implements Voter.Sink {
     }
     LOG.info("This node leads the ledger, in term {}", term);
     Reign reign = new Reign(random.nextLong(), term, history.image().lineage().tip());
-    steward = new Steward(host, loop, server, reign, lastLeader, new Steward.Ping(link));
+    steward = new Steward(host, loop, server, reign, lastLeader, roster::caller);
   }
 
   /** Whether this node leads, and has applied its reign's first entry. */
@@ -294,8 +285,9 @@ final class Core implements Voter.Sink {
   }
 
   private CompletableFuture<Boolean> pinged(int from, Steward.Ping ping) {
-    roster.announce(from, ping.link());
-    feed.foundBy(from);
+    if (roster.admits(from, ping.caller())) {
+      feed.foundBy(from);
+    }
     return CompletableFuture.completedFuture(true);
   }
 }

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -38,13 +39,16 @@ final class LinkRpc implements RaftServerRpc, ServerFactory {
   private static final long SNAPSHOT_MILLIS = 20_000;
 
   private final Network network;
+  private final Supplier<Tenancy.Caller> caller;
   private final Ballots ballots;
   private final LogMachine machine;
   private final Map<Integer, Long> answeredAtMillis = new ConcurrentHashMap<>();
   private final Map<Integer, Long> reachedAtMillis = new ConcurrentHashMap<>();
+  private volatile boolean displaced;
 
-  LinkRpc(Network network, Ballots ballots, LogMachine machine) {
+  LinkRpc(Network network, Supplier<Tenancy.Caller> caller, Ballots ballots, LogMachine machine) {
     this.network = network;
+    this.caller = caller;
     this.ballots = ballots;
     this.machine = machine;
   }
@@ -92,10 +96,24 @@ final class LinkRpc implements RaftServerRpc, ServerFactory {
 
   private CompletableFuture<byte[]> send(
       RaftCall.Kind kind, RaftRpcRequestProto header, MessageLite request) {
-    return network.call(
-        Peers.member(RaftPeerId.valueOf(header.getReplyId())),
-        new RaftCall(kind, request.toByteArray()),
-        kind == RaftCall.Kind.SNAPSHOT ? SNAPSHOT_MILLIS : network.patience().millis(CALL_MILLIS));
+    return network
+        .call(
+            Peers.member(RaftPeerId.valueOf(header.getReplyId())),
+            new RaftCall(caller.get(), kind, request.toByteArray()),
+            kind == RaftCall.Kind.SNAPSHOT
+                ? SNAPSHOT_MILLIS
+                : network.patience().millis(CALL_MILLIS))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null && Tenancy.isTaken(failure)) {
+                displaced = true;
+              }
+            });
+  }
+
+  /** Whether some voter has taken another process for this member. */
+  boolean isDisplaced() {
+    return displaced;
   }
 
   private static byte[] await(CompletableFuture<byte[]> answer) throws IOException {

@@ -24,7 +24,11 @@ import winnow.cluster.ledger.MemberCommand;
 
 /** How a node gets its member id, and how one that has moved or lost touch finds the others. */
 final class MemberAdmission {
-  record Hello(boolean joined, long identity, Member.Place place) implements Request<Welcome> {}
+  /**
+   * @param voting whether it runs Raft, and so may not take back its place without a survey
+   */
+  record Hello(boolean joined, boolean voting, long identity, Member.Place place)
+      implements Request<Welcome> {}
 
   /** The caller's member id, and the answering node's {@link Roster}. */
   record Welcome(int member, long index, Cluster cluster, Map<Integer, String> announced) {}
@@ -41,7 +45,7 @@ final class MemberAdmission {
    * seed that is cut off would hold it up.
    */
   static NodeIdentity join(Host host, NodeIdentity blank, Member.Place place, List<String> seeds) {
-    Hello hello = new Hello(false, blank.identity(), place);
+    Hello hello = new Hello(false, false, blank.identity(), place);
     long complainAt = host.nowMillis() + COMPLAINT_MILLIS;
     CompletableFuture<Welcome> welcomed = new CompletableFuture<>();
     Set<String> asking = ConcurrentHashMap.newKeySet();
@@ -89,28 +93,17 @@ final class MemberAdmission {
             address ->
                 host.network()
                     .call(address, hello, HELLO_MILLIS)
-                    .thenAccept(welcome -> learn(roster, welcome)));
-  }
-
-  private static void learn(Roster roster, Welcome welcome) {
-    roster.learn(welcome.index(), welcome.cluster());
-    welcome
-        .announced()
-        .forEach(
-            (member, link) -> {
-              if (member != roster.self()) {
-                roster.announce(member, link);
-              }
-            });
+                    .thenAccept(roster::learn)
+                    .whenComplete((_, failure) -> roster.evictIfTaken(failure)));
   }
 
   static void serve(
       Host host, Executor on, Roster roster, Function<Command, CompletableFuture<Long>> propose) {
-    host.network().serve(Hello.class, on, (_, hello) -> answer(roster, hello, propose));
+    host.network().serve(Hello.class, on, (_, hello) -> answer(host, roster, hello, propose));
   }
 
   private static CompletableFuture<Welcome> answer(
-      Roster roster, Hello hello, Function<Command, CompletableFuture<Long>> propose) {
+      Host host, Roster roster, Hello hello, Function<Command, CompletableFuture<Long>> propose) {
     Optional<Member> known = find(roster, hello);
     if (!hello.joined() && known.isEmpty()) {
       MemberCommand join = new MemberCommand.Join(hello.identity(), hello.place());
@@ -121,8 +114,11 @@ final class MemberAdmission {
     if (known.isEmpty()) {
       throw new WinnowException(SqlState.UNAVAILABLE, "that node does not know this one");
     }
-    roster.announce(known.get().id(), hello.place().link());
-    return CompletableFuture.completedFuture(roster.welcome(known.get().id()));
+    int member = known.get().id();
+    return hello.voting()
+        ? CompletableFuture.completedFuture(roster.welcome(member))
+        : Tenancy.moveIn(host, roster, member, hello.place().link())
+            .thenApply(_ -> roster.welcome(member));
   }
 
   private static Optional<Member> find(Roster roster, Hello hello) {

@@ -3,7 +3,7 @@ package winnow.cluster.raft;
 import winnow.base.host.Request;
 
 /** One of Ratis's calls between voters. The request and its answer are Ratis's protobufs. */
-record RaftCall(Kind kind, byte[] request) implements Request<byte[]> {
+record RaftCall(Tenancy.Caller caller, Kind kind, byte[] request) implements Request<byte[]> {
   enum Kind {
     APPEND,
     VOTE,

@@ -42,10 +42,9 @@ final class RaftCalls {
     machine = logged.machine();
   }
 
-  byte[] answer(RaftCall call) throws IOException {
-    byte[] request = call.request();
+  byte[] answer(RaftCall.Kind kind, byte[] request) throws IOException {
     MessageLite reply =
-        switch (call.kind()) {
+        switch (kind) {
           case APPEND -> append(AppendEntriesRequestProto.parseFrom(request));
           case VOTE -> votes.vote(RequestVoteRequestProto.parseFrom(request));
           case SNAPSHOT -> install(InstallSnapshotRequestProto.parseFrom(request));

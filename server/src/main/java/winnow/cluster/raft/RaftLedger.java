@@ -1,5 +1,7 @@
 package winnow.cluster.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import java.io.UncheckedIOException;
@@ -83,8 +85,9 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     RaftFolder folder = new RaftFolder(host.disk(), nodeFolder.toAbsolutePath());
     core =
         WinnowException.await(
-            loop.submit(() -> new Core(host, loop, chores, roster, folder, record, place.link())));
+            loop.submit(() -> new Core(host, loop, chores, roster, folder, record)));
     core.replica().subscribe(loop, this::watchForRetirement);
+    roster.evicted().whenComplete((_, taken) -> stopped.completeExceptionally(taken));
     Gauge.builder("winnow.ledger.term", core.history()::term).register(host.meters());
     markedDown = host.meters().counter("winnow.nodes.marked.down");
     core.replica().subscribe(loop, state -> countMarkedDown(state.cluster()));
@@ -110,7 +113,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     NodeIdentity papers =
         saved != null ? record.remind(saved) : NodeIdentity.blank(host.random().nextLong());
     CompletableFuture<Roster> joined = new CompletableFuture<>();
-    Occupant.serve(host.network(), papers, joined);
+    Occupant.serve(host.network(), papers, place.link(), joined);
     if (saved == null && founding != null) {
       RaftLedger ledger = found(host, nodeFolder, record, place, papers, founding);
       joined.complete(ledger.roster);
@@ -187,30 +190,34 @@ public final class RaftLedger implements Ledger, AutoCloseable {
       core.close().join();
       throw failure;
     }
+    core.replica().subscribe(loop, state -> watchForMove(state.cluster().member(self())));
     chores.every(SAVE_MILLIS, this::savePapers);
     core.replica().subscribe(chores, state -> saveIfOutgrown(state.cluster()));
     return this;
   }
 
   private void resume(List<String> seeds) {
-    MemberAdmission.Hello hello = new MemberAdmission.Hello(true, papers.identity(), place);
+    long identity = papers.identity();
     admitOthers();
     core.voter().expect(seeds);
     core.start(false);
-    loop.after(hasMoved() ? 0 : GREET_MILLIS, () -> greetUntilLed(hello, seeds));
+    loop.after(hasMoved() ? 0 : GREET_MILLIS, () -> greetUntilLed(identity, seeds));
     persist(core::read);
     core.history().require(papers.tip());
     persist(this::read);
     if (hasMoved()) {
+      Member last = requireNonNull(roster.cluster().member(self()));
+      WinnowException.await(Tenancy.requireVacant(host, last, last.place().link(), place.link()));
       persist(() -> propose(new MemberCommand.Move(self(), place)));
     }
     warnIfUnsaved(this::savePapersWithSpare);
   }
 
-  private void greetUntilLed(MemberAdmission.Hello hello, List<String> seeds) {
-    if (leader() == Network.NOBODY || hasMoved()) {
+  private void greetUntilLed(long identity, List<String> seeds) {
+    if (!stopped.isDone() && (leader() == Network.NOBODY || hasMoved())) {
+      var hello = new MemberAdmission.Hello(true, server() != null, identity, place);
       MemberAdmission.greet(host, roster, hello, seeds);
-      loop.after(GREET_MILLIS, () -> greetUntilLed(hello, seeds));
+      loop.after(GREET_MILLIS, () -> greetUntilLed(identity, seeds));
     }
   }
 
@@ -231,7 +238,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
         WinnowException.await(CompletableFuture.anyOf(step.get(), stopped));
         break;
       } catch (WinnowException failure) {
-        if (failure.state().equals(SqlState.CANCELED)) {
+        if (failure.state().equals(SqlState.CANCELED) || stopped.isCompletedExceptionally()) {
           throw failure;
         }
         if (host.nowMillis() >= complainAt) {
@@ -259,6 +266,12 @@ public final class RaftLedger implements Ledger, AutoCloseable {
   private void watchForRetirement(LedgerState state) {
     if (!stopped.isDone() && isRetired(state)) {
       stopped.complete(retirement());
+    }
+  }
+
+  private void watchForMove(@Nullable Member member) {
+    if (member != null && !member.place().link().equals(place.link())) {
+      stopped.completeExceptionally(Tenancy.taken(self(), member.place().link()));
     }
   }
 
@@ -309,7 +322,10 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     }
   }
 
-  /** Completes, with the reason, when this node is no longer a member and should exit. */
+  /**
+   * Completes, with the reason, when this node is no longer a member and should exit. Fails if
+   * another process has taken its place.
+   */
   public CompletableFuture<String> stopped() {
     return stopped;
   }

@@ -71,6 +71,7 @@ final class RatisServer {
       Host host,
       Executor loop,
       int self,
+      Supplier<Tenancy.Caller> caller,
       Ballots ballots,
       LogMachine machine,
       Voters known,
@@ -81,7 +82,7 @@ final class RatisServer {
     this.machine = machine;
     folder = ballots.folder();
     Parameters transport = new Parameters();
-    rpc = new LinkRpc(host.network(), ballots, machine);
+    rpc = new LinkRpc(host.network(), caller, ballots, machine);
     transport.put(LinkRpcType.PARAMETER, rpc, LinkRpc.class);
     boolean alone = founder || known.all().equals(List.of(self));
     server =
@@ -111,8 +112,8 @@ final class RatisServer {
   }
 
   /** On the voter's loop only. */
-  byte[] answer(RaftCall call) throws IOException {
-    return calls.answer(call);
+  byte[] answer(RaftCall.Kind kind, byte[] request) throws IOException {
+    return calls.answer(kind, request);
   }
 
   /** Starts an election now, as if the leader had handed over. On the voter's loop only. */
@@ -130,7 +131,7 @@ final class RatisServer {
             .setLeaderLastEntry(TermIndex.valueOf(end.term(), end.index()).toProto())
             .build();
     try {
-      answer(new RaftCall(RaftCall.Kind.TAKE_OVER, request.toByteArray()));
+      answer(RaftCall.Kind.TAKE_OVER, request.toByteArray());
     } catch (IOException | RuntimeException refused) {
       LOG.info("Could not stand: {}", refused.toString());
     }
@@ -190,7 +191,14 @@ final class RatisServer {
     if (failure != null) {
       return failure.toString();
     }
+    if (isDisplaced()) {
+      return "another voter knows this member at another address";
+    }
     return division.getInfo().isAlive() ? null : "it has shut itself down";
+  }
+
+  boolean isDisplaced() {
+    return rpc.isDisplaced();
   }
 
   long term() {

@@ -1,13 +1,18 @@
 package winnow.cluster.raft;
 
+import com.google.common.collect.Maps;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import winnow.base.host.Network;
+import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Member;
 
@@ -17,17 +22,21 @@ import winnow.cluster.ledger.Member;
  */
 final class Roster implements Network.Directory {
   private final int self;
+  private final String ownLink;
+  private final CompletableFuture<Void> evicted = new CompletableFuture<>();
 
   /** Addresses that members gave themselves, and that the ledger does not show yet. */
   private final Map<Integer, String> announced = new ConcurrentHashMap<>();
 
   private final Set<Integer> replaced = ConcurrentHashMap.newKeySet();
   private volatile Cluster cluster;
+  private final AtomicLong moves = new AtomicLong();
   private long index;
   private long committed = -1;
 
   Roster(NodeIdentity papers, String link) {
     self = papers.member();
+    ownLink = link;
     cluster = papers.cluster();
     index = papers.index();
     announce(self, link);
@@ -59,13 +68,72 @@ final class Roster implements Network.Directory {
       index = atIndex;
       if (seen != cluster) {
         Cluster before = cluster;
+        Map<Integer, Optional<String>> known =
+            Maps.toMap(before.members().keySet(), this::addressOf);
         cluster = seen;
         announced.keySet().removeIf(id -> id != self && !link(before, id).equals(link(seen, id)));
+        if (!known.equals(Maps.toMap(known.keySet(), this::addressOf))) {
+          moves.incrementAndGet();
+        }
       }
     }
   }
 
-  synchronized void announce(int member, String link) {
+  /** Takes over what another node knows, except moves from where a member no longer is. */
+  synchronized void learn(MemberAdmission.Welcome other) {
+    learn(other.index(), other.cluster());
+    other
+        .announced()
+        .forEach(
+            (member, link) -> {
+              if (member != self && link(other.cluster(), member).equals(link(cluster, member))) {
+                announce(member, link);
+              }
+            });
+  }
+
+  /** False if the member's address is no longer the one that was looked at. */
+  synchronized boolean move(int member, Optional<String> from, String link) {
+    if (member != self && addressOf(member).equals(from)) {
+      announce(member, link);
+    }
+    return addressOf(member).equals(Optional.of(link));
+  }
+
+  /** Whether the caller is that member. One that knows the ledger better is believed. */
+  synchronized boolean admits(int member, Tenancy.Caller caller) {
+    if (addressOf(member).isEmpty() || (caller.index() > index && !announced.containsKey(member))) {
+      announce(member, caller.link());
+    }
+    return addressOf(member).equals(Optional.of(caller.link()));
+  }
+
+  synchronized Tenancy.Caller caller() {
+    return new Tenancy.Caller(
+        ownLink, link(cluster, self).equals(Optional.of(ownLink)) ? index : -1);
+  }
+
+  /** Rises whenever some member's address changes. */
+  long moves() {
+    return moves.get();
+  }
+
+  /** Ends this process's membership if the failure says that another process has it. */
+  void evictIfTaken(@Nullable Throwable failure) {
+    if (failure != null && Tenancy.isTaken(failure)) {
+      evicted.completeExceptionally(WinnowException.of(failure));
+    }
+  }
+
+  /** Only ever fails. */
+  CompletableFuture<Void> evicted() {
+    return evicted;
+  }
+
+  private void announce(int member, String link) {
+    if (addressOf(member).filter(last -> !last.equals(link)).isPresent()) {
+      moves.incrementAndGet();
+    }
     if (link(cluster, member).equals(Optional.of(link))) {
       announced.remove(member);
     } else {

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Host;
@@ -23,7 +24,7 @@ import winnow.cluster.ledger.MemberCommand;
  */
 final class Steward {
   /** The leader's link address comes along, for a node whose roster is too old to have it. */
-  record Ping(String link) implements Request<Boolean> {}
+  record Ping(Tenancy.Caller caller) implements Request<Boolean> {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
   private static final long REPEAT_MILLIS = 500;
@@ -35,7 +36,7 @@ final class Steward {
   private final Reign reign;
   private final int self;
   private final int formerLeader;
-  private final Ping ping;
+  private final Supplier<Tenancy.Caller> caller;
   private final Liveness liveness;
   private final long awayMillis;
   private final Map<Command, Long> decreedAtMillis = new HashMap<>();
@@ -46,14 +47,20 @@ final class Steward {
   private int handOvers;
   private boolean reconfiguring;
 
-  Steward(Host host, Loop loop, RatisServer server, Reign reign, int formerLeader, Ping ping) {
+  Steward(
+      Host host,
+      Loop loop,
+      RatisServer server,
+      Reign reign,
+      int formerLeader,
+      Supplier<Tenancy.Caller> caller) {
     this.host = host;
     this.loop = loop;
     this.server = server;
     this.reign = reign;
     this.self = server.self();
     this.formerLeader = formerLeader;
-    this.ping = ping;
+    this.caller = caller;
     liveness = new Liveness(self, host.nowMillis(), host.patience());
     awayMillis = awayMillis(host);
   }
@@ -123,7 +130,7 @@ final class Steward {
 
   private void ping(int member) {
     host.network()
-        .call(member, ping, host.patience().millis(Liveness.PING_MILLIS))
+        .call(member, new Ping(caller.get()), host.patience().millis(Liveness.PING_MILLIS))
         .whenComplete(
             (_, failure) ->
                 loop.execute(() -> liveness.pinged(member, failure == null, host.nowMillis())));

@@ -33,8 +33,13 @@ final class Surveyor {
    */
   record GivenUp(List<String> names) implements Message {}
 
-  /** Asks for the link addresses of the nodes that a voter waits for without knowing them. */
-  record AskStrangers() implements Request<List<String>> {}
+  /** Comes before each question, and takes the member's place there. See {@link Tenancy}. */
+  record Introduce(String link) implements Request<Known> {}
+
+  /**
+   * @param strangers the link addresses of the nodes that a voter waits for without knowing them
+   */
+  record Known(MemberAdmission.Welcome roster, List<String> strangers) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Surveyor.class);
   private static final long POLL_MILLIS = 100;
@@ -71,7 +76,12 @@ final class Surveyor {
             loop,
             (_, order) -> CompletableFuture.completedFuture(obey(order.names())));
     host.network()
-        .serve(AskStrangers.class, loop, (_, _) -> CompletableFuture.completedFuture(strangers()));
+        .serve(
+            Introduce.class,
+            loop,
+            (from, caller) ->
+                Tenancy.moveIn(host, roster, from, caller.link())
+                    .thenApplyAsync(_ -> new Known(roster.welcome(from), strangers()), loop));
     host.network().listen(GivenUp.class, loop, (_, word) -> giveUp(word.names()));
   }
 
@@ -131,15 +141,17 @@ final class Surveyor {
       long timeoutMillis = host.patience().millis(ASK_MILLIS);
       // One voter's evidence of newer nodes holds for all, or the rest would go on without it.
       host.network()
-          .call(member, new AskStrangers(), timeoutMillis)
+          .call(member, new Introduce(roster.caller().link()), timeoutMillis)
           .thenComposeAsync(
-              links -> {
+              known -> {
+                roster.learn(known.roster());
                 if (survey == polled) {
-                  unheardSeeds.addAll(links);
+                  unheardSeeds.addAll(known.strangers());
                 }
                 return host.network().call(member, new LogClaim.Ask(), timeoutMillis);
               },
               loop)
+          .whenComplete((_, failure) -> roster.evictIfTaken(failure))
           .whenComplete((claim, _) -> loop.execute(() -> answered(polled, member, claim)));
     }
   }

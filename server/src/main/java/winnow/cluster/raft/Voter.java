@@ -62,6 +62,7 @@ final class Voter {
   private volatile @Nullable RatisServer server;
   private volatile Floor floor = new Floor(0, LogEnd.EMPTY);
   private volatile long run;
+  private volatile long movesWhenLed;
   private volatile @Nullable LeaderWatch watch;
   private @Nullable RatisServer stopped;
   private @Nullable Expunger expunger;
@@ -136,6 +137,15 @@ final class Voter {
     return !votes(roster.cluster().member(self)) || (server != null && trust == Trust.CURRENT);
   }
 
+  /**
+   * Whether no member has moved since a leader last called. A displaced leader and its successor's
+   * voters could otherwise each count that member towards a majority. Safe from any thread.
+   */
+  boolean knowsWhoLeads() {
+    RatisServer running = server;
+    return running != null && (running.leads() || movesWhenLed == roster.moves());
+  }
+
   /** Null unless Ratis runs. Safe from any thread. */
   @Nullable RatisServer server() {
     return server;
@@ -158,10 +168,15 @@ final class Voter {
       surveyor.await(from);
       throw new WinnowException(SqlState.UNAVAILABLE, "node " + self + " does not vote yet");
     }
+    long moves = roster.moves();
+    if (!roster.admits(from, call.caller())) {
+      throw Tenancy.taken(from, roster.addressOf(from).orElseThrow());
+    }
     try {
-      byte[] reply = running.answer(call);
+      byte[] reply = running.answer(call.kind(), call.request());
       if (call.kind() != RaftCall.Kind.VOTE && running.follows(from) && watch != null) {
         watch.heard(from);
+        movesWhenLed = moves;
         noteProgress(running);
       }
       return CompletableFuture.completedFuture(reply);
@@ -284,8 +299,10 @@ final class Voter {
       boolean behind = !own.end().reaches(floor.end());
       machine.setBelowFloor(behind);
       run = ballots.run();
+      movesWhenLed = roster.moves();
       Voters known = behind ? Voters.NONE : own.voters();
-      RatisServer started = new RatisServer(host, loop, self, ballots, machine, known, founder);
+      RatisServer started =
+          new RatisServer(host, loop, self, roster::caller, ballots, machine, known, founder);
       trust = own.trust();
       server = started;
       watch = new LeaderWatch(host, loop, started, this::testify);
@@ -390,6 +407,10 @@ final class Voter {
     if (running != null) {
       if (trust == Trust.CURRENT) {
         running.syncedEnd().ifPresent(end -> promised = end);
+      }
+      if (running.isDisplaced()) {
+        // The other process may have promised more.
+        promised = null;
       }
       running.close();
       stopped = running;

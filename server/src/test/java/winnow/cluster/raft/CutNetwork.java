@@ -17,6 +17,7 @@ final class CutNetwork implements Network {
   private final TestCluster cluster;
   private volatile int self;
   private volatile boolean unplugged;
+  private volatile boolean cutOff;
 
   CutNetwork(Network real, TestCluster cluster) {
     this.real = real;
@@ -27,6 +28,11 @@ final class CutNetwork implements Network {
   void unplug() {
     unplugged = true;
     real.identify(0, NOBODY, _ -> Optional.empty());
+  }
+
+  /** Cuts off this one process, whichever member it is. */
+  void setCutOff(boolean changed) {
+    cutOff = changed;
   }
 
   @Override
@@ -50,7 +56,7 @@ final class CutNetwork implements Network {
   }
 
   private boolean loses(int to, Message message) {
-    return unplugged || cluster.isCut(self, to) || cluster.isMuted(self, message);
+    return unplugged || cutOff || cluster.isCut(self, to) || cluster.isMuted(self, message);
   }
 
   private static <R> CompletableFuture<R> silence(long timeoutMillis) {
@@ -63,17 +69,29 @@ final class CutNetwork implements Network {
 
   @Override
   public <R> CompletableFuture<R> call(String address, Request<R> request, long timeoutMillis) {
-    return unplugged ? silence(timeoutMillis) : real.call(address, request, timeoutMillis);
+    return unplugged || cutOff
+        ? silence(timeoutMillis)
+        : real.call(address, request, timeoutMillis);
   }
 
   @Override
   public <M extends Message> void listen(Class<M> type, Executor on, Listener<M> listener) {
-    real.listen(type, on, listener);
+    real.listen(
+        type,
+        on,
+        (from, message) -> {
+          if (!cutOff) {
+            listener.receive(from, message);
+          }
+        });
   }
 
   @Override
   public <R, Q extends Request<R>> void serve(Class<Q> type, Executor on, Handler<Q, R> handler) {
-    real.serve(type, on, handler);
+    real.serve(
+        type,
+        on,
+        (from, request) -> cutOff ? new CompletableFuture<>() : handler.answer(from, request));
   }
 
   @Override

@@ -188,7 +188,7 @@ class RaftCallsTest {
             .setCandidateTerm(term)
             .setCandidateLastEntry(TermIndex.valueOf(end.term(), end.index()).toProto())
             .build();
-    byte[] reply = server.answer(new RaftCall(RaftCall.Kind.VOTE, request.toByteArray()));
+    byte[] reply = server.answer(RaftCall.Kind.VOTE, request.toByteArray());
     return RequestVoteReplyProto.parseFrom(reply).getServerReply().getSuccess();
   }
 
@@ -210,7 +210,16 @@ class RaftCallsTest {
     Ballots ballots = new Ballots(host, folder, () -> new Floor(0, LogEnd.EMPTY), () -> true);
     LogMachine machine = new LogMachine(folder, new Drain(), Runnable::run);
     machine.setBelowFloor(belowFloor);
-    server = new RatisServer(host, Runnable::run, 1, ballots, machine, known, false);
+    server =
+        new RatisServer(
+            host,
+            Runnable::run,
+            1,
+            () -> new Tenancy.Caller("", -1),
+            ballots,
+            machine,
+            known,
+            false);
   }
 
   private void append(long term, LogEnd previous, LogEntryProto... entries) throws IOException {
@@ -224,7 +233,7 @@ class RaftCallsTest {
     if (!previous.equals(LogEnd.EMPTY)) {
       request.setPreviousLog(TermIndex.valueOf(previous.term(), previous.index()).toProto());
     }
-    byte[] reply = server.answer(new RaftCall(RaftCall.Kind.APPEND, request.build().toByteArray()));
+    byte[] reply = server.answer(RaftCall.Kind.APPEND, request.build().toByteArray());
     assertThat(AppendEntriesReplyProto.parseFrom(reply).getResult())
         .isEqualTo(AppendEntriesReplyProto.AppendResult.SUCCESS);
   }
@@ -254,7 +263,7 @@ class RaftCallsTest {
                                 ByteString.copyFrom(MessageDigest.getInstance("MD5").digest(file)))
                             .setDone(done)))
             .build();
-    server.answer(new RaftCall(RaftCall.Kind.SNAPSHOT, request.toByteArray()));
+    server.answer(RaftCall.Kind.SNAPSHOT, request.toByteArray());
   }
 
   private RaftRpcRequestProto.Builder fromLeaderOf(long term) {

@@ -82,6 +82,10 @@ final class TestNode {
     return link;
   }
 
+  void setCutOff(boolean cutOff) {
+    cuts.setCutOff(cutOff);
+  }
+
   void move() {
     link = freeAddress();
   }

@@ -1,0 +1,95 @@
+package winnow.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static winnow.cluster.raft.TestCluster.await;
+import static winnow.cluster.raft.TestCluster.retry;
+import static winnow.cluster.raft.TestCluster.version;
+import static winnow.cluster.raft.TestCluster.write;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One member's folder at two addresses, on real Ratis servers. */
+class TwoCopiesTest {
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCopyDoesNotStartWhileItsOriginalRuns(boolean votes) {
+    try (TestCluster cluster = new TestCluster(folder, 4, 1, Map.of())) {
+      TestNode leader = cluster.leader();
+      List<Integer> voters = leader.ledger().state().cluster().voters();
+      TestNode original =
+          votes
+              ? leader
+              : cluster.nodes.stream()
+                  .filter(n -> !voters.contains(n.id()))
+                  .findAny()
+                  .orElseThrow();
+
+      TestNode copy = startCopy(cluster, original);
+
+      assertThatThrownBy(copy::ledger).hasMessageContaining("already runs at " + original.link());
+      assertThat(write(original, 1)).isPositive();
+      assertThat(original.ledger().stopped()).isNotDone();
+    }
+  }
+
+  @Test
+  void anOriginalThatWasCutOffWhileItsCopyStartedIsRefusedAndEnds() {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      TestNode original = cluster.leader();
+      TestNode other = cluster.others(original).getFirst();
+      cluster.nodes.forEach(node -> await("a whole log", node::hasWholeLog));
+      original.setCutOff(true);
+      write(other, 1);
+      TestNode copy = startCopy(cluster, original);
+      long version = write(copy, 1);
+
+      original.setCutOff(false);
+
+      await("the end of the original", () -> original.ledger().stopped().isDone());
+      assertThatThrownBy(() -> retry(original.ledger()::stopped)).hasMessageContaining(copy.link());
+      assertThat(version(copy)).isEqualTo(version);
+      assertThat(copy.ledger().stopped()).isNotDone();
+    }
+  }
+
+  /** The ledger never learns of the copy, but the copy may have voted. */
+  @Test
+  void anOriginalWhoseCopyCameAndWentSurveysBeforeItVotesAgain() {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      TestNode original = cluster.leader();
+      cluster.nodes.forEach(node -> await("a whole log", node::hasWholeLog));
+      long version = write(original, 1);
+      RatisServer before = original.ledger().server();
+      cluster.muteAll(RaftCall.class);
+      original.setCutOff(true);
+      TestNode copy = startCopy(cluster, original);
+      await("the copy's survey", () -> copy.giveUp().waitedMillis() < 0 && copy.hasWholeLog());
+      copy.stop();
+
+      original.setCutOff(false);
+      int id = original.id();
+      cluster.mute((from, message) -> from != id && message instanceof RaftCall);
+
+      await("a refusal", before::isDisplaced);
+      cluster.heal();
+      assertThat(version(original)).isEqualTo(version);
+      await("its vote", () -> original.ledger().server() != before && original.hasWholeLog());
+    }
+  }
+
+  private static TestNode startCopy(TestCluster cluster, TestNode original) {
+    TestNode copy = new TestNode(cluster, original.backUp(), "");
+    copy.start(cluster.links(), null);
+    cluster.nodes.add(copy);
+    return copy;
+  }
+}
