@@ -13,6 +13,7 @@ and shown by a test: a leader elected during a change committed entries while a 
 
 **Fix.** `VoterPlan.step` adds or drops one voter at a time, and adds first. Then majorities always meet, and F + 1 of the voters that stay have
 each committed entry, so the survey's rule is sound. If a log of an earlier release ends in a larger change, every voter's log counts for the floor.
+If that change moves the only vote, and the survey shows that the heir does not vote alone yet, the old voter takes it back with one more entry.
 
 Ratis lets no leaving voter lead, and a leader sends an entry before its own disk has it. So a leaving voter can have the longest log and refuse a vote
 that is needed. One that leaves an even number of voters now backs any candidate whose log has those voters: another voter in each majority
@@ -25,4 +26,4 @@ configuration: it has no hook for that.
 back. `RaftCallsTest` has the leaving voter's vote.
 
 **Cost.** A replacement is two changes, and growing from one voter to nine is eight, one after another. While one voter becomes three, or the only
-vote moves, there are two voters for a moment, and both are needed. A cluster that an earlier release left stuck while its only vote moved stays stuck.
+vote moves, there are two voters for a moment, and both are needed.

@@ -10,6 +10,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
@@ -124,10 +127,7 @@ final class RatisServer {
     LogEnd end = end();
     StartLeaderElectionRequestProto request =
         StartLeaderElectionRequestProto.newBuilder()
-            .setServerRequest(
-                RaftRpcRequestProto.newBuilder()
-                    .setRequestorId(leader.toByteString())
-                    .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(GROUP)))
+            .setServerRequest(from(leader))
             .setLeaderLastEntry(TermIndex.valueOf(end.term(), end.index()).toProto())
             .build();
     try {
@@ -135,6 +135,34 @@ final class RatisServer {
     } catch (IOException | RuntimeException refused) {
       LOG.info("Could not stand: {}", refused.toString());
     }
+  }
+
+  /**
+   * Ends the log with a configuration of this voter alone, in a new term. On the voter's loop only.
+   */
+  void takeBackOnlyVote() throws IOException {
+    LogEnd end = end();
+    long term = term() + 1;
+    LogEntryProto.Builder alone =
+        LogEntryProto.newBuilder()
+            .setTerm(term)
+            .setIndex(end.index() + 1)
+            .setConfigurationEntry(
+                RaftConfigurationProto.newBuilder().addPeers(Peers.peer(self).getRaftPeerProto()));
+    AppendEntriesRequestProto request =
+        AppendEntriesRequestProto.newBuilder()
+            .setServerRequest(from(division.getId()))
+            .setLeaderTerm(term)
+            .setPreviousLog(TermIndex.valueOf(end.term(), end.index()).toProto())
+            .addEntries(alone)
+            .build();
+    answer(RaftCall.Kind.APPEND, request.toByteArray());
+  }
+
+  private static RaftRpcRequestProto.Builder from(RaftPeerId leader) {
+    return RaftRpcRequestProto.newBuilder()
+        .setRequestorId(leader.toByteString())
+        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(GROUP));
   }
 
   /**

@@ -130,6 +130,10 @@ final class Survey {
   private static boolean counts(Map.Entry<Integer, Standing> answer) {
     Voters voters = answer.getValue().voters();
     int member = answer.getKey();
+    if (voters.previous().size() == 1) {
+      // A sole voter has led, and so had each entry on its own disk before that was committed.
+      return voters.previous().contains(member);
+    }
     return voters.isLeaping()
         ? voters.all().contains(member)
         : voters.current().contains(member)

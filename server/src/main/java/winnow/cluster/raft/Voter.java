@@ -281,6 +281,24 @@ final class Voter {
     // The others can elect a leader without it, and it may have led a while on its own.
     boolean outgrown = behind && own.voters().isOnly(self) && newest.hasMajority(id -> id != self);
     run(outgrown ? Standing.EMPTY : own, false);
+    if (!behind && own.voters().equals(newest) && newest.isTakingOnlyVoteFrom(self)) {
+      takeBackOnlyVote();
+    }
+  }
+
+  /**
+   * Nobody can lead under that change. The survey has shown that the heir does not vote alone yet,
+   * so it cannot be elected without this node, which has every committed entry.
+   */
+  private void takeBackOnlyVote() {
+    try {
+      if (server != null) {
+        server.takeBackOnlyVote();
+      }
+    } catch (IOException failure) {
+      rest(failure.toString());
+      promised = null;
+    }
   }
 
   private void run(Standing own, boolean founder) {

@@ -35,6 +35,11 @@ record Voters(List<Integer> current, List<Integer> previous) {
     return isChanging() && all().size() - staying > 1;
   }
 
+  /** Also only in such a log. */
+  boolean isTakingOnlyVoteFrom(int member) {
+    return previous.equals(List.of(member)) && !current.contains(member);
+  }
+
   boolean hasMajority(IntPredicate agrees) {
     return 2 * count(current, agrees) > current.size()
         && (!isChanging() || 2 * count(previous, agrees) > previous.size());

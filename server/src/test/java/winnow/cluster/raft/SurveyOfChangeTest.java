@@ -91,12 +91,18 @@ class SurveyOfChangeTest {
     }
   }
 
-  /** The most that a leader can have committed, by the voters that it had when it wrote each. */
+  /**
+   * The most that a leader can have committed, by the voters that it had when it wrote each. Its
+   * own disk must have the entry, and only an old voter wrote the first four.
+   */
   private int committed(int[] ends) {
     int committed = 0;
     for (int index = 1; index <= LAST; index++) {
       int entry = index;
-      boolean bySettled = isJointCommitted(ends) && settled.hasMajority(id -> ends[id] >= entry);
+      boolean bySettled =
+          isJointCommitted(ends)
+              && settled.hasMajority(id -> ends[id] >= entry)
+              && (entry >= SETTLED || old.all().stream().anyMatch(id -> ends[id] >= entry));
       if (bySettled || (entry < JOINT ? old : joint).hasMajority(id -> ends[id] >= entry)) {
         committed = entry;
       }

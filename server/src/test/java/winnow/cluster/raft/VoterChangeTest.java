@@ -105,6 +105,24 @@ class VoterChangeTest {
     }
   }
 
+  /** Releases up to 0.4.0 moved it in one change, under which neither node can lead. */
+  @Test
+  void aStopInAnEarlierReleasesMoveOfTheOnlyVoteIsUndone() {
+    try (TestCluster cluster = new TestCluster(folder, 2)) {
+      TestNode founder = cluster.node(0);
+      long version = write(founder, 3);
+      cluster.mute(appends((_, voters) -> voters.isChanging()));
+      founder.ledger().server().reconfigure(List.of(2));
+      awaitVoters(founder, Voters::isChanging);
+
+      cluster.nodes.forEach(TestNode::stop);
+      cluster.heal();
+      cluster.nodes.forEach(TestNode::start);
+
+      cluster.nodes.forEach(node -> assertThat(version(node)).isEqualTo(version));
+    }
+  }
+
   @Test
   void aFounderRestoredToWhenItWasAloneFollowsTheOneOtherVoter() {
     try (TestCluster cluster = new TestCluster(folder, 2)) {
