@@ -1,6 +1,7 @@
 package winnow.cluster.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.cluster.raft.TestCluster.await;
 import static winnow.cluster.raft.TestCluster.write;
@@ -69,6 +70,9 @@ class LeadershipTest {
         assertThat(server.hasLostMajority(0)).isTrue();
         assertThat(server.silentFor(0)).hasSize(2);
         assertThat(server.trouble()).isNull();
+        assertThat(server.leadsIn(server.term() - 1)).isFalse();
+        assertThat(server.isConfigurationSettled()).isTrue();
+        assertThatCode(server::heldUpEntry).doesNotThrowAnyException();
       }
       cluster.isolate(woken);
 
