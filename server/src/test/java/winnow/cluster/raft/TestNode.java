@@ -159,10 +159,12 @@ final class TestNode {
     return giveUp().absent().stream().map(Absentees.Absentee::name).toList();
   }
 
+  boolean isCurrent() {
+    return machine.meters().get("winnow.ledger.current").gauge().value() == 1;
+  }
+
   boolean hasWholeLog() {
-    return machine.meters().get("winnow.ledger.current").gauge().value() == 1
-        && files("raft.incomplete").isEmpty()
-        && !files("raft-meta.conf").isEmpty();
+    return isCurrent() && files("raft.incomplete").isEmpty() && !files("raft-meta.conf").isEmpty();
   }
 
   int knownMembers() {

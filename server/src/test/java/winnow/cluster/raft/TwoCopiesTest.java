@@ -72,7 +72,7 @@ class TwoCopiesTest {
       cluster.muteAll(RaftCall.class);
       original.setCutOff(true);
       TestNode copy = startCopy(cluster, original);
-      await("the copy's survey", () -> copy.giveUp().waitedMillis() < 0 && copy.hasWholeLog());
+      await("the copy's survey", () -> copy.giveUp().waitedMillis() < 0 && copy.isCurrent());
       copy.stop();
 
       original.setCutOff(false);
@@ -82,7 +82,7 @@ class TwoCopiesTest {
       await("a refusal", before::isDisplaced);
       cluster.heal();
       assertThat(version(original)).isEqualTo(version);
-      await("its vote", () -> original.ledger().server() != before && original.hasWholeLog());
+      await("its vote", () -> original.ledger().server() != before && original.isCurrent());
     }
   }
 
