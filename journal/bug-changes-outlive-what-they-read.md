@@ -15,7 +15,9 @@ checked the same way. A role's id and a subscription's group now come from an en
 **Not chosen.** Checking the premises between the steps: on a node without passwords, a block that creates its own user's role would lose its rights halfway.
 One version for the whole catalog: unrelated changes would refuse each other.
 
-**Test.** `ConcurrentChangesTest`. `SecurityTest` had let a dropped role's COMMIT succeed, and now expects `40001`.
+**A first mistake.** The early check skipped a catalog that it had seen, even for premises added since. A large transaction could then store pieces before its last entry found the conflict.
+
+**Test.** `ConcurrentChangesTest`, and `LargeTransactionTest.aSwapBeforeTheCommitIsFoundBeforeAnyPieceIsStored`. `SecurityTest` had let a dropped role's COMMIT succeed, and now expects `40001`.
 
 **Cost.** Changes that race now get `40001`, single statements too. `CREATE ROLE` and `CREATE SUBSCRIPTION` take one more entry. Older
 releases cannot read the new entries, so the folder's format is 3 and the link's 5: an upgrade stops all nodes.

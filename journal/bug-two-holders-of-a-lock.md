@@ -1,6 +1,6 @@
 # Two connections held one advisory lock
 
-**Found by** reading, as a documented limit. The history tester (a model) then saw it 40 times during faults.
+**Found by** reading, as a documented limit. A tester (a model) then saw it 40 times during faults.
 
 **How it showed.** A node that was paused or cut off was marked down, another connection took its lock, and the first holder went on writing. From reading: a pipelined
 write released its transaction's locks before it was acknowledged.

@@ -30,7 +30,6 @@ import winnow.rows.ingest.RowWrite;
  * so that a row which marks it as complete does not show before them.
  */
 final class Commit {
-  private static final Set<SqlState> UNANSWERED = Set.of(SqlState.UNAVAILABLE, SqlState.CANCELED);
   private static final List<Field> MARKER = List.of(new Field("marker", Type.INT8, true));
 
   private final Sessions node;
@@ -217,7 +216,7 @@ final class Commit {
     try {
       WinnowException.await(node.ledger().propose(commit));
     } catch (WinnowException failure) {
-      visible |= UNANSWERED.contains(failure.state());
+      visible |= Outcomes.UNANSWERED.contains(failure.state());
       throw failure;
     }
   }

@@ -1,5 +1,6 @@
 package winnow.door.session;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,7 +21,10 @@ final class Premises {
   /** For each, how many changes the transaction had after the first statement that relied on it. */
   private final Map<Premise, Integer> premises = new LinkedHashMap<>();
 
+  /** All hold in this catalog, except perhaps those that were added since. */
   private @Nullable Catalog checked;
+
+  private final List<Premise> added = new ArrayList<>();
 
   boolean isEmpty() {
     return premises.isEmpty();
@@ -31,12 +35,17 @@ final class Premises {
       throw new WinnowException(
           SqlState.LIMIT_EXCEEDED, "the transaction names too many tables, views and roles");
     }
-    more.forEach(premise -> premises.putIfAbsent(premise, changes));
+    for (Premise premise : more) {
+      if (premises.putIfAbsent(premise, changes) == null) {
+        added.add(premise);
+      }
+    }
   }
 
   /** Forgets what only the changes after the first so many relied on. */
   void dropSince(int changes) {
     premises.values().removeIf(made -> made > changes);
+    added.retainAll(premises.keySet());
   }
 
   /** The ids of the tables that some premise is about. */
@@ -48,12 +57,11 @@ final class Premises {
         .collect(Collectors.toSet());
   }
 
-  /** Finds a conflict before the commit does. Looks only once at each catalog. */
+  /** Finds a conflict before the commit does, and so before a large one stores its first rows. */
   void check(Catalog catalog) {
-    if (catalog != checked) {
-      Premise.require(premises.keySet(), catalog);
-      checked = catalog;
-    }
+    Premise.require(catalog == checked ? added : premises.keySet(), catalog);
+    checked = catalog;
+    added.clear();
   }
 
   List<Premise> all() {

@@ -173,6 +173,21 @@ class LargeTransactionTest {
     assertThat(writes).isEmpty();
   }
 
+  @Test
+  void aSwapBeforeTheCommitIsFoundBeforeAnyPieceIsStored() throws Exception {
+    run(db, "BEGIN", "CREATE ROLE r");
+    copyRows("a", 20_000);
+    try (Connection other = node.connect("")) {
+      run(other, "ALTER TABLE a RENAME TO old; ALTER TABLE b RENAME TO a");
+    }
+    insertRows("c", 1);
+    writes.clear();
+
+    refused("40001", db, "COMMIT");
+
+    assertThat(writes).isEmpty();
+  }
+
   private static LongStream keys(LoneNode.Write write) {
     return LongStream.of(((LongColumn) write.rows().column(0)).values()).limit(write.rows().rows());
   }
