@@ -183,7 +183,7 @@ class BackupTest {
     assertThat(rows(old, EVERY_ROW.formatted("copied")))
         .isEqualTo(rows(old, EVERY_ROW.formatted("every")));
 
-    // It stops at the very end, since a view has the name, and then goes on from its last part.
+    // A view has this name.
     assertThat(run(source, "restore", backup, "--table=trades", "--as=sevens"))
         .contains("winnow: ");
     assertThat(run(source, "restore", backup, "--table=trades", "--as=resumed"))

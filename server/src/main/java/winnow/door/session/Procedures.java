@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -23,6 +24,7 @@ import winnow.base.row.WinnowException;
 import winnow.base.wire.Envelope;
 import winnow.cluster.ledger.AgreedTime;
 import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.RestorationCommand;
@@ -36,6 +38,7 @@ import winnow.door.session.backup.BackupCut;
 import winnow.door.session.backup.CatalogRefill;
 import winnow.door.session.backup.CountedCut;
 import winnow.door.session.backup.ExtentRefill;
+import winnow.door.session.backup.LaterRows;
 import winnow.door.session.backup.PartRows;
 import winnow.door.session.backup.SavedStamps;
 import winnow.door.session.syntax.Statement;
@@ -87,8 +90,14 @@ final class Procedures {
       case "restore_behind/0" -> answer(this::copiesBehind);
       case "restore_finish/3" -> answer(() -> finish(text(0), number(1), number(2)));
       case "restore_skip/1" -> answer(() -> skip(number(0)));
-      case "restore_append/2" -> copyIn(source -> append(source, text(0), number(1)));
-      case "restore_text/2" -> copyIn(source -> appendText(source, text(0), number(1)));
+      case "restore_append/3" ->
+          copyIn(source -> append(text(0), number(1), number(2), part(source)));
+      case "restore_text/3" ->
+          copyIn(source -> append(text(0), number(1), number(2), oldPart(source)));
+      // The command of 0.4.0 sends whole parts.
+      case "restore_append/2" -> copyIn(source -> append(text(0), number(1), 0, part(source)));
+      case "restore_note/2" -> answer(() -> noteOrigin(text(0), text(1)));
+      case "restore_noted/2" -> answer(() -> hasOrigin(text(0), text(1)) ? 1 : 0);
       default ->
           throw new WinnowException(
               SqlState.UNDEFINED_FUNCTION,
@@ -196,24 +205,41 @@ final class Procedures {
         node.host().wallMillis());
   }
 
-  /** Adds a part's rows as any feed would. */
-  private long append(ByteSource source, String name, long columns) {
+  /** Adds a part's rows as any feed would, apart from the first so many. */
+  private long append(String name, long columns, long skipped, Function<Target, Batches> part) {
     return session.load(
         "COPY",
         name,
         names(session.table(name), columns),
-        target -> new PartRows(source, target, node.memory(), 0));
+        target -> skipped == 0 ? part.apply(target) : new LaterRows(part.apply(target), skipped));
   }
 
-  /** As {@link #append}, for a file of a release before 0.4.0. */
-  private long appendText(ByteSource source, String name, long columns) {
+  private Function<Target, Batches> part(ByteSource source) {
+    return target -> new PartRows(source, target, node.memory(), 0);
+  }
+
+  /** Of a release before 0.4.0. */
+  private Function<Target, Batches> oldPart(ByteSource source) {
     CopyOptions text = CopyOptions.of(Map.of());
-    return session.load(
-        "COPY",
-        name,
-        names(session.table(name), columns),
-        target ->
-            new CopyReader(source, target.forSavedRows(), text, ZoneOffset.UTC, node.memory()));
+    return target ->
+        new CopyReader(source, target.forSavedRows(), text, ZoneOffset.UTC, node.memory());
+  }
+
+  /** Records that a table has all the rows of a saved one, for a restore that is run again. */
+  private long noteOrigin(String name, String origin) {
+    String property = originOf(session.table(name));
+    return WinnowException.await(
+        node.ledger().propose(new CatalogCommand.SetProperty(property, origin)));
+  }
+
+  private boolean hasOrigin(String name, String origin) {
+    Catalog catalog = session.transaction().catchUp().catalog();
+    Table table = catalog.tables().get(name);
+    return table != null && origin.equals(catalog.properties().get(originOf(table)));
+  }
+
+  private static String originOf(Table table) {
+    return "table/" + table.id() + "/origin";
   }
 
   private static List<String> names(Table table, long columns) {

@@ -3,6 +3,7 @@ package winnow.tools.files;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Arrays;
@@ -24,11 +25,15 @@ final class Schema {
 
   private Schema() {}
 
-  /** Reading the watermark brings the node's catalog up to date. */
   static List<Table> tables(Client client) throws SQLException, IOException {
+    return client.retrying(Schema::tables);
+  }
+
+  /** Oldest first. Reading the watermark brings the node's catalog up to date. */
+  static List<Table> tables(Connection open) throws SQLException {
     Map<Long, List<Column>> tables =
-        client
-            .query(
+        Client.query(
+                open,
                 "SELECT *, watermark() FROM sys.columns ORDER BY table_id, position",
                 Schema::column)
             .stream()

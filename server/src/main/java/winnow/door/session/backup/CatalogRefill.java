@@ -9,12 +9,14 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.Relations;
 import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.RestorationCommand;
 
@@ -35,8 +37,12 @@ public final class CatalogRefill {
    */
   public static void begin(Ledger ledger, BackupCut cut, Map<String, String> properties) {
     String backup = cut.name();
-    if (Restoration.hasFinished(WinnowException.await(ledger.read()).catalog(), backup)) {
+    Catalog before = WinnowException.await(ledger.read()).catalog();
+    if (Restoration.hasFinished(before, backup)) {
       return;
+    }
+    if (before.tables().isEmpty()) {
+      cut.tables().forEach(table -> requireNoView(before, table.name()));
     }
     WinnowException.await(propose(ledger, new RestorationCommand.Begin(backup)));
     Set<String> present = ledger.state().catalog().tables().keySet();
@@ -61,6 +67,16 @@ public final class CatalogRefill {
       }
     }
     WinnowException.await(propose(ledger, new RestorationCommand.Define(backup, some)));
+  }
+
+  /** Once the restore has begun, nobody could drop the view. */
+  private static void requireNoView(Catalog catalog, String name) {
+    if (Relations.fields(catalog, name) != null) {
+      throw new WinnowException(
+          SqlState.DUPLICATE_TABLE,
+          "view \"" + name + "\" has the name of a table of the backup",
+          "Drop it, and restore again.");
+    }
   }
 
   public static CompletableFuture<Long> propose(Ledger ledger, RestorationCommand step) {

@@ -1,0 +1,133 @@
+package winnow.tools.files;
+
+import com.github.luben.zstd.ZstdInputStream;
+import com.google.common.hash.Hashing;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import winnow.base.row.SqlState;
+import winnow.base.row.Table;
+import winnow.base.value.Identifiers;
+import winnow.cluster.ledger.CatalogCommit;
+import winnow.tools.files.BackupTable.Stored;
+
+/**
+ * Takes each raw row of a saved table exactly once, and gets its name when it is whole, so no
+ * reader or feed meets it half filled. For one thread at a time.
+ *
+ * <p>Rows are stored in order, so their count says where to go on. But after a failure, rows of the
+ * last try may still be on their way. So each try first gives the table a new working name, after
+ * which the cluster numbers no row that was sent to the old one.
+ */
+final class WorkingTable {
+  private static final long UNKNOWN = -1;
+  private static final List<String> NAME_IS_GONE =
+      List.of(SqlState.UNDEFINED_TABLE.code(), CatalogCommit.CONFLICT.code());
+  private static final int MOST_RENAMES = 5;
+
+  private final BackupTable saved;
+  private final String finalName;
+
+  /** Tells this restore from any of another table, or under another name. */
+  private final String origin;
+
+  private String name = "";
+  private long rows = UNKNOWN;
+
+  WorkingTable(BackupTable saved, String finalName) {
+    this.saved = saved;
+    this.finalName = finalName;
+    origin = Hashing.murmur3_128().hashUnencodedChars(saved + finalName).toString();
+  }
+
+  BackupTable saved() {
+    return saved;
+  }
+
+  String finalName() {
+    return finalName;
+  }
+
+  /** Whether an earlier try or run has come to the end. */
+  boolean isPublished(Connection open) throws SQLException {
+    return number(open, BackupCalls.of("restore_noted", finalName, origin)) == 1;
+  }
+
+  /** Sends what the table lacks of a file, which comes after so many rows. */
+  void append(Connection open, Path folder, Stored file, long rowsBefore)
+      throws SQLException, IOException {
+    long present = rows == UNKNOWN ? takeOver(open) : rows;
+    rows = UNKNOWN;
+    if (present < rowsBefore + file.rows()) {
+      String procedure = saved.hasNumbers() ? "restore_append" : "restore_text";
+      InputStream data = Files.newInputStream(folder.resolve(file.file()));
+      present +=
+          BackupCalls.send(
+              open,
+              BackupCalls.of(procedure, name, file.columns(), present - rowsBefore),
+              saved.hasNumbers() ? data : new ZstdInputStream(data));
+    }
+    rows = present;
+  }
+
+  /** Checks the table against the backup, and gives it its name. */
+  void publish(Connection open) throws SQLException {
+    if (isPublished(open)) {
+      return;
+    }
+    List<Long> found = List.of(takeOver(open), count(open, name));
+    List<Long> expected = List.of(saved.rows(), saved.winners());
+    if (!found.equals(expected)) {
+      throw Problems.of(
+          "table %s has %s rows and winners, but the backup has %s"
+              .formatted(name, found, expected),
+          "Drop it, and restore again.");
+    }
+    Client.execute(open, BackupCalls.of("restore_note", name, origin));
+    rename(open, name, finalName);
+  }
+
+  /** Finds or makes the table, shuts earlier tries out of it, and counts its rows. */
+  private long takeOver(Connection open) throws SQLException {
+    String prefix = "restoring_" + origin + "_";
+    name = prefix + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+    for (int tries = 1; ; tries++) {
+      List<String> earlier =
+          Schema.tables(open).stream().map(Table::name).filter(n -> n.startsWith(prefix)).toList();
+      if (earlier.isEmpty()) {
+        Table table = new Table(0, name, saved.table().fields(), saved.table().key());
+        Client.execute(open, Schema.definition(table));
+        return 0;
+      }
+      try {
+        rename(open, earlier.getFirst(), name);
+        return count(open, "raw." + name);
+      } catch (SQLException failure) {
+        // The last try's own renaming may have come late.
+        if (!NAME_IS_GONE.contains(String.valueOf(failure.getSQLState()))
+            || tries == MOST_RENAMES) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  private static void rename(Connection open, String from, String to) throws SQLException {
+    Client.execute(open, "ALTER TABLE " + from + " RENAME TO " + Identifiers.quote(to));
+  }
+
+  private static long count(Connection open, String relation) throws SQLException {
+    Client.execute(open, "SET winnow.fresh = on");
+    return number(open, "SELECT count(*) FROM " + relation);
+  }
+
+  private static long number(Connection open, String sql) throws SQLException {
+    return Client.query(open, sql, row -> row.getLong(1)).getFirst();
+  }
+}
