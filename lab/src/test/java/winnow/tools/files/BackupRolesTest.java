@@ -43,7 +43,8 @@ class BackupRolesTest {
         CREATE ROLE staff; CREATE ROLE ops IN ROLE admin, staff; CREATE ROLE alice IN ROLE ops;
         CREATE ROLE secret_feed IN ROLE feed; CREATE ROLE analyst IN ROLE reader;
         GRANT SELECT ON open TO ops; GRANT INSERT ON open TO staff; CREATE ROLE clerk IN ROLE staff;
-        ALTER ROLE ops SET statement_timeout = '45min'""");
+        ALTER ROLE ops SET statement_timeout = '45min';
+        ALTER ROLE ops SET default_transaction_read_only = on""");
     ask(source, "clerk", "INSERT INTO open VALUES (1)");
     ask(source, "secret_feed", "INSERT INTO secret_a VALUES (1), (2)");
     ask(source, "secret_feed", "INSERT INTO \"secret_\"\"b\\\" VALUES (1), (2), (3)");
@@ -64,6 +65,8 @@ class BackupRolesTest {
   void aRoleThatReadsThePastStillSavesThePresent() throws SQLException {
     ask(source, "winnow", "CREATE ROLE past IN ROLE reader; ALTER ROLE past SET winnow.as_of = 1");
     assertThat(run(source, "backup", dir, url(source, "past"))).startsWith("6 rows added");
+    assertThat(run(source, "export", "secret_a", dir.resolve("a.csv"), url(source, "past")))
+        .startsWith("2 rows");
   }
 
   private String contents(String role) throws IOException {

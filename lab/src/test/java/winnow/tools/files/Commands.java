@@ -12,13 +12,13 @@ import winnow.lab.cluster.ProcessCluster;
 import winnow.tools.cli.Main;
 
 /** Runs commands in the test's own process. */
-final class Commands {
-  static final PrintWriter NOWHERE = new PrintWriter(Writer.nullWriter());
+public final class Commands {
+  public static final PrintWriter NOWHERE = new PrintWriter(Writer.nullWriter());
 
   private Commands() {}
 
   /** What the command printed, and then its exit status. */
-  static String run(ProcessCluster cluster, Object... command) {
+  public static String run(ProcessCluster cluster, Object... command) {
     List<String> words = new ArrayList<>(Stream.of(command).map(Object::toString).toList());
     if (words.stream().noneMatch(word -> word.startsWith("--url="))) {
       words.add("--url=" + cluster.endpoints().url());

@@ -48,7 +48,8 @@ final class Partners {
             cluster.active().stream()
                 .map(Member::id)
                 .filter(node -> !seating.isSpared(node))
-                .filter(node -> mayUse(node) && Routes.seemsUp(cluster, network, node))
+                .filter(node -> mayUse(node) && canSpill(node))
+                .filter(node -> Routes.seemsUp(cluster, network, node))
                 .toList());
     Collections.rotate(nodes, (int) job);
     return nodes.isEmpty() ? List.of(ledger.self()) : nodes;
@@ -61,7 +62,11 @@ final class Partners {
             .map(
                 part ->
                     new ReadPlan.Part(
-                        part.piece(), part.holders().stream().filter(this::mayUse).toList()))
+                        part.piece(),
+                        part.holders().stream()
+                            .filter(this::mayUse)
+                            .filter(this::canSpill)
+                            .toList()))
             .toList();
     if (parts.stream().anyMatch(part -> part.holders().isEmpty())) {
       return Map.of(ledger.self(), plan);
@@ -74,6 +79,12 @@ final class Partners {
 
   private boolean mayUse(int node) {
     return !leftOut.contains(node) && (node == ledger.self() || !isAlone());
+  }
+
+  /** A node whose disk is full still serves its rows as a holder. */
+  private boolean canSpill(int node) {
+    Member member = ledger.state().cluster().member(node);
+    return member != null && member.writable();
   }
 
   private boolean isAlone() {

@@ -25,6 +25,7 @@ import winnow.query.read.ReadPlan;
  * just the buckets that have not been taken. No row is repeated and none is missed.
  */
 public final class ShuffledRows implements Batches {
+  private static final Set<SqlState> OF_ONE_NODE = Set.of(SqlState.UNAVAILABLE, SqlState.IO_ERROR);
 
   private final Exchanges.Shared shared;
   private final Partners partners;
@@ -102,7 +103,7 @@ public final class ShuffledRows implements Batches {
         whole.close();
         Set<Integer> involved = job == null ? Set.of() : job.involved();
         dropJob();
-        if (!failure.state().equals(SqlState.UNAVAILABLE)
+        if (!OF_ONE_NODE.contains(failure.state())
             || !partners.learnFromFailure(involved, state.index())) {
           throw failure;
         }

@@ -2,6 +2,7 @@ package winnow.tools.cli;
 
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.List;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import winnow.tools.files.BackupCrew;
@@ -16,7 +17,7 @@ final class CrewOptions {
       description = "How many connections work at once. Default: two for each node.")
   int jobs = BackupCrew.BY_NODES;
 
-  BackupCrew connect() throws SQLException, IOException {
-    return new BackupCrew(endpoint::connect, endpoint::connect, jobs);
+  BackupCrew connect(String... settings) throws SQLException, IOException {
+    return new BackupCrew(endpoint::connect, endpoint::connect, jobs, "UTC", List.of(settings));
   }
 }

@@ -69,6 +69,9 @@ public final class Endpoint {
     properties.setProperty("loadBalanceHosts", "true");
     properties.setProperty("connectTimeout", "5");
     properties.setProperty("tcpKeepAlive", "true");
+    // A frozen node's machine still accepts connections, so the login needs a limit too.
+    properties.setProperty("socketTimeout", "10");
+    properties.setProperty("socketFactory", AbortableSockets.class.getName());
     String hosts =
         Arrays.stream(hostsAndPorts.split(","))
             .map(host -> host.matches(".*:[0-9]+") ? host : host + ":5433")
@@ -76,8 +79,13 @@ public final class Endpoint {
     properties.putAll(safeguards(hosts));
     String database = parts.group(4) == null ? "winnow" : parts.group(4);
     String options = parts.group(5) == null ? "" : parts.group(5);
-    return DriverManager.getConnection(
-        "jdbc:postgresql://" + hosts + "/" + database + options, properties);
+    Connection open =
+        DriverManager.getConnection(
+            "jdbc:postgresql://" + hosts + "/" + database + options, properties);
+    if (!options.matches(".*[?&]socketTimeout=.*")) {
+      open.setNetworkTimeout(Runnable::run, 0);
+    }
+    return open;
   }
 
   /**

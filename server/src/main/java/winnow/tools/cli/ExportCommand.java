@@ -3,6 +3,7 @@ package winnow.tools.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -11,7 +12,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import winnow.tools.files.Client;
+import winnow.tools.files.BackupCrew;
 import winnow.tools.files.Export;
 
 /** {@code winnow export}. */
@@ -42,9 +43,9 @@ final class ExportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws SQLException, IOException {
-    try (Client client = new Client(endpoint::connect, zone)) {
-      Export.Done done =
-          Export.run(client, source, file, asOf, spec.commandLine().getErr()::println);
+    try (BackupCrew crew =
+        new BackupCrew(endpoint::connect, endpoint::connect, 1, zone, List.of())) {
+      Export.Done done = Export.run(crew, source, file, asOf, spec.commandLine().getErr()::println);
       spec.commandLine()
           .getOut()
           .printf("%,d rows at watermark %d%n", done.rows(), done.watermark())

@@ -52,7 +52,9 @@ final class RestoreCommand implements Callable<Integer> {
     if (check) {
       restore.check();
     } else {
-      try (BackupCrew crew = cluster.connect()) {
+      // The backup may bring settings for this very role, which must not stop the restore.
+      try (BackupCrew crew =
+          cluster.connect("statement_timeout = 0", "default_transaction_read_only = off")) {
         restore.into(crew, newName, new Progress(spec.commandLine().getErr()));
       }
     }

@@ -3,7 +3,6 @@ package winnow.tools.files;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -14,21 +13,23 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 
 /**
- * Does a list of tasks through all of a cluster's nodes at once. A task whose node fails, or
- * freezes and is marked down, is done again through another.
+ * Does a list of tasks through all of a cluster's nodes at once. A task whose node fails, or is
+ * marked down because it froze or was cut off, is done again through another.
  */
 public final class BackupCrew implements AutoCloseable {
   /** As the number of jobs: two for each node. */
   public static final int BY_NODES = 0;
 
   private static final int MAX_JOBS = 512;
-  private static final int CONTROL_TIMEOUT_MILLIS = 30_000;
   private static final long TICK_MILLIS = 500;
   private static final String WHO = "SELECT cluster_id, id FROM sys.coverage, sys.nodes WHERE self";
 
@@ -52,32 +53,43 @@ public final class BackupCrew implements AutoCloseable {
     void run() throws SQLException, IOException;
   }
 
-  private record Node(long id, String address) {}
+  private record Node(
+      long id, String address, boolean up, boolean writable, boolean voter, boolean leader) {}
 
   private final Client.Connector anyNode;
   private final Dialer dialer;
   private final int jobs;
   private final Client control;
-  private final Client worker;
   private final long cluster;
   private final Map<Connection, Long> nodeOf = new ConcurrentHashMap<>();
-  private final AtomicInteger dialed = new AtomicInteger();
-  private volatile List<Node> up = List.of();
+  private final AtomicInteger workersDialed = new AtomicInteger();
+  private final AtomicInteger controlsDialed = new AtomicInteger();
+
+  /** A task that ran out of memory may have lost it to the others, so it runs again alone. */
+  private final ReadWriteLock company = new ReentrantReadWriteLock(true);
+
+  private volatile List<Node> usable = List.of();
 
   public BackupCrew(Client.Connector anyNode, Dialer dialer, int jobs)
+      throws SQLException, IOException {
+    this(anyNode, dialer, jobs, "UTC", List.of());
+  }
+
+  /** Its connections have this time zone, and these settings, written as after SET. */
+  public BackupCrew(
+      Client.Connector anyNode, Dialer dialer, int jobs, String zone, List<String> settings)
       throws SQLException, IOException {
     if (jobs < 0 || jobs > MAX_JOBS) {
       throw new WinnowException(SqlState.INVALID_PARAMETER, "--jobs is from 1 to " + MAX_JOBS);
     }
     this.anyNode = anyNode;
     this.dialer = dialer;
-    control = new Client(this::connectControl, "UTC");
+    control = new Client(this::connectControl, zone, settings);
     cluster = control.number("SELECT cluster_id FROM sys.coverage");
-    // It is only the model of its twins, which connect when they are used, and keep trying.
-    worker = new Client(this::connectWorker, "UTC");
-    worker.close();
+    // Even a node that is cut off knows where else to ask.
+    usable = control.retrying(BackupCrew::nodes);
     watchNodes();
-    this.jobs = jobs == BY_NODES ? Math.clamp(2L * up.size(), 2, MAX_JOBS) : jobs;
+    this.jobs = jobs == BY_NODES ? Math.clamp(2L * usable.size(), 2, MAX_JOBS) : jobs;
   }
 
   /** For short statements, on the caller's thread. */
@@ -146,18 +158,36 @@ public final class BackupCrew implements AutoCloseable {
       Task<T> task,
       AtomicReference<@Nullable Throwable> failure,
       CountDownLatch working) {
-    try (Client client = worker.twin()) {
+    try (Client client = control.watchedTwin(this::connectWorker)) {
       for (T next = waiting.poll(); next != null; next = waiting.poll()) {
         T item = next;
-        client.retrying(
+        Client.Work<Boolean> work =
             open -> {
               task.run(open, item);
               return true;
-            });
+            };
+        try {
+          holding(company.readLock(), client, work);
+        } catch (SQLException failed) {
+          if (jobs == 1 || !SqlState.OUT_OF_MEMORY.code().equals(failed.getSQLState())) {
+            throw failed;
+          }
+          holding(company.writeLock(), client, work);
+        }
       }
       working.countDown();
     } catch (SQLException | IOException failed) {
       fail(failure, failed, working);
+    }
+  }
+
+  private static void holding(Lock lock, Client client, Client.Work<Boolean> work)
+      throws SQLException, IOException {
+    lock.lock();
+    try {
+      client.retrying(work);
+    } finally {
+      lock.unlock();
     }
   }
 
@@ -168,28 +198,21 @@ public final class BackupCrew implements AutoCloseable {
   }
 
   private Connection connectControl() throws SQLException {
-    Connection open;
-    try {
-      open = anyNode.connect();
-    } catch (SQLException namedHostsAreDown) {
-      if (up.isEmpty()) {
-        throw namedHostsAreDown;
-      }
-      open = connectWorker();
-    }
-    if (open.getNetworkTimeout() == 0) {
-      open.setNetworkTimeout(Runnable::run, CONTROL_TIMEOUT_MILLIS);
-    }
-    return open;
+    return usable.isEmpty() ? anyNode.connect() : connectInTurn(controlsDialed);
+  }
+
+  /** A single task stays with the hosts that the user named, unless it fails there. */
+  private Connection connectWorker() throws SQLException {
+    return jobs == 1 && workersDialed.compareAndSet(0, 1)
+        ? identified(anyNode.connect())
+        : connectInTurn(workersDialed);
   }
 
   /** Behind a proxy or a tunnel, a node's own address may lead nowhere, or to another cluster. */
-  private Connection connectWorker() throws SQLException {
-    List<Node> nodes = up;
+  private Connection connectInTurn(AtomicInteger dialed) throws SQLException {
+    List<Node> nodes = usable;
     try {
-      int next = dialed.getAndIncrement() % Math.max(1, nodes.size());
-      return identified(
-          nodes.isEmpty() ? anyNode.connect() : dialer.connect(nodes.get(next).address));
+      return identified(dialer.connect(nodes.get(dialed.getAndIncrement() % nodes.size()).address));
     } catch (SQLException outOfReach) {
       return identified(anyNode.connect());
     }
@@ -198,7 +221,7 @@ public final class BackupCrew implements AutoCloseable {
   private Connection identified(Connection open) throws SQLException {
     try {
       int usual = open.getNetworkTimeout();
-      open.setNetworkTimeout(Runnable::run, CONTROL_TIMEOUT_MILLIS);
+      open.setNetworkTimeout(Runnable::run, Client.SILENCE_MILLIS);
       for (long[] who :
           Client.query(open, WHO, row -> new long[] {row.getLong(1), row.getLong(2)})) {
         if (who[0] == cluster) {
@@ -216,13 +239,10 @@ public final class BackupCrew implements AutoCloseable {
 
   /** A frozen node sends no error, so its connections are broken once the others miss it. */
   private void watchNodes() throws SQLException, IOException {
-    List<Node> living =
-        new ArrayList<>(
-            control.query(
-                "SELECT id, sql FROM sys.nodes WHERE up ORDER BY id",
-                row -> new Node(row.getLong(1), row.getString(2))));
-    Collections.rotate(living, (int) ProcessHandle.current().pid());
-    up = living;
+    List<Node> living = control.retrying(BackupCrew::living);
+    // Sorting and grouping may need a node's disk.
+    List<Node> writable = living.stream().filter(Node::writable).toList();
+    usable = writable.isEmpty() ? living : writable;
     List<Long> ids = living.stream().map(Node::id).toList();
     for (Connection open : List.copyOf(nodeOf.keySet())) {
       if (open.isClosed() || !ids.contains(nodeOf.get(open))) {
@@ -230,6 +250,36 @@ public final class BackupCrew implements AutoCloseable {
         nodeOf.remove(open);
       }
     }
+  }
+
+  /** A node that is cut off answers too, but takes all others for down. */
+  private static List<Node> living(Connection open) throws SQLException {
+    List<Node> all = nodes(open);
+    List<Node> up = all.stream().filter(Node::up).toList();
+    if (up.stream().noneMatch(Node::leader)
+        || 2 * up.stream().filter(Node::voter).count()
+            <= all.stream().filter(Node::voter).count()) {
+      throw new SQLException("this node cannot reach a majority", SqlState.UNAVAILABLE.code());
+    }
+    return up;
+  }
+
+  /** In an order that differs between processes. */
+  private static List<Node> nodes(Connection open) throws SQLException {
+    List<Node> nodes =
+        Client.query(
+            open,
+            "SELECT id, sql, up, writable, voter, leader FROM sys.nodes ORDER BY id",
+            row ->
+                new Node(
+                    row.getLong(1),
+                    row.getString(2),
+                    row.getBoolean(3),
+                    row.getBoolean(4),
+                    row.getBoolean(5),
+                    row.getBoolean(6)));
+    Collections.rotate(nodes, (int) ProcessHandle.current().pid());
+    return nodes;
   }
 
   @Override

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
@@ -20,8 +22,13 @@ import org.postgresql.copy.CopyManager;
 public final class Client implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final Duration PAUSE = Duration.ofMillis(200);
+
+  /** A frozen node sends no error, so one that is silent for this long is left. */
+  static final int SILENCE_MILLIS = 30_000;
+
   private static final int COPY_BUFFER_BYTES = 1 << 18;
-  private static final List<String> WORTH_RETRYING = List.of("08", "57P0", "40003", "53300");
+  private static final List<String> WORTH_RETRYING =
+      List.of("08", "57P0", "40003", "53300", "58030");
 
   /** Opens a connection to any node that answers. */
   public interface Connector {
@@ -38,13 +45,24 @@ public final class Client implements AutoCloseable {
   }
 
   private final Connector connector;
-  private final String zone;
+  private final String setup;
+  private final boolean watched;
   private @Nullable Connection connection;
 
   /** Fails at once if no node answers. Times without an offset are in {@code zone}. */
   public Client(Connector connector, String zone) throws SQLException {
+    this(connector, zone, List.of());
+  }
+
+  /** Each connection also gets these settings, written as after SET. */
+  Client(Connector connector, String zone, List<String> settings) throws SQLException {
     this.connector = connector;
-    this.zone = zone;
+    watched = false;
+    // A role may read the past by default, and the commands are about the present.
+    setup =
+        Stream.concat(
+                Stream.of("TIME ZONE " + literal(zone), "winnow.as_of = ''"), settings.stream())
+            .collect(Collectors.joining("; SET ", "SET ", ""));
     try {
       connection();
     } catch (SQLException failure) {
@@ -56,15 +74,21 @@ public final class Client implements AutoCloseable {
     }
   }
 
-  private Client(Client model) {
-    this.connector = model.connector;
-    this.zone = model.zone;
+  private Client(Connector connector, String setup, boolean watched) {
+    this.connector = connector;
+    this.setup = setup;
+    this.watched = watched;
   }
 
   private Connection connection() throws SQLException {
     if (connection == null) {
       connection = connector.connect();
-      execute(connection, "SET TIME ZONE " + literal(zone));
+      int own = connection.getNetworkTimeout();
+      connection.setNetworkTimeout(Runnable::run, own == 0 ? SILENCE_MILLIS : own);
+      execute(connection, setup);
+      if (watched) {
+        connection.setNetworkTimeout(Runnable::run, own);
+      }
     }
     return connection;
   }
@@ -75,7 +99,12 @@ public final class Client implements AutoCloseable {
 
   /** Another client like this one, which connects when it is first used. */
   Client twin() {
-    return new Client(this);
+    return new Client(connector, setup, watched);
+  }
+
+  /** A twin for statements of any length. Its owner aborts a connection whose node has frozen. */
+  Client watchedTwin(Connector other) {
+    return new Client(other, setup, true);
   }
 
   <T> T once(Work<T> work) throws SQLException, IOException {

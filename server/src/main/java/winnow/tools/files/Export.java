@@ -7,7 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +25,7 @@ public final class Export {
 
   /** The file's name chooses the format. A lone name stands for all rows of that table. */
   public static Done run(
-      Client client, String source, Path file, @Nullable Long asOf, Consumer<String> notes)
+      BackupCrew crew, String source, Path file, @Nullable Long asOf, Consumer<String> notes)
       throws SQLException, IOException {
     String name = file.toString().toLowerCase(Locale.ROOT);
     if (!name.matches(".*\\.(xlsx|parquet|[ct]sv(\\.gz)?)")) {
@@ -32,22 +34,31 @@ public final class Export {
     }
     String bare = source.strip().replaceFirst(";\\s*$", "");
     String query = (bare.matches("([\\w.]|\"[^\"]*\")+") ? "SELECT * FROM " + bare : bare) + "\n";
-    long watermark = asOf != null ? asOf : client.retrying(Export::freshWatermark);
+    long watermark = asOf != null ? asOf : crew.ask(Export::freshWatermark);
     try (DraftFile draft = DraftFile.replacing(file)) {
-      long rows =
-          client.retrying(
-              open -> {
-                Client.execute(open, "SET winnow.as_of = " + watermark);
-                if (name.endsWith(".xlsx")) {
-                  return WorkbookExport.write(open, query, draft.path(), notes);
-                }
-                return name.endsWith(".parquet")
-                    ? ParquetExport.write(open, query, draft.path())
-                    : text(open, query, draft.path(), name);
-              });
+      AtomicLong rows = new AtomicLong();
+      crew.run(
+          List.of(draft.path()),
+          1,
+          (open, path) -> {
+            Client.execute(open, "SET winnow.as_of = " + watermark);
+            rows.set(write(open, query, path, name, notes));
+          },
+          () -> {});
       draft.publish();
-      return new Done(rows, watermark);
+      return new Done(rows.get(), watermark);
     }
+  }
+
+  private static long write(
+      Connection open, String query, Path file, String name, Consumer<String> notes)
+      throws SQLException, IOException {
+    if (name.endsWith(".xlsx")) {
+      return WorkbookExport.write(open, query, file, notes);
+    }
+    return name.endsWith(".parquet")
+        ? ParquetExport.write(open, query, file)
+        : text(open, query, file, name);
   }
 
   /** One that covers every acknowledged row. While it is held back, the server refuses. */

@@ -1,9 +1,13 @@
 package winnow.tools.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.reflect.Field;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -16,10 +20,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.PGStream;
+import org.postgresql.core.QueryExecutorBase;
 import winnow.base.net.Secrets;
 import winnow.door.session.LoneNode;
 import winnow.door.session.Roles;
@@ -81,6 +90,60 @@ class EndpointTest {
       try (Connection connection = connectAsIfRemote(node)) {
         assertThat(connection.isValid(10)).isTrue();
       }
+    }
+  }
+
+  @Test
+  void aLoginWithoutTlsDoesNotWaitForEverForAFrozenNode() throws Exception {
+    try (ServerSocket frozen = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Endpoint endpoint =
+          new Endpoint(
+              "postgresql://127.0.0.1:" + frozen.getLocalPort() + "/winnow?sslmode=disable");
+      CompletableFuture.runAsync(
+              () -> assertThatThrownBy(endpoint::connect).isInstanceOf(SQLException.class))
+          .get(30, TimeUnit.SECONDS);
+    }
+  }
+
+  @Test
+  void aTlsConnectionCanBeAbortedWhileItsNodeReadsNothing(@TempDir Path folder) throws Exception {
+    Secrets secrets = new Secrets(folder.resolve("secrets"));
+    secrets.create();
+    try (LoneNode node =
+        new LoneNode(folder, Map.of(), secrets.issue(List.of("127.0.0.1")).forAcceptingClients())) {
+      Roles.ensureAdmin(node, "open-sesame");
+      Connection open =
+          new Endpoint("postgresql://winnow:open-sesame@127.0.0.1:" + node.port() + "/winnow")
+              .connect();
+      // The node reads no further while a query runs, so the data soon fills the way to it.
+      var driver = (QueryExecutorBase) open.unwrap(BaseConnection.class).getQueryExecutor();
+      Field field = QueryExecutorBase.class.getDeclaredField("pgStream");
+      field.setAccessible(true);
+      OutputStream out = ((PGStream) field.get(driver)).getSocket().getOutputStream();
+      byte[] query = "SELECT forever()\0".getBytes(UTF_8);
+      byte[] message =
+          ByteBuffer.allocate(5 + query.length)
+              .put((byte) 'Q')
+              .putInt(4 + query.length)
+              .put(query)
+              .array();
+      AtomicLong sent = new AtomicLong();
+      CompletableFuture<Void> writing =
+          CompletableFuture.runAsync(
+              () ->
+                  assertThatThrownBy(
+                          () -> {
+                            while (true) {
+                              out.write(message);
+                              sent.incrementAndGet();
+                            }
+                          })
+                      .isInstanceOf(IOException.class));
+      for (long before = 0; before == 0 || before < sent.get(); Thread.sleep(300)) {
+        before = sent.get();
+      }
+      open.abort(Thread::startVirtualThread);
+      writing.get(20, TimeUnit.SECONDS);
     }
   }
 

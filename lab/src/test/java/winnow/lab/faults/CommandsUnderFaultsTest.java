@@ -1,0 +1,124 @@
+package winnow.lab.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.lab.cluster.Sql.execute;
+import static winnow.lab.cluster.Sql.number;
+import static winnow.tools.files.Commands.NOWHERE;
+import static winnow.tools.files.Commands.run;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.lab.cluster.Pause;
+import winnow.lab.cluster.ProcessCluster;
+import winnow.lab.faults.Shim.Switch;
+import winnow.tools.cli.Endpoint;
+import winnow.tools.files.Backup;
+import winnow.tools.files.BackupCrew;
+import winnow.tools.files.Meddling;
+import winnow.tools.files.Progress;
+
+/** The commands leave the one node of three that cannot do their work, even if they began there. */
+@Timeout(180)
+class CommandsUnderFaultsTest {
+  private static Rig rig;
+  private static String firstNode;
+
+  @TempDir Path dir;
+
+  @BeforeAll
+  static void start(@TempDir Path data) throws IOException, SQLException {
+    rig =
+        new Rig(data, 3, ProcessCluster.freePort(3), "512m", List.of("exec.memoryBytes=16000000"));
+    firstNode = "postgresql://winnow@" + rig.endpoints().hosts().getFirst() + "/winnow";
+    rig.awaitRepair();
+    try (Connection db = rig.cluster().connect(1)) {
+      execute(db, "CREATE TABLE t (k text PRIMARY KEY)");
+      execute(db, "INSERT INTO t SELECT repeat(md5(g::text), 3) FROM generate_series(1, 600000) g");
+      number(db, "SELECT watermark()");
+    }
+  }
+
+  @BeforeEach
+  void awaitHealth() throws SQLException {
+    awaitWritableNodes(3);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    rig.close();
+  }
+
+  @Test
+  void aBackupLeavesANodeThatIsCutOff() throws Exception {
+    Endpoint endpoint = new Endpoint(firstNode);
+    Meddling cut =
+        new Meddling("backup_begin", () -> List.of(1, 2).forEach(n -> rig.network.cut(0, n)));
+    try (BackupCrew crew =
+        new BackupCrew(() -> cut.with(endpoint.connect()), endpoint::connect, 2)) {
+      new Backup(crew, dir, new Progress(NOWHERE), NOWHERE).run();
+    } finally {
+      rig.network.heal();
+    }
+    assertThat(cut.hasActed()).isTrue();
+    assertThat(run(rig.cluster(), "restore", dir, "--check")).contains("600,000 winners");
+  }
+
+  @Test
+  void anExportLeavesANodeThatIsFrozen() throws Exception {
+    String query = "SELECT k, g FROM t, generate_series(1, 2) g";
+    CompletableFuture<String> said =
+        CompletableFuture.supplyAsync(
+            () -> run(rig.cluster(), "export", query, dir.resolve("t.csv"), "--url=" + firstNode));
+    while (isEmpty(dir) && !said.isDone()) {
+      Pause.millis(1);
+    }
+    rig.cluster().pause(0);
+    try {
+      assertThat(said).isNotDone();
+      assertThat(said.get(90, TimeUnit.SECONDS)).startsWith("1,200,000 rows").endsWith("exit 0");
+    } finally {
+      rig.cluster().resume(0);
+    }
+  }
+
+  @Test
+  void aBackupAndAnAuditSpareANodeWhoseDiskIsFull() throws Exception {
+    rig.shim.set(0, Switch.DISK_FULL, 1);
+    try (Connection db = rig.cluster().connect(1)) {
+      // A node finds out when it next writes.
+      execute(db, "CREATE VIEW v AS SELECT 1 AS one");
+      awaitWritableNodes(2);
+      assertThat(run(rig.cluster(), "verify", "--url=" + firstNode)).endsWith("exit 0");
+      assertThat(run(rig.cluster(), "backup", dir, "--url=" + firstNode)).endsWith("exit 0");
+    } finally {
+      rig.shim.set(0, Switch.DISK_FULL, 0);
+    }
+  }
+
+  private static void awaitWritableNodes(int count) throws SQLException {
+    try (Connection db = rig.cluster().connect(1)) {
+      while (number(db, "SELECT count(*) FROM sys.nodes WHERE up AND writable") != count) {
+        Pause.millis(100);
+      }
+    }
+  }
+
+  private static boolean isEmpty(Path folder) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.findAny().isEmpty();
+    }
+  }
+}
