@@ -23,12 +23,23 @@ import winnow.verdict.shard.KeyLookup;
 public record DataPath(Host host, Ingest ingest, Store store, KeyLookup lookup) {
   public static DataPath start(Host machine, Ledger ledger) {
     Host host = Overlay.start(machine, ledger);
-    StampKeeper.start(host, ledger);
+    StampKeeper stamps = StampKeeper.start(host, ledger);
     Reports reports = Sequencer.start(host, ledger);
     LocalStore store = LocalStore.start(host, ledger);
-    KeyLookup lookup = Judging.start(host, ledger, store, reports);
+    Judging judging = Judging.start(host, ledger, store, reports);
     Freezer.start(host, ledger, store);
-    Repair.start(host, ledger, store);
-    return new DataPath(host, Writer.start(host, ledger, reports), store, lookup);
+    Repair repair = Repair.start(host, ledger, store);
+    Census.serve(
+        host,
+        () ->
+            judging
+                .lackedRanges()
+                .thenApply(
+                    ranges ->
+                        new Census.Stock(
+                            ledger.isCurrent() && stamps.hasItsPages(),
+                            repair.shortfall(),
+                            ranges)));
+    return new DataPath(host, Writer.start(host, ledger, reports), store, judging);
   }
 }

@@ -11,7 +11,6 @@ import winnow.base.host.Network;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Cluster;
-import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.node.Lookout.Outlook;
@@ -27,6 +26,21 @@ final class Health {
 
   /** An acknowledged row is promised to be readable by then. */
   private static final long ALARMING_AGE_MILLIS = 5_000;
+
+  /** Without a majority the state may be old, so nothing is promised. */
+  record Coverage(Outlook outlook, Census census) {
+    LedgerState state() {
+      return outlook.state();
+    }
+
+    int mayLose() {
+      return outlook.serves() ? census.mayLose() : 0;
+    }
+
+    boolean isSettled() {
+      return outlook.serves() && census.isSettled();
+    }
+  }
 
   private record Counted(long index, Cluster cluster, Redundancy redundancy) {}
 
@@ -69,8 +83,10 @@ final class Health {
     return lookout.look();
   }
 
-  Outlook lookAtVoters() {
-    return lookout.lookAtVoters();
+  /** Blocks while it asks the members. */
+  Coverage coverage() {
+    Outlook outlook = look();
+    return new Coverage(outlook, WinnowException.await(Census.take(host, outlook.state())));
   }
 
   long watermarkAgeMillis() {
@@ -95,15 +111,11 @@ final class Health {
     }
   }
 
-  /** Copies of extents and key shards that should be on nodes that are up, and are not. */
-  long missingCopies(LedgerState state) {
+  /** As far as the ledger knows, since a metric of every node cannot take a {@link Census}. */
+  private long missingCopies(LedgerState state) {
     Cluster cluster = state.cluster();
     int wanted = RangePlacement.copies(cluster, host.settings());
-    long missing = redundancy(state).missingCopies();
-    for (KeyMap.Range range : state.keyMap().ranges()) {
-      missing += Math.max(0, wanted - range.copies().stream().filter(cluster::isUp).count());
-    }
-    return missing;
+    return redundancy(state).missingCopies() + Census.missingRanges(state, wanted, cluster::isUp);
   }
 
   /** It walks every extent, so the columns of one query share it. */
@@ -114,31 +126,6 @@ final class Health {
       counted = last;
     }
     return last.redundancy();
-  }
-
-  /** How many more nodes could be destroyed without losing a row or a ledger entry. */
-  int mayLose(Outlook outlook) {
-    LedgerState state = outlook.state();
-    Cluster cluster = state.cluster();
-    long votersDown = cluster.voters().stream().filter(id -> !cluster.isUp(id)).count();
-    return Math.clamp(
-        cluster.tolerance() - votersDown - outlook.unreadyVoters(),
-        0,
-        redundancy(state).tolerance());
-  }
-
-  /** Whether voters and key shards are up where they belong, so that F nodes may fail. */
-  boolean isSettled(Outlook outlook) {
-    LedgerState state = outlook.state();
-    Cluster cluster = state.cluster();
-    return outlook.serves()
-        && outlook.unreadyVoters() == 0
-        && cluster.hasItsVoters()
-        && cluster.voters().stream().allMatch(cluster::isUp)
-        && state.keyMap().ranges().stream()
-            .flatMap(r -> r.copies().stream())
-            .allMatch(cluster::isUp)
-        && RangePlacement.isSettled(state, RangePlacement.copies(cluster, host.settings()));
   }
 
   String alarms(Outlook outlook) {

@@ -26,12 +26,8 @@ final class Lookout {
    *
    * @param refusal why this node cannot read the ledger; empty if it can
    * @param alarmed whether that is because the ledger has lost entries
-   * @param unreadyVoters those that are up and could not help to elect a leader, if they were asked
    */
-  record Outlook(LedgerState state, String refusal, boolean alarmed, long unreadyVoters) {
-    Outlook(LedgerState state, String refusal, boolean alarmed) {
-      this(state, refusal, alarmed, 0);
-    }
+  record Outlook(LedgerState state, String refusal, boolean alarmed) {
 
     boolean serves() {
       return refusal.isEmpty();
@@ -40,8 +36,6 @@ final class Lookout {
 
   /** Only a node that has finished starting answers. */
   record AreYouUp() implements Request<Boolean> {}
-
-  record AreYouCurrent() implements Request<Boolean> {}
 
   private record RollCall(long atMillis, CompletableFuture<Outlook> outlook) {}
 
@@ -59,11 +53,6 @@ final class Lookout {
     this.ledger = ledger;
     host.network()
         .serve(AreYouUp.class, Runnable::run, (_, _) -> CompletableFuture.completedFuture(true));
-    host.network()
-        .serve(
-            AreYouCurrent.class,
-            Runnable::run,
-            (_, _) -> CompletableFuture.completedFuture(ledger.isCurrent()));
   }
 
   /** Blocks for up to a few seconds if there is no majority. */
@@ -84,19 +73,6 @@ final class Lookout {
       refusal = alarmed ? failure.getMessage() : refusal;
     }
     return WinnowException.await(rollCall(refusal, alarmed).copy());
-  }
-
-  /** As {@link #look}, and also asks the voters whether they are current. */
-  Outlook lookAtVoters() {
-    Outlook seen = look();
-    Cluster cluster = seen.state().cluster();
-    List<CompletableFuture<Boolean>> answers =
-        cluster.voters().stream()
-            .filter(cluster::isUp)
-            .map(voter -> ask(voter, new AreYouCurrent(), false))
-            .toList();
-    long unready = answers.stream().filter(current -> !WinnowException.await(current)).count();
-    return new Outlook(seen.state(), seen.refusal(), seen.alarmed(), unready);
   }
 
   private synchronized CompletableFuture<Outlook> rollCall(String refusal, boolean alarmed) {

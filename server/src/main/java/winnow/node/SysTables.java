@@ -25,7 +25,7 @@ import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.Segments;
 import winnow.cluster.ledger.Volumes;
 import winnow.door.session.Roles;
-import winnow.node.Lookout.Outlook;
+import winnow.node.Health.Coverage;
 import winnow.query.engine.QueryEngine.SystemTable;
 
 /** The sys schema: the ledger's state as this node has it, which needs no majority. */
@@ -72,7 +72,7 @@ final class SysTables {
                 n ->
                     LocalNames.of(
                         n.member, requireNonNull(ledger.state().cluster().member(ledger.self())))),
-        new Listing<Outlook>("coverage", _ -> List.of(health.lookAtVoters()))
+        new Listing<Coverage>("coverage", _ -> List.of(health.coverage()))
             .number("watermark", o -> o.state().watermark())
             .number("numbered", o -> o.state().order().numbered())
             .number("age_ms", _ -> health.watermarkAgeMillis())
@@ -81,13 +81,15 @@ final class SysTables {
             .number("ledger_index", o -> o.state().index())
             .number("cluster_id", o -> o.state().cluster().id())
             .number("tolerance", o -> o.state().cluster().tolerance())
-            .number("may_lose", health::mayLose)
-            .number("repairing", o -> o.serves() ? health.redundancy(o.state()).repairing() : 0)
+            .number("may_lose", Coverage::mayLose)
+            .number(
+                "repairing",
+                o -> o.outlook().serves() ? health.redundancy(o.state()).repairing() : 0)
             .number("copies", o -> o.state().cluster().copies())
-            .number("missing_copies", o -> health.missingCopies(o.state()))
-            .flag("settled", health::isSettled)
-            .text("held_back_by", health::heldBackBy)
-            .text("alarms", health::alarms),
+            .number("missing_copies", o -> o.census().missingCopies())
+            .flag("settled", Coverage::isSettled)
+            .text("held_back_by", o -> health.heldBackBy(o.outlook()))
+            .text("alarms", o -> health.alarms(o.outlook())),
         new Listing<>("tables", SysTables::tables)
             .text("name", t -> t.table.name())
             .text(

@@ -45,13 +45,15 @@ public final class StampKeeper {
   /** The pages below it have been looked at since this process became a voter. */
   private long checked;
 
+  private volatile boolean stocked;
+
   private StampKeeper(Host host, Ledger ledger) {
     this.host = host;
     this.ledger = ledger;
     this.loop = host.loop("stamps");
   }
 
-  public static void start(Host host, Ledger ledger) {
+  public static StampKeeper start(Host host, Ledger ledger) {
     StampKeeper keeper = new StampKeeper(host, ledger);
     Loop loop = keeper.loop;
     AgreedTime.serve(host);
@@ -60,7 +62,13 @@ public final class StampKeeper {
     host.network()
         .serve(Fetch.class, Runnable::run, (_, ask) -> loop.submit(() -> keeper.give(ask)));
     loop.after(PAUSE_MILLIS, keeper::shelve);
-    loop.after(PAUSE_MILLIS, keeper::check);
+    loop.execute(keeper::check);
+    return keeper;
+  }
+
+  /** False on a voter that has yet to look for each page. Safe from any thread. */
+  public boolean hasItsPages() {
+    return stocked;
   }
 
   /** Asks the voters in turn, and then the oldest members, who are the likeliest to have voted. */
@@ -140,6 +148,7 @@ public final class StampKeeper {
     long pages = state.timeline().pages();
     if (pages == 0 || !state.cluster().voters().contains(ledger.self())) {
       checked = 0;
+      stocked = pages == 0;
       loop.after(PAUSE_MILLIS, this::check);
       return;
     }
@@ -150,6 +159,7 @@ public final class StampKeeper {
       checked++;
     }
     boolean first = checked < pages;
+    stocked |= !first;
     long number = first ? checked++ : nextChecked++ % pages;
     CompletableFuture<Boolean> sound =
         read(cluster, number) != null

@@ -97,12 +97,21 @@ final class ArchiveWatch {
     return lacking.contains(new LotId(lot));
   }
 
-  void noteLacking(Holding lot, boolean lacked) {
-    if (lacked) {
-      lacking.add(new LotId(lot));
-    } else if (lacking.remove(new LotId(lot))) {
+  void noteLacking(Holding lot) {
+    lacking.add(new LotId(lot));
+  }
+
+  /** A lot that has grown meanwhile stays lacking, since the fetch did not see its new segments. */
+  void noteFetched(Holding lot) {
+    Holding now = lot.in(ledger.state());
+    if (now != null && now.checksum() == lot.checksum() && lacking.remove(new LotId(lot))) {
       knownDamaged = Set.of();
     }
+  }
+
+  /** Whether some lot may be lacking that {@link #lackedLots} does not name yet. */
+  boolean isChecking() {
+    return checking || !unchecked.isEmpty();
   }
 
   List<Holding> lackedLots(LedgerState state) {

@@ -73,7 +73,7 @@ final class Mender {
                   store.shelf().hasSound(FileId.of(one), 0)
                       ? completedFuture(true)
                       : fetch(one, throttle))
-          .thenRunAsync(() -> archives.noteLacking(holding, false), loop);
+          .thenRunAsync(() -> archives.noteFetched(holding), loop);
     }
     int self = ledger.self();
     List<Integer> sources = new ArrayList<>(holding.holders());
@@ -157,7 +157,7 @@ final class Mender {
         .thenApplyAsync(
             sound -> {
               if (!sound) {
-                archives.noteLacking(holding, true);
+                archives.noteLacking(holding);
               }
               return sound;
             },

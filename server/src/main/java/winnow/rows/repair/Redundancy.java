@@ -3,6 +3,7 @@ package winnow.rows.repair;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Extent;
@@ -32,6 +33,11 @@ public record Redundancy(
     int repairing,
     int tolerance) {
   public static Redundancy of(LedgerState state) {
+    return of(state, state.cluster()::isUp);
+  }
+
+  /** The same if only these members are taken to be up. */
+  public static Redundancy of(LedgerState state, IntPredicate isUp) {
     Cluster cluster = state.cluster();
     Map<List<Integer>, Integer> extentsBySet = new HashMap<>();
     state
@@ -65,7 +71,7 @@ public record Redundancy(
     for (var set : extentsBySet.entrySet()) {
       List<Integer> holders = set.getKey();
       int count = set.getValue();
-      long up = holders.stream().filter(cluster::isUp).count();
+      long up = holders.stream().filter(isUp::test).count();
       int existing = (int) holders.stream().filter(id -> exists(cluster.member(id))).count();
       extents += count;
       underReplicated += up < copies ? count : 0;

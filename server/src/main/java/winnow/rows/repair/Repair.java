@@ -2,6 +2,7 @@ package winnow.rows.repair;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -77,6 +78,7 @@ public final class Repair {
   private final Set<Long> underWay = new HashSet<>();
   private final Set<Long> lackedAtStart = new HashSet<>();
   private volatile int lacking;
+  private volatile @Nullable Integer shortfall;
   private int busySlots;
 
   /**
@@ -84,7 +86,6 @@ public final class Repair {
    */
   private int urgentSlots;
 
-  private boolean surveyed;
   private Set<Holding> wanted = Set.of();
   private HolderPlacement placement;
   private RepairPlanner planner;
@@ -123,6 +124,14 @@ public final class Repair {
   /** How many of the copies that this node should hold are missing or damaged. */
   public int lacking() {
     return lacking;
+  }
+
+  /**
+   * As {@link #lacking}, but it falls only once the archived files are checked too, since a lacked
+   * segment may just have joined them. Null until they first are.
+   */
+  public @Nullable Integer shortfall() {
+    return shortfall;
   }
 
   /**
@@ -230,10 +239,14 @@ public final class Repair {
     lacking = lacked.size();
     Set<Long> extents = new HashSet<>();
     lacked.forEach(holding -> extents.add(holding.extent()));
-    if (!surveyed && lackedAtStart.addAll(extents)) {
+    // Lots are found later than segments, once their volumes have been read.
+    Integer before = shortfall;
+    if (before == null && lackedAtStart.addAll(Sets.difference(extents, setbacks.keySet()))) {
       LOG.warn("This node lacks {} extents that it should hold, and will fetch them", lacking);
     }
-    surveyed = true;
+    if (!archives.isChecking() || (before != null && lacking > before)) {
+      shortfall = lacking;
+    }
     lackedAtStart.retainAll(extents);
     store.health().setRestoring(!lackedAtStart.isEmpty());
   }

@@ -48,7 +48,10 @@ final class ClusterCommand {
     List<String> assignments =
         settings == null ? List.of() : settings.entrySet().stream().map(Object::toString).toList();
     LocalCluster cluster = LocalCluster.plan(folder, nodes, port, memory, assignments);
-    cluster.up(tolerance);
+    if (!cluster.up(tolerance)) {
+      System.out.println(
+          "Copies are still missing. winnow status says how many nodes may be lost.");
+    }
     System.out.println(nodes + " nodes serve. Connect with: psql " + cluster.url(0));
   }
 

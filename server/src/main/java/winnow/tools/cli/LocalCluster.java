@@ -114,7 +114,8 @@ final class LocalCluster {
     return "postgresql://winnow@" + address(node) + "/winnow";
   }
 
-  void up(@Nullable Integer tolerance) throws IOException {
+  /** Returns false if the nodes serve, but copies are still missing. */
+  boolean up(@Nullable Integer tolerance) throws IOException {
     if (isFounded() && tolerance != null) {
       throw refusal("the cluster exists already", "Run ALTER CLUSTER SET TOLERATE n instead.");
     }
@@ -137,9 +138,12 @@ final class LocalCluster {
         }
       }
       int asked = serving;
-      if (asked < 0 || !poll(() -> isSettled(asked), UP_PATIENCE)) {
+      boolean settled = asked >= 0 && poll(() -> coverage(asked, "settled"), UP_PATIENCE);
+      // Copying takes as long as there are rows, and must not be cut short.
+      if (!settled && (asked < 0 || !coverage(asked, "missing_copies > 0 AND held_back_by = ''"))) {
         throw node(Math.max(0, asked)).failure("does not see the cluster settle");
       }
+      return settled;
     } catch (IOException | RuntimeException failure) {
       launched.values().forEach(Process::destroyForcibly);
       throw failure;
@@ -259,10 +263,10 @@ final class LocalCluster {
     }
   }
 
-  private boolean isSettled(int position) {
+  private boolean coverage(int position, String condition) {
     try (Connection connection = new Endpoint(url(position)).connect();
         Statement statement = connection.createStatement();
-        ResultSet coverage = statement.executeQuery("SELECT settled FROM sys.coverage")) {
+        ResultSet coverage = statement.executeQuery("SELECT " + condition + " FROM sys.coverage")) {
       return coverage.next() && coverage.getBoolean(1);
     } catch (SQLException _) {
       return false;

@@ -41,7 +41,7 @@ final class StatusCommand implements Callable<Integer> {
             "Copies     %d wanted, for F = %d; nodes that may be lost now: %d%n",
             c.getLong("copies"), c.getLong("tolerance"), c.getLong("may_lose"));
         out.printf(
-            "Repairs    %,d copies missing, %,d extents moving; voters and key shards are %s%n",
+            "Repairs    %,d copies missing, %,d extents moving; copies, voters and key shards are %s%n",
             c.getLong("missing_copies"),
             c.getLong("repairing"),
             c.getBoolean("settled") ? "in place" : "not in place");

@@ -1,19 +1,28 @@
 package winnow.verdict.shard;
 
 import io.micrometer.core.instrument.Gauge;
+import java.util.concurrent.CompletableFuture;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
+import winnow.base.row.BytesColumn;
 import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Routes;
 import winnow.rows.store.Store;
 import winnow.verdict.round.Reports;
 
 /** One node's part in giving every row its verdict. */
-public final class Judging {
-  private Judging() {}
+public final class Judging implements KeyLookup {
+  private final Shards shards;
+  private final Lookups lookups;
+
+  private Judging(Shards shards, Lookups lookups) {
+    this.shards = shards;
+    this.lookups = lookups;
+  }
 
   /** Starts the shuffle, this node's key shards and, whenever it leads, their placement. */
-  public static KeyLookup start(Host host, Ledger ledger, Store store, Reports reports) {
+  public static Judging start(Host host, Ledger ledger, Store store, Reports reports) {
     ShardContext context =
         new ShardContext(
             host, ledger, new Routes(host, ledger), reports, Tuning.of(host), host.loop("judge"));
@@ -29,6 +38,17 @@ public final class Judging {
     new KeySupply(context, reader, shards).start();
     new Placer(context, host.loop("judge-placer")).start();
     Gauge.builder("winnow.judge.keys", shards::keys).register(host.meters());
-    return lookups;
+    return new Judging(shards, lookups);
+  }
+
+  /** How many of this node's copies have not reached the watermark since they were opened. */
+  public CompletableFuture<Integer> lackedRanges() {
+    return shards.lackedRanges();
+  }
+
+  @Override
+  public CompletableFuture<Winners> find(
+      LedgerState state, long watermark, long table, BytesColumn keys) {
+    return lookups.find(state, watermark, table, keys);
   }
 }

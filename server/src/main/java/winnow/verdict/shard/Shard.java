@@ -88,6 +88,7 @@ final class Shard {
   /** Every round before this number is answered, being judged, or covered and in the index. */
   private long next;
 
+  private boolean filled;
   private boolean fetching;
   private long fetchAfterMillis = Long.MIN_VALUE;
   private long caughtUpUntilMillis = Long.MIN_VALUE;
@@ -140,6 +141,11 @@ final class Shard {
         && (next >= state.watermark() || context.now() < caughtUpUntilMillis);
   }
 
+  /** Whether it serves, and has caught up at some time since its index was opened. */
+  boolean isFilled() {
+    return role == Role.SERVING && filled && keeper.index() == current;
+  }
+
   /** Starts again from nothing, unless it has since it gave the answer. */
   void outvoted(LedgerState state, long round) {
     if (round >= emptiedAtRound) {
@@ -156,6 +162,7 @@ final class Shard {
     if (index != current) {
       current = index;
       next = 0;
+      filled = false;
       caughtUpUntilMillis = Long.MIN_VALUE;
     }
     if (index == null || role == Role.LINGERING) {
@@ -163,6 +170,7 @@ final class Shard {
     }
     // An uncovered round is answered even if the index has it: the first answer may have been lost.
     next = Math.max(next, Math.min(index.judged(), state.watermark()));
+    filled |= isCaughtUp(state);
     if (!keeper.isWorking() && !fetching) {
       advance(state, index);
     }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Network;
 import winnow.cluster.ledger.KeyMap;
@@ -88,6 +89,21 @@ final class Shards {
       keys += index == null ? 0 : index.keys();
     }
     return keys;
+  }
+
+  /** See {@link Judging#lackedRanges}. Safe from any thread. */
+  CompletableFuture<Integer> lackedRanges() {
+    return context
+        .loop()
+        .submit(
+            () -> {
+              SortedSet<HashRange> lacked = new TreeSet<>();
+              addCopies(context.ledger().state().keyMap(), lacked);
+              shards.stream()
+                  .filter(Shard::isFilled)
+                  .forEach(shard -> lacked.remove(shard.name.range()));
+              return lacked.size();
+            });
   }
 
   /** See {@link SliceInbox#overdueMillis}. */

@@ -1,0 +1,138 @@
+package winnow.node;
+
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import winnow.base.host.Host;
+import winnow.base.host.Request;
+import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.KeyMap;
+import winnow.cluster.ledger.LedgerState;
+import winnow.rows.repair.Redundancy;
+import winnow.verdict.shard.RangePlacement;
+
+/**
+ * The copies and votes that exist. The ledger says only who should have them, so each such member
+ * is asked. One that does not answer counts as having none.
+ */
+public final class Census {
+  /**
+   * What one node has of what the ledger expects of it.
+   *
+   * @param canVote whether, if it is a voter, it is current and has the old stamps
+   * @param lackedExtents null while it has yet to compare its files with the ledger
+   * @param lackedRanges its copies of key ranges that have yet to reach the watermark
+   */
+  record Stock(boolean canVote, @Nullable Integer lackedExtents, int lackedRanges) {}
+
+  record Ask() implements Request<Stock> {}
+
+  private static final long ASK_MILLIS = 1000;
+
+  private final LedgerState state;
+  private final Map<Integer, Stock> stocks;
+  private final int rangeCopies;
+
+  private Census(LedgerState state, Map<Integer, Stock> stocks, int rangeCopies) {
+    this.state = state;
+    this.stocks = stocks;
+    this.rangeCopies = rangeCopies;
+  }
+
+  static void serve(Host host, Supplier<CompletableFuture<Stock>> stock) {
+    host.network().serve(Ask.class, Runnable::run, (_, _) -> stock.get());
+  }
+
+  /** Asks those who are up in this state. It does not fail. */
+  public static CompletableFuture<Census> take(Host host, LedgerState state) {
+    Map<Integer, CompletableFuture<Stock>> calls = new TreeMap<>();
+    for (int member : keepers(state)) {
+      if (state.cluster().isUp(member)) {
+        calls.put(
+            member, host.network().call(member, new Ask(), host.patience().millis(ASK_MILLIS)));
+      }
+    }
+    return CompletableFuture.allOf(calls.values().toArray(CompletableFuture[]::new))
+        .handle(
+            (_, _) -> {
+              Map<Integer, Stock> stocks = new TreeMap<>();
+              calls.values().removeIf(CompletableFuture::isCompletedExceptionally);
+              calls.forEach((member, answer) -> stocks.put(member, answer.resultNow()));
+              return new Census(
+                  state, stocks, RangePlacement.copies(state.cluster(), host.settings()));
+            });
+  }
+
+  private static Set<Integer> keepers(LedgerState state) {
+    Set<Integer> keepers = new TreeSet<>(state.cluster().voters());
+    state.extents().holderSets().forEach(set -> keepers.addAll(set.holders()));
+    state.extents().unfrozen().values().forEach(log -> keepers.addAll(log.holders()));
+    state.keyMap().ranges().forEach(range -> keepers.addAll(range.copies()));
+    return keepers;
+  }
+
+  /**
+   * How many more nodes could be destroyed without losing a row or the ledger. A node that lacks
+   * any of its extents counts as a holder of none.
+   */
+  public int mayLose() {
+    Cluster cluster = state.cluster();
+    int voters = cluster.voters().size();
+    int ready = readyVoters();
+    int votes = Math.min(cluster.tolerance() - (voters - ready), ready - (voters / 2 + 1));
+    Redundancy whole = Redundancy.of(state, id -> Integer.valueOf(0).equals(lackedExtents(id)));
+    return Math.clamp(votes, 0, whole.tolerance());
+  }
+
+  /** Copies of extents and key ranges that should be on nodes that are up, and are not. */
+  public long missingCopies() {
+    long missing =
+        Redundancy.of(state, id -> lackedExtents(id) != null).missingCopies()
+            + missingRanges(state, rangeCopies, stocks::containsKey);
+    for (Stock stock : stocks.values()) {
+      missing += Objects.requireNonNullElse(stock.lackedExtents, 0) + stock.lackedRanges;
+    }
+    return missing;
+  }
+
+  /** Copies of key ranges that no such node is meant to have. */
+  static long missingRanges(LedgerState state, int wanted, IntPredicate counts) {
+    long missing = 0;
+    for (KeyMap.Range range : state.keyMap().ranges()) {
+      missing += Math.max(0, wanted - range.copies().stream().filter(counts::test).count());
+    }
+    return missing;
+  }
+
+  /** Whether F nodes may fail, and voters and key shards are where they belong. */
+  public boolean isSettled() {
+    Cluster cluster = state.cluster();
+    return cluster.hasItsVoters()
+        && readyVoters() == cluster.voters().size()
+        && mayLose() == cluster.tolerance()
+        && state.keyMap().ranges().stream()
+            .flatMap(range -> range.copies().stream())
+            .map(stocks::get)
+            .allMatch(stock -> stock != null && stock.lackedRanges == 0)
+        && RangePlacement.isSettled(state, rangeCopies);
+  }
+
+  private int readyVoters() {
+    return (int)
+        state.cluster().voters().stream()
+            .map(stocks::get)
+            .filter(stock -> stock != null && stock.canVote)
+            .count();
+  }
+
+  private @Nullable Integer lackedExtents(int member) {
+    Stock stock = stocks.get(member);
+    return stock == null ? null : stock.lackedExtents;
+  }
+}
