@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.HttpURLConnection;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -104,10 +106,13 @@ class BackupTest {
       assertThatThrownBy(() -> rows(db, REPORT)).hasMessageContaining("being restored");
       assertThatThrownBy(() -> execute(db, "DROP TABLE every"))
           .hasMessageContaining("being restored");
+      assertThatThrownBy(() -> rows(db, "TABLE remade")).hasMessageContaining("being restored");
+      assertThat(readiness(db)).isEqualTo(503);
       fresh.kill(2);
 
       assertThat(run(fresh, "restore", backup)).contains("trades: 300,001 winners");
       assertThat(run(fresh, "restore", backup)).contains("restored here already");
+      assertThat(readiness(db)).isEqualTo(200);
       for (String query :
           List.of(DIGEST, EVERY_ROW.formatted("every"), "SELECT _seq, * FROM remade")) {
         assertThat(rows(db, query)).isEqualTo(rows(old, query));
@@ -250,6 +255,12 @@ class BackupTest {
   private static Connection connect(ProcessCluster cluster, String role) throws SQLException {
     String host = cluster.endpoints().hosts().getFirst();
     return DriverManager.getConnection("jdbc:postgresql://" + host + "/winnow?user=" + role);
+  }
+
+  private static int readiness(Connection db) throws SQLException, IOException {
+    String address = rows(db, "SELECT http FROM sys.nodes WHERE self").getFirst();
+    URI ready = URI.create("http://" + address + "/ready");
+    return ((HttpURLConnection) ready.toURL().openConnection()).getResponseCode();
   }
 
   private static String mode(Path file) throws IOException {

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Restoration;
 import winnow.door.session.Backend;
 import winnow.door.session.Notice;
 import winnow.door.session.Session;
@@ -175,6 +176,7 @@ public final class HttpServer implements Door.Protocol {
           SqlState.UNAVAILABLE,
           hasMajority ? "the watermark is behind" : "this node cannot reach a majority");
     }
+    Restoration.requireNone(node.ledger().state().catalog());
     text(exchange, TEXT, "ready\n");
   }
 

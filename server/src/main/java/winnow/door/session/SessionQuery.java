@@ -103,8 +103,8 @@ public final class SessionQuery {
     }
     if (point != null) {
       refuseOwnRows();
-      new SameNames(point).require(plan);
       Restoration.requireReadable(state.catalog(), watermark);
+      new SameNames(point).require(plan);
     }
     Variables variables = session.variables();
     return node.engine()
