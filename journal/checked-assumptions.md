@@ -8,7 +8,7 @@ see. No way was found to lose a numbered row or to misjudge a key. What was wron
 | Assumed | Checked against | Result |
 |---|---|---|
 | Ratis calls the state machine's `flush` before each sync of its log, so a new file's name can be synced there | `SegmentedRaftLogWorker.flushIfNecessary`, 3.3.0 | True of ordinary flushes, which are synchronous by default |
-| Ratis counts an entry as flushed only after a successful sync | `FinalizeLogSegment.execute` | **Not when it rolls a file.** It closes the stream through `IOUtils.cleanup`, which throws nothing, and advances the flush index. See "Left as it is". |
+| Ratis counts an entry as flushed only after a successful sync | `FinalizeLogSegment.execute` | True. A roll closes the stream through `IOUtils.cleanup`, which throws nothing, but the entries were synced before: see bug-torn-or-damaged-log.md. |
 | Ratis renames log files without syncing the folder | the same class | True, and `LogMachine.flush` makes up for it at the next flush |
 | A failed log write reaches `notifyLogFailed` | `WriteLog.failed`, `FinalizeLogSegment.failed` | True |
 | Kafka's consumer misses no message | `FetchCollector`, 4.4.0 | **False** with any reset policy: it logs at INFO and jumps. The policy is now `none`. |
@@ -58,8 +58,6 @@ Unpaced feeds lose between nothing and 18%, since they wait for their acknowledg
   command that numbers several extents or none. A failure in between is `40003`.
 - Replacing a table under its own name drops the old one before the new rows are stored. Mending that needs a rename.
 - In the extended protocol, CommandComplete comes before the commit at Sync. Drivers wait for ReadyForQuery.
-- A voter whose fsync fails just as Ratis rolls a file goes on as if it had worked. If the bytes are then lost, its next start
-  finds the file short, and it counts as one of the F damaged voters.
 - `winnow.as_of` on a table that was dropped and made again reads the new table, which was empty then.
 
 ## The second check, after 0.2.0

@@ -11,6 +11,7 @@ import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -29,6 +30,9 @@ final class LogMachine extends BaseStateMachine {
   private static final CompletableFuture<Message> DONE =
       CompletableFuture.completedFuture(Message.EMPTY);
 
+  /** With fewer voters, no other log makes up for a damaged one. */
+  private static final int REDUNDANT_VOTERS = 3;
+
   private final RaftFolder folder;
   private final Snapshots snapshots;
   private final Voter.Sink sink;
@@ -39,6 +43,8 @@ final class LogMachine extends BaseStateMachine {
   private volatile @Nullable Throwable failure;
 
   // Used by the thread that applies entries.
+  private CommitMark mark;
+  private boolean unmarked;
   private byte[] configuration = new byte[0];
   private long reportedSnapshot = RaftLog.INVALID_LOG_INDEX;
   private CompletableFuture<?> writing = DONE;
@@ -51,6 +57,7 @@ final class LogMachine extends BaseStateMachine {
     this.snapshots = new Snapshots(folder);
     this.sink = sink;
     this.chores = chores;
+    this.mark = CommitMark.read(folder.disk());
   }
 
   Snapshots snapshots() {
@@ -129,6 +136,9 @@ final class LogMachine extends BaseStateMachine {
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
+    if (!markCommitted(entry.getIndex())) {
+      return DONE;
+    }
     byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
     sink.commit(new LedgerEntry(entry.getTerm(), entry.getIndex(), bytes));
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
@@ -137,6 +147,9 @@ final class LogMachine extends BaseStateMachine {
 
   @Override
   public void notifyTermIndexUpdated(long term, long index) {
+    if (!markCommitted(index)) {
+      return;
+    }
     try {
       LogEntryProto entry = getServer().join().getDivision(getGroupId()).getRaftLog().get(index);
       if (entry != null && entry.hasConfigurationEntry()) {
@@ -147,6 +160,29 @@ final class LogMachine extends BaseStateMachine {
     }
     sink.commit(new LedgerEntry(term, index, new byte[0]));
     super.notifyTermIndexUpdated(term, index);
+  }
+
+  /**
+   * Returns whether the entry may be applied. One mark serves all that were committed together.
+   * After a failure none is applied, until Ratis has been restarted.
+   */
+  private boolean markCommitted(long index) {
+    if (!unmarked && index > mark.index()) {
+      try {
+        RaftServer.Division division = getServer().join().getDivision(getGroupId());
+        RaftConfiguration voters = division.getRaftConf();
+        boolean exact =
+            voters.getCurrentPeers().size() < REDUNDANT_VOTERS
+                || !voters.getPreviousPeers().isEmpty();
+        CommitMark next = new CommitMark(division.getRaftLog().getLastCommittedIndex(), exact);
+        next.replace(folder.disk(), mark);
+        mark = next;
+      } catch (IOException | UncheckedIOException failed) {
+        unmarked = true;
+        fail(failed);
+      }
+    }
+    return !unmarked;
   }
 
   /**

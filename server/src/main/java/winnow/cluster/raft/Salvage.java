@@ -34,6 +34,7 @@ final class Salvage {
 
   private final RaftFolder folder;
   private final Disk disk;
+  private final CommitMark mark;
   private final List<Runnable> repairs = new ArrayList<>();
   private final List<String> losses = new ArrayList<>();
   private long term;
@@ -44,6 +45,7 @@ final class Salvage {
   private Salvage(RaftFolder folder) {
     this.folder = folder;
     this.disk = folder.disk();
+    this.mark = CommitMark.read(disk);
   }
 
   static Salvage read(RaftFolder folder) {
@@ -103,6 +105,10 @@ final class Salvage {
       }
       delete(Snapshots.file(snapshot));
     }
+    if (end.index() < mark.index()) {
+      losses.add("committed entries up to " + mark.index());
+      delete(CommitMark.FILE);
+    }
   }
 
   /** Finds the newest whole snapshot, and returns the damaged ones after it. */
@@ -152,7 +158,7 @@ final class Salvage {
     long reached = Math.max(last, snapshotEnd.index());
     boolean whole =
         segment.isOpen()
-            ? !scan.holed() && (next == null || next.first() == reached + 1)
+            ? (mark.exact() || !scan.holed()) && (next == null || next.first() == reached + 1)
             : last == segment.last();
     if (!whole) {
       losses.add("the entries after " + reached);

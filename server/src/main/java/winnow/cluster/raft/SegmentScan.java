@@ -19,11 +19,13 @@ import org.jspecify.annotations.Nullable;
  * protobuf, and a CRC32C of both (4 bytes).
  *
  * @param validBytes where the whole entries end
- * @param holed whether a whole entry lies beyond that, which a torn last write does not explain
+ * @param holed whether a whole entry lies beyond that, and a torn last write does not explain the
+ *     gap
  */
 record SegmentScan(List<LogEntryProto> entries, int validBytes, boolean holed) {
   private record Framed(LogEntryProto entry, int end) {}
 
+  private static final int SECTOR_BYTES = 512;
   private static final byte[] HEADER = "RaftLog1".getBytes(StandardCharsets.US_ASCII);
 
   static SegmentScan of(byte[] file, long firstIndex, long lastIndex) {
@@ -41,11 +43,27 @@ record SegmentScan(List<LogEntryProto> entries, int validBytes, boolean holed) {
         at = next.end();
       }
     }
-    boolean holed = false;
-    for (int later = at; later < file.length && !holed; later++) {
-      holed = read(file, later) != null;
+    int later = at;
+    while (later < file.length && read(file, later) == null) {
+      later++;
     }
-    return new SegmentScan(entries, at, holed);
+    return new SegmentScan(
+        entries, at, later < file.length && !hasUnwrittenSector(file, at, later));
+  }
+
+  /** The sectors of one write reach the disk in any order, and one that has not keeps its zeros. */
+  private static boolean hasUnwrittenSector(byte[] file, int from, int to) {
+    boolean zeros = true;
+    for (int at = from; at < to; at++) {
+      zeros &= file[at] == 0;
+      if ((at + 1) % SECTOR_BYTES == 0) {
+        if (zeros) {
+          return true;
+        }
+        zeros = true;
+      }
+    }
+    return false;
   }
 
   private static @Nullable Framed read(byte[] file, int at) {

@@ -66,6 +66,35 @@ class SalvageTest {
   }
 
   @Test
+  void aSectorThatNeverReachedTheDiskIsDamageOnlyIfItsEntriesWereCommitted() throws IOException {
+    int synced = (int) Files.size(log("synced", 0, 9));
+    Path file = log("log_inprogress_0", 0, 99);
+    byte[] whole = Files.readAllBytes(file);
+    for (int sector = synced / 512 * 512; sector + 512 < whole.length; sector += 512) {
+      byte[] torn = whole.clone();
+      Arrays.fill(torn, Math.max(synced, sector), sector + 512, (byte) 0);
+      Files.write(file, torn);
+      assertThat(trustWith(CommitMark.NONE)).isEqualTo(Trust.UNCHECKED);
+      assertThat(trustWith(new CommitMark(9, false))).isEqualTo(Trust.UNCHECKED);
+      assertThat(trustWith(new CommitMark(99, false))).isEqualTo(Trust.INCOMPLETE);
+    }
+  }
+
+  @Test
+  void garbageAfterAnExactMarkIsATornWrite() throws IOException {
+    Damage.flipMiddle(log("log_inprogress_0", 0, 99));
+
+    assertThat(trustWith(new CommitMark(9, true))).isEqualTo(Trust.UNCHECKED);
+    assertThat(trustWith(new CommitMark(9, false))).isEqualTo(Trust.INCOMPLETE);
+    assertThat(trustWith(new CommitMark(99, true))).isEqualTo(Trust.INCOMPLETE);
+  }
+
+  private Trust trustWith(CommitMark mark) {
+    mark.replace(folder.disk(), CommitMark.NONE);
+    return Salvage.read(folder).standing().trust();
+  }
+
+  @Test
   void nothingAfterDamageIsKeptAndTheDamageIsRemembered() throws IOException {
     Damage.flipMiddle(log("log_0-4", 0, 4));
     log("log_inprogress_5", 5, 9);

@@ -1,0 +1,37 @@
+package winnow.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.cluster.raft.TestCluster.retry;
+import static winnow.cluster.raft.TestCluster.write;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.base.host.LocalDisk;
+
+/** The end of a sole voter's log, on a real Ratis server. */
+class LastEntryTest {
+  @TempDir Path folder;
+
+  @Test
+  void aFlippedBitInTheLastCommittedEntryIsNotTakenForATornWrite() throws IOException {
+    try (TestCluster cluster = new TestCluster(folder, 1)) {
+      TestNode node = cluster.node(0);
+      write(node, 10);
+      long last = retry(node.ledger()::read).index();
+      node.stop();
+      RaftFolder files = new RaftFolder(new LocalDisk(node.folder), node.folder);
+      assertThat(CommitMark.read(files.disk())).isEqualTo(new CommitMark(last, true));
+      assertThat(Salvage.read(files).standing().trust()).isEqualTo(Standing.Trust.UNCHECKED);
+
+      Path log = node.files("log_inprogress").getLast();
+      Damage.flip(log, (int) Files.size(log) - 10);
+
+      Standing found = Salvage.read(files).standing();
+      assertThat(found.end().index()).isEqualTo(last - 1);
+      assertThat(found.trust()).isEqualTo(Standing.Trust.INCOMPLETE);
+    }
+  }
+}
