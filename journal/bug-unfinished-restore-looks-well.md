@@ -7,7 +7,7 @@ of a table whose name had been used before got `40001`, and not the `57P03` that
 
 **Cause.** No health check looked at the restore. A read checked its tables' names first.
 
-**Fix.** `/ready` gives 503 until the restore has ended, and a read checks for a restore first.
+**Fix.** There is an alarm, and `/ready` gives 503, until the restore has ended, and a read checks for a restore first.
 
 **Test.** `BackupTest.anInterruptedRestoreGoesOnAndKeepsEveryNumberWatermarkAndRole`.
 

@@ -13,6 +13,7 @@ import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Restoration;
 import winnow.node.Lookout.Outlook;
 import winnow.rows.repair.Redundancy;
 import winnow.verdict.round.Lag;
@@ -138,6 +139,10 @@ final class Health {
 
   private List<String> listAlarms(LedgerState state) {
     List<String> alarms = new ArrayList<>();
+    if (Restoration.running(state.catalog()) != null) {
+      alarms.add(
+          "a backup is being restored, and tables are refused until winnow restore has ended");
+    }
     for (Table table : state.catalog().tables().values()) {
       Long seq = state.order().doubted().get(table.id());
       if (seq != null) {

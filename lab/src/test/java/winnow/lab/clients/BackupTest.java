@@ -108,6 +108,7 @@ class BackupTest {
           .hasMessageContaining("being restored");
       assertThatThrownBy(() -> rows(db, "TABLE remade")).hasMessageContaining("being restored");
       assertThat(readiness(db)).isEqualTo(503);
+      assertThat(run(fresh, "status")).contains("a backup is being restored");
       fresh.kill(2);
 
       assertThat(run(fresh, "restore", backup)).contains("trades: 300,001 winners");

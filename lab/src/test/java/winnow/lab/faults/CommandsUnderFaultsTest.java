@@ -108,6 +108,22 @@ class CommandsUnderFaultsTest {
     }
   }
 
+  @Test
+  void workThatSpillsGoesToTheNodesThatHaveRoom() throws Exception {
+    rig.shim.set(0, Switch.DISK_FULL, 1);
+    try (Connection db = rig.cluster().connect(1)) {
+      execute(db, "CREATE VIEW w AS SELECT 1 AS one");
+      awaitWritableNodes(2);
+      String shuffled = "SELECT count(*) FROM (SELECT DISTINCT k || md5(k) FROM t) d";
+      assertThat(number(db, shuffled)).isEqualTo(600_000);
+      Path file = dir.resolve("sorted.csv");
+      assertThat(run(rig.cluster(), "export", "TABLE t ORDER BY k", file, "--url=" + firstNode))
+          .startsWith("600,000 rows");
+    } finally {
+      rig.shim.set(0, Switch.DISK_FULL, 0);
+    }
+  }
+
   private static void awaitWritableNodes(int count) throws SQLException {
     try (Connection db = rig.cluster().connect(1)) {
       while (number(db, "SELECT count(*) FROM sys.nodes WHERE up AND writable") != count) {
