@@ -24,4 +24,4 @@ even if its own query could have ended. A query whose every node fails to spill 
 
 **Still open.** With 15 MB for all of a node's queries, one part alone still ran out of memory in one of two runs (`a page of rows needs
 4 MB`). The cause was not traced. With so little, the tests of the full disk failed for memory whether or not the disk was spared, so
-they now give queries 48 MB, which the table still exceeds. No test now shows that a task is done again alone.
+they now give queries 48 MB, which the table still exceeds. `BackupCrewTest` shows that a task is done again alone.
