@@ -18,6 +18,9 @@ being taken for whole after a fetch, although it had grown meanwhile; that was r
 **Tests.** `CensusTest` compares the answers with the simulated disks during restores, replacements and growth, and destroys as many
 nodes as allowed at a random moment.
 
+**A bug that the fix caused.** `cluster up` then waited five minutes for a cluster that had lost every copy of a segment, as
+`WholeClusterTest` showed. It now ends when the count of missing copies stands still, and says that they are missing.
+
 **Cost.** A query of `sys.coverage` makes one small call to each voter and holder, and waits a second for one that is silent.
 `settled` comes later, and so does the end of `cluster up --nodes`. The metric `winnow_copies_missing` still counts by the ledger,
 since every node would otherwise ask every other; `winnow_repair_lacking` has the rest.

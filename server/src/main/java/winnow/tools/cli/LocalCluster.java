@@ -43,6 +43,7 @@ final class LocalCluster {
   private static final Duration POLL = Duration.ofMillis(50);
   private static final Duration ASKING_PAUSE = Duration.ofSeconds(3);
   private static final Duration UP_PATIENCE = Duration.ofMinutes(5);
+  private static final Duration STANDSTILL = Duration.ofSeconds(5);
   private static final Duration START_PATIENCE = Duration.ofSeconds(30);
 
   private final Path folder;
@@ -138,9 +139,9 @@ final class LocalCluster {
         }
       }
       int asked = serving;
-      boolean settled = asked >= 0 && poll(() -> coverage(asked, "settled"), UP_PATIENCE);
+      boolean settled = asked >= 0 && awaitSettled(asked);
       // Copying takes as long as there are rows, and must not be cut short.
-      if (!settled && (asked < 0 || !coverage(asked, "missing_copies > 0 AND held_back_by = ''"))) {
+      if (!settled && (asked < 0 || !coverage(asked, "missing_copies > 0"))) {
         throw node(Math.max(0, asked)).failure("does not see the cluster settle");
       }
       return settled;
@@ -263,13 +264,36 @@ final class LocalCluster {
     }
   }
 
+  /**
+   * Copies that no holder can give stay missing, so the wait ends once their count stands still.
+   */
+  private boolean awaitSettled(int position) {
+    long deadline = System.nanoTime() + UP_PATIENCE.toNanos();
+    long before = 0;
+    while (!poll(() -> coverage(position, "settled"), STANDSTILL)) {
+      long missing =
+          number(position, "CASE WHEN numbered > 0 AND repairing = 0 THEN missing_copies END");
+      if ((missing > 0 && missing == before) || System.nanoTime() > deadline) {
+        return false;
+      }
+      before = missing;
+    }
+    return true;
+  }
+
   private boolean coverage(int position, String condition) {
+    return number(position, "CASE WHEN " + condition + " THEN 1 END") > 0;
+  }
+
+  /** Of {@code sys.coverage}. Zero for NULL, and if the node does not answer. */
+  private long number(int position, String expression) {
     try (Connection connection = new Endpoint(url(position)).connect();
         Statement statement = connection.createStatement();
-        ResultSet coverage = statement.executeQuery("SELECT " + condition + " FROM sys.coverage")) {
-      return coverage.next() && coverage.getBoolean(1);
+        ResultSet coverage =
+            statement.executeQuery("SELECT " + expression + " FROM sys.coverage")) {
+      return coverage.next() ? coverage.getLong(1) : 0;
     } catch (SQLException _) {
-      return false;
+      return 0;
     }
   }
 
