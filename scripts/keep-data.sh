@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
-# Writes a small cluster's folders to lab/src/test/released/VERSION.tar.gz, which ReleasedDataTest
-# opens in every later version. Run it once for each release that changes a stored format.
+# Writes a small cluster's folders to lab/src/test/released/VERSION.tar.gz, and its backup to
+# released-backups beside that. ReleasedDataTest opens them in every later version. Run it once for
+# each release that changes a stored format.
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 version=${1:?usage: scripts/keep-data.sh VERSION}
@@ -53,7 +54,13 @@ up --set ledger.snapshot_entries=2000
 {
   send 2401 2500 1
   send 1 100 2
+  echo "CREATE VIEW late AS SELECT 1; DROP VIEW late;"
+  echo "CREATE VIEW late AS SELECT count(*) FROM kept WHERE id > 2400; GRANT SELECT ON late TO auditor;"
 } | store
-mkdir -p lab/src/test/released
+mkdir -p lab/src/test/released{,-backups}
 tar -C "$dir" --exclude=drafts --owner=0 --group=0 -Sczf "lab/src/test/released/$version.tar.gz" \
   cluster.properties node-0 node-1 node-2
+
+up
+./winnow backup "$dir/backup" --url postgresql://winnow@127.0.0.1:29100/winnow
+tar -C "$dir" --owner=0 --group=0 -czf "lab/src/test/released-backups/$version.tar.gz" backup

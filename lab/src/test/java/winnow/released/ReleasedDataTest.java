@@ -23,7 +23,9 @@ import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.cluster.Sql;
 import winnow.verdict.index.StoredRuns;
 
-/** Opens the folders that {@code scripts/keep-data.sh} wrote with each released version. */
+/**
+ * Opens the folders and backups that {@code scripts/keep-data.sh} wrote with each released version.
+ */
 class ReleasedDataTest {
   private static final String WINNERS_AS_SENT =
       """
@@ -46,6 +48,7 @@ class ReleasedDataTest {
   private static final int PATTERNED_BYTES = 1000 * 292;
 
   private static final Path RELEASED = Path.of("src/test/released");
+  private static final Path BACKUPS = Path.of("src/test/released-backups");
   private static final Set<Path> WITH_ONE_TABLE =
       Set.of(RELEASED.resolve("0.1.0.tar.gz"), RELEASED.resolve("0.2.0.tar.gz"));
 
@@ -85,6 +88,35 @@ class ReleasedDataTest {
           .containsExactly("1200");
       checkNoShardWasRebuilt(cluster);
       assertThat(cluster.winnow("cluster", "down", "--dir=" + dir)).contains("Stopped 3 nodes");
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("releases")
+  @Timeout(300)
+  void aReleasedBackupRestoresWithTheSameWinners(Path release) throws Exception {
+    unpack(BACKUPS.resolve(release.getFileName()));
+    try (ProcessCluster node = ProcessCluster.start(dir.resolve("new"), 1);
+        Connection connection = node.connect(0)) {
+      node.winnow("restore", dir.resolve("backup").toString(), "--url=" + node.endpoints().url());
+      assertThat(Sql.rows(connection, WINNERS_AS_SENT)).containsExactly("2500|2500|2500");
+      assertThat(Sql.rows(connection, "SELECT count(*), min(copy) FROM excluded.kept"))
+          .containsExactly("200|2");
+    }
+  }
+
+  /** Its view took a name again, which this version would have refused to do without a row. */
+  @Test
+  @Timeout(120)
+  void theViewsAndTimesOf040ReadAsBefore() throws Exception {
+    unpack(RELEASED.resolve("0.4.0.tar.gz"));
+    try (ProcessCluster cluster = ProcessCluster.start(dir, 3);
+        Connection connection = cluster.connect(1)) {
+      assertThat(Sql.rows(connection, "TABLE late")).containsExactly("100");
+      assertThat(Sql.number(connection, "SELECT count(arrival_time(_seq)) FROM raw.kept"))
+          .isEqualTo(2700);
+      Sql.execute(connection, "SET winnow.as_of = 1200");
+      assertThat(Sql.rows(connection, "TABLE late")).containsExactly("0");
     }
   }
 
