@@ -24,5 +24,5 @@ its answer: an election can begin in between.
 
 **Test.** `RaftCallsTest`. Seven of its nine cases failed before.
 
-**Cost.** One look-up for each append, and a pass over the log's headers at each change of leader or voters. A voter whose log outlasts a
+**Cost.** One look-up for each append, and a pass over the log's headers at each change of leader or voters. A voter whose longer log contradicts a
 received snapshot stops voting for 2 s. No format or message changed.

@@ -155,6 +155,12 @@ final class RaftCalls {
 
   private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)
       throws IOException {
+    // Ratis would take it, and then expect the entry after it instead of the one after its log.
+    if (has(TermIndex.valueOf(request.getSnapshotChunk().getTermIndex()))) {
+      return InstallSnapshotReplyProto.newBuilder()
+          .setResult(InstallSnapshotResult.ALREADY_INSTALLED)
+          .build();
+    }
     try {
       InstallSnapshotReplyProto reply = ratis.installSnapshot(withFittingVoters(request));
       if (request.getSnapshotChunk().getDone()) {
@@ -181,8 +187,7 @@ final class RaftCalls {
     boolean replacesLog =
         request.getSnapshotChunk().getDone()
             && request.getLeaderTerm() >= division.getInfo().getCurrentTerm()
-            && end.getIndex() > division.getRaftLog().getLastCommittedIndex()
-            && !has(end);
+            && end.getIndex() > division.getRaftLog().getLastCommittedIndex();
     return replacesLog
         ? request
         : request.toBuilder().clearLastRaftConfigurationLogEntryProto().build();

@@ -138,6 +138,17 @@ class RaftCallsTest {
     assertVoters(FOUR, new LogEnd(2, 9));
   }
 
+  /** A leader sends every newcomer its snapshot, even one that voted a moment ago. */
+  @Test
+  void aLogThatHasASnapshotsEntriesGoesOnWithoutIt() throws Exception {
+    append(1, new LogEnd(1, 0), changes(1, 1, 12));
+
+    install(1, new LogEnd(1, 9), voters(1, 0, THREE), voters(1, 0, THREE), true);
+    append(1, new LogEnd(1, 12), change(1, 13));
+
+    assertVoters(THREE, new LogEnd(1, 13));
+  }
+
   /** As leader it would send those entries to others, as if they had been committed. */
   @Test
   void aTailThatOutlastsASnapshotIsDropped() throws Exception {
