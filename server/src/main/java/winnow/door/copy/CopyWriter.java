@@ -117,7 +117,7 @@ public final class CopyWriter {
       } else {
         int start = out.size();
         values.writers()[column].write(value, row, out);
-        if (!alwaysBare[column]) {
+        if (quoted || !alwaysBare[column]) {
           protect(start, quoted || forceQuote[column] || (forFile && isDoubtful(out, start)), out);
         }
       }

@@ -10,10 +10,14 @@ import winnow.base.value.Bytes;
  * asks about them if they have none.
  */
 public final class Doubts {
+  public static final int BYTE_ORDER_MARK_BYTES = 3;
   private static final Pattern TOTAL =
       Pattern.compile("(?i)\\s*(?:(?:grand |sub-?)?totals?|sum):?\\s*");
   private static final Pattern SHORTENED =
       Pattern.compile("-?\\d(?:[.,]\\d{1,6})?E\\+(?:1[1-9]|[2-9]\\d)");
+  private static final Pattern LARGE_DOUBLE =
+      Pattern.compile(
+          "-?(?:\\d(?:\\.\\d{1,17})?[eE]\\+|\\d\\.\\d{1,17}E)(?:1[1-9]|[2-9]\\d)|-?\\d{16,40}\\.0");
   private static final int MAX_WORD_BYTES = 16;
   private static final char END_OF_DOS_FILE = 0x1a;
 
@@ -21,7 +25,7 @@ public final class Doubts {
 
   /** Whether the value needs quotes in a line of any delimiter. */
   public static boolean about(byte[] bytes, int from, int to) {
-    if (from == to || isNullMark(bytes, from, to)) {
+    if (from == to || isNullMark(bytes, from, to) || beginsWithByteOrderMark(bytes, from, to)) {
       return true;
     }
     boolean brief = to - from < MAX_WORD_BYTES;
@@ -32,12 +36,16 @@ public final class Doubts {
                 || (bytes[from] | ' ') == 's'
                 || (bytes[from] | ' ') == 'g')
             && (last == 'l' || last == 's' || last == 'm' || last == ':' || last == ' ');
-    boolean mayBeShortened = brief && to - from > 3 && bytes[to - 3] == '+';
-    if (!mayBeTotal && !mayBeShortened && (bytes[from] > ' ' || bytes[to - 1] > ' ')) {
+    boolean mayBeFloat =
+        to - from > 3
+            && (bytes[to - 3] == '+'
+                || (bytes[to - 3] == 'E' && bytes[from] <= '9')
+                || bytes[to - 2] == '.');
+    if (!mayBeTotal && !mayBeFloat && (bytes[from] > ' ' || bytes[to - 1] > ' ')) {
       return false;
     }
     String text = new String(bytes, from, to - from, UTF_8);
-    return isBlank(text) || namesTotals(text) || isShortened(text);
+    return isBlank(text) || namesTotals(text) || isShortened(text) || isLargeDouble(text);
   }
 
   public static boolean isBlank(String value) {
@@ -56,6 +64,18 @@ public final class Doubts {
     return value.length() > 3
         && value.charAt(value.length() - 3) == '+'
         && SHORTENED.matcher(value).matches();
+  }
+
+  /** Programs print a long id that has been a double as 5.6012603e+18 or 9007199254740992.0. */
+  public static boolean isLargeDouble(String value) {
+    return LARGE_DOUBLE.matcher(value).matches();
+  }
+
+  public static boolean beginsWithByteOrderMark(byte[] bytes, int from, int to) {
+    return to - from >= BYTE_ORDER_MARK_BYTES
+        && bytes[from] == (byte) 0xef
+        && bytes[from + 1] == (byte) 0xbb
+        && bytes[from + 2] == (byte) 0xbf;
   }
 
   /** Whether it is {@code \N}, which databases write for NULL. */

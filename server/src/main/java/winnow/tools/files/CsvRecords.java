@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Field;
@@ -23,6 +24,7 @@ import winnow.door.copy.Doubts;
  * over the lines that cannot be rows.
  */
 final class CsvRecords implements Records {
+  private static final Pattern AMOUNT = Pattern.compile("\\W*+\\d[\\d\\W]*+");
   private static final int FIRST_LINES = 30;
   private static final int PLAIN_BYTES_AT_ONCE = 1 << 17;
 
@@ -54,7 +56,7 @@ final class CsvRecords implements Records {
                 ? firstLine.charAt(4)
                 : namesTheKey(firstLine, reading)
                     ? (file.isNamedTsv() ? '\t' : ',')
-                    : Delimiters.likeliest(file.beginning());
+                    : Delimiters.likeliest(file.beginning(), file.isNamedTsv());
     this.rows = new ScannedRows(file.text(), delimiter, reading);
     List<Line> first = new ArrayList<>();
     while (first.size() < FIRST_LINES && rows.advance()) {
@@ -121,10 +123,13 @@ final class CsvRecords implements Records {
   public @Nullable Line next() throws IOException {
     while (!ahead.isEmpty() || rows.advance()) {
       Line line = ahead.isEmpty() ? rows.toLine() : ahead.removeFirst();
+      boolean onlyFirstQuoted =
+          line.given()[0] != null && Arrays.asList(line.given()).contains(null);
       if (allQuoted && width > 1) {
         Arrays.fill(line.given(), null);
       }
       if (isRow(line)) {
+        refuseTotals(line, onlyFirstQuoted);
         return checked(line);
       }
     }
@@ -206,17 +211,27 @@ final class CsvRecords implements Records {
     return table == null || column < 0 || table.fields().get(column).type().kind().isText();
   }
 
-  private Line checked(Line line) {
+  /** Quotes around a full row's first value, and not around all others, show that it is real. */
+  private static void refuseTotals(Line line, boolean onlyFirstQuoted) {
     @Nullable String[] cells = line.cells();
     String first = cells[0];
     if (first != null
         && line.given()[0] == null
         && Doubts.namesTotals(first)
-        && Arrays.stream(cells).anyMatch(cell -> cell == null || cell.isEmpty())) {
+        && Arrays.stream(cells)
+            .anyMatch(
+                cell ->
+                    cell == null
+                        || cell.isEmpty()
+                        || (!onlyFirstQuoted && AMOUNT.matcher(cell).matches()))) {
       throw Problems.of(
           "line " + line.line() + " looks like a row of totals",
           "Remove it, or its amounts would count twice. If it is a real row, put only its first value in quotes.");
     }
+  }
+
+  private Line checked(Line line) {
+    @Nullable String[] cells = line.cells();
     if (cells.length != width) {
       throw Problems.of(
           "line " + line.line() + " has " + cells.length + " values, but the first has " + width,

@@ -2,7 +2,6 @@ package winnow.tools.files;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import winnow.base.row.WinnowException;
 import winnow.door.copy.RowScanner;
@@ -15,16 +14,29 @@ final class Delimiters {
   private Delimiters() {}
 
   /** The one that splits the most of the first lines alike, into the most values. */
-  static char likeliest(byte[] beginning) {
-    return Collections.max(
-        USUAL,
-        Comparator.comparingLong(
-            each ->
-                Math.max(
-                    evenness(beginning, each, Reading.Quotes.CSV),
-                    each == '\t' || each == '|'
-                        ? evenness(beginning, each, Reading.Quotes.NONE)
-                        : 0)));
+  static char likeliest(byte[] beginning, boolean namedTsv) {
+    List<Long> scores = USUAL.stream().map(each -> evenness(beginning, each)).toList();
+    long best = Collections.max(scores);
+    char first = USUAL.get(scores.indexOf(best));
+    char last = USUAL.get(scores.lastIndexOf(best));
+    if (best == 0 || first == last) {
+      return first;
+    } else if (namedTsv && scores.get(USUAL.indexOf('\t')) == best) {
+      return '\t';
+    }
+    throw Problems.of(
+        "its lines could be split at %s or at %s".formatted(name(first), name(last)),
+        "Say which with --delimiter.");
+  }
+
+  private static String name(char delimiter) {
+    return delimiter == '\t' ? "tabs" : String.valueOf(delimiter);
+  }
+
+  private static long evenness(byte[] text, char delimiter) {
+    return Math.max(
+        evenness(text, delimiter, Reading.Quotes.CSV),
+        delimiter == '\t' || delimiter == '|' ? evenness(text, delimiter, Reading.Quotes.NONE) : 0);
   }
 
   private static long evenness(byte[] text, char delimiter, Reading.Quotes quoting) {
@@ -44,7 +56,9 @@ final class Delimiters {
           at < text.length && widths.size() < LINES && scanner.scan(text, at, text.length, true);
           at = scanner.next()) {
         if (scanner.end() > at) {
-          widths.add(scanner.values());
+          // A row counts for each of its lines, as it does in a reading without quotes.
+          int lines = Math.clamp(scanner.lines(), 1, LINES - widths.size());
+          widths.addAll(Collections.nCopies(lines, scanner.values()));
         }
       }
       return widths;

@@ -173,7 +173,7 @@ final class Numbers {
     }
   }
 
-  private static WinnowException inexact(String value) {
+  static WinnowException inexact(String value) {
     return Problems.of(
         "\"" + value + "\" is a floating-point number, which may have lost digits",
         "Different keys could have become one. Write the column as whole numbers, decimals or text.");

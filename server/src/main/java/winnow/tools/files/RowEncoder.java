@@ -11,6 +11,7 @@ import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.base.value.ByteSink;
 import winnow.base.value.Texts;
+import winnow.door.copy.Doubts;
 import winnow.tools.files.Records.Line;
 
 /** Matches one file's columns with a table's, and writes its rows in COPY's text form. */
@@ -168,6 +169,9 @@ final class RowEncoder {
     }
     if (text && source.key() && given == null) {
       Numbers.refuseIfShortened(cell);
+      if (Doubts.isLargeDouble(cell)) {
+        throw Numbers.inexact(cell);
+      }
     }
     String value = text ? cell : cell.strip();
     if (kind.isTime()) {

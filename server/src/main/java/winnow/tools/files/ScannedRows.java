@@ -50,7 +50,7 @@ final class ScannedRows {
   /** Goes to the next row, if there is one. A failure leaves it where it was. */
   boolean advance() throws IOException {
     try {
-      while (start == end || !scanner.scan(buffer, start, end, last)) {
+      while (!skipToRow() || !scanner.scan(buffer, start, end, last)) {
         if (last) {
           return false;
         }
@@ -68,6 +68,14 @@ final class ScannedRows {
     nextLine += scanner.lines();
     start = scanner.next();
     return true;
+  }
+
+  /** Files that were joined end to end have a byte order mark each. False if no byte is left. */
+  private boolean skipToRow() {
+    if (Doubts.beginsWithByteOrderMark(buffer, start, end)) {
+      start += Doubts.BYTE_ORDER_MARK_BYTES;
+    }
+    return start < end;
   }
 
   private void check() {

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 import winnow.base.row.Field;
 import winnow.base.row.Table;
@@ -42,6 +43,7 @@ import winnow.tools.files.Records.Line;
 class FileReadingTest {
   private static final Table NOTES = table(Type.INT8, Type.TEXT, Type.numeric(10, 3));
   private static final Table TEXTS = table(Type.TEXT, Type.TEXT);
+  private static final Table SUMS = table(Type.TEXT, Type.numeric(10, 3));
   private static final Table TIMES = table(Type.INT8, Type.TIMESTAMPTZ);
   private static final String TABS = "k\tv\tn\n";
 
@@ -61,6 +63,17 @@ class FileReadingTest {
         form(NOTES, TABS + "1\t\"a\t1\n2\tb\"\t2", "--quoting=none", "1|\"a|1\n2|b\"|2"),
         form(NOTES, TABS + "1\ta\\nb\t\\N\n2\t\t2", "--quoting=backslash", "1|a\\nb|\\N\n2||2"),
         form(NOTES, "1|a|1|\n2|b|2|\n", "", "1|a|1\n2|b|2"),
+        form(SUMS, "x;1,5\ny;2,75", "--delimiter=;", "x|1.5\ny|2.75"),
+        form(SUMS, "\uFEFFx,1\r\n\uFEFFx,2\r\n", "", "x|1\nx|2"),
+        form(SUMS, "\uFEFFk,v\nx,1\n\uFEFFk,v\ny,2\n", "", "x|1\ny|2"),
+        form(SUMS, "k,v\nx,1\n\"Total\",1", "", "x|1\nTotal|1"),
+        form(SUMS, "\"k\",\"v\"\n\"Total\",1", "", "Total|1"),
+        form(
+            TEXTS,
+            "k,v\nTotal,an oil company\n12e34,2\n1.10,3",
+            "",
+            "Total|an oil company\n12e34|2\n1.10|3"),
+        form(SUMS, "k,v\n\"4.5e+17\",1", "", "4.5e+17|1"),
         form(NOTES, "k;v;n\n1;a;1;\n", "", "1|a|1"),
         form(
             NOTES,
@@ -106,6 +119,18 @@ class FileReadingTest {
         form(NOTES, TABS + "1\ta\t1\n2\t\"b\"\t2", "", "line 3: .*quotes that it does not need.*"),
         form(NOTES, TABS + "1\ta\\tb\t1", "", "line 2: .*escapes or text"),
         form(NOTES, TABS + "1\t\"a \\\"b\\\"\"\t1", "", "line 2: text follows the closing quote.*"),
+        form(SUMS, "x;1,5\ny;2,75", "", ".*could be split at , or at ;.*"),
+        form(SUMS, "x\t1,5\ny\t2,75", "", ".*could be split at , or at tabs.*"),
+        form(SUMS, "x|1,5\ny|2,75", "", ".*could be split at , or at \\|.*"),
+        form(SUMS, "k,v\nx,1\ny,2\nTotal,3", "", "line 4 looks like a row of totals"),
+        form(
+            SUMS,
+            "\"k\",\"v\"\n\"x\",\"1\"\n\"Sum\",\"1\"",
+            "",
+            "line 3 looks like a row of totals"),
+        form(SUMS, "k,v\n9.876543210987654e+17,1", "", "line 2, column k: .*floating-point.*"),
+        form(SUMS, "k,v\n9.876543210987654E17,1", "", "line 2, column k: .*floating-point.*"),
+        form(SUMS, "k,v\n9876543210987654.0,1", "", "line 2, column k: .*floating-point.*"),
         form(NOTES, "k,v,n\n1,a\0b,1", "", "line 2: a zero byte.*"),
         form(NOTES, "k,v,n\n5,a,1\n05,b,1", "", "line 3, column k: .*leading zeros.*"),
         form(NOTES, "k,v,n\n005,a,1\n006,b,1", "", "line 2, column k: .*leading zeros.*"),
@@ -148,6 +173,41 @@ class FileReadingTest {
     assertThatThrownBy(() -> Spellings.GUESSED_KEY.require("42.0")).hasMessageContaining("42.0");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {",", "\t"})
+  void anExportOfTextsWithManyLinesAndTabsLoadsAgain(String delimiter) throws IOException {
+    Table table = table(Type.INT8, Type.TEXT);
+    CopyWriter writer = exporter(table, delimiter);
+    ByteSink file = new ByteSink(0);
+    writer.writeStart(file);
+    List<String> sent = new ArrayList<>();
+    for (int key = 0; key < 5; key++) {
+      OpenRows row = new OpenRows(table);
+      row.columns[0].addLong(key);
+      row.columns[1].addString("failed" + "\n\tin step".repeat(20));
+      row.endRow(0);
+      writer.writeRow(row.batch(), 0, file);
+      sent.add(key + "|failed" + "\\n\\tin step".repeat(20));
+    }
+    assertThat(read(table, write(file.toString()), "").lines()).containsExactlyElementsOf(sent);
+  }
+
+  private static CopyWriter exporter(Table table, String delimiter) {
+    return new CopyWriter(
+        CopyOptions.of(
+            Map.of(
+                "format",
+                List.of("csv"),
+                "header",
+                List.of(),
+                "quoting",
+                List.of("auto"),
+                "delimiter",
+                List.of(delimiter))),
+        table.fields(),
+        ZoneOffset.UTC);
+  }
+
   @Test
   void anExportOfAnyTextsLoadsAsTheSameRows() throws IOException {
     List<String> odd =
@@ -158,20 +218,7 @@ class FileReadingTest {
     for (int round = 0; round < 400; round++) {
       Table table = round % 2 == 0 ? TEXTS : table(Type.TEXT);
       boolean tabs = round % 4 >= 2;
-      CopyWriter writer =
-          new CopyWriter(
-              CopyOptions.of(
-                  Map.of(
-                      "format",
-                      List.of("csv"),
-                      "header",
-                      List.of(),
-                      "quoting",
-                      List.of("auto"),
-                      "delimiter",
-                      List.of(tabs ? "\t" : ","))),
-              table.fields(),
-              ZoneOffset.UTC);
+      CopyWriter writer = exporter(table, tabs ? "\t" : ",");
       CopyWriter expected =
           new CopyWriter(CopyOptions.of(Map.of()), table.fields(), ZoneOffset.UTC);
       ByteSink file = new ByteSink(0);
