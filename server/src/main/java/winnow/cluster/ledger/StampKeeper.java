@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -21,18 +23,27 @@ import winnow.base.row.WinnowException;
 /**
  * Moves old stamps from the ledger's state to the voters' disks. The leader drops a page from the
  * state once F + 1 voters have synced it. Each voter goes round its pages, and fetches those that
- * it lacks.
+ * it lacks. A drain ends only once F + 1 voters have every page that the leaving member has.
  */
 public final class StampKeeper {
   record Keep(StampPage page) implements Request<Boolean> {}
 
   record Fetch(long cluster, long page) implements Request<StampPage> {}
 
+  /** Asks a voter whether that member has none of the first so many pages that the voter lacks. */
+  record CanSpare(int member, long pages) implements Request<Boolean> {}
+
+  record FetchAny(long cluster, List<Long> pages) implements Request<Found> {}
+
+  /** Empty only if the node has none of them. */
+  record Found(List<StampPage> some) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(StampKeeper.class);
   private static final String FOLDER = "timeline";
   private static final String FILE = FOLDER + "/stamps";
   private static final long PAUSE_MILLIS = 500;
   private static final long CALL_MILLIS = 2_000;
+  private static final int MOST_FOUND = 16;
   private static final int MOST_ASKED = 16;
   private static final int PAGES_FIRST_TIME = 256;
 
@@ -44,6 +55,9 @@ public final class StampKeeper {
 
   /** The pages below it have been looked at since this process became a voter. */
   private long checked;
+
+  /** Those of them that are not here. */
+  private final SortedSet<Long> lacked = new TreeSet<>();
 
   private volatile boolean stocked;
 
@@ -61,6 +75,9 @@ public final class StampKeeper {
         .serve(Keep.class, Runnable::run, (_, keep) -> loop.submit(() -> keeper.write(keep.page)));
     host.network()
         .serve(Fetch.class, Runnable::run, (_, ask) -> loop.submit(() -> keeper.give(ask)));
+    host.network()
+        .serve(FetchAny.class, Runnable::run, (_, ask) -> loop.submit(() -> keeper.find(ask)));
+    host.network().serve(CanSpare.class, loop, (_, ask) -> keeper.canSpare(ask));
     loop.after(PAUSE_MILLIS, keeper::shelve);
     loop.execute(keeper::check);
     return keeper;
@@ -69,6 +86,38 @@ public final class StampKeeper {
   /** False on a voter that has yet to look for each page. Safe from any thread. */
   public boolean hasItsPages() {
     return stocked;
+  }
+
+  /** Completes once F + 1 voters have shown that they need no page of a member's, or else fails. */
+  public static CompletableFuture<?> spare(Host host, LedgerState state, int member) {
+    long pages = state.timeline().pages();
+    return pages == 0
+        ? CompletableFuture.completedFuture(true)
+        : askVoters(host, state.cluster(), new CanSpare(member, pages));
+  }
+
+  private CompletableFuture<Boolean> canSpare(CanSpare ask) {
+    if (checked < ask.pages || lacked.isEmpty()) {
+      return CompletableFuture.completedFuture(checked >= ask.pages);
+    }
+    FetchAny fetch = new FetchAny(ledger.state().cluster().id(), List.copyOf(lacked));
+    return host.network()
+        .call(ask.member, fetch, CALL_MILLIS)
+        .thenApplyAsync(
+            found -> {
+              found.some.forEach(this::write);
+              return found.some.isEmpty();
+            },
+            loop);
+  }
+
+  private Found find(FetchAny ask) {
+    return new Found(
+        ask.pages.stream()
+            .map(number -> read(ask.cluster, number))
+            .filter(Objects::nonNull)
+            .limit(MOST_FOUND)
+            .toList());
   }
 
   /** Asks the voters in turn, and then the oldest members, who are the likeliest to have voted. */
@@ -113,7 +162,7 @@ public final class StampKeeper {
     TimelineCommand shelve = new TimelineCommand.Shelve(page.number(), page.steps().size());
     Callbacks.on(
         loop,
-        spread(page, state.cluster()).thenCompose(_ -> ledger.propose(shelve)),
+        askVoters(host, state.cluster(), new Keep(page)).thenCompose(_ -> ledger.propose(shelve)),
         _ -> shelve(),
         _ -> loop.after(PAUSE_MILLIS, this::shelve));
   }
@@ -127,18 +176,24 @@ public final class StampKeeper {
             : recent.getLast().endSeq() < state.order().numbered());
   }
 
-  private CompletableFuture<Boolean> spread(StampPage page, Cluster cluster) {
+  /** Completes once F + 1 have said yes, or else fails. */
+  private static CompletableFuture<Boolean> askVoters(
+      Host host, Cluster cluster, Request<Boolean> request) {
     CompletableFuture<Boolean> kept = new CompletableFuture<>();
     AtomicInteger lacking = new AtomicInteger(cluster.tolerance() + 1);
     List<CompletableFuture<?>> calls = new ArrayList<>();
     for (int voter : cluster.voters()) {
       calls.add(
           host.network()
-              .call(voter, new Keep(page), CALL_MILLIS)
-              .thenApply(_ -> lacking.decrementAndGet() == 0 && kept.complete(true)));
+              .call(voter, request, CALL_MILLIS)
+              .thenApply(yes -> yes && lacking.decrementAndGet() == 0 && kept.complete(true)));
     }
     CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
-        .whenComplete((_, _) -> kept.completeExceptionally(missing(page.number())));
+        .whenComplete(
+            (_, _) ->
+                kept.completeExceptionally(
+                    new WinnowException(
+                        SqlState.UNAVAILABLE, "too few voters have the pages of times")));
     return kept;
   }
 
@@ -148,6 +203,7 @@ public final class StampKeeper {
     long pages = state.timeline().pages();
     if (pages == 0 || !state.cluster().voters().contains(ledger.self())) {
       checked = 0;
+      lacked.clear();
       stocked = pages == 0;
       loop.after(PAUSE_MILLIS, this::check);
       return;
@@ -161,10 +217,11 @@ public final class StampKeeper {
     boolean first = checked < pages;
     stocked |= !first;
     long number = first ? checked++ : nextChecked++ % pages;
-    CompletableFuture<Boolean> sound =
-        read(cluster, number) != null
-            ? CompletableFuture.completedFuture(true)
-            : fetch(host, state.cluster(), number).thenApplyAsync(this::write, loop);
+    CompletableFuture<Boolean> sound = CompletableFuture.completedFuture(true);
+    if (read(cluster, number) == null) {
+      lacked.add(number);
+      sound = fetch(host, state.cluster(), number).thenApplyAsync(this::write, loop);
+    }
     Callbacks.on(
         loop,
         sound,
@@ -203,6 +260,7 @@ public final class StampKeeper {
     open.write(page.number() * StampPage.BYTES, page.bytes(), 0, StampPage.BYTES);
     open.sync();
     host.disk().syncFolder(FOLDER);
+    lacked.remove(page.number());
     return true;
   }
 

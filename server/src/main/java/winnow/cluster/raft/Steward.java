@@ -17,6 +17,7 @@ import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.MemberCommand;
+import winnow.cluster.ledger.StampKeeper;
 
 /**
  * One reign's care of the membership: who is up, who votes, and whose drain has ended. Its commands
@@ -206,7 +207,10 @@ final class Steward {
         .filter(member -> member.phase() == Member.Phase.DRAINING)
         .map(member -> new MemberCommand.RetireDrained(member.id()))
         .filter(retire -> retire.isDue(state))
-        .forEach(this::decree);
+        .forEach(
+            retire ->
+                StampKeeper.spare(host, state, retire.member())
+                    .thenRunAsync(() -> decree(retire), loop));
   }
 
   private void decree(Command command) {

@@ -1,0 +1,88 @@
+package winnow.lab.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.KnownBug;
+
+/** The pages of old times are on the voters' disks, and in no log or snapshot. */
+@Timeout(180)
+class DrainedTimesTest {
+  private static final String FILE = "timeline/stamps";
+  private static final String FIRST_PAGE = "CALL sys.backup_stamps(0, 1)";
+
+  @TempDir Path dir;
+
+  @Test
+  void aDrainWaitsUntilTheyHaveMoved() throws Exception {
+    try (ProcessCluster cluster = ProcessCluster.start(dir, 1)) {
+      int rows = fillAPage(cluster);
+      cluster.start(1);
+      try (Connection heir = connectOnceUp(cluster, 1)) {
+        ProcessHandle old = cluster.process(0).orElseThrow();
+        // Until this is out of the way, the new voter cannot store the page.
+        Path obstacle = Files.createDirectories(cluster.folder(1).resolve(FILE));
+        Sql.execute(heir, "ALTER CLUSTER DRAIN NODE 1");
+        while (Sql.number(heir, "SELECT count(*) FROM sys.nodes WHERE id = 1 AND voter") > 0) {
+          Pause.millis(100);
+        }
+        Pause.millis(8_000);
+        Files.delete(obstacle);
+        old.onExit().join();
+        assertThat(Sql.number(heir, "SELECT count(arrival_time(_seq)) FROM t")).isEqualTo(rows);
+      }
+    }
+  }
+
+  /** A drain under 0.4.0 could leave a cluster so. */
+  @Test
+  void aClusterThatHasLostThemCanStillBeDrainedButNotBackedUp() throws Exception {
+    try (ProcessCluster cluster = ProcessCluster.start(dir, 1)) {
+      int rows = fillAPage(cluster);
+      cluster.kill(0);
+      Files.delete(cluster.folder(0).resolve(FILE));
+      cluster.start(0);
+      connectOnceUp(cluster, 0).close();
+      cluster.start(1);
+      try (Connection heir = connectOnceUp(cluster, 1)) {
+        ProcessHandle old = cluster.process(0).orElseThrow();
+        Sql.execute(heir, "ALTER CLUSTER DRAIN NODE 1");
+        old.onExit().join();
+        assertThat(Sql.number(heir, "SELECT count(*) FROM t")).isEqualTo(rows);
+        // Every backup takes this step.
+        KnownBug.shows("page 0 of the times", () -> Sql.rows(heir, FIRST_PAGE));
+      }
+    }
+  }
+
+  /** Returns the number of rows that it took. A statement of several has a stamp of its own. */
+  private static int fillAPage(ProcessCluster cluster) throws SQLException {
+    try (Connection db = cluster.connect(0)) {
+      Sql.execute(db, "CREATE TABLE t (id int PRIMARY KEY)");
+      int rows = 0;
+      // The file is written before the page leaves the ledger's state, so a few more follow.
+      for (int more = 20; more > 0; more -= Files.exists(cluster.folder(0).resolve(FILE)) ? 1 : 0) {
+        Sql.execute(
+            db, "INSERT INTO t VALUES (%d), (%d); TABLE t LIMIT 0".formatted(rows, rows + 1));
+        rows += 2;
+      }
+      return rows;
+    }
+  }
+
+  private static Connection connectOnceUp(ProcessCluster cluster, int node) {
+    while (true) {
+      try {
+        return cluster.connect(node);
+      } catch (SQLException starting) {
+        Pause.millis(100);
+      }
+    }
+  }
+}
