@@ -52,7 +52,8 @@ final class Download {
 
   private void pull() {
     askedAtMillis = host.nowMillis();
-    Transfers.Pull pull = new Transfers.Pull(order.file, position, order.rows);
+    long logBytes = log == null ? 0 : log.sizeBytes();
+    Transfers.Pull pull = new Transfers.Pull(order.file, position, order.rows, logBytes);
     Callbacks.on(
         loop,
         host.network()
@@ -131,6 +132,7 @@ final class Download {
       draft.close();
     }
     draft = null;
+    log = null;
     position = 0;
   }
 }

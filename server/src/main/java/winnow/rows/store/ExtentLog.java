@@ -132,8 +132,8 @@ final class ExtentLog implements Rows, AutoCloseable {
     List<byte[]> blocks = new ArrayList<>();
     long bytes = 0;
     for (int row = from; row < to && bytes < maxBytes; ) {
-      row = cursor.seek(row).endRow();
       try {
+        row = cursor.seek(row).endRow();
         blocks.add(cursor.copy());
       } catch (WinnowException damage) {
         if (blocks.isEmpty()) {
@@ -144,6 +144,11 @@ final class ExtentLog implements Rows, AutoCloseable {
       bytes += blocks.getLast().length;
     }
     return blocks;
+  }
+
+  /** Where the next block will start. */
+  long sizeBytes() {
+    return index.size();
   }
 
   @Override

@@ -10,6 +10,8 @@ import winnow.base.host.Loop;
 import winnow.base.host.Message.Lane;
 import winnow.base.host.Request;
 import winnow.base.row.SeqMap;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
 
 /** Copies logs and segments between nodes. The node that needs one pulls it. */
 public final class Transfers {
@@ -19,8 +21,12 @@ public final class Transfers {
   /** A small file is mostly two waits for the disk, which several files can share. */
   private static final int LOOPS = 4;
 
-  /** Asks for a segment's bytes from a position, or for a log's blocks in a range of rows. */
-  public record Pull(FileId file, long from, long to) implements Request<Chunk> {
+  /**
+   * Asks for a segment's bytes from a position, or for a log's blocks in a range of rows.
+   *
+   * @param logBytes the size of the log's blocks before that range
+   */
+  public record Pull(FileId file, long from, long to, long logBytes) implements Request<Chunk> {
     @Override
     public Lane lane() {
       return Lane.BULK;
@@ -100,14 +106,25 @@ public final class Transfers {
     return loops.get(Math.floorMod(Long.hashCode(file.extent() * 0x9E3779B97F4A7C15L), LOOPS));
   }
 
+  private List<byte[]> blocksFor(Pull pull) {
+    int from = (int) pull.from();
+    int to = (int) pull.to();
+    try (SharedFile.Lease lease = shelf.lease(pull.file())) {
+      return lease.log().blocks(from, to, CHUNK_BYTES);
+    } catch (WinnowException failure) {
+      if (!failure.state().equals(SqlState.DATA_CORRUPTED) || !shelf.has(pull.file())) {
+        throw failure;
+      }
+    }
+    try (DiskFile file = host.disk().open(pull.file().path())) {
+      return new LogSalvage(file, pull.file().extent())
+          .blocks(pull.logBytes(), from, to, CHUNK_BYTES);
+    }
+  }
+
   private Chunk lend(Pull pull) {
     if (!pull.file().segment()) {
-      try (SharedFile.Lease lease = shelf.lease(pull.file())) {
-        return new Chunk(
-            lease.log().blocks((int) pull.from(), (int) pull.to(), CHUNK_BYTES),
-            pull.to(),
-            health.delaysFeeds());
-      }
+      return new Chunk(blocksFor(pull), pull.to(), health.delaysFeeds());
     }
     try (DiskFile file = host.disk().open(pull.file().path())) {
       long size = file.size();
