@@ -3,6 +3,7 @@ package winnow.node;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +29,9 @@ record TimedQueries(QueryEngine engine, Timer timer) implements QueryEngine {
   }
 
   @Override
-  public Prepared prepare(Catalog catalog, String sql, List<@Nullable Type> parameters) {
-    return engine.prepare(catalog, sql, parameters);
+  public Prepared prepare(
+      Catalog catalog, String sql, List<@Nullable Type> parameters, Set<Integer> keys) {
+    return engine.prepare(catalog, sql, parameters, keys);
   }
 
   @Override

@@ -10,16 +10,21 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Types;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.lab.cluster.ProcessCluster;
 
 /** What INSERT makes of a value whose type is not its column's. */
 class InsertCastTest {
+  private static final String NANOSECONDS = "2026-01-01 10:00:00.123456101-05";
+
   @TempDir static Path folder;
   private static ProcessCluster node;
   private static Connection db;
@@ -91,6 +96,70 @@ class InsertCastTest {
     assertThat(refused("22000", db, "INSERT INTO t SELECT " + lossy)).contains("row 1, column k");
     execute(db, "INSERT INTO t VALUES (" + exact + "); INSERT INTO t SELECT " + exact);
     assertThat(rows(db, "SELECT _excluded FROM raw.t ORDER BY _seq")).containsExactly("f", "t");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "VALUES (CAST(@ AS #))",
+        "VALUES (coalesce(@::#, NULL))",
+        "VALUES ((SELECT @::#))",
+        "SELECT @::#",
+        "SELECT DISTINCT @::# FROM generate_series(1, 2)",
+        "SELECT unnest(ARRAY[@]::#[])",
+        "SELECT s::# FROM string_to_table(@, ',') s",
+        "SELECT CASE WHEN g = 1 THEN @::# END FROM generate_series(1, 1) g",
+        "SELECT @::# UNION ALL SELECT '2020-01-01'",
+        "SELECT v FROM (VALUES (1, @::#), (2, '2020-01-01')) x (n, v) ORDER BY n LIMIT 1",
+        "SELECT v FROM generate_series(1, 2) g JOIN (VALUES (1, @::#), (3, NULL)) x (n, v) ON n = g",
+        "WITH w AS MATERIALIZED (SELECT 1 n, @::# v) SELECT b.v FROM w a, w b WHERE a.n = b.n"
+      })
+  void aTimeIsReadExactlyOnItsWayThroughAQueryIntoAKey(String source) throws SQLException {
+    for (String type : List.of("timestamptz", "timestamp")) {
+      execute(db, "DROP TABLE IF EXISTS t; CREATE TABLE t (k " + type + " PRIMARY KEY)");
+      String insert = "INSERT INTO t " + source.replace("#", type);
+      String exact = "2026-01-01 10:00:00.123456-05";
+      String lossy = type.equals("timestamp") ? "2026-01-01 10:00+00" : NANOSECONDS;
+
+      refused("22000", db, insert.replace("@", "'" + lossy + "'"));
+      refused("22000", db, insert.replace("@", "'" + NANOSECONDS + "'"));
+      try (PreparedStatement prepared = db.prepareStatement(insert.replace("@", "?"))) {
+        prepared.setObject(1, lossy, Types.OTHER);
+        refused("22000", prepared::execute);
+        prepared.setObject(1, exact, Types.OTHER);
+        prepared.execute();
+      }
+      execute(db, insert.replace("@", "'" + exact + "'"));
+      assertThat(rows(db, "SELECT k::timestamp FROM excluded.t"))
+          .contains("2026-01-01 10:00:00.123456");
+    }
+  }
+
+  @Test
+  void aNewTablesQueryAndACastToDateKeepTheirKeysWhole() throws SQLException {
+    refused(
+        "22000",
+        db,
+        "CREATE TABLE u (PRIMARY KEY (k)) AS SELECT 1 n, '" + NANOSECONDS + "'::timestamptz k");
+    execute(db, "DROP TABLE IF EXISTS t; CREATE TABLE t (k date PRIMARY KEY)");
+    refused("22000", db, "INSERT INTO t VALUES (CAST('2026-01-01 10:00' AS date))");
+  }
+
+  @Test
+  void aTimeThatIsNoKeyOrIsRoundedOnPurposeIsTaken() throws SQLException {
+    execute(
+        db, "DROP TABLE IF EXISTS t; CREATE TABLE t (v timestamptz, k timestamptz PRIMARY KEY)");
+    for (String source :
+        List.of(
+            "SELECT @::timestamptz, '2026-01-01' WHERE @::timestamptz > '2020-01-01'",
+            "SELECT @::timestamptz, @::timestamptz(6)",
+            "SELECT @::timestamptz, date_trunc('second', @::timestamptz)",
+            "VALUES (CAST(@ AS timestamptz), CAST(@ AS timestamptz(3)))")) {
+      execute(db, "INSERT INTO t " + source.replace("@", "'" + NANOSECONDS + "'"));
+    }
+    assertThat(rows(db, "SELECT v::timestamp FROM t"))
+        .hasSize(4)
+        .containsOnly("2026-01-01 10:00:00.123456");
   }
 
   @Test

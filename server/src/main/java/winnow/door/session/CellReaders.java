@@ -52,7 +52,10 @@ record CellReaders(Type target, boolean key, ZoneId zone) {
   }
 
   private ValueReader plain(Type type, boolean binary) {
-    boolean exact = key && (type.equals(target) || isImplied(type));
+    return reader(type, binary, key && (type.equals(target) || isImplied(type)), zone);
+  }
+
+  static ValueReader reader(Type type, boolean binary, boolean exact, ZoneId zone) {
     if (binary) {
       return exact ? ValueReader.exactBinary(type) : ValueReader.binary(type);
     }

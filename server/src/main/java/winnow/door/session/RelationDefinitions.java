@@ -68,7 +68,9 @@ record RelationDefinitions(Sessions node, CatalogEdit edit) {
       return "CREATE TABLE AS";
     }
     query.relations().forEach(edit::relyOnRelation);
-    createTable(TableShapes.table(create, query.fields()));
+    Statement.CreateTable table = TableShapes.table(create, query.fields());
+    createTable(table);
+    query.fillKeys(table.key()::contains);
     if (!create.withData()) {
       return "CREATE TABLE AS";
     }

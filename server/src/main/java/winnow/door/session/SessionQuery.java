@@ -5,6 +5,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
@@ -14,7 +17,6 @@ import winnow.base.row.Field;
 import winnow.base.row.SqlState;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
-import winnow.base.value.ValueReader;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Restoration;
 import winnow.query.engine.QueryEngine;
@@ -29,6 +31,8 @@ public final class SessionQuery {
   private final String sql;
   private final List<@Nullable Type> declared;
   private QueryEngine.Prepared plan;
+  private Set<Integer> keys = Set.of();
+  private Set<Integer> plannedKeys = keys;
 
   SessionQuery(Sessions node, Session session, String sql, List<@Nullable Type> declared) {
     this.node = node;
@@ -49,6 +53,16 @@ public final class SessionQuery {
 
   List<Field> fields() {
     return plan.fields();
+  }
+
+  /** Says which of its outputs fill key columns in the runs to come. */
+  void fillKeys(IntPredicate isKey) {
+    // Only times lose a part when they are read. ColumnCast guards the rest.
+    keys =
+        IntStream.range(0, fields().size())
+            .filter(output -> fields().get(output).type().kind().isTime() && isKey.test(output))
+            .boxed()
+            .collect(Collectors.toUnmodifiableSet());
   }
 
   /** Runs a whole statement's query, which sees what an implicit transaction wrote before it. */
@@ -90,12 +104,13 @@ public final class SessionQuery {
     LedgerState real = point == null ? node.ledger().state() : point.state();
     long watermark = point == null ? real.watermark() : point.watermark();
     LedgerState state = transaction.changes().over(real);
-    if (plan.catalogVersion() != state.catalog().version()) {
-      QueryEngine.Prepared fresh = node.engine().prepare(state.catalog(), sql, declared);
+    if (plan.catalogVersion() != state.catalog().version() || !keys.equals(plannedKeys)) {
+      QueryEngine.Prepared fresh = node.engine().prepare(state.catalog(), sql, declared, keys);
       if (!fresh.fields().equals(fields()) || !fresh.parameters().equals(parameters())) {
         throw new WinnowException(SqlState.NOT_SUPPORTED, RESULT_CHANGED);
       }
       plan = fresh;
+      plannedKeys = keys;
     }
     Access access = session.access();
     for (String relation : plan.relations()) {
@@ -144,8 +159,8 @@ public final class SessionQuery {
     for (Type type : types) {
       Argument argument = arguments.get(columns.size());
       ColumnBuilder column = new ColumnBuilder(type.form(), 1);
-      argument.addTo(
-          column, argument.binary() ? ValueReader.binary(type) : ValueReader.text(type, zone));
+      boolean exact = plan.exactParameters().contains(columns.size());
+      argument.addTo(column, CellReaders.reader(type, argument.binary(), exact, zone));
       columns.add(column.build());
     }
     return new Batch(1, columns);

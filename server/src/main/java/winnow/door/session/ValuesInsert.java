@@ -225,6 +225,7 @@ final class ValuesInsert {
   private long evaluate(
       Cell.Expression expression, List<Argument> arguments, int column, ColumnBuilder into) {
     SessionQuery query = query(expression, parameters);
+    query.fillKeys(_ -> target.isKey(column));
     List<Argument> used = expression.parameters().stream().map(arguments::get).toList();
     try (Batches rows = query.run(used)) {
       Batch value = Objects.requireNonNull(rows.next());

@@ -119,9 +119,11 @@ final class Writes {
 
   private long insertSelected(
       Statement.Insert insert, SessionQuery query, List<Argument> arguments) {
-    try (Batches selected = query.start(arguments)) {
-      Target target = target(session, insert);
-      checkWidth(insert, target, query.fields().size());
+    query.storeRowsThatItReads();
+    Target target = target(session, insert);
+    checkWidth(insert, target, query.fields().size());
+    query.fillKeys(target::isKey);
+    try (Batches selected = query.run(arguments)) {
       return load(
           target.table(),
           new SelectedRows(selected, query.fields(), target, session.variables().zone()));

@@ -61,7 +61,8 @@ public final class Queries implements QueryEngine {
       TopGroups.Hints hints,
       Map<String, SystemTable> systemTables) {}
 
-  private record Text(long catalogVersion, String sql, List<@Nullable Type> parameters) {}
+  private record Text(
+      long catalogVersion, String sql, List<@Nullable Type> parameters, Set<Integer> keys) {}
 
   private record Weighed(Planned planned, long bytes) {}
 
@@ -72,6 +73,7 @@ public final class Queries implements QueryEngine {
   private record Statement(
       Text text,
       List<Type> parameters,
+      Set<Integer> exactParameters,
       List<Field> fields,
       boolean needsWatermark,
       Set<Long> tables,
@@ -129,8 +131,10 @@ public final class Queries implements QueryEngine {
   }
 
   @Override
-  public Prepared prepare(Catalog catalog, String sql, List<@Nullable Type> parameters) {
-    return entry(catalog, new Text(catalog.version(), sql, new ArrayList<>(parameters))).statement;
+  public Prepared prepare(
+      Catalog catalog, String sql, List<@Nullable Type> parameters, Set<Integer> keys) {
+    return entry(catalog, new Text(catalog.version(), sql, new ArrayList<>(parameters), keys))
+        .statement;
   }
 
   private Entry entry(Catalog catalog, Text text) {
@@ -153,13 +157,14 @@ public final class Queries implements QueryEngine {
             catalog,
             this::systemFields,
             table -> Math.max(LEAST_PLANNED_ROWS, (long) Plans.tableRows(table.id(), state)));
-    Planned planned = Planner.plan(schemas, text.sql, text.parameters);
+    Planned planned = Planner.plan(schemas, text.sql, text.parameters, text.keys);
     Plan plan = planned.plan();
     Weighed weighed = new Weighed(planned, PLAN_BYTES + text.sql.length() + PlanWeight.of(plan));
     return new Entry(
         new Statement(
             text,
             planned.parameters(),
+            planned.exactParameters(),
             planned.fields().stream().map(fields::intern).toList(),
             !planned.relations().isEmpty()
                 || Plans.has(plan, Queries::readsLedger)

@@ -23,6 +23,11 @@ public interface QueryEngine {
     /** The types of $1, $2 and so on. */
     List<Type> parameters();
 
+    /** The indexes of the parameters that reach a key, and so must be read exactly. */
+    default Set<Integer> exactParameters() {
+      return Set.of();
+    }
+
     List<Field> fields();
 
     /** The catalog it was planned for. Prepare it again when that has changed. */
@@ -93,7 +98,12 @@ public interface QueryEngine {
    *
    * @param parameters the types that the client declared; null or absent ones are inferred
    */
-  Prepared prepare(Catalog catalog, String sql, List<@Nullable Type> parameters);
+  default Prepared prepare(Catalog catalog, String sql, List<@Nullable Type> parameters) {
+    return prepare(catalog, sql, parameters, Set.of());
+  }
+
+  /** Plans a query whose outputs at these places fill key columns, and so are read exactly. */
+  Prepared prepare(Catalog catalog, String sql, List<@Nullable Type> parameters, Set<Integer> keys);
 
   /**
    * Starts a query. Its rows are computed as they are pulled.

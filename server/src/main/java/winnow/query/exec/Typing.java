@@ -49,6 +49,11 @@ public final class Typing {
     return Coercions.toType(value, type);
   }
 
+  /** A cast from text that refuses what it would round or drop, as a key must. */
+  public static Expr exactly(Expr.Cast fromText) {
+    return new Expr.Call(Casts.EXACT, fromText.operands(), fromText.type());
+  }
+
   /** Whether an operator may turn values of one type into the other's kind by itself. */
   public static boolean widens(Type from, Type to) {
     return Coercions.isImplicit(from.kind(), to.kind());

@@ -11,7 +11,13 @@ import winnow.query.plan.Plan;
  *
  * @param fields the columns that the client gets: under EXPLAIN, one of text
  * @param parameters the types of $1, $2 and so on
+ * @param exactParameters the indexes of those that reach a key
  * @param relations the tables and views that its user must have the right to read
  */
 public record Planned(
-    Plan plan, List<Field> fields, List<Type> parameters, Explain explain, Set<String> relations) {}
+    Plan plan,
+    List<Field> fields,
+    List<Type> parameters,
+    Set<Integer> exactParameters,
+    Explain explain,
+    Set<String> relations) {}

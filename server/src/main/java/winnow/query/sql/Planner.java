@@ -37,6 +37,12 @@ public final class Planner {
    * @throws WinnowException with PostgreSQL's code for the mistake
    */
   public static Planned plan(Schemas schemas, String sql, List<@Nullable Type> declared) {
+    return plan(schemas, sql, declared, Set.of());
+  }
+
+  /** Plans a query whose outputs at these places fill key columns. */
+  public static Planned plan(
+      Schemas schemas, String sql, List<@Nullable Type> declared, Set<Integer> keys) {
     Tokens in = new Tokens(sql);
     Explain explain = explain(in);
     QuerySyntax query = new QueryParser(in).statement();
@@ -57,10 +63,12 @@ public final class Planner {
     for (int i = 0; i < outputs.size(); i++) {
       fields.add(new Field(bound.names().get(i), outputs.get(i).type(), false));
     }
+    ExactKeys exact = new ExactKeys();
     return new Planned(
-        plan,
+        exact.apply(plan, keys),
         explain == Explain.NONE ? List.copyOf(fields) : EXPLAIN_FIELDS,
         statement.parameters().types(),
+        exact.parameters(),
         explain,
         // The counts and keys of a run tell of rows that a view leaves out.
         statement.relations(explain == Explain.ANALYZE));

@@ -206,7 +206,8 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
   }
 
   @Override
-  public QueryEngine.Prepared prepare(Catalog catalog, String sql, List<Type> parameters) {
+  public QueryEngine.Prepared prepare(
+      Catalog catalog, String sql, List<Type> parameters, Set<Integer> keys) {
     if (sql.startsWith("SELECT")) {
       return new Plan(
           sql, List.of(new Field("value", Type.INT8, true)), catalog.version(), Set.of());

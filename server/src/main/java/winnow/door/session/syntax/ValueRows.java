@@ -90,6 +90,12 @@ public final class ValueRows {
       if (!in.accept(')')) {
         return null;
       }
+    } else if (depth < MAX_PARENTHESES && in.accept("cast")) {
+      cell = in.accept('(') ? simple(depth + 1) : null;
+      cell = cell != null && in.accept("as") ? cast(cell, type(false)) : null;
+      if (!in.accept(')')) {
+        return null;
+      }
     } else {
       cell = atom();
     }

@@ -20,6 +20,9 @@ import winnow.query.plan.Expr;
 
 /** Explicit casts. Implicit ones are a subset of them. */
 public final class Casts {
+  /** The function that reads text as its result's type, with nothing rounded or dropped. */
+  public static final String EXACT = "read exactly";
+
   private static final Kernel SAME = (arguments, rows) -> arguments[0];
 
   private Casts() {}
@@ -113,6 +116,11 @@ public final class Casts {
 
   private static Kernel parse(Type to, CallContext context) {
     ValueReader reader = ValueReader.text(to, context.zone());
+    return (arguments, rows) -> read(reader, arguments[0], to);
+  }
+
+  static Kernel parseExactly(Type to, CallContext context) {
+    ValueReader reader = ValueReader.exactText(to, context.zone());
     return (arguments, rows) -> read(reader, arguments[0], to);
   }
 

@@ -3,6 +3,7 @@ package winnow.query.exec.function;
 import java.time.ZoneOffset;
 import java.util.List;
 import winnow.base.row.Column;
+import winnow.base.row.ColumnBuilder;
 import winnow.base.row.Kind;
 import winnow.base.row.SqlState;
 import winnow.base.row.Type;
@@ -76,8 +77,26 @@ public final class Coercions {
       case NUMERIC -> Expr.Literal.of(Numerics.get(type, value, 0));
       // Its meaning depends on the session's zone, and plans are shared between sessions.
       case TIMESTAMPTZ -> new Expr.Cast(Expr.Literal.of(text), type);
+      // It may be on its way into a key, which must see what reading it drops.
+      case TIMESTAMP ->
+          isWholeTimestamp(text)
+              ? Expr.Literal.of(value, 0, type)
+              : new Expr.Cast(Expr.Literal.of(text), type);
       default -> Expr.Literal.of(value, 0, type);
     };
+  }
+
+  /** Whether a key would take it in any session. No offset is that of two fixed zones. */
+  private static boolean isWholeTimestamp(String text) {
+    try {
+      for (ZoneOffset zone : List.of(ZoneOffset.UTC, ZoneOffset.MAX)) {
+        ValueReader.exactText(Type.TIMESTAMP, zone)
+            .read(text, new ColumnBuilder(Type.TIMESTAMP.form(), 1));
+      }
+      return true;
+    } catch (WinnowException losesPart) {
+      return false;
+    }
   }
 
   public static Kind commonKind(List<Expr> values, String construct) {
