@@ -1,0 +1,28 @@
+# Open: smaller bugs in transactions, the past and SQL
+
+**Found by** the developers (models), who had noted them as limits. Each now has a test in `winnow.known` that is expected to fail. No fix was tried with the tests.
+
+| How it shows | Cause | A fix to try | Test |
+|---|---|---|---|
+| A query string that writes, reads that table and then fails keeps its rows | A read needs verdicts, and only committed rows get them | Refuse the read, as a block does. That breaks scripts which work today. | `SqlPromisesTest.aFailedQueryStringLeavesNoRowThoughItReadItsTable` |
+| A transaction of over 16 MiB shows in part at some watermarks, and leaves its first rows if it fails. The test shows the former. | It is stored in pieces | Number the pieces only when all are stored | `SqlPromisesTest.aLargeTransactionShowsWholeOrNotAtAll` |
+| A replaced view answers differently at an old watermark | Only its latest text is kept | Refuse, as for a name that was given again | `SqlPromisesTest.aReplacedViewGivesItsOldAnswerAtAnOldWatermarkOrNone` |
+| After most voters' clocks go back, `arrival_time` is the time of the jump | Stamps never fall | Mark those stamps as unknown | `ClocksGoBackTest` |
+| `winnow.as_of` can split a statement from before 0.4.0 | Its bounds were not recorded | None seen: a refusal would also hit real watermarks of that time | `UpgradedRowsTest` |
+| A cast in a derived table, inside a subquery that `CASE` guards, fails for a row that is not asked for | [It is computed for all rows](guarded-subqueries.md) | Errors as values | `SqlPromisesTest.caseGuardsADerivedTableInsideASubquery` |
+| A group of a regular expression takes its first alternative, not the longest | The JDK's engine | A POSIX matcher | `SqlPromisesTest.aGroupOfARegularExpressionCapturesAsMuchAsItCan` |
+| Some zones are off before 1970, as Oslo by an hour in the summer of 1960 | The JDK's data merges zones that agree since 1970 | Ship the full data | `SqlPromisesTest.osloHasItsSummerTimeOf1960` |
+| `statement_timestamp()` stands still in a block | It is `now()` | Keep a second time | `SqlPromisesTest.aLaterStatementOfABlockHasALaterTimestamp` |
+| Two sessions that want each other's advisory locks wait until `lock_timeout`, or for ever | Nothing records who waits | Put waits in the ledger | `SqlPromisesTest.aDeadlockOfAdvisoryLocksIsDetected` |
+
+## Listed as bugs, but none
+
+| Behaviour | Why |
+|---|---|
+| `007` and `7` are one integer key, and one wall-clock time from two zones is one `timestamp` key | They are equal values. PostgreSQL 15 reports a duplicate key for both. |
+| In the extended protocol, CommandComplete comes before the commit | PostgreSQL 15 sent it too, and kept no row when the client left without Sync. |
+| A connection outlives a change of its password | It does in PostgreSQL 15. Revoking the right or dropping the role stops it. |
+| A CSV export keeps a leading `=` | So does PostgreSQL's COPY. Changing it would change the data. Workbooks hold it as text. |
+| A node's whole folder reveals a Kafka password | Nothing else is promised, and the folder has the rows too. PostgreSQL 15 keeps a subscription's password in clear. |
+| Float sums vary in their last digits, and `min` may show `1.0` or `1.00` | Without an order, PostgreSQL promises neither. |
+| The watermark waits while a key range that lost every copy is rebuilt | No row of it can be judged without its keys, and delay is allowed during faults. The simulator gives work no cost, so it shows no stall: 60 ms for 400,000 keys. |

@@ -1,0 +1,162 @@
+package winnow.known;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static winnow.lab.cluster.Sql.execute;
+import static winnow.lab.cluster.Sql.number;
+import static winnow.lab.cluster.Sql.rows;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.KnownBug;
+import winnow.lab.cluster.Endpoints;
+import winnow.lab.cluster.Pause;
+import winnow.lab.cluster.ProcessCluster;
+
+/**
+ * What shows on one healthy node. Where PostgreSQL can be asked, its answer is the one expected.
+ */
+@Timeout(120)
+class SqlPromisesTest {
+  private static ProcessCluster node;
+  private Connection db;
+
+  @BeforeAll
+  static void start(@TempDir Path folder) throws IOException {
+    node = ProcessCluster.start(folder, 1);
+  }
+
+  @AfterAll
+  static void stop() {
+    node.close();
+  }
+
+  /** In the simple protocol, a string of statements is sent as one. */
+  @BeforeEach
+  void connect() throws SQLException {
+    db = Endpoints.parse(node.endpoints().url() + "?preferQueryMode=simple").connect(0);
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    db.close();
+  }
+
+  @Test
+  void aFailedQueryStringLeavesNoRowThoughItReadItsTable() throws SQLException {
+    execute(db, "CREATE TABLE undone (k int PRIMARY KEY)");
+    assertThatThrownBy(() -> execute(db, "INSERT INTO undone VALUES (1); TABLE undone; SELECT 1/0"))
+        .hasMessageContaining("division by zero");
+
+    KnownBug.shows(
+        "Expecting empty but was: [\"1\"]", () -> assertThat(rows(db, "TABLE undone")).isEmpty());
+  }
+
+  @Test
+  void aLargeTransactionShowsWholeOrNotAtAll() throws SQLException {
+    execute(db, "CREATE TABLE large (k int PRIMARY KEY, v text)");
+    execute(db, "INSERT INTO large SELECT g, repeat('x', 1000) FROM generate_series(1, 60000) g");
+    execute(db, "SET winnow.as_of = " + number(db, "SELECT max(_seq) FROM large"));
+
+    KnownBug.shows(
+        "the rows of one transaction that show",
+        () ->
+            assertThat(number(db, "SELECT count(*) FROM large"))
+                .as("the rows of one transaction that show")
+                .isIn(0L, 60_000L));
+  }
+
+  @Test
+  void aReplacedViewGivesItsOldAnswerAtAnOldWatermarkOrNone() throws SQLException {
+    execute(db, "CREATE TABLE trades (k int PRIMARY KEY)");
+    execute(db, "CREATE VIEW total AS SELECT sum(k) FROM trades");
+    execute(db, "INSERT INTO trades VALUES (1), (2)");
+    String pin = "SET winnow.as_of = " + number(db, "SELECT watermark()");
+    execute(db, pin);
+    assertThat(rows(db, "TABLE total")).containsExactly("3");
+    execute(db, "RESET winnow.as_of");
+    execute(db, "CREATE OR REPLACE VIEW total AS SELECT sum(k) FROM trades WHERE k > 1");
+    execute(db, "INSERT INTO trades VALUES (3)");
+    execute(db, pin);
+
+    KnownBug.shows("\"[2]\"", () -> assertThat(outcome(db, "TABLE total")).isIn("[3]", "22023"));
+  }
+
+  @Test
+  void caseGuardsADerivedTableInsideASubquery() throws SQLException {
+    execute(db, "CREATE TABLE texts (k int PRIMARY KEY, s text)");
+    execute(db, "INSERT INTO texts VALUES (1, '5'), (2, 'no number')");
+    String guarded =
+        """
+        SELECT CASE WHEN k = 1 THEN (SELECT n FROM (SELECT k, s::int AS n FROM texts) d WHERE d.k = t.k) END
+        FROM texts t ORDER BY k
+        """;
+
+    KnownBug.shows(
+        "invalid input syntax for type integer",
+        () -> assertThat(rows(db, guarded)).containsExactly("5", ""));
+  }
+
+  @Test
+  void aGroupOfARegularExpressionCapturesAsMuchAsItCan() {
+    showsOtherValue("SELECT regexp_replace('abc', '(a|ab)(bc|c)', '\\1-\\2')", "ab-c", "a-bc");
+  }
+
+  @Test
+  void osloHasItsSummerTimeOf1960() {
+    showsOtherValue(
+        "SELECT (timestamptz '1960-06-01 12:00+00' AT TIME ZONE 'Europe/Oslo')::text",
+        "1960-06-01 14:00:00",
+        "1960-06-01 13:00:00");
+  }
+
+  @Test
+  void aLaterStatementOfABlockHasALaterTimestamp() throws SQLException {
+    execute(db, "BEGIN");
+    execute(db, "SELECT now()");
+    Pause.millis(20);
+
+    showsOtherValue("SELECT statement_timestamp() = now()", "f", "t");
+  }
+
+  @Test
+  void aDeadlockOfAdvisoryLocksIsDetected() throws Exception {
+    try (Connection other = node.connect(0);
+        ExecutorService thread = Executors.newSingleThreadExecutor()) {
+      // Twice the time after which PostgreSQL looks for a deadlock.
+      execute(db, "SELECT pg_advisory_lock(1); SET lock_timeout = '2s'");
+      execute(other, "SELECT pg_advisory_lock(2); SET lock_timeout = '2s'");
+      Future<String> second = thread.submit(() -> outcome(other, "SELECT pg_advisory_lock(1)"));
+      List<String> ends = List.of(outcome(db, "SELECT pg_advisory_lock(2)"), second.get());
+
+      KnownBug.shows("[\"55P03\", \"55P03\"]", () -> assertThat(ends).contains("40P01"));
+    }
+  }
+
+  private void showsOtherValue(String sql, String right, String given) {
+    KnownBug.shows(
+        "but was: \"" + given + "\"", () -> assertThat(rows(db, sql).getFirst()).isEqualTo(right));
+  }
+
+  /** The rows, or the SQLSTATE. */
+  private static String outcome(Connection connection, String sql) {
+    try {
+      return rows(connection, sql).toString();
+    } catch (SQLException refusal) {
+      return refusal.getSQLState();
+    }
+  }
+}
