@@ -177,13 +177,28 @@ public final class RepairPlanner {
               .thenComparingLong(holder -> -balance.rowsHeld(holder));
       kept.remove(/* element */ kept.stream().min(usefulness).orElseThrow());
     }
-    List<Integer> after =
+    List<Integer> needed =
         holders.stream()
             .filter(id -> kept.contains(id) || (home.contains(id) && isIn(Member.Phase.ACTIVE, id)))
             .toList();
+    List<Integer> after = home.isEmpty() ? needed : withOtherZones(needed, staying);
     return !kept.isEmpty() && after.size() < holders.size() && kept.stream().allMatch(cluster::isUp)
         ? Optional.of(new Step(kept.getFirst(), Kind.DROP, after, List.copyOf(kept)))
         : Optional.empty();
+  }
+
+  /** A zone with too few members for a seat in every group keeps one copy beside the group's. */
+  private List<Integer> withOtherZones(List<Integer> needed, List<Integer> staying) {
+    Seating seating = Seating.of(cluster);
+    List<Integer> after = needed;
+    for (int holder : staying) {
+      if (placement.inZoneOf(holder, after) == 0
+          && placement.zoneCount(after) < placement.copies()
+          && !seating.isSpared(holder)) {
+        after = Balance.with(after, holder);
+      }
+    }
+    return after;
   }
 
   private boolean spreadsWider(int newcomer, List<Integer> holders) {

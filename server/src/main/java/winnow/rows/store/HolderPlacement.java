@@ -137,6 +137,11 @@ public final class HolderPlacement {
     return count;
   }
 
+  /** In how many zones the holders are. */
+  public int zoneCount(List<Integer> holders) {
+    return (int) holders.stream().map(this::zone).distinct().count();
+  }
+
   /** Lower when the holders are spread more evenly over zones. */
   public int crowding(List<Integer> holders) {
     return holders.stream().mapToInt(holder -> inZoneOf(holder, holders)).sum();

@@ -3,7 +3,6 @@ package winnow.rows.store;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.HolderSet;
 import winnow.cluster.ledger.LedgerState;
@@ -124,7 +124,7 @@ public final class SeatPlan {
   /** Of equally good zones it takes from the one with the most standbys, so that none runs out. */
   private void fill(List<Integer> group) {
     while (group.size() < copies && !standbys.isEmpty()) {
-      Multiset<String> supply = HashMultiset.create(Lists.transform(standbys, this::zone));
+      Multiset<String> supply = zonesOf(standbys);
       Integer best =
           Collections.min(
               standbys,
@@ -146,25 +146,45 @@ public final class SeatPlan {
     }
   }
 
-  /** Swaps one member of a crowded zone away, unless that would crowd the other group more. */
+  /**
+   * Swaps one member with a standby or a member of another group, if that lowers the sum, over all
+   * groups and zones, of the square of the seats that a zone has in a group. So swapping ends, and
+   * only once no whole group has two seats more of a zone than another.
+   */
   private boolean spread(List<Integer> group) {
     if (group.isEmpty() || !group.stream().allMatch(cluster::isUp)) {
       return false;
     }
-    Integer leaving = mostCrowded(group);
-    int crowd = inZoneOf(leaving, group);
-    for (List<Integer> other : Iterables.concat(List.of(standbys), groups.reversed())) {
-      for (Integer coming : other) {
-        if (inZoneOf(coming, group) + 1 < crowd
-            && cluster.isUp(coming)
-            && (standbys.contains(coming) || inZoneOf(leaving, other) < inZoneOf(coming, other))) {
-          group.set(group.indexOf(leaving), coming);
-          other.set(other.indexOf(coming), leaving);
-          return true;
-        }
+    Multiset<String> here = zonesOf(group);
+    // A standby's place counts for nothing, so a smaller difference is worth a swap.
+    if (swap(group, standbys, node -> here.count(zone(node)), 2)) {
+      return true;
+    }
+    for (List<Integer> other : groups.reversed()) {
+      Multiset<String> there = zonesOf(other);
+      if (swap(group, other, node -> here.count(zone(node)) - there.count(zone(node)), 3)) {
+        return true;
       }
     }
     return false;
+  }
+
+  /** {@code surplus} says by how many seats a node's zone is ahead in the group. */
+  private boolean swap(
+      List<Integer> group, List<Integer> other, ToIntFunction<Integer> surplus, int leastGap) {
+    Comparator<Integer> bySurplus = Comparator.comparingInt(surplus);
+    Integer leaving = Collections.max(group, bySurplus.thenComparingInt(node -> node));
+    Integer coming = other.stream().filter(cluster::isUp).min(bySurplus).orElse(leaving);
+    if (surplus.applyAsInt(leaving) - surplus.applyAsInt(coming) < leastGap) {
+      return false;
+    }
+    group.set(group.indexOf(leaving), coming);
+    other.set(other.indexOf(coming), leaving);
+    return true;
+  }
+
+  private Multiset<String> zonesOf(List<Integer> nodes) {
+    return HashMultiset.create(Lists.transform(nodes, this::zone));
   }
 
   /** Of several the newest, which has the least to move. */

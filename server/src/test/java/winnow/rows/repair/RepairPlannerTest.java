@@ -20,6 +20,7 @@ import winnow.cluster.ledger.Holding;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.MemberCommand;
+import winnow.cluster.raft.Clusters;
 import winnow.rows.store.HolderPlacement;
 import winnow.rows.store.SeatPlan;
 
@@ -52,6 +53,31 @@ class RepairPlannerTest {
     step(RepairPlanner.Kind.DROP);
     assertThat(Redundancy.of(state).repairing()).isZero();
     assertThat(state.extents().holderSets()).hasSize(12);
+  }
+
+  @Test
+  void gatheringOnAGroupThatLacksAZoneKeepsACopyThere() {
+    state = Clusters.inZones("a".repeat(23) + "bb");
+    reseat();
+    List<Integer> home =
+        state.cluster().seats().groups().stream()
+            .filter(group -> group.getLast() < 24)
+            .findFirst()
+            .orElseThrow();
+    List<Integer> written = List.of(home.get(0), home.get(1), home.get(2), 24, 25);
+    Frozen segment = new Frozen(0, written, 1000, 0, 0, 1000, 0);
+    state =
+        state.with(new Extents(TreePMap.empty(), Map.of(1L, new TreeMap<>(Map.of(0L, segment)))));
+
+    step(RepairPlanner.Kind.SHIFT);
+    step(RepairPlanner.Kind.SHIFT);
+    step(RepairPlanner.Kind.DROP);
+
+    assertThat(state.extents().holderSets())
+        .singleElement()
+        .satisfies(
+            set -> assertThat(set.holders()).hasSize(6).containsAll(home).containsAnyOf(24, 25));
+    assertThat(Redundancy.of(state).repairing()).isZero();
   }
 
   /** Takes all steps that are due, which must be of one kind, and returns their actors. */
