@@ -16,14 +16,17 @@ import winnow.base.host.Network;
  * Where each member stands in the overlay. The <em>workers</em> fill a square grid, and each links
  * only to its own row and column. From {@link #SPARING_MEMBERS} on, the voters, the founder and one
  * relay for each row are <em>spared</em>: they hold no new rows or keys and pass none on, so that
- * the ledger does not share the data's fate. A spared member is a guest of one row, and in no
- * column.
+ * the ledger does not share the data's fate. Nobody is spared where F is so high that too few
+ * workers would be left. A spared member is a guest of one row, and in no column.
  *
  * <p>It follows from the members alone, so all nodes agree on it. Seats do not depend on who is up.
  */
 public final class Seating {
   /** Below this, sparing would idle more than a fifth of the nodes. */
   public static final int SPARING_MEMBERS = 100;
+
+  /** Sparing leaves workers for this many groups of F + 1, so F of them may well be down. */
+  private static final int LEAST_GROUPS = 4;
 
   private static final LoadingCache<Cluster, Seating> KNOWN =
       Caffeine.newBuilder().executor(Runnable::run).weakKeys().maximumSize(8).build(Seating::new);
@@ -79,7 +82,7 @@ public final class Seating {
 
   /** The relays, which are the oldest members without a vote, then the voters and the founder. */
   private static List<Integer> spared(Cluster cluster, List<Member> members) {
-    if (members.size() < SPARING_MEMBERS) {
+    if (members.size() < SPARING_MEMBERS || !canSpare(cluster, members.size())) {
       return List.of();
     }
     int founder = cluster.members().firstKey();
@@ -90,6 +93,13 @@ public final class Seating {
             members.stream().filter(m -> m.voter() || m.id() == founder))
         .map(Member::id)
         .toList();
+  }
+
+  /** Counts one voter more than is wanted, so that replacing a voter does not change the answer. */
+  private static boolean canSpare(Cluster cluster, int members) {
+    int voters = Math.max(cluster.voters().size(), cluster.wantedVoters() + 1);
+    int workers = cluster.active().size() - voters - rows(cluster, members) - 1;
+    return workers >= LEAST_GROUPS * cluster.copies();
   }
 
   /**
@@ -129,7 +139,7 @@ public final class Seating {
    * share of feeds. Where nodes are spared, it neither votes nor relays.
    */
   public boolean isFrontDoor(int node) {
-    return size() >= SPARING_MEMBERS && node == cluster.members().firstKey();
+    return isSpared(node) && node == cluster.members().firstKey();
   }
 
   public Cluster cluster() {

@@ -1,0 +1,15 @@
+# A high F stopped all writes from 100 nodes on
+
+**Found by** the tester of large clusters (a model), in 0.4.0.
+
+**How it showed.** On 100 healthy nodes, `SET TOLERATE 25` made every write fail with `57P03`.
+
+**Cause.** `Seating` spared 2F + 1 voters, the founder and at least F + 1 relays, however few workers that left. Tests showed three more cases of the kind: from
+F = 20 the workers were too few with F of them down; so they were when most of a cluster drained; and with 101 nodes and F = 50 the founder's vote was needed but not allowed.
+
+**Fix.** Nodes are spared only while the active workers that remain fill four groups. The founder is kept from voting only while it is spared.
+No ledger command reads the seating, so old entries replay unchanged.
+
+**Test.** `SeatingTest`, of which 7 of 8 cases failed before.
+
+**Cost.** Where F is above about a seventh of the nodes, voters and relays hold rows and keys, as they do below 100 nodes. Crossing that line regroups the cluster and moves data.
