@@ -2,10 +2,17 @@ package winnow.verdict.round;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import winnow.base.host.Host;
 import winnow.base.host.Network;
 import winnow.base.host.Settings;
 import winnow.base.row.Field;
@@ -13,6 +20,8 @@ import winnow.base.row.Type;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.ExtentCommand;
 import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.MemberCommand;
+import winnow.cluster.ledger.Seating;
 import winnow.sim.SimNode;
 import winnow.sim.World;
 
@@ -38,5 +47,61 @@ class ReporterTest {
     reports.get(writer.id()).submit(new Report.Durable(extent, new int[] {5}));
     world.runFor(1000);
     assertThat(world.consensus().state().order().numbered()).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"36,1", "40,3", "41,5"})
+  void everyNodesReportsArriveWhileRelaysAreCutFromTheLeader(int nodes, int cuts) {
+    Map<Integer, Reports> reports = new HashMap<>();
+    Set<Integer> cutOff = new HashSet<>();
+    World world =
+        new World(
+            1,
+            new Settings(Map.of()),
+            (host, ledger) ->
+                reports.put(
+                    host.id(), Sequencer.start(cutFromLeader(host, ledger, cutOff), ledger)));
+    Ledger first = world.addNodes(nodes).getFirst().ledger();
+    world.runUntil(() -> first.leader() != Network.NOBODY, 10_000);
+    world
+        .consensus()
+        .commit(new MemberCommand.SetVoters(IntStream.rangeClosed(1, 9).boxed().toList()));
+    List<Field> fields = List.of(new Field("id", Type.INT8, true));
+    long table = world.consensus().commit(new CatalogCommand.CreateTable("t", fields, List.of(0)));
+    Map<Integer, Long> extents = new HashMap<>();
+    for (SimNode writer : world.nodes()) {
+      var open = new ExtentCommand.Open(table, writer.id(), List.of(1, 2, 3, 4, 5));
+      extents.put(writer.id(), world.consensus().commit(open));
+    }
+    world.runFor(100);
+    Seating seating = Seating.of(world.consensus().state().cluster());
+    for (int row = 0; row < cuts; row++) {
+      cutOff.add(seating.relayOf(seating.row(row).getLast()));
+    }
+    extents.forEach(
+        (id, extent) -> reports.get(id).submit(new Report.Durable(extent, new int[] {5})));
+    world.runFor(5000);
+    assertThat(world.consensus().state().order().numbered()).isEqualTo(5L * nodes);
+  }
+
+  /**
+   * Cuts only the reports. The simulated ledger would mark a node down whose wire to the leader is
+   * cut, where the real one hears of it through others.
+   */
+  private static Host cutFromLeader(Host host, Ledger ledger, Set<Integer> cutOff) {
+    Network network =
+        Reflection.newProxy(
+            Network.class,
+            (_, method, arguments) -> {
+              boolean cut =
+                  cutOff.contains(ledger.self())
+                      && Set.of("send", "suspects").contains(method.getName())
+                      && arguments[0].equals(ledger.leader());
+              return cut ? true : method.invoke(host.network(), arguments);
+            });
+    return Reflection.newProxy(
+        Host.class,
+        (_, method, arguments) ->
+            method.getName().equals("network") ? network : method.invoke(host, arguments));
   }
 }

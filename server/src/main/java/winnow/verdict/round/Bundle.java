@@ -17,5 +17,10 @@ sealed interface Bundle extends Message {
   /** For a relay, which gathers those of its row. */
   record ToRelay(List<Report> reports) implements Bundle {}
 
+  /**
+   * From a relay that cannot reach the leader. It goes on to the leader only, so it cannot loop.
+   */
+  record ToVoter(List<Report> reports) implements Bundle {}
+
   record ToLeader(List<Report> reports) implements Bundle {}
 }

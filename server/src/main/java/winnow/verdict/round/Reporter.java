@@ -49,6 +49,7 @@ final class Reporter implements Reports {
   private Pace pace;
   private int lastLeader = Network.NOBODY;
   private int repeats;
+  private int detours;
   private boolean watching;
 
   Reporter(Host host, Ledger ledger, Loop loop) {
@@ -60,6 +61,8 @@ final class Reporter implements Reports {
     host.network().listen(Bundle.ToRelay.class, loop, (_, bundle) -> relay(bundle.reports()));
     host.network()
         .listen(Bundle.ToStandIn.class, loop, (_, bundle) -> sendToRelay(bundle.reports()));
+    host.network()
+        .listen(Bundle.ToVoter.class, loop, (_, bundle) -> sendToLeader(bundle.reports()));
   }
 
   @Override
@@ -200,15 +203,18 @@ final class Reporter implements Reports {
     if (relayed.isEmpty() || host.nowMillis() + waitMillis < relayAtMillis) {
       relayTimer.cancel();
       relayAtMillis = host.nowMillis() + waitMillis;
-      relayTimer =
-          loop.after(
-              waitMillis,
-              () -> {
-                sendToLeader(relayed);
-                relayed = new ArrayList<>();
-              });
+      relayTimer = loop.after(waitMillis, this::sendRelayed);
     }
     relayed.addAll(reports);
+  }
+
+  /** A relay that reaches all but the leader still counts as up, so its row goes on using it. */
+  private void sendRelayed() {
+    sendToLeader(relayed);
+    if (host.network().suspects(ledger.leader())) {
+      sendToOneOf(ledger.state().cluster().voters(), detours++, new Bundle.ToVoter(relayed));
+    }
+    relayed = new ArrayList<>();
   }
 
   private void sendToLeader(List<Report> reports) {
