@@ -206,7 +206,7 @@ class BackupTest {
   void aBackupOf030RestoresAboveItsWatermarksAndSaysWhatItLacks() throws Exception {
     Path released = Files.createDirectory(dir.resolve("released"));
     ProcessCluster.run(
-        List.of("tar", "-xzf", "src/test/released-backups/0.3.0.tar.gz", "-C", released.toString()),
+        List.of("tar", "-xzf", "src/test/upgrades/0.3.0-backup.tar.gz", "-C", released.toString()),
         Map.of());
     try (ProcessCluster fresh = ProcessCluster.start(dir.resolve("fresh"), 1);
         Connection db = fresh.connect(0)) {
