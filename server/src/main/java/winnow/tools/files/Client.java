@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
+import org.postgresql.util.PSQLException;
 
 /** A connection that moves to another node, and does its work again, when its node fails. */
 public final class Client implements AutoCloseable {
@@ -117,9 +118,8 @@ public final class Client implements AutoCloseable {
       try {
         return once(work);
       } catch (SQLException failure) {
-        String state = String.valueOf(failure.getSQLState());
         firstFailureNanos = firstFailureNanos == null ? System.nanoTime() : firstFailureNanos;
-        if (!(isLost() || WORTH_RETRYING.stream().anyMatch(state::startsWith))
+        if (!(isLost() || isFault(failure))
             || System.nanoTime() - firstFailureNanos > PATIENCE.toNanos()) {
           throw failure;
         }
@@ -127,6 +127,17 @@ public final class Client implements AutoCloseable {
         LockSupport.parkNanos(PAUSE.toNanos());
       }
     }
+  }
+
+  private static boolean isFault(SQLException failure) {
+    return WORTH_RETRYING.stream().anyMatch(String.valueOf(failure.getSQLState())::startsWith);
+  }
+
+  /** Whether a node has answered that it did not carry out the statement. */
+  static boolean isRefusal(SQLException failure) {
+    return failure instanceof PSQLException coded
+        && coded.getServerErrorMessage() != null
+        && !isFault(failure);
   }
 
   <T> List<T> query(String sql, RowReader<T> reader) throws SQLException, IOException {

@@ -37,6 +37,7 @@ public final class Loader {
   private final PrintWriter out;
   private @Nullable Counts before;
   private long sent;
+  private long inDoubt;
 
   /** Whether the table's types were guessed by this load. */
   private boolean made;
@@ -161,6 +162,7 @@ public final class Loader {
         sender.close();
       } finally {
         sent += sender.stored();
+        inDoubt = sender.inDoubt();
       }
     }
   }
@@ -174,14 +176,24 @@ public final class Loader {
               Problems.of("it is not " + reading.encoding + " text", TextFile.SAY_ENCODING);
           case null, default -> Problems.of("it is cut short or damaged: " + failure.getMessage());
         };
-    String outcome =
-        sent == 0
-            ? "No rows were stored."
-            : "The first %,d rows were stored. Loading again is safe: no row counts twice."
-                .formatted(sent);
+    String outcome = outcome();
     String hint = problem.hint() == null ? outcome : problem.hint() + "\n" + outcome;
     return Problems.at(
         file.toString(), new WinnowException(problem.state(), problem.getMessage(), hint));
+  }
+
+  private String outcome() {
+    if (sent + inDoubt == 0) {
+      return "No rows were stored.";
+    }
+    String stored =
+        sent == 0
+            ? "The first %,d rows may have been stored.".formatted(inDoubt)
+            : inDoubt == 0
+                ? "The first %,d rows were stored.".formatted(sent)
+                : "The first %,d rows were stored, and the next %,d may have been."
+                    .formatted(sent, inDoubt);
+    return stored + " Loading again is safe: no row counts twice.";
   }
 
   /** Reading the watermark waits for the rows that this connection has sent. */

@@ -4,10 +4,12 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.postgresql.util.PSQLException;
@@ -41,6 +43,7 @@ final class Sender implements AutoCloseable {
   private CompletableFuture<Long> earlier = acknowledged;
   private int statements;
   private volatile long stored;
+  private volatile long inDoubt;
 
   Sender(Client client, String target, RowEncoder encoder) {
     this.client = client;
@@ -52,6 +55,11 @@ final class Sender implements AutoCloseable {
   /** How many rows have been acknowledged. */
   long stored() {
     return stored;
+  }
+
+  /** How many rows after those were sent whole, and may be stored though no answer said so. */
+  long inDoubt() {
+    return inDoubt;
   }
 
   void add(Rows more) {
@@ -107,8 +115,7 @@ final class Sender implements AutoCloseable {
 
   private long send(Client free, ByteSink text, long[] numbers, CompletableFuture<Long> before) {
     try {
-      Client.Work<Long> copy =
-          open -> Client.copyIn(open, target, endingAfter(before, text), STATEMENT_LIMIT);
+      Client.Work<Long> copy = open -> copy(open, text, numbers.length, before);
       long sent;
       try {
         sent = free.once(copy);
@@ -118,6 +125,7 @@ final class Sender implements AutoCloseable {
         sent = free.retrying(copy);
       }
       stored = WinnowException.await(before) + sent;
+      inDoubt = 0;
       return stored;
     } catch (SQLException refused) {
       throw inFileTerms(refused, numbers);
@@ -126,13 +134,29 @@ final class Sender implements AutoCloseable {
     }
   }
 
+  /** One try. Its refusal does not settle an earlier try that had no answer. */
+  private long copy(Connection open, ByteSink text, int rowCount, CompletableFuture<Long> before)
+      throws SQLException, IOException {
+    AtomicBoolean ended = new AtomicBoolean();
+    try {
+      return Client.copyIn(open, target, endingAfter(before, text, ended), STATEMENT_LIMIT);
+    } catch (SQLException failure) {
+      if (ended.get() && !Client.isRefusal(failure)) {
+        inDoubt = rowCount;
+      }
+      throw failure;
+    }
+  }
+
   /** The text, whose end comes only if and when the earlier statement succeeds. */
-  private static InputStream endingAfter(CompletableFuture<Long> before, ByteSink text) {
+  private static InputStream endingAfter(
+      CompletableFuture<Long> before, ByteSink text, AtomicBoolean ended) {
     return new ByteArrayInputStream(text.array(), 0, text.size()) {
       @Override
       public synchronized int read(byte[] into, int from, int length) {
         if (available() == 0) {
           WinnowException.await(before);
+          ended.set(true);
         }
         return super.read(into, from, length);
       }
