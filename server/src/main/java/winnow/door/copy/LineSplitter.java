@@ -31,6 +31,13 @@ final class LineSplitter implements RowSplitter {
   private final boolean[] forceNull;
   private final boolean[] forceNotNull;
   private final boolean slow;
+  private final boolean hasHeader;
+
+  /**
+   * Whether a byte order mark before a row begins another file. In PostgreSQL's forms it is text.
+   */
+  private final boolean mayBeJoined;
+
   private long line;
   private boolean ended;
 
@@ -52,6 +59,8 @@ final class LineSplitter implements RowSplitter {
             || quoting == Quoting.NOWHERE
             || !options.forceNull().isEmpty()
             || !options.forceNotNull().isEmpty();
+    hasHeader = options.header() != CopyOptions.Header.NONE;
+    mayBeJoined = csv && quoting != Quoting.ANYWHERE;
     line = firstLine;
   }
 
@@ -67,6 +76,18 @@ final class LineSplitter implements RowSplitter {
       cells.ascii &= marks.find(bytes, from, to);
     }
     while (at < to && cells.makeRoom(at - from, to - at)) {
+      if (mayBeJoined && Doubts.beginsWithByteOrderMark(bytes, at, to)) {
+        if (!hasHeader) {
+          at += Doubts.BYTE_ORDER_MARK_BYTES;
+          continue;
+        } else if (cells.rows > 0) {
+          break;
+        }
+        throw new WinnowException(
+            SqlState.BAD_FILE,
+            "the line begins with a byte order mark, and so may be the header of another file",
+            "Send each file by itself. If the mark is part of the value, put the value in quotes.");
+      }
       int next = slow || ended || bytes[at] == '\\' ? INCOMPLETE : plainRow(bytes, at, to, cells);
       if (next < 0) {
         next = anyRow(bytes, at, to, last, cells);

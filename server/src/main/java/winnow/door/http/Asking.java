@@ -59,6 +59,8 @@ record Asking(Session session, Exchange exchange, ClientMemory memory, List<Noti
         answer(new Sql(body.array(), 0, body.size()), List.of());
         return;
       }
+      // The parser would read a malformed sequence as some character.
+      Texts.countCharacters(body.array(), 0, body.size());
       Question question = Question.READER.readValue(body.array(), 0, body.size());
       if (question == null || question.sql() == null) {
         throw Exchange.badRequest("the body needs \"sql\"");

@@ -1,5 +1,6 @@
 package winnow.door.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -71,6 +72,28 @@ class HttpTest {
         .contains(
             "[[1,\"123456789012345678.91\",null],[2,null,\"é\\\"\"],[3,null,null],[4,null,\"x\"],"
                 + "[5,\"99999999999999999.99\",null]]");
+  }
+
+  @Test
+  void theByteOrderMarksOfJoinedFilesAreNoPartOfAKey() throws Exception {
+    post("/query", "CREATE TABLE u (k text PRIMARY KEY)");
+    String joined = "\uFEFFa\n\uFEFFb\nc\n\uFEFF\"d\"\n\"\uFEFFe\"\n\uFEFF";
+    assertThat(post("/tables/u/rows?header=false", joined, TYPE, "text/csv")).startsWith("200");
+    assertThat(post("/tables/u/rows", "\uFEFFk\nf\n\uFEFFk\ng\n", TYPE, "text/csv"))
+        .startsWith("400")
+        .contains("line 3", "byte order mark");
+    assertThat(node.rows()).containsExactly("a", "b", "c", "d", "\uFEFFe");
+  }
+
+  @Test
+  void aParameterMustBeWellFormedUtf8() throws Exception {
+    // The two bytes are an overlong form of A.
+    String insert =
+        "{\"sql\":\"INSERT INTO t VALUES (1, 1, $1)\",\"parameters\":[\"\u00c1\u0081\"]}";
+    assertThat(post("/query", insert.getBytes(ISO_8859_1), TYPE, "application/json"))
+        .startsWith("400")
+        .contains("22021");
+    assertThat(node.writes).isEmpty();
   }
 
   @Test
