@@ -164,8 +164,8 @@ final class Dates {
   }
 
   private static String sinceEpoch(String number, Reading reading) {
+    Matcher compact = COMPACT.matcher(number);
     if (reading.epoch == null) {
-      Matcher compact = COMPACT.matcher(number);
       if (compact.matches()) {
         return compact.group(2) == null ? number : compact.group(1) + " " + compact.group(2);
       }
@@ -183,10 +183,24 @@ final class Dates {
               + " since 1970",
           "It may be in another unit than --epoch says. A file needs one unit.");
     }
+    if (compact.matches() && isDay(compact.group(1))) {
+      throw Problems.of(
+          "\"" + number + "\" could be a date, or count from 1970",
+          "Load without --epoch, or write that column as 2026-01-31.");
+    }
     Instant time =
         Instant.ofEpochSecond(
             seconds.longValue(), seconds.remainder(BigDecimal.ONE).movePointRight(9).longValue());
     return text(LocalDateTime.ofInstant(time, ZoneOffset.UTC), true, "Z");
+  }
+
+  private static boolean isDay(String digits) {
+    try {
+      ValueReader.parse(Type.DATE, ZoneOffset.UTC, digits);
+      return true;
+    } catch (WinnowException noSuchDay) {
+      return false;
+    }
   }
 
   /**

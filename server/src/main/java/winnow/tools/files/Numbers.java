@@ -30,6 +30,9 @@ final class Numbers {
   /** Never changes once it is known. */
   private volatile char mark;
 
+  /** Whether the mark is a point only because a number such as 1.234 has been read so. */
+  private boolean assumed;
+
   Numbers(Reading reading, boolean commaLikely) {
     this.round = reading.round;
     this.commaLikely = commaLikely;
@@ -77,6 +80,13 @@ final class Numbers {
         refuseIfFromFloat(value);
       }
     }
+    if (!isNumber(given) && scale == 0 && decimals == 3) {
+      // In a column of whole numbers, 1.000 is as likely a thousand.
+      learn(value);
+      if ((mark == 0 || assumed) && WITH_COMMA.matcher(value).matches()) {
+        throw twoReadings(value);
+      }
+    }
     String plain = value;
     if (!isNumber(given) && (decimals < 0 || (decimals > 0 && mark != '.'))) {
       plain = withoutSeparators(value);
@@ -106,8 +116,7 @@ final class Numbers {
     if (mark == 0
         && (value.contains(",") || (commaLikely && value.contains(".")))
         && WITH_COMMA.matcher(value).matches()) {
-      throw Problems.of(
-          "\"" + value + "\" could have a decimal mark or a thousands separator", SAY_WHICH);
+      throw twoReadings(value);
     }
     Matcher parts = (mark == ',' ? WITH_COMMA : WITH_POINT).matcher(value);
     if (!parts.matches()) {
@@ -118,11 +127,19 @@ final class Numbers {
       return value;
     }
     // Once 1.234 has been read with a point, a later 1,5 contradicts it.
-    mark = mark == 0 && parts.group(3) != null ? '.' : mark;
+    if (mark == 0 && parts.group(3) != null) {
+      mark = '.';
+      assumed = true;
+    }
     String sign = parts.group(1).isEmpty() || parts.group(1).equals("+") ? "" : "-";
     return sign
         + parts.group(2).replaceAll("\\D", "")
         + (parts.group(3) == null ? "" : "." + parts.group(3));
+  }
+
+  private static WinnowException twoReadings(String value) {
+    return Problems.of(
+        "\"" + value + "\" could have a decimal mark or a thousands separator", SAY_WHICH);
   }
 
   /** What is no number at all goes on, for the server to name. */

@@ -1,6 +1,5 @@
 package winnow.tools.files;
 
-import dev.hardwood.InputFile;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
@@ -62,7 +61,7 @@ final class ParquetRecords implements Records {
       throws IOException {
     this.file = file;
     this.temporary = temporary;
-    this.reader = ParquetFileReader.open(InputFile.of(file));
+    this.reader = ParquetFileReader.open(new ParquetInput(file));
     try {
       this.columns = flatColumns(reading, table);
       if (reader.getFileMetaData().rowGroups().stream()

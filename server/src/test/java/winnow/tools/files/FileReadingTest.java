@@ -4,7 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
+import com.google.common.primitives.Ints;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
@@ -17,6 +22,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Util;
 import org.apache.parquet.hadoop.ParquetWriter;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
 import org.apache.parquet.io.LocalOutputFile;
@@ -24,6 +32,7 @@ import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -74,6 +83,11 @@ class FileReadingTest {
             "",
             "Total|an oil company\n12e34|2\n1.10|3"),
         form(SUMS, "k,v\n\"4.5e+17\",1", "", "4.5e+17|1"),
+        form(NOTES, TABS + "1.000\ta\t2.5", "", "1|a|2.5"),
+        form(NOTES, TABS + "1.000\ta\t2,5", "", "1000|a|2.5"),
+        form(NOTES, TABS + "1.000\ta\t2", "--decimal-mark=.", "1|a|2"),
+        form(NOTES, TABS + "1.0\ta\t2.000", "", "1|a|2.000"),
+        form(TIMES, "k,v\n1,20269999", "--epoch=seconds", "1|1970-08-23 14:33:19Z"),
         form(NOTES, "k;v;n\n1;a;1;\n", "", "1|a|1"),
         form(
             NOTES,
@@ -154,6 +168,10 @@ class FileReadingTest {
             table(Type.numeric(9, 1)), "k\n1.25", "--round", ".*more than the column's 1 decimals"),
         form(table(Type.INT8, Type.DATE), "k,v\n1,20270203T0405", "", ".*time of day.*"),
         form(table(Type.INT8, Type.TIMESTAMP), "k,v\n1,20270203T0405+01", "", ".*time zone.*"),
+        form(NOTES, TABS + "1.000\ta\t2", "", "line 2, column k: .*thousands separator"),
+        form(NOTES, TABS + "1\ta\t2.125\n2.000\tb\t2", "", "line 3, .*thousands separator"),
+        form(TIMES, "k,v\n1,20260131", "--epoch=millis", ".*could be a date.*"),
+        form(TIMES, "k,v\n1,20260131143000", "--epoch=micros", ".*could be a date.*"),
         form(TIMES, "k,v\n1,1800000000000000", "--epoch=millis", ".*no likely time in millis.*"),
         form(TIMES, "k,v\n1,1800000000", "--epoch=millis", ".*no likely time in millis.*"));
   }
@@ -275,6 +293,34 @@ class FileReadingTest {
             row -> row.append("k", 7L).append("v", "a").addGroup("x").add("k", 1));
     assertThat(read(NOTES, file, "--skip-unknown-columns")).isEqualTo("7|a\n");
     assertThatThrownBy(() -> read(NOTES, file, "")).hasMessageContaining("\"x\" is nested");
+  }
+
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aParquetPageThatRunsPastItsColumnIsRefused() throws IOException {
+    Path file = parquet("required binary k (STRING);", row -> row.add("k", "a".repeat(100)));
+    byte[] bytes = Files.readAllBytes(file);
+    int footerBytes =
+        ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(bytes.length - 8);
+    int start = bytes.length - 8 - footerBytes;
+    FileMetaData footer =
+        Util.readFileMetaData(new ByteArrayInputStream(bytes, start, footerBytes));
+    // Some writers leave the header of the dictionary's page out of the column's length.
+    ColumnChunk column = footer.getRow_groups().getFirst().getColumns().getFirst();
+    column.getMeta_data().total_compressed_size -= 10;
+    column.unsetOffset_index_offset();
+    column.unsetOffset_index_length();
+    column.unsetColumn_index_offset();
+    column.unsetColumn_index_length();
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    out.write(bytes, 0, start);
+    Util.writeFileMetaData(footer, out);
+    out.write(Ints.toByteArray(Integer.reverseBytes(out.size() - start)));
+    out.write(bytes, bytes.length - 4, 4);
+    Files.write(file, out.toByteArray());
+
+    assertThatThrownBy(() -> read(TEXTS, file, ""))
+        .hasMessageContaining("past the end of its column");
   }
 
   private static Table table(Type... types) {
