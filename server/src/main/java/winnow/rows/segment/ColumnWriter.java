@@ -16,7 +16,7 @@ import winnow.base.row.Type;
 /** Writes one column of a segment, in one pass over its values. */
 final class ColumnWriter {
   /** A block of wide values ends at this size, so that fetching one of them stays cheap. */
-  private static final int BLOCK_BYTES = 512 << 10;
+  static final int BLOCK_BYTES = 512 << 10;
 
   /** What a column is to its table's key, which decides whether it gets a {@link ValueFilter}. */
   enum Role {

@@ -21,7 +21,7 @@ public interface Rows {
 
   /**
    * As {@link #read}, but it may stop early, after one row at least, once the byte values take this
-   * much. A log does, so that a read of huge values holds little more than one of them.
+   * much, or may. Logs and segments do, so that a read of huge values holds few of them.
    */
   default Batch readWithin(int[] columns, int from, int to, long bytes) {
     return read(columns, from, to);

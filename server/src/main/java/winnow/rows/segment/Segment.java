@@ -92,6 +92,25 @@ public final class Segment implements Rows, AutoCloseable {
     return read(wanted, Selection.range(from, to), Supply.FRESH);
   }
 
+  /**
+   * Only reading shows how long values are, but a block of them is bounded. So it stays within one
+   * block of each column of bytes, and takes each window of those to be full.
+   */
+  @Override
+  public Batch readWithin(int[] wanted, int from, int to, long bytes) {
+    int end = to;
+    long rowBytes = 0;
+    for (int i = 0; from < to && i < wanted.length; i++) {
+      ColumnIndex index = column(wanted[i]).index();
+      if (index.isBytes()) {
+        end = Math.min(end, index.blocks().get(index.blockAt(from)).end());
+        rowBytes += ColumnWriter.BLOCK_BYTES / WINDOW_ROWS;
+      }
+    }
+    return read(
+        wanted, from, rowBytes == 0 ? to : from + Math.clamp(bytes / rowBytes, 1, end - from));
+  }
+
   @Override
   public Batch fetch(int[] wanted, int[] offsets, int count) {
     return read(wanted, Selection.of(offsets, count), Supply.FRESH);

@@ -25,6 +25,9 @@ record KeyReader(Store store) {
   static final int CHUNK_ROWS = 8192;
   private static final int MAX_SCAN_ROWS = 1 << 20;
 
+  /** A chunk of long keys ends at about this size, since it is copied several times. */
+  private static final int CHUNK_BYTES = 1 << 20;
+
   /** A small read begins with as many rows as would fit at this size, and then doubles them. */
   private static final int USUAL_KEY_BYTES = 64;
 
@@ -45,8 +48,10 @@ record KeyReader(Store store) {
         slice.extent(),
         copy -> {
           for (int from = first, to; from < end; from = to) {
-            to = end - from <= CHUNK_ROWS ? end : chunkEnd(from, end);
-            layout.pack(hash, slice.table(), keys(copy, key, from, to), from, byCrew);
+            BytesColumn keys =
+                keys(copy, key, from, end - from <= CHUNK_ROWS ? end : chunkEnd(from, end));
+            layout.pack(hash, slice.table(), keys, from, byCrew);
+            to = from + keys.size();
           }
           return byCrew;
         });
@@ -71,8 +76,9 @@ record KeyReader(Store store) {
             if (bytes >= maxBytes || longScan) {
               return new Stretch(pieces, seqs.seqAt(from));
             }
-            to = Math.min(chunkEnd(from, end), from + Math.max(firstRows, from - first));
-            BytesColumn keys = keys(copy, span.key(), from, to);
+            int most = Math.min(chunkEnd(from, end), from + Math.max(firstRows, from - first));
+            BytesColumn keys = keys(copy, span.key(), from, most);
+            to = from + rowsWithin(hash, span, range, keys, maxBytes);
             for (KeyPiece piece : select(hash, span, range, from, keys, seqs.seqs(from, to))) {
               pieces.add(piece);
               bytes += piece.sizeBytes();
@@ -80,6 +86,19 @@ record KeyReader(Store store) {
           }
           return new Stretch(pieces, span.endSeq());
         });
+  }
+
+  /** How many of the leading keys it takes for those in the range to reach a size, or all. */
+  private static int rowsWithin(
+      KeyHash hash, Span span, HashRange range, BytesColumn keys, long maxBytes) {
+    if (keys.sizeBytes() <= maxBytes) {
+      return keys.size();
+    }
+    int rows = 0;
+    for (long bytes = 0; rows < keys.size() && bytes < maxBytes; rows++) {
+      bytes += range.contains(hash.place(span.table(), keys, rows)) ? keys.length(rows) : 0;
+    }
+    return rows;
   }
 
   /** One piece for each stretch of consecutive numbers that has keys in the range. */
@@ -116,10 +135,12 @@ record KeyReader(Store store) {
     return (int) Math.min(end, (from / CHUNK_ROWS + 1L) * CHUNK_ROWS);
   }
 
+  /** Those of rows {@code [from, to)}, or of the first few if they are long. */
   private static BytesColumn keys(Copy copy, List<Integer> key, int from, int to) {
     int[] columns = new int[key.size()];
     Arrays.setAll(columns, key::get);
-    return PackedKeys.of(KeyEncoding.encode(copy.rows().read(columns, from, to)));
+    return PackedKeys.of(
+        KeyEncoding.encode(copy.rows().readWithin(columns, from, to, CHUNK_BYTES)));
   }
 
   private <T> T withCopy(LedgerState state, long table, long extent, Function<Copy, T> work) {
