@@ -7,7 +7,7 @@ package winnow.base.host;
  */
 public enum HeapShare {
   /** The filters and newest entries of all key shards. */
-  KEY_INDEX(23),
+  KEY_INDEX(22),
   /** Keys that wait to be judged. */
   KEY_INBOX(4),
   /** Rows and keys on their way in from other nodes. */
@@ -31,7 +31,9 @@ public enum HeapShare {
   /** Plans of recent queries. */
   PLAN_CACHE(1),
   /** Aggregates of frozen segments. */
-  AGGREGATE_CACHE(3),
+  AGGREGATE_CACHE(2),
+  /** The footers and column indexes of segments that stay open between their uses. */
+  OPEN_SEGMENTS(2),
   /** Summaries of unfrozen extents. */
   LOG_SUMMARIES(1),
   /** Recent ledger entries, for nodes that have fallen behind. */

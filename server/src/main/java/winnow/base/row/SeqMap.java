@@ -176,6 +176,11 @@ public final class SeqMap {
     return runs;
   }
 
+  /** About what its arrays take. */
+  public long heapBytes() {
+    return packed.bytes.length + 16L * packed.markSeqs.length;
+  }
+
   public int rows() {
     return rows;
   }

@@ -6,6 +6,9 @@ import java.nio.ByteBuffer;
 record Chunk(long position, int length, int crc) {
   static final int BYTES = 16;
 
+  /** With its place in a list. */
+  static final long HEAP_BYTES = 40;
+
   static Chunk get(ByteBuffer in) {
     return new Chunk(in.getLong(), in.getInt(), in.getInt());
   }

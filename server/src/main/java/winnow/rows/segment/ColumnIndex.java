@@ -88,6 +88,11 @@ record ColumnIndex(
     return low;
   }
 
+  /** About what it takes on the heap, with its reader. */
+  long heapBytes() {
+    return 400 + 80L * blocks.size() + Chunk.HEAP_BYTES * (dictionary.size() + filter.size());
+  }
+
   /** How many leading rows are held as codes. */
   int codedRows() {
     return codedBlocks == 0 ? 0 : blocks.get(codedBlocks - 1).end;

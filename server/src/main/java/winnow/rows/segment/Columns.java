@@ -2,6 +2,7 @@ package winnow.rows.segment;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import winnow.base.row.Batch;
 import winnow.base.row.Column;
@@ -12,12 +13,19 @@ final class Columns {
   private final List<Chunk> indexes;
   private final int rows;
   private final AtomicReferenceArray<ColumnReader> readers;
+  private final AtomicLong heapBytes;
 
   Columns(ChunkReader in, List<Chunk> indexes, int rows) {
     this.in = in;
     this.indexes = indexes;
     this.rows = rows;
     this.readers = new AtomicReferenceArray<>(indexes.size());
+    this.heapBytes = new AtomicLong(200 + Chunk.HEAP_BYTES * indexes.size());
+  }
+
+  /** About what it takes on the heap, which grows with the columns that have been used. */
+  long heapBytes() {
+    return heapBytes.get();
   }
 
   int rows() {
@@ -35,7 +43,10 @@ final class Columns {
 
   ColumnReader get(int position) {
     if (readers.get(position) == null) {
-      readers.compareAndSet(position, null, new ColumnReader(in, indexes.get(position)));
+      ColumnReader reader = new ColumnReader(in, indexes.get(position));
+      if (readers.compareAndSet(position, null, reader)) {
+        heapBytes.addAndGet(reader.index().heapBytes());
+      }
     }
     return readers.get(position);
   }

@@ -1,11 +1,9 @@
 package winnow.rows.segment;
 
-import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import winnow.base.host.DiskFile;
@@ -17,6 +15,9 @@ public final class Segment implements Rows, AutoCloseable {
   /** Rows are stored, summarised and scanned in windows that start at multiples of this. */
   public static final int WINDOW_ROWS = 4096;
 
+  private static final long BASE_HEAP_BYTES = 2048;
+  private static final long REACH_HEAP_BYTES = 256;
+
   private final DiskFile file;
   private final ChunkReader in;
   private final SegmentFormat.Footer footer;
@@ -24,7 +25,8 @@ public final class Segment implements Rows, AutoCloseable {
   private final RoaringBitmap losers;
   private final Columns columns;
   private final Map<Integer, Reach> reaches = new ConcurrentHashMap<>();
-  private final Supplier<List<Totals>> totals = Suppliers.memoize(this::openTotals);
+  private final long fixedHeapBytes;
+  private volatile @Nullable List<Totals> totals;
 
   private Segment(DiskFile file, ChunkReader in) {
     this.file = file;
@@ -33,6 +35,7 @@ public final class Segment implements Rows, AutoCloseable {
     seqs = SegmentFormat.readNumbers(in.borrowBuffer(footer.numbers()));
     losers = SegmentFormat.readFrozen(in.borrowBuffer(footer.frozen()));
     columns = new Columns(in, footer.columns(), footer.rows());
+    fixedHeapBytes = BASE_HEAP_BYTES + seqs.heapBytes() + losers.getLongSizeInBytes();
   }
 
   /**
@@ -87,6 +90,15 @@ public final class Segment implements Rows, AutoCloseable {
     return in.size();
   }
 
+  /** About what it keeps on the heap, which grows as its columns and totals are used. */
+  public long heapBytes() {
+    List<Totals> opened = totals;
+    return fixedHeapBytes
+        + columns.heapBytes()
+        + REACH_HEAP_BYTES * reaches.size()
+        + (opened == null ? 0 : opened.stream().mapToLong(Totals::heapBytes).sum());
+  }
+
   @Override
   public Batch read(int[] wanted, int from, int to) {
     return read(wanted, Selection.range(from, to), Supply.FRESH);
@@ -129,7 +141,7 @@ public final class Segment implements Rows, AutoCloseable {
 
   /** Those of the winners or the losers, by a column or {@link Totals#WHOLE}, if it has them. */
   public @Nullable Totals totals(int by, boolean ofLosers) {
-    for (Totals table : totals.get()) {
+    for (Totals table : allTotals()) {
       if (table.entry().by() == by && table.entry().ofLosers() == ofLosers) {
         return table;
       }
@@ -139,7 +151,7 @@ public final class Segment implements Rows, AutoCloseable {
 
   /** Whether every group of every table of totals adds up to what its rows do. */
   public boolean totalsAddUp() {
-    return TotalsCheck.agree(totals.get(), this, losers);
+    return TotalsCheck.agree(allTotals(), this, losers);
   }
 
   /** The rows that fail a condition, if the summaries show them to be a few; otherwise null. */
@@ -159,6 +171,15 @@ public final class Segment implements Rows, AutoCloseable {
 
   public boolean hasNulls(int position) {
     return column(position).index().blocks().stream().anyMatch(ColumnIndex.Block::hasNulls);
+  }
+
+  private List<Totals> allTotals() {
+    List<Totals> opened = totals;
+    if (opened == null) {
+      opened = openTotals();
+      totals = opened;
+    }
+    return opened;
   }
 
   private List<Totals> openTotals() {

@@ -91,6 +91,10 @@ public final class Totals {
     return entry;
   }
 
+  long heapBytes() {
+    return columns.heapBytes();
+  }
+
   /** Whether it has the sums of all these columns. */
   public boolean sums(List<Integer> measures) {
     return entry.measures.containsAll(measures);

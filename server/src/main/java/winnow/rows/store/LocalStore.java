@@ -1,6 +1,7 @@
 package winnow.rows.store;
 
 import org.roaringbitmap.RoaringBitmap;
+import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
 import winnow.base.host.Setting;
 import winnow.base.row.SeqMap;
@@ -34,7 +35,9 @@ public final class LocalStore implements Store {
   private LocalStore(Host host, Ledger ledger) {
     this.ledger = ledger;
     LogOrigins origins = LogOrigins.sift(host.disk(), ledger);
-    this.shelf = new Shelf(host.disk(), host.settings().getInt(Setting.STORE_OPEN_SEGMENTS));
+    int maxOpen = host.settings().getInt(Setting.STORE_OPEN_SEGMENTS);
+    this.shelf =
+        new Shelf(host.disk(), new OpenSegments(maxOpen, HeapShare.OPEN_SEGMENTS.of(host)));
     this.health = DiskHealth.start(host, ledger);
     this.transfers = Transfers.start(host, shelf, origins, health);
     Appender.start(host, shelf, origins, health);

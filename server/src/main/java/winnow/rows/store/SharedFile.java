@@ -60,9 +60,7 @@ final class SharedFile {
     }
     if (open == null) {
       open = open(disk, id);
-      if (id.segment()) {
-        openSegments.opened(this);
-      }
+      weigh();
     }
     users++;
     usedLately = true;
@@ -132,8 +130,15 @@ final class SharedFile {
 
   private synchronized void release() {
     users--;
+    weigh();
     if (retired) {
       closeIfUnused();
+    }
+  }
+
+  private void weigh() {
+    if (open instanceof Segment segment) {
+      openSegments.weigh(this, segment.heapBytes());
     }
   }
 

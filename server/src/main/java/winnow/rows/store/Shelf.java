@@ -45,8 +45,8 @@ public final class Shelf {
   private final Queue<FileId> arrivals = new ConcurrentLinkedQueue<>();
   private final AtomicLong drafts = new AtomicLong();
 
-  Shelf(Disk disk, int maxOpenSegments) {
-    this.openSegments = new OpenSegments(maxOpenSegments);
+  Shelf(Disk disk, OpenSegments openSegments) {
+    this.openSegments = openSegments;
     this.disk = disk;
     this.spares = new Spares(disk);
     disk.list(Draft.FOLDER).forEach(name -> disk.delete(Draft.FOLDER + "/" + name));
@@ -161,7 +161,7 @@ public final class Shelf {
     }
   }
 
-  /** Closes segments that were not used lately, if too many are open. */
+  /** Closes segments that were not used lately, if too many are open or they take too much heap. */
   public void closeIdleSegments() {
     openSegments.trim();
     files.forEach(

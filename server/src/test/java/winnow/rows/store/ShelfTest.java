@@ -7,7 +7,9 @@ import com.google.common.reflect.Reflection;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +19,7 @@ import winnow.base.host.Disk;
 import winnow.base.host.LocalDisk;
 import winnow.base.host.Shortage;
 import winnow.base.row.Batch;
+import winnow.base.row.Column;
 import winnow.base.row.LongColumn;
 import winnow.base.row.SeqMap;
 import winnow.base.row.Type;
@@ -36,7 +39,7 @@ class ShelfTest {
     "Input/output error,false"
   })
   void aShortageIsNotTakenForDamage(String reason, boolean staysSound) {
-    Shelf shelf = new Shelf(refusingDisk(), 2);
+    Shelf shelf = new Shelf(refusingDisk(), new OpenSegments(2, Long.MAX_VALUE));
     FileId id = install(shelf, 1);
 
     refusal = reason;
@@ -49,7 +52,7 @@ class ShelfTest {
 
   @Test
   void segmentsThatAreNotInUseAreClosedAsOthersAreOpened() {
-    Shelf shelf = new Shelf(new LocalDisk(folder), 2);
+    Shelf shelf = new Shelf(new LocalDisk(folder), new OpenSegments(2, Long.MAX_VALUE));
     List<Rows> opened = new ArrayList<>();
     try (SharedFile.Lease kept = shelf.lease(install(shelf, 0))) {
       for (int extent = 1; extent <= 20; extent++) {
@@ -58,6 +61,21 @@ class ShelfTest {
         }
       }
       assertThat(isReadable(kept.rows())).isTrue();
+      assertThat(opened.stream().filter(ShelfTest::isReadable)).hasSizeBetween(1, 4);
+    }
+  }
+
+  /** An open column takes 300 bytes at least, so three of these segments fill the budget. */
+  @Test
+  void wideSegmentsAreClosedOnceTheColumnsThatWereReadFillTheBudget() {
+    int columns = 1000;
+    Shelf shelf = new Shelf(new LocalDisk(folder), new OpenSegments(2048, 3L * 300 * columns));
+    List<Rows> opened = new ArrayList<>();
+    for (int extent = 1; extent <= 12; extent++) {
+      try (SharedFile.Lease lease = shelf.lease(install(shelf, extent, columns))) {
+        lease.rows().read(IntStream.range(0, columns).toArray(), 0, 1);
+        opened.add(lease.rows());
+      }
       assertThat(opened.stream().filter(ShelfTest::isReadable)).hasSizeBetween(1, 4);
     }
   }
@@ -71,9 +89,14 @@ class ShelfTest {
   }
 
   private static FileId install(Shelf shelf, long extent) {
+    return install(shelf, extent, 1);
+  }
+
+  private static FileId install(Shelf shelf, long extent, int columns) {
     try (Draft draft = shelf.draft();
         Draft scratch = shelf.draft()) {
-      List<byte[]> blocks = LogBlock.encode(Batch.of(LongColumn.of(new long[] {extent})));
+      Column value = LongColumn.of(new long[] {extent});
+      List<byte[]> blocks = LogBlock.encode(new Batch(1, Collections.nCopies(columns, value)));
       ExtentLog log = ExtentLog.create(extent, scratch);
       new LogBlock(blocks.getFirst(), 0).place(extent, 0);
       log.append(blocks);
@@ -81,7 +104,7 @@ class ShelfTest {
           SegmentWriter.write(
               log,
               1,
-              List.of(Type.INT8),
+              Collections.nCopies(columns, Type.INT8),
               List.of(0),
               SeqMap.EMPTY.plus(1, extent),
               new RoaringBitmap(),

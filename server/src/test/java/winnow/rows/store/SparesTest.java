@@ -21,7 +21,9 @@ class SparesTest {
     for (int sweep = 0; sweep < lived; sweep++) {
       spares.expire();
     }
-    assertThat(spares.offer(log, new SharedFile(disk, new OpenSegments(1), log, null))).isTrue();
+    assertThat(
+            spares.offer(log, new SharedFile(disk, new OpenSegments(1, Long.MAX_VALUE), log, null)))
+        .isTrue();
     for (int sweep = 0; sweep < waited; sweep++) {
       assertThat(spares.expire()).isEmpty();
     }
