@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import winnow.KnownBug;
 import winnow.base.host.Disk;
 import winnow.base.wire.Codec;
 import winnow.cluster.ledger.Archive;
@@ -23,7 +24,9 @@ import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.MemberCommand;
 import winnow.rows.repair.Redundancy;
 import winnow.rows.repair.VolumePlan;
+import winnow.rows.store.Draft;
 import winnow.rows.store.FileId;
+import winnow.rows.store.Shelf;
 import winnow.sim.SimNode;
 
 /** Segments that have left the ledger's state, on the real store and repair. */
@@ -103,6 +106,48 @@ class ArchiveTest {
       rig.world.runFor(1);
     }
     settle(rig);
+  }
+
+  @Test
+  void aFileOfAnotherBuildThatComesAfterTheCheckIsNotReadEither() {
+    Rig rig = filled(4, 3);
+    Holding segment = archived(rig).getFirst();
+    Holding another = archived(rig).getLast();
+    SimNode node = rig.node(1);
+    Shelf shelf = rig.store(node).shelf();
+    byte[] bytes = node.host().disk().readAll(FileId.of(another).path());
+    try (Draft draft = shelf.draft()) {
+      draft.write(0, bytes, 0, bytes.length);
+      shelf.install(draft, FileId.segment(segment.table(), segment.extent(), another.checksum()));
+    }
+    shelf.delete(FileId.of(segment));
+    LedgerState state = rig.state();
+    KnownBug.shows(
+        "Expecting code to raise a throwable",
+        () ->
+            assertThatThrownBy(
+                    () -> rig.store(node).open(state, segment.table(), segment.extent()).close())
+                .hasMessageContaining("lacks"));
+  }
+
+  @Test
+  void aSegmentWithoutASoundCopyDoesNotKeepTheRestOfItsLotShortOfCopies() {
+    Rig rig = filled(3, 3);
+    String hopeless = FileId.of(archived(rig).getFirst()).path();
+    rig.world.nodes().forEach(node -> node.disk().flipBit(hopeless));
+    SimNode newcomer = rig.world.addNodes(1).getFirst();
+    rig.node(2).kill();
+    rig.world.await(
+        rig.node(0)
+            .ledger()
+            .propose(new MemberCommand.SetPhase(rig.node(2).id(), Member.Phase.RETIRED)));
+    rig.world.runFor(60_000);
+    List<Holding> waiting =
+        archived(rig).stream().filter(one -> !one.holders().contains(newcomer.id())).toList();
+    assertThat(waiting).as("other lots are repaired").hasSizeLessThan(archived(rig).size());
+    KnownBug.shows(
+        "segments that are short of a copy",
+        () -> assertThat(waiting).as("segments that are short of a copy").hasSizeLessThan(2));
   }
 
   @Test
