@@ -64,7 +64,8 @@ final class Comparison {
         }
       }
     }
-    return same && ((Segment) segment.rows()).totalsAddUp();
+    Segment whole = (Segment) segment.rows();
+    return same && whole.summariesHold() && whole.totalsAddUp();
   }
 
   static boolean agree(Column a, Column b) {

@@ -154,6 +154,11 @@ public final class Segment implements Rows, AutoCloseable {
     return TotalsCheck.agree(allTotals(), this, losers);
   }
 
+  /** Whether the ranges and filters of its columns, and of its totals, are true of the values. */
+  public boolean summariesHold() {
+    return SummaryCheck.holds(columns) && allTotals().stream().allMatch(Totals::summariesHold);
+  }
+
   /** The rows that fail a condition, if the summaries show them to be a few; otherwise null. */
   public int @Nullable [] fewFailing(Condition condition) {
     return condition instanceof Condition.Between range && range.column() < columnCount()

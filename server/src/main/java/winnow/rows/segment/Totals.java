@@ -91,6 +91,10 @@ public final class Totals {
     return entry;
   }
 
+  boolean summariesHold() {
+    return SummaryCheck.holds(columns);
+  }
+
   long heapBytes() {
     return columns.heapBytes();
   }

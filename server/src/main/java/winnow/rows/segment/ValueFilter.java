@@ -3,6 +3,7 @@ package winnow.rows.segment;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -23,6 +24,17 @@ final class ValueFilter {
   ValueFilter(int rows) {
     int wanted = Math.ceilDiv(rows, Byte.SIZE);
     words = new long[wanted < PAGE_WORDS ? wanted : Math.ceilDiv(wanted, PAGE_WORDS) * PAGE_WORDS];
+  }
+
+  private ValueFilter(long[] words) {
+    this.words = words;
+  }
+
+  /** All of a stored filter, for testing many values. */
+  static ValueFilter read(ChunkReader in, List<Chunk> pages) {
+    LongBuffer words = LongBuffer.allocate(pages.size() * (pages.getFirst().length() / Long.BYTES));
+    pages.forEach(page -> words.put(in.borrowBuffer(page).asLongBuffer()));
+    return new ValueFilter(words.array());
   }
 
   static long hash(byte[] bytes, int from, int length) {
@@ -64,6 +76,10 @@ final class ValueFilter {
     int word = wordOf(hash, pages.size() * (pages.getFirst().length() / Long.BYTES));
     byte[] page = in.borrow(pages.get(word / PAGE_WORDS));
     return (~BitPacking.word(page, word % PAGE_WORDS * Long.BYTES) & bitsOf(hash)) == 0;
+  }
+
+  boolean mayHold(long hash) {
+    return (~words[wordOf(hash, words.length)] & bitsOf(hash)) == 0;
   }
 
   void add(long hash) {

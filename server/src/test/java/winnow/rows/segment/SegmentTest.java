@@ -469,7 +469,9 @@ class SegmentTest {
         SeqMap.EMPTY.plus(rows, 1000),
         losers,
         file);
-    return Segment.open(file);
+    Segment segment = Segment.open(file);
+    assertThat(segment.summariesHold()).isTrue();
+    return segment;
   }
 
   private static List<Type> typesOf(Batch batch) {

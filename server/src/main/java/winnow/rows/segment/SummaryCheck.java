@@ -1,0 +1,97 @@
+package winnow.rows.segment;
+
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Column;
+import winnow.base.row.DictColumn;
+import winnow.base.row.LongColumn;
+import winnow.rows.segment.ColumnIndex.Block;
+
+/**
+ * Checks one column's values against all that lets a scan skip or accept rows unread: the blocks'
+ * ranges and marks for NULLs, the list of outliers, and the filter.
+ */
+final class SummaryCheck {
+  private final ColumnReader column;
+  private final ColumnIndex index;
+  private final @Nullable ValueFilter filter;
+  private final Supply supply;
+
+  /** Those that no row has matched yet. */
+  private final ByteBuffer outliers;
+
+  private SummaryCheck(ColumnReader column, Supply supply) {
+    this.column = column;
+    this.supply = supply;
+    index = column.index();
+    filter = index.filter().isEmpty() ? null : ValueFilter.read(column.chunks(), index.filter());
+    ByteBuffer listed = column.chunks().borrowBuffer(index.outliers());
+    outliers = SegmentFormat.buffer(listed.remaining()).put(listed).flip();
+  }
+
+  static boolean holds(Columns columns) {
+    Supply supply = Supply.reusing();
+    for (int position = 0; position < columns.count(); position++) {
+      if (!new SummaryCheck(columns.get(position), supply).holds()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean holds() {
+    for (int position = 0; position < index.blocks().size(); position++) {
+      Block block = index.blocks().get(position);
+      Selection rows = Selection.range(block.first(), block.end());
+      boolean coded = position < index.codedBlocks();
+      supply.takeBack();
+      Column values =
+          coded || !index.isBytes()
+              ? column.readLongs(rows, supply)
+              : DictColumn.plain(column.read(rows, supply));
+      if (!marksNulls(block, values)
+          || (values instanceof LongColumn longs && !covers(block, longs))
+          || (!coded && !filterAllows(values))) {
+        return false;
+      }
+    }
+    return !outliers.hasRemaining();
+  }
+
+  private static boolean marksNulls(Block block, Column values) {
+    for (int row = 0; !block.hasNulls() && row < values.size(); row++) {
+      if (values.isNull(row)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Each value outside the block's range must be the next outlier. Codes have none. */
+  private boolean covers(Block block, LongColumn longs) {
+    for (int row = 0; row < longs.size(); row++) {
+      long value = longs.values()[row];
+      if ((value < block.min() || value > block.max())
+          && !longs.isNull(row)
+          && (index.isBytes() || !takeOutlier(block.first() + row, value))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean takeOutlier(int offset, long value) {
+    return outliers.remaining() >= ColumnIndex.OUTLIER_BYTES
+        && outliers.getInt() == offset
+        && outliers.getLong() == value;
+  }
+
+  private boolean filterAllows(Column values) {
+    for (int row = 0; filter != null && row < values.size(); row++) {
+      if (!values.isNull(row) && !filter.mayHold(ValueFilter.hash(values, row))) {
+        return false;
+      }
+    }
+    return true;
+  }
+}
