@@ -9,6 +9,6 @@
   `ExactKeys` follows them down the plan to their parameters and casts from text, which are then read exactly. A `timestamp` literal
   with an offset or nanoseconds keeps its text in the plan for this. `CREATE TABLE AS` does the same.
 - **Left as it was.** Values that reach no key, and keys that the query computes: by `date_trunc`, a cast with digits or to `date`,
-  an aggregate, `to_timestamp`, or through text or an array that the query builds.
+  `to_timestamp`, `array_agg` or other functions, and a time that the query itself turns into text.
 - **Test.** `InsertCastTest.aTimeIsReadExactlyOnItsWayThroughAQueryIntoAKey` and the two after it.
 - **Cost.** Such a query is planned twice, behind the cache. Statements that relied on the rounding now fail with `22000`.

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.KnownBug;
 import winnow.lab.cluster.ProcessCluster;
 
 /** What INSERT makes of a value whose type is not its column's. */
@@ -105,6 +106,10 @@ class InsertCastTest {
         "VALUES (coalesce(@::#, NULL))",
         "VALUES ((SELECT @::#))",
         "SELECT @::#",
+        "SELECT (ARRAY[@::#])[1]",
+        "SELECT unnest(a) FROM (SELECT ARRAY[@::#] a) x",
+        "SELECT max(@::#) FROM generate_series(1, 2)",
+        "SELECT first_value(@::#) OVER (ORDER BY g) FROM generate_series(1, 2) g",
         "SELECT DISTINCT @::# FROM generate_series(1, 2)",
         "SELECT unnest(ARRAY[@]::#[])",
         "SELECT s::# FROM string_to_table(@, ',') s",
@@ -143,6 +148,16 @@ class InsertCastTest {
         "CREATE TABLE u (PRIMARY KEY (k)) AS SELECT 1 n, '" + NANOSECONDS + "'::timestamptz k");
     execute(db, "DROP TABLE IF EXISTS t; CREATE TABLE t (k date PRIMARY KEY)");
     refused("22000", db, "INSERT INTO t VALUES (CAST('2026-01-01 10:00' AS date))");
+  }
+
+  @Test
+  void timesThatAQueryTurnsIntoTextStayDifferentKeys() throws SQLException {
+    execute(db, "DROP TABLE IF EXISTS t; CREATE TABLE t (k text PRIMARY KEY)");
+    for (String time : List.of(NANOSECONDS, NANOSECONDS.replace("101", "202"))) {
+      execute(db, "INSERT INTO t SELECT '" + time + "'::timestamptz::text");
+    }
+    List<String> excluded = rows(db, "SELECT k FROM excluded.t");
+    KnownBug.shows("10:00:00.123456", () -> assertThat(excluded).isEmpty());
   }
 
   @Test

@@ -14,6 +14,7 @@ import winnow.query.exec.Typing;
 import winnow.query.plan.AggregateCall;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
+import winnow.query.plan.WindowCall;
 
 /**
  * Follows the times that a query puts into a key back to where they are read from text or from a
@@ -21,7 +22,7 @@ import winnow.query.plan.Plan;
  * date_trunc} or a cast to date.
  */
 final class ExactKeys {
-  /** The calls whose result keeps the digits of a time among their arguments. */
+  /** The calls whose result keeps the digits of a time. An array holds its times as text. */
   private static final Set<String> CARRIERS =
       Set.of(
           "coalesce",
@@ -29,10 +30,24 @@ final class ExactKeys {
           "greatest",
           "least",
           "single_row",
-          "only value",
           "timezone",
           "+",
-          "-");
+          "-",
+          "only value",
+          "any_value",
+          "min",
+          "max",
+          "lag",
+          "lead",
+          "first_value",
+          "last_value",
+          "nth_value",
+          "array of",
+          "array text",
+          "array element",
+          "array concat",
+          "concat_ws",
+          "quoting");
 
   private final Set<Integer> parameters = new HashSet<>();
 
@@ -81,6 +96,25 @@ final class ExactKeys {
                 .toList();
         yield new Plan.Aggregate(exact(input, below), read, carried, phase);
       }
+      case Plan.Window(Plan input, var partition, var order, var calls) -> {
+        int width = input.types().size();
+        below.or(within(input, keys));
+        List<WindowCall> carried =
+            IntStream.range(0, calls.size())
+                .mapToObj(
+                    i ->
+                        keys.get(width + i) && CARRIERS.contains(calls.get(i).function())
+                            ? calls.get(i).mapExprs(value -> exact(value, below))
+                            : calls.get(i))
+                .toList();
+        yield new Plan.Window(exact(input, below), partition, order, carried);
+      }
+      case Plan.Expand(Plan input, String function, List<Expr> arguments)
+          when function.equals("unnest") && keys.get(input.types().size()) -> {
+        below.or(within(input, keys));
+        List<Expr> read = Expr.map(arguments, array -> exact(array, below));
+        yield new Plan.Expand(exact(input, below), function, read);
+      }
       case Plan.Join join -> {
         int left = join.left().types().size();
         Deque<BitSet> sides =
@@ -109,7 +143,8 @@ final class ExactKeys {
 
   /** Adds to {@code below} the columns that the value is taken from. */
   private Expr exact(Expr value, BitSet below) {
-    if (!value.type().kind().isTime()) {
+    Kind kind = value.type().kind();
+    if (!kind.isTime() && !kind.isText()) {
       return value;
     }
     return switch (value) {
@@ -121,8 +156,9 @@ final class ExactKeys {
         parameters.add(parameter.index());
         yield parameter;
       }
-      case Expr.Cast cast when cast.type().kind() == Kind.DATE -> cast;
-      case Expr.Cast cast when cast.operand().type().kind().isText() -> Typing.exactly(cast);
+      case Expr.Cast cast when kind == Kind.DATE -> cast;
+      case Expr.Cast cast when kind.isTime() && cast.operand().type().kind().isText() ->
+          Typing.exactly(new Expr.Cast(exact(cast.operand(), below), cast.type()));
       case Expr.Call call when !CARRIERS.contains(call.function()) -> call;
       default -> value.mapOperands(operand -> exact(operand, below));
     };
