@@ -10,6 +10,6 @@ F = 20 the workers were too few with F of them down; so they were when most of a
 **Fix.** Nodes are spared only while the active workers that remain fill four groups. The founder is kept from voting only while it is spared.
 No ledger command reads the seating, so old entries replay unchanged.
 
-**Test.** `SeatingTest`, of which 7 of 8 cases failed before.
+**Tests.** `SeatingTest`, of which 7 of 8 cases failed before, and `HighToleranceTest`.
 
 **Cost.** Where F is above about a seventh of the nodes, voters and relays hold rows and keys, as they do below 100 nodes. Crossing that line regroups the cluster and moves data.
