@@ -48,7 +48,9 @@ public enum Fault {
   /** All stop. A restored voter and those that fell behind start long before the newest. */
   FORK,
   /** All stop. The founder starts first, emptied and with {@code --found}. */
-  REFOUND;
+  REFOUND,
+  /** F falls and rises, and nodes join and drain, during cuts, kills and restores within F. */
+  VOTER_CHANGE;
 
   /** Whether a majority is left to serve. */
   public boolean sparesMajority() {

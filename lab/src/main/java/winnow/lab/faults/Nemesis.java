@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -72,6 +71,7 @@ public final class Nemesis {
     return switch (fault) {
       case GROW -> rig.spare() >= 0;
       case SHRINK -> rig.members().size() > SMALLEST_CLUSTER;
+      case VOTER_CHANGE -> rig.tolerance() > 1;
       case KILL_ALL, POWER_LOSS_ALL, CLOCK_JUMP -> true;
       default -> rig.tolerance() > 0;
     };
@@ -85,11 +85,11 @@ public final class Nemesis {
         fault == Fault.STALE_VOTE
             || fault == Fault.ROLLING_RESTART
             || fault == Fault.SHRINK
+            || fault == Fault.VOTER_CHANGE
             || fault.leavesNoMajority()
             || rig.tolerance() == 0;
     Aim aim = (wanted == Aim.REPAIR && tooMuch) || fault == Fault.INBOUND ? Aim.LEADER : wanted;
-    requireAllRunning(List.of());
-    Map<Integer, Long> brokenBefore = rig.brokenInvariants();
+    requireNoneStopped(List.of());
     long began = System.nanoTime();
     List<Integer> victims = choose(fault, aim, minority);
     if (aim == Aim.REPAIR) {
@@ -123,29 +123,20 @@ public final class Nemesis {
     lift(fault, victims);
     rig.awaitRepair();
     long healed = System.nanoTime();
-    requireNoneBroke(brokenBefore, fault.harmsDisk() ? victims : List.of());
+    requireNoneStopped(fault.harmsDisk() ? victims : List.of());
     return new Episode(
         fault, aim, victims, victims.contains(leader), began, struck, inForce, lifted, healed);
   }
 
-  /** A node that stops while a fault may kill it is started again, and only its log tells. */
-  private void requireNoneBroke(Map<Integer, Long> before, List<Integer> excused)
-      throws IOException {
-    Map<Integer, Long> now = rig.brokenInvariants();
-    List<Integer> broke =
-        before.keySet().stream()
-            .filter(
-                node ->
-                    now.getOrDefault(node, 0L) > before.getOrDefault(node, 0L)
-                        && !excused.contains(node))
-            .sorted()
-            .toList();
-    if (!broke.isEmpty()) {
-      throw new NodeStopped(broke);
+  /** Also finds a node that has since been killed or started again. */
+  public void requireNoneStopped(List<Integer> harmed) throws IOException {
+    List<Integer> stopped = rig.stops.unasked(harmed);
+    if (!stopped.isEmpty()) {
+      throw new NodeStopped(stopped);
     }
   }
 
-  public void requireAllRunning(List<Integer> excused) {
+  private void requireAllRunning(List<Integer> excused) {
     List<Integer> stopped = rig.stopped().stream().filter(node -> !excused.contains(node)).toList();
     if (!stopped.isEmpty()) {
       throw new NodeStopped(stopped);
@@ -170,7 +161,14 @@ public final class Nemesis {
     }
     int count =
         switch (fault) {
-          case KILL_ALL, POWER_LOSS_ALL, STALE_VOTE, RESET, FULL_ELECTION, FORK, REFOUND ->
+          case KILL_ALL,
+              POWER_LOSS_ALL,
+              STALE_VOTE,
+              RESET,
+              FULL_ELECTION,
+              FORK,
+              REFOUND,
+              VOTER_CHANGE ->
               nodes.size();
           case ROLLING_RESTART, CHAOS -> Math.min(MOST_IN_TURN, nodes.size());
           case NO_MAJORITY -> nodes.size() - rig.tolerance();
@@ -221,6 +219,7 @@ public final class Nemesis {
       case FULL_ELECTION -> scenarios.electionOnFullDisks();
       case FORK -> scenarios.fork();
       case REFOUND -> scenarios.refound();
+      case VOTER_CHANGE -> new VoterChanges(rig, random, log).run();
       case CHAOS -> chaos(victims);
       case FLIP_BITS, DELETE_FILES -> damage(victims, fault == Fault.DELETE_FILES);
       case SLOW_DISK -> set(victims, Switch.DISK_DELAY_MILLIS, 50L << random.nextInt(7));
@@ -324,11 +323,12 @@ public final class Nemesis {
 
   private void roll(List<Integer> nodes) throws IOException, SQLException {
     for (int node : nodes) {
+      rig.stops.ending(List.of(node));
       rig.cluster.signal("TERM", node);
       Pause.millis(500);
       rig.cluster.kill(node);
-      rig.start(List.of(node));
-      rig.awaitRepair();
+      rig.launch(List.of(node));
+      rig.awaitSettled();
     }
   }
 

@@ -1,18 +1,13 @@
 package winnow.lab.faults;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import winnow.lab.cluster.Client;
 import winnow.lab.cluster.Crew;
 import winnow.lab.cluster.Endpoints;
@@ -26,17 +21,16 @@ public final class Rig implements AutoCloseable {
   /** How many nodes may be added to the first ones. */
   static final int SPARE_NODES = 2;
 
-  private static final int MAX_TOLERANCE = 4;
+  static final int MAX_TOLERANCE = 4;
   private static final long REPAIR_PATIENCE_NANOS = 120_000_000_000L;
-
-  private static final Pattern LAST_WORDS =
-      Pattern.compile("An invariant is broken|Terminating due to java.lang.OutOfMemoryError");
 
   final ProcessCluster cluster;
   final Shim shim;
   final Switchboard network;
+  final Stops stops;
   private final Endpoints endpoints;
   private final List<Integer> members;
+  private int wantedTolerance = MAX_TOLERANCE;
 
   public Rig(Path dir, int nodes, int port, String memory, List<String> settings)
       throws IOException {
@@ -46,6 +40,7 @@ public final class Rig implements AutoCloseable {
         new ProcessCluster(dir.toRealPath(), nodes, port, shim.environment(port, network.port()));
     endpoints = Endpoints.onLoopback(port, nodes + SPARE_NODES);
     members = new ArrayList<>(IntStream.range(0, nodes).boxed().toList());
+    stops = new Stops(cluster, members);
     cluster.up(memory, settings);
   }
 
@@ -62,9 +57,21 @@ public final class Rig implements AutoCloseable {
     return List.copyOf(members);
   }
 
-  /** The largest minority. */
+  /** F: the largest minority, unless {@link #tolerate} has lowered it. */
   int tolerance() {
-    return Math.min(MAX_TOLERANCE, (members.size() - 1) / 2);
+    return tolerance(members.size());
+  }
+
+  int tolerance(int nodes) {
+    return Math.min(wantedTolerance, (nodes - 1) / 2);
+  }
+
+  /** {@link #MAX_TOLERANCE} is what a new cluster has. */
+  void tolerate(int wanted) throws SQLException {
+    try (Client client = operator()) {
+      client.execute("ALTER CLUSTER SET TOLERATE " + wanted);
+    }
+    wantedTolerance = wanted;
   }
 
   int leader() throws SQLException {
@@ -93,25 +100,13 @@ public final class Rig implements AutoCloseable {
     return members.stream().filter(node -> cluster.process(node).isEmpty()).toList();
   }
 
-  /**
-   * For each member, how often its log says that it stopped on a broken invariant or a full heap.
-   */
-  Map<Integer, Long> brokenInvariants() throws IOException {
-    Map<Integer, Long> counts = new TreeMap<>();
-    for (int node : members) {
-      try (Stream<String> lines = Files.lines(log(node), StandardCharsets.ISO_8859_1)) {
-        counts.put(node, lines.filter(LAST_WORDS.asPredicate()).count());
-      }
-    }
-    return counts;
-  }
-
   void kill(Collection<Integer> nodes) {
+    stops.ending(nodes);
     cluster.kill(nodes.stream().mapToInt(node -> node).toArray());
   }
 
   void wipe(int node) throws IOException {
-    cluster.kill(node);
+    kill(List.of(node));
     Folders.delete(cluster.folder(node));
     Files.createDirectories(cluster.folder(node));
     shim.forgetWrites(node);
@@ -119,6 +114,7 @@ public final class Rig implements AutoCloseable {
 
   /** Starts the nodes together, since none may serve until a majority is there. */
   void start(Collection<Integer> nodes) throws IOException {
+    stops.starting(nodes);
     try (Crew crew = new Crew()) {
       crew.await(
           nodes.stream()
@@ -129,6 +125,7 @@ public final class Rig implements AutoCloseable {
 
   /** Starts nodes without waiting for them to serve. Returns once they listen for their peers. */
   void launch(List<Integer> nodes) {
+    stops.starting(nodes);
     Crew crew = new Crew();
     nodes.forEach(node -> crew.start("start node " + node, () -> cluster.start(node)));
     long start = System.nanoTime();
@@ -148,17 +145,14 @@ public final class Rig implements AutoCloseable {
     words.removeIf(word -> word.startsWith("--join=") || word.equals("--found"));
     words.add("--found");
     ProcessBuilder builder = new ProcessBuilder(words).redirectErrorStream(true);
-    builder.redirectOutput(ProcessBuilder.Redirect.appendTo(log(node).toFile()));
+    builder.redirectOutput(ProcessBuilder.Redirect.appendTo(stops.log(node).toFile()));
     for (String variable : Files.readString(process.resolve("environ")).split("\0")) {
       builder.environment().put(variable.split("=", 2)[0], variable.split("=", 2)[1]);
     }
     kill(members);
     wipe(node);
+    // It may refuse and end, so it is not counted as one that is meant to run.
     Files.writeString(cluster.dir().resolve("node-" + node + ".pid"), builder.start().pid() + "\n");
-  }
-
-  private Path log(int node) {
-    return cluster.dir().resolve("node-" + node + ".log");
   }
 
   void backUp(int node) throws IOException {
@@ -169,7 +163,7 @@ public final class Rig implements AutoCloseable {
   }
 
   void restore(int node) throws IOException {
-    cluster.kill(node);
+    kill(List.of(node));
     Folders.delete(cluster.folder(node));
     Files.move(backup(node), cluster.folder(node));
     shim.forgetWrites(node);
@@ -192,17 +186,53 @@ public final class Rig implements AutoCloseable {
     start(List.of(node));
   }
 
+  void beginJoin(int node) {
+    members.add(node);
+    launch(List.of(node));
+  }
+
   void drain(int node) throws IOException, SQLException {
+    beginDrain(node);
+    endDrain(node);
+  }
+
+  void beginDrain(int node) throws SQLException {
     members.remove(Integer.valueOf(node));
-    String where =
-        " FROM sys.nodes WHERE phase <> 'retired' AND \"sql\" = '"
-            + endpoints.hosts().get(node)
-            + "'";
+    stops.ending(List.of(node));
     try (Client client = operator()) {
-      client.execute("ALTER CLUSTER DRAIN NODE " + client.number("SELECT id" + where));
-      await(client, "node " + node + " to drain", "SELECT count(*)" + where);
+      client.execute("ALTER CLUSTER DRAIN NODE " + client.number("SELECT id" + unretired(node)));
+    }
+  }
+
+  /** Waits until the node has been retired and has ended, and empties its folder. */
+  void endDrain(int node) throws IOException, SQLException {
+    try (Client client = operator()) {
+      await(client, "node " + node + " to drain", () -> cluster.process(node).isEmpty());
+      client.number("SELECT watermark()");
+      if (client.number("SELECT count(*)" + unretired(node)) > 0) {
+        stops.endedEarly(node);
+      }
+      await(client, "node " + node + " to be retired", "SELECT count(*)" + unretired(node));
     }
     wipe(node);
+  }
+
+  private String unretired(int node) {
+    return " FROM sys.nodes WHERE phase <> 'retired' AND \"sql\" = '"
+        + endpoints.hosts().get(node)
+        + "'";
+  }
+
+  /** Waits as an operator does who trusts {@code settled}, and asks no node whether it serves. */
+  void awaitSettled() throws SQLException {
+    try (Client client = operator()) {
+      client.number("SELECT watermark()");
+      await(
+          client,
+          "a node to join",
+          "SELECT " + members.size() + " - count(*) FROM sys.nodes WHERE phase = 'active'");
+      await(client, "settled", "SELECT count(*) FROM sys.coverage WHERE NOT settled");
+    }
   }
 
   /** Waits until the cluster says that it could again lose its largest minority. */
@@ -241,8 +271,16 @@ public final class Rig implements AutoCloseable {
   }
 
   private static void await(Client client, String what, String shortfall) throws SQLException {
+    await(client, what, () -> client.number(shortfall) <= 0);
+  }
+
+  private interface Condition {
+    boolean holds() throws SQLException;
+  }
+
+  private static void await(Client client, String what, Condition condition) throws SQLException {
     long start = System.nanoTime();
-    while (client.number(shortfall) > 0) {
+    while (!condition.holds()) {
       if (System.nanoTime() - start > REPAIR_PATIENCE_NANOS) {
         throw new IllegalStateException(
             "waited two minutes for "

@@ -6,12 +6,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntToLongFunction;
 import java.util.random.RandomGenerator;
 import winnow.lab.cluster.Client;
 import winnow.lab.cluster.Sql;
-import winnow.lab.faults.Episode;
-import winnow.lab.faults.Fault;
 import winnow.lab.promises.Findings.Promise;
 import winnow.lab.promises.History.Attempt;
 import winnow.lab.promises.History.Call;
@@ -28,6 +27,12 @@ record Moments(History history) {
   private static final int TIME_STEP_MILLIS = 500;
 
   private static final int YOUNGEST_MILLIS = 3000;
+
+  /** How much earlier than a time its watermark may be from. */
+  private static final long EARLY_NANOS = 250 * MILLI;
+
+  /** The cluster counts whole milliseconds, on two clocks. */
+  private static final long ROUNDING_NANOS = 2 * MILLI;
 
   /** Reads the watermark, or the table's totals, with {@code winnow.fresh}. */
   void readFresh(Reader reader, RandomGenerator random) throws SQLException {
@@ -131,14 +136,8 @@ record Moments(History history) {
     }
   }
 
-  /** Judged while the cluster was healthy, and until a clock has jumped. */
+  /** Every answer is judged, since no fault moves most clocks. Only a fault excuses a refusal. */
   private void checkTimes(List<Read> live, Findings findings) {
-    long jump =
-        history.episodes.stream()
-            .filter(episode -> episode.fault() == Fault.CLOCK_JUMP)
-            .mapToLong(Episode::struck)
-            .min()
-            .orElse(Long.MAX_VALUE);
     long firstWrite =
         history.acknowledged().stream()
             .mapToLong(Call::ended)
@@ -146,26 +145,32 @@ record Moments(History history) {
             .orElse(Long.MAX_VALUE - SECOND);
     for (Choice choice : history.times) {
       long time = choice.asked();
-      boolean judged =
+      boolean known =
           time > firstWrite + SECOND
-              && time + SECOND < jump
               && history.isCalm(time - SECOND, time + YOUNGEST_MILLIS * MILLI);
       String state = choice.error().split(" ")[0];
+      Optional<Read> witness =
+          choice.succeeded()
+              ? live.stream().filter(read -> contradicts(read, choice)).findFirst()
+              : Optional.empty();
       boolean right =
           choice.succeeded()
-              ? !judged || live.stream().noneMatch(read -> contradicts(read, choice))
-              : Client.isRetryable(state) || (!judged && state.equals(NO_SUCH_TIME));
+              ? witness.isEmpty()
+              : Client.isRetryable(state) || (!known && state.equals(NO_SUCH_TIME));
       if (!right) {
         findings.broke(
             Promise.TIMES_GIVE_THEIR_WATERMARK,
-            history.describe(choice) + ", which is " + history.when(time));
+            history.describe(choice)
+                + ", which is "
+                + history.when(time)
+                + witness.map(read -> ", against " + history.describe(read)).orElse(""));
       }
     }
   }
 
   private static boolean contradicts(Read read, Choice choice) {
-    return read.ended() < choice.asked() - SECOND
+    return read.ended() < choice.asked() - EARLY_NANOS - ROUNDING_NANOS
         ? read.watermark() > choice.watermark()
-        : read.sent() > choice.asked() + SECOND && read.watermark() < choice.watermark();
+        : read.sent() > choice.asked() + ROUNDING_NANOS && read.watermark() < choice.watermark();
   }
 }

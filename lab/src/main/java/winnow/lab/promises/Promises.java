@@ -262,7 +262,7 @@ public final class Promises implements Callable<Integer> {
         // Some pauses are long enough to hold the cluster to its five seconds.
         Pause.millis(random.nextInt(4) == 0 ? SETTLE_MILLIS : 1000);
       }
-      nemesis.requireAllRunning(List.of());
+      nemesis.requireNoneStopped(List.of());
     } catch (IOException | SQLException | RuntimeException failure) {
       log("Stopping: " + failure);
       boolean stopped = failure instanceof Nemesis.NodeStopped;

@@ -294,6 +294,24 @@ class DoctoredHistoryTest {
   }
 
   @Test
+  void aTimeIsHeldToAQuarterOfASecondDuringFaultsToo() {
+    fault(Fault.CLOCK_JUMP, 2, 12);
+    history.times.add(choice(20, 5 * SECOND + SECOND / 5, 2));
+    assertThat(broken()).isEmpty();
+
+    history.times.add(choice(20, 5 * SECOND + SECOND / 3, 2));
+    assertThat(broken()).containsExactly(Promise.TIMES_GIVE_THEIR_WATERMARK);
+  }
+
+  @Test
+  void aTimeThatGivesALaterWatermarkIsCaught() {
+    fault(Fault.KILL_ALL, 2, 12);
+    sawWatermark(3, 2);
+    history.times.add(choice(20, 3 * SECOND - SECOND / 10, 4));
+    assertThat(broken()).containsExactly(Promise.TIMES_GIVE_THEIR_WATERMARK);
+  }
+
+  @Test
   void aForkedOrSecondClusterThatAnswersIsCaught() {
     fault(Fault.FORK, 6, 12);
     sawWatermark(8, 4);
