@@ -116,7 +116,7 @@ record VoterChanges(Rig rig, RandomGenerator random, Consumer<String> log) {
     Collections.shuffle(nodes, random);
     List<Integer> voters = rig.voters();
     int first = random.nextBoolean() ? rig.leader() : NOBODY;
-    nodes.sort(Comparator.comparing(node -> node == first ? 0 : voters.contains(node) ? 1 : 2));
+    nodes.sort(Comparator.comparingInt(node -> node == first ? 0 : voters.contains(node) ? 1 : 2));
     return nodes.subList(0, count);
   }
 
