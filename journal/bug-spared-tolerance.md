@@ -13,3 +13,7 @@ No ledger command reads the seating, so old entries replay unchanged.
 **Tests.** `SeatingTest`, of which 7 of 8 cases failed before, and `HighToleranceTest`.
 
 **Cost.** Where F is above about a seventh of the nodes, voters and relays hold rows and keys, as they do below 100 nodes. Crossing that line regroups the cluster and moves data.
+
+**Not shown.** As processes on one machine, F = 25 held as 99 nodes grew to 101, and with 25 killed. F = 49 and 50 hold only in the simulator, which has nine voters.
+Three runs of them as processes, on a machine that was far overloaded, did not get as far as killing nodes: leaders changed, and statements timed out or failed.
+In one, a leader of 200 MB ran out of network memory. Whether about 100 voters work with enough processors is unknown.
