@@ -1,12 +1,16 @@
 package winnow.query.exchange;
 
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import winnow.base.host.Network;
 import winnow.base.row.WinnowException;
@@ -21,8 +25,8 @@ import winnow.query.read.Shares;
 /**
  * The nodes that one fragment's jobs may use. A failed job does not say whose fault it was, since a
  * node also fails when one that it reads from does. So all are asked, and those that are not ready
- * are left out from then on. If jobs fail although all are ready, as when two of them cannot reach
- * each other, the coordinator does the work alone, and needs others only as holders.
+ * are left out from then on, as is one of any two that cannot reach each other. If jobs fail for no
+ * such reason, the coordinator does the work alone, and needs others only as holders.
  */
 final class Partners {
   private static final long READY_MILLIS = 1000;
@@ -96,20 +100,40 @@ final class Partners {
     if (Set.of(ledger.self()).containsAll(involved) && unexplainedFailures > 0) {
       return false;
     }
-    Map<Integer, CompletableFuture<Boolean>> answers = new HashMap<>();
+    Step.Ready question = new Step.Ready(ledgerIndex, List.copyOf(involved));
+    Map<Integer, CompletableFuture<Optional<Step.Unheard>>> answers = new TreeMap<>();
     for (int node : involved) {
       answers.put(
           node,
-          network.call(node, new Step.Ready(ledgerIndex), READY_MILLIS).exceptionally(_ -> false));
+          network
+              .call(node, question, READY_MILLIS)
+              .handle((unheard, _) -> Optional.ofNullable(unheard)));
     }
     int before = leftOut.size();
+    List<List<Integer>> cuts = new ArrayList<>();
     answers.forEach(
-        (node, ready) -> {
-          if (node != ledger.self() && !WinnowException.await(ready)) {
+        (node, answer) -> {
+          Optional<Step.Unheard> ready = WinnowException.await(answer);
+          ready.ifPresent(unheard -> unheard.nodes().forEach(far -> cuts.add(List.of(node, far))));
+          if (node != ledger.self() && ready.isEmpty()) {
             leftOut.add(node);
           }
         });
+    leaveOutAnEndOfEach(cuts);
     unexplainedFailures += leftOut.size() == before ? 1 : 0;
     return true;
+  }
+
+  /** The node with the most cuts goes first, so that one bad machine takes no others with it. */
+  private void leaveOutAnEndOfEach(List<List<Integer>> cuts) {
+    while (true) {
+      Multiset<Integer> ends = TreeMultiset.create();
+      cuts.stream().filter(cut -> Collections.disjoint(cut, leftOut)).forEach(ends::addAll);
+      ends.setCount(ledger.self(), 0);
+      if (ends.isEmpty()) {
+        return;
+      }
+      leftOut.add(Collections.max(ends.elementSet(), Comparator.comparingInt(ends::count)));
+    }
   }
 }

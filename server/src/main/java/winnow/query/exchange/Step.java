@@ -73,8 +73,11 @@ interface Step {
   /** Batches in {@link BlockCodec}'s layout. */
   record Blocks(List<byte[]> blocks, boolean more) {}
 
-  /** Asks whether a node has started, and has applied this entry of the ledger. */
-  record Ready(long ledgerIndex) implements Request<Boolean> {}
+  /** Is answered by a node that has started, and has applied this entry of the ledger. */
+  record Ready(long ledgerIndex, List<Integer> partners) implements Request<Unheard> {}
+
+  /** The partners that a ready node suspects. */
+  record Unheard(List<Integer> nodes) {}
 
   /** Tells a node that a job is still wanted. One that is not heard of for long is dropped. */
   record Keep(long job) implements Message {}

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -90,7 +91,10 @@ final class Worker {
         loop,
         (_, stage) ->
             caughtUp(stage.ledgerIndex()).thenComposeAsync(_ -> statusSoon(start(stage)), loop));
-    network.serve(Step.Ready.class, loop, (_, ready) -> caughtUp(ready.ledgerIndex()));
+    network.serve(
+        Step.Ready.class,
+        loop,
+        (_, ready) -> caughtUp(ready.ledgerIndex()).thenApply(_ -> unheard(ready.partners())));
     network.serve(Step.Poll.class, loop, (_, poll) -> statusSoon(share(poll.job(), poll.stage())));
     network.serve(Step.Fetch.class, loop, (_, fetch) -> fetch(fetch));
     network.listen(Step.Keep.class, loop, (_, keep) -> heardOf(keep.job()));
@@ -102,6 +106,10 @@ final class Worker {
     return ledger
         .await(state -> state.index() >= ledgerIndex, host.patience().millis(CATCH_UP_MILLIS))
         .thenApply(_ -> true);
+  }
+
+  private Step.Unheard unheard(List<Integer> partners) {
+    return new Step.Unheard(partners.stream().filter(host.network()::suspects).toList());
   }
 
   private Share start(Step.Start stage) {
