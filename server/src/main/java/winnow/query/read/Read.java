@@ -285,7 +285,7 @@ public final class Read implements AutoCloseable {
     Runnable ask =
         () ->
             buffers.expect(expected, fragment.aggregates(), () -> call(attempt, request, expected));
-    if (request.isLookup() || request.isTail()) {
+    if (request.isLookup() || attempt.isTail(request, tiling)) {
       ask.run();
     } else {
       shared
