@@ -99,6 +99,22 @@ class LargeClusterTest {
     assertThat(run.standstillMillis).isLessThan(1_000);
   }
 
+  /**
+   * At this wait, which slow rounds bring about, keys are sent again long after the zone is down.
+   */
+  @Test
+  void keysThatWereLostWithAZoneAreSentAgainOnceItIsMarkedDown() {
+    ScaleRun run = new ScaleRun(8, NODES, Map.of("judge.overdueMillis", "900"));
+    run.warmUp();
+    SimNode leader = run.world.consensus().leader();
+    String zone = run.state().cluster().member(leader.id()).place().zone();
+    run.world.nodes().stream()
+        .filter(node -> run.state().cluster().member(node.id()).place().zone().equals(zone))
+        .forEach(run.world.wires()::isolate);
+    run.world.runFor(8_000);
+    assertThat(run.standstillMillis).isLessThan(3_000);
+  }
+
   @Test
   void aLargeAppendLeavesItsWriterOnceAndOutlastsAPausedHolder() {
     ScaleRun run = new ScaleRun(7, NODES, Map.of());

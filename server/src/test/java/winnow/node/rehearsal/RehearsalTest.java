@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,8 +61,39 @@ class RehearsalTest {
     }
     rehearsal.clear();
     assertThat(folder).isEmptyDirectory();
-    assertThat(Arrays.stream(Path.of("/proc/self/fd").toFile().listFiles()))
-        .noneMatch(descriptor -> target(descriptor.toPath()).startsWith(folder));
+    assertThat(hasOpenFiles()).isFalse();
+  }
+
+  @Test
+  void aTaskThatRunsWhenTheRehearsalEndsStillHasItsFiles() {
+    Thread closer = Thread.currentThread();
+    CompletableFuture<Void> running = new CompletableFuture<>();
+    CompletableFuture<Void> closing = new CompletableFuture<>();
+    CompletableFuture<Boolean> hadFiles = new CompletableFuture<>();
+    try (ScratchCluster cluster = new ScratchCluster(host, broken::add)) {
+      var sessions = cluster.start();
+      new Drill(sessions.open(new Session.Login("winnow", false), Map.of(), _ -> {})).step();
+      ((MemoryLedger) sessions.ledger())
+          .loop()
+          .execute(
+              () -> {
+                running.complete(null);
+                closing.join();
+                // The closer waits for this task or, if it has closed all, for its outcome.
+                while (closer.getState() != Thread.State.WAITING) {
+                  Thread.onSpinWait();
+                }
+                hadFiles.complete(hasOpenFiles());
+              });
+      running.join();
+      closing.complete(null);
+    }
+    assertThat(hadFiles.join()).isTrue();
+  }
+
+  private boolean hasOpenFiles() {
+    return Arrays.stream(Path.of("/proc/self/fd").toFile().listFiles())
+        .anyMatch(descriptor -> target(descriptor.toPath()).startsWith(folder));
   }
 
   private static Path target(Path descriptor) {
