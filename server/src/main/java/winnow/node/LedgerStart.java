@@ -12,7 +12,6 @@ import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.raft.RaftLedger;
 import winnow.cluster.raft.VoterRecord;
-import winnow.node.rehearsal.Rehearsal;
 
 /**
  * Founds, joins or resumes, and never founds twice: two clusters behind one list of addresses would
@@ -47,7 +46,6 @@ final class LedgerStart {
     if (ledger.self() == FOUNDER || record.isOwn()) {
       ledger.subscribe(host.loop("founding-record"), state -> record.note(state.cluster()));
     }
-    Rehearsal.whenDue(host, ledger, config.folder());
     return ledger;
   }
 

@@ -32,6 +32,7 @@ import winnow.door.kafka.Subscribers;
 import winnow.door.pgwire.PgServer;
 import winnow.door.session.Roles;
 import winnow.door.session.Sessions;
+import winnow.node.rehearsal.Rehearsal;
 import winnow.query.engine.Queries;
 import winnow.query.engine.QueryEngine;
 import winnow.query.engine.QueryEngine.SystemTable;
@@ -65,6 +66,7 @@ public final class Node {
           new NettyNetwork(config.listenAt(NodeConfig.LINK_PORT_OFFSET), credentials, meters);
       Host host = new Machine(disk, network, config.settings(), meters, Node::halt);
       RaftLedger ledger = LedgerStart.of(config, host, network);
+      Rehearsal.whenDue(host, ledger, config.folder());
       if (secrets != null) {
         Roles.ensureAdmin(ledger, secrets.firstPassword());
       }
