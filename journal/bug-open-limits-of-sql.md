@@ -6,7 +6,6 @@
 |---|---|---|---|
 | A query string that writes, reads that table and then fails keeps its rows | A read needs verdicts, and only committed rows get them | Refuse the read, as a block does. That breaks scripts which work today. | `SqlPromisesTest.aFailedQueryStringLeavesNoRowThoughItReadItsTable` |
 | A transaction of over 16 MiB shows in part at some watermarks, and leaves its first rows if it fails. The test shows the former. | It is stored in pieces | Number the pieces only when all are stored | `SqlPromisesTest.aLargeTransactionShowsWholeOrNotAtAll` |
-| A replaced view answers differently at an old watermark | Only its latest text is kept | Refuse, as for a name that was given again | `SqlPromisesTest.aReplacedViewGivesItsOldAnswerAtAnOldWatermarkOrNone` |
 | After most voters' clocks go back, `arrival_time` is the time of the jump | Stamps never fall | Mark those stamps as unknown | `ClocksGoBackTest` |
 | `winnow.as_of` can split a statement from before 0.4.0 | Its bounds were not recorded | None seen: a refusal would also hit real watermarks of that time | `UpgradedRowsTest` |
 | A cast in a derived table, inside a subquery that `CASE` guards, fails for a row that is not asked for | [It is computed for all rows](guarded-subqueries.md) | Errors as values | `SqlPromisesTest.caseGuardsADerivedTableInsideASubquery` |

@@ -17,4 +17,8 @@ therefore holds only for commits that begin with their premises, as no earlier r
 **Test.** `ReusedNamesTest`. Its nine cases failed before.
 
 **Cost.** Giving a view's or a column's name again takes one sequence number. After `DROP VIEW` and `CREATE VIEW` of one name, earlier watermarks are
-refused for it. `CREATE OR REPLACE VIEW` still applies the new query to the past, as the manual says: it is the way to ask for that.
+refused for it.
+
+**A bug of this fix**, found by the tester of the SQL fixes (a model). Rotating a table (`RENAME TO old`, then `CREATE TABLE` of its name) made the renamed one's whole
+past unreadable. Any row in the commit marked every renamed table, also the row that only marks the reuse. Now only a table that gets rows of its own is marked.
+Test: `ReusedNamesTest.aTableThatIsRotatedAwayKeepsItsPast`.

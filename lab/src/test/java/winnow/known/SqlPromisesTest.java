@@ -80,22 +80,6 @@ class SqlPromisesTest {
   }
 
   @Test
-  void aReplacedViewGivesItsOldAnswerAtAnOldWatermarkOrNone() throws SQLException {
-    execute(db, "CREATE TABLE trades (k int PRIMARY KEY)");
-    execute(db, "CREATE VIEW total AS SELECT sum(k) FROM trades");
-    execute(db, "INSERT INTO trades VALUES (1), (2)");
-    String pin = "SET winnow.as_of = " + number(db, "SELECT watermark()");
-    execute(db, pin);
-    assertThat(rows(db, "TABLE total")).containsExactly("3");
-    execute(db, "RESET winnow.as_of");
-    execute(db, "CREATE OR REPLACE VIEW total AS SELECT sum(k) FROM trades WHERE k > 1");
-    execute(db, "INSERT INTO trades VALUES (3)");
-    execute(db, pin);
-
-    KnownBug.shows("\"[2]\"", () -> assertThat(outcome(db, "TABLE total")).isIn("[3]", "22023"));
-  }
-
-  @Test
   void caseGuardsADerivedTableInsideASubquery() throws SQLException {
     execute(db, "CREATE TABLE texts (k int PRIMARY KEY, s text)");
     execute(db, "INSERT INTO texts VALUES (1, '5'), (2, 'no number')");

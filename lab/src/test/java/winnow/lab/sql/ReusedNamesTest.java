@@ -66,6 +66,7 @@ class ReusedNamesTest {
           t@ | 2  | ALTER TABLE t@ RENAME net TO gross; ALTER TABLE t@ RENAME fee TO net
           v@ |    | DROP VIEW v@ / CREATE TABLE v@ (id int PRIMARY KEY, net int)
           v@ | 2  | DROP VIEW v@; CREATE VIEW v@ AS SELECT fee AS net FROM t@
+          v@ | 2  | CREATE OR REPLACE VIEW v@ AS SELECT id, fee AS net FROM t@
           v@ | 7  | ALTER VIEW v@ RENAME TO w@ / ALTER TABLE t@ RENAME TO v@
           t@ | 14 | ALTER TABLE t@ RENAME TO u@ / CREATE VIEW t@ AS TABLE v@
           t@ | 14 | ALTER TABLE t@ RENAME TO u@; ALTER VIEW v@ RENAME TO t@
@@ -103,7 +104,23 @@ class ReusedNamesTest {
   }
 
   @Test
+  void aTableThatIsRotatedAwayKeepsItsPast() throws SQLException {
+    execute(
+        db,
+        own(
+            """
+            ALTER TABLE t@ RENAME TO old@; CREATE TABLE t@ (id int PRIMARY KEY);
+            INSERT INTO t@ VALUES (1)"""));
+    try (Connection past = node.connect(0)) {
+      execute(past, "SET winnow.as_of = " + before);
+      assertThat(rows(past, own("SELECT old@.net, v@.net FROM old@, v@"))).containsExactly("7|14");
+      refused("22023", past, own("TABLE t@"));
+    }
+  }
+
+  @Test
   void allElseKeepsItsPast() throws SQLException {
+    execute(db, own("CREATE OR REPLACE VIEW v@ AS SELECT id, 2 * net AS net FROM t@"));
     execute(db, own("ALTER TABLE t@ RENAME fee TO cost; ALTER TABLE t@ ADD fee int"));
     execute(db, own("CREATE VIEW fresh@ AS SELECT cost FROM t@; ALTER VIEW v@ RENAME TO w@"));
     try (Connection past = node.connect(0)) {

@@ -65,7 +65,8 @@ public record CatalogCommit(List<Step> steps, List<Table> written) implements Co
   private LedgerState marked(LedgerState state, long endSeq) {
     Reuses reuses = new Reuses();
     LedgerState next = change(state, reuses);
-    return next.with(reuses.noteIn(Remakes.note(state.catalog(), next.catalog(), endSeq), endSeq));
+    Catalog noted = Remakes.note(state.catalog(), next.catalog(), endSeq);
+    return next.with(reuses.noteIn(noted, endSeq, written));
   }
 
   /** The state with the steps taken. Throws what the ledger would reject them with. */

@@ -2,6 +2,7 @@ package winnow.cluster.ledger;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import winnow.base.row.Table;
@@ -22,8 +23,7 @@ final class Reuses {
   void see(CatalogCommand step, Catalog before) {
     switch (step) {
       case StagingCommand.Publish(_, String name) -> give(Remakes.property(name), before);
-      case RelationCommand.DefineView(View view, _) when View.text(before, view.name()) == null ->
-          give(Remakes.property(view.name()), before);
+      case RelationCommand.DefineView(View view, _) -> define(view, before);
       case RelationCommand.DropView(String name) -> free(Remakes.property(name));
       case CatalogCommand.DropTable(long id) -> drop(id, before);
       case RelationCommand.Rename(String from, String to) -> rename(from, to, before);
@@ -34,6 +34,16 @@ final class Reuses {
         free(Remakes.property(table, from));
       }
       default -> {}
+    }
+  }
+
+  /** A view that gets another query is a new meaning of its name. */
+  private void define(View view, Catalog before) {
+    View old = View.find(before, view.name());
+    if (old == null) {
+      give(Remakes.property(view.name()), before);
+    } else if (!old.equals(view)) {
+      reused.add(Remakes.property(view.name()));
     }
   }
 
@@ -77,12 +87,19 @@ final class Reuses {
     return !reused.isEmpty();
   }
 
-  /** With the marks, for a commit whose rows end at this number; 0 if it has none. */
-  Catalog noteIn(Catalog catalog, long endSeq) {
+  /**
+   * With the marks, for a commit whose rows end at this number; 0 if it has none.
+   *
+   * @param written the tables that have those rows, under their new names
+   */
+  Catalog noteIn(Catalog catalog, long endSeq, List<Table> written) {
     Map<String, Long> all = new HashMap<>(marks);
     if (endSeq > 0) {
       reused.forEach(property -> all.put(property, endSeq));
-      renamedTables.forEach(property -> all.put(property, endSeq));
+      written.stream()
+          .map(table -> Remakes.property(table.name()))
+          .filter(renamedTables::contains)
+          .forEach(property -> all.put(property, endSeq));
     }
     Catalog noted = catalog;
     for (Map.Entry<String, Long> mark : all.entrySet()) {
