@@ -57,6 +57,20 @@ class HiddenRowsTest {
         .isEqualTo(outcome("SELECT count(*) FROM unclaimed WHERE " + filter.formatted("other")));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, 1 / (amount - 5) AS n FROM trades t WHERE %s",
+        "SELECT id, n + 0 AS n FROM (SELECT id, 1 / (amount - 5) AS n FROM trades t WHERE %s) inside",
+        "SELECT id, 1 / (amount - 5) AS n FROM trades t WHERE %s GROUP BY 1, 2",
+        "SELECT id, 1 / (amount - 5) AS n FROM trades t WHERE %s UNION ALL SELECT 3, 3"
+      })
+  void aViewsOwnExpressionIsNotComputedForAHiddenRow(String query) throws SQLException {
+    String hiding = "NOT EXISTS (SELECT FROM claims c WHERE c.id = t.id)";
+    execute(db, "DROP VIEW IF EXISTS computed; CREATE VIEW computed AS " + query.formatted(hiding));
+    assertThat(outcome("SELECT id FROM computed WHERE n = 1")).isEqualTo("[2]");
+  }
+
   @Test
   void aConstantThatAnotherRulesOutDoesNotFailOnAView() {
     for (String filter :

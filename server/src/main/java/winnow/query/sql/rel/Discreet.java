@@ -1,6 +1,8 @@
 package winnow.query.sql.rel;
 
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import winnow.base.row.Kind;
 import winnow.base.row.Type;
@@ -45,6 +47,36 @@ final class Discreet {
           default -> true;
         };
     return own && expr.operands().stream().allMatch(Discreet::revealsNothing);
+  }
+
+  /**
+   * The variables of a tree whose values may fail to be computed. A condition on one takes its
+   * expression along on the way down.
+   */
+  static BitSet fallible(Rel rel) {
+    BitSet variables = new BitSet();
+    rel.inputs().forEach(input -> variables.or(fallible(input)));
+    List<Map<Integer, Expr>> definitions =
+        switch (rel) {
+          case Rel.Extend extend -> List.of(Exprs.values(extend.defs()));
+          case Rel.Aggregate aggregate -> List.of(Exprs.values(aggregate.keys()));
+          case Rel.Shared shared ->
+              List.of(Exprs.values(shared.variables(), shared.content().values()));
+          case Rel.Union union ->
+              union.branches().stream()
+                  .map(branch -> Exprs.values(union.variables(), branch.values()))
+                  .toList();
+          default -> List.of();
+        };
+    for (Map<Integer, Expr> values : definitions) {
+      values.forEach(
+          (variable, value) -> {
+            if (!revealsNothing(value) || Exprs.readsAny(value, variables)) {
+              variables.set(variable);
+            }
+          });
+    }
+    return variables;
   }
 
   /** A constant that fails would otherwise tell whether some row got as far as needing it. */

@@ -65,10 +65,13 @@ public final class PushDown {
           }
           case Rel.Limit limit -> limit(limit);
           case Rel.Sort sort -> into(sort, remove(rest, _ -> true));
-          case Rel.Fence fence ->
-              into(
-                  fence,
-                  Expr.map(remove(rest, Discreet::revealsNothing), Discreet::withConstantsFirst));
+          case Rel.Fence fence -> {
+            BitSet fallible = rest.isEmpty() ? new BitSet() : Discreet.fallible(fence);
+            List<Expr> safe =
+                remove(
+                    rest, term -> Discreet.revealsNothing(term) && !Exprs.readsAny(term, fallible));
+            yield into(fence, Expr.map(safe, Discreet::withConstantsFirst));
+          }
           case Rel.Extend extend ->
               into(extend, inline(rest, Exprs.values(extend.defs()), _ -> true));
           case Rel.Aggregate aggregate when !aggregate.keys().isEmpty() -> {
