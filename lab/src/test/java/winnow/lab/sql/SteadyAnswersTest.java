@@ -48,12 +48,14 @@ class SteadyAnswersTest {
         CREATE VIEW closed AS SELECT * FROM ticks WHERE at < '2030-03-02';
         CREATE VIEW listed AS SELECT * FROM ticks
           JOIN (VALUES (timestamptz '2030-03-01 23:30'), ('2031-01-01')) v (at) USING (at);
+        CREATE VIEW readers AS SELECT '2030-03-02'::text::timestamptz::date::text AS day;
         ALTER VIEW closed RENAME TO published""");
     try (Connection reader = node.connect(0)) {
       for (String zone : new String[] {"America/Chicago", "Asia/Seoul"}) {
         execute(reader, "SET TIME ZONE '" + zone + "'");
         assertThat(number(reader, "SELECT count(*) FROM published")).isEqualTo(1);
         assertThat(number(reader, "SELECT count(*) FROM listed")).isEqualTo(1);
+        assertThat(rows(reader, "TABLE readers")).containsExactly("2030-03-02");
       }
     }
   }

@@ -40,6 +40,10 @@ public final class Casts {
     if (value.type().element() != null && to.isText()) {
       return Coercions.toType(Calls.of("array text", value), type);
     }
+    if (to == Kind.TIMESTAMPTZ && value instanceof Expr.Literal && from == Kind.TEXT) {
+      // Unlike a quoted constant, which has this form without the step, a view does not fix it.
+      return Coercions.toType(new Expr.Cast(value, Type.of(Kind.VARCHAR)), type);
+    }
     if (type.equals(Type.NUMERIC)) {
       // Dropping the modifiers leaves each value's scale as it was.
       Expr number = Coercions.toKind(value, to);
