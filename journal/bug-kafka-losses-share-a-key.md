@@ -17,3 +17,7 @@ topic's start over one that another node has stored meanwhile.
 **Test.** `KafkaTest.eachLossAndBadMessageHasItsRowAlsoWhereAnEarlierOneHasItsKey`.
 
 **Cost.** A delivery with rejections waits for their verdicts, and runs one query for each partition that has some.
+
+**A bug of this fix**, found by the tester of the backup and Kafka fixes (a model). Once `NAME_rejected` had over 131,072 rows, that query waited for a seat behind
+long reports, and the partition's good messages with it. It now names `_seq`, as a reader of new rows does, and needs no seat for its size.
+Test: `KafkaTest.aBadMessageDoesNotWaitBehindReports`.

@@ -14,6 +14,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
@@ -88,6 +90,43 @@ class KafkaTest {
         db,
         "SELECT value FROM sys.meters WHERE name = 'winnow.kafka.lag' AND tags = 'subscription=feed'",
         "0");
+  }
+
+  @Test
+  void aBadMessageDoesNotWaitBehindReports(@TempDir Path folder) throws Exception {
+    broker.createTopic("busy", 1);
+    try (ExecutorService analysts = Executors.newVirtualThreadPerTaskExecutor();
+        ProcessCluster small =
+            new ProcessCluster(folder, 1, ProcessCluster.freePort(1), Map.of())
+                .up("256m", List.of());
+        Connection own = small.connect(0)) {
+      execute(own, "CREATE TABLE busy (id int PRIMARY KEY)");
+      execute(
+          own,
+          "CREATE SUBSCRIPTION late CONNECTION '%s' TOPIC 'busy' INTO busy WITH (format csv)"
+              .formatted(broker.plain));
+      execute(
+          own,
+          """
+          INSERT INTO late_rejected (topic, kafka_partition, kafka_offset, kafka_time, error)
+          SELECT 'busy', 0, 0, to_timestamp(g), 'old' FROM generate_series(1, 150000) g""");
+      for (int report = 0; report < 30; report++) {
+        Connection analyst = small.connect(0);
+        analysts.submit(
+            () ->
+                rows(
+                    analyst,
+                    "SELECT pg_sleep(600 + count(DISTINCT kafka_time)) FROM late_rejected"));
+      }
+      String queued = "SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'QueryQueue'";
+      await(own, queued, "t");
+
+      broker.send("busy", "", "bad");
+      await(own, "SELECT count(*) FROM late_rejected WHERE _seq > 150000", "1");
+      broker.send("busy", "", "1");
+      await(own, "TABLE busy", "1");
+      assertThat(rows(own, queued)).as("reports still wait").containsExactly("t");
+    }
   }
 
   @Test

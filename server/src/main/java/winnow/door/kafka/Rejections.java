@@ -86,7 +86,10 @@ final class Rejections {
     return displaced;
   }
 
-  /** The digests of what the table shows at these rows' offsets. */
+  /**
+   * The digests of what the table shows at these rows' offsets. A query that names {@code _seq}
+   * does not queue behind reports.
+   */
   private Map<Key, String> winners(List<Row> rows) {
     Set<Long> offsets = rows.stream().map(row -> row.message.offset()).collect(Collectors.toSet());
     LongSummaryStatistics range = offsets.stream().mapToLong(each -> each).summaryStatistics();
@@ -95,6 +98,7 @@ final class Rejections {
         SELECT kafka_offset, kafka_time,
           encode(sha256(coalesce(raw, convert_to(coalesce(message, ''), 'UTF8'))), 'hex')
         FROM public.%s WHERE topic = $1 AND kafka_partition = %s AND kafka_offset BETWEEN %s AND %s
+          AND _seq >= 0
         """
             .formatted(
                 Identifiers.quote(subscription.rejectedTable()),
