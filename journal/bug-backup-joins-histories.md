@@ -18,3 +18,6 @@ add up to the ledger's count, or by `verify` after a restore.
 **Test.** `BackupFolderTest.twoHistoriesAreNeverJoined`.
 
 **Cost.** One more cut in each run. A run that 0.4.0 left unfinished starts over. No format changed.
+
+**A bug of this fix**, found by the tester of the backup and Kafka fixes (a model). A scheduled backup of an empty cluster, into which another was then restored,
+refused its own folder for good. A cut without rows now leads to every history of its cluster. Test: `BackupFolderTest.aFolderThatWasBegunBeforeARestoreGoesOn`.

@@ -18,3 +18,6 @@ checked at the end too. A finished table gets a property that names its origin, 
 **Test.** `InterruptedRestoreTest`.
 
 **Cost.** One more rename for each table and each retry. A working table that 0.4.0 left is not taken up, and should be dropped.
+
+**A bug of this fix**, found by the tester of the backup and Kafka fixes (a model). The origin included the backup's watermark, so a backup into the folder
+between two tries made the second fail, even if the table had no new row. The origin now comes from the table and its files alone.

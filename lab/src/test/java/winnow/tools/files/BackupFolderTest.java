@@ -43,6 +43,20 @@ class BackupFolderTest {
   }
 
   @Test
+  void aFolderThatWasBegunBeforeARestoreGoesOn() throws Exception {
+    try (ProcessCluster old = ProcessCluster.start(dir.resolve("old"), 1);
+        ProcessCluster fresh = ProcessCluster.start(dir.resolve("fresh"), 1)) {
+      sql(old, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)");
+      run(old, "backup", dir.resolve("saved"));
+      assertThat(run(fresh, "backup", dir.resolve("scheduled"))).endsWith("exit 0");
+      assertThat(run(fresh, "restore", dir.resolve("saved"))).endsWith("exit 0");
+      assertThat(run(fresh, "backup", dir.resolve("scheduled")))
+          .contains("2 rows added")
+          .endsWith("exit 0");
+    }
+  }
+
+  @Test
   void twoHistoriesAreNeverJoined() throws Exception {
     Path finished = dir.resolve("finished");
     Path interrupted = dir.resolve("interrupted");

@@ -87,6 +87,9 @@ class InterruptedRestoreTest {
     try (ProcessCluster fresh = ProcessCluster.start(dir, 1);
         Connection restored = fresh.connect(0)) {
       stopAfter("RENAME TO \"a\"", fresh, List.of("a", "b"), null);
+      // A scheduled backup may add to the folder meanwhile.
+      execute(db, "CREATE TABLE unrelated (id int PRIMARY KEY); INSERT INTO unrelated VALUES (1)");
+      run(source, "backup", backup);
       assertThat(run(fresh, "restore", backup, "--table=a,b")).endsWith("exit 0");
       for (String name : List.of("a", "b")) {
         assertThat(rows(restored, ROWS.formatted(name))).isEqualTo(rows(db, ROWS.formatted(name)));

@@ -21,6 +21,10 @@ final class ClusterHistory {
 
   /** Whether the cluster came to its latest cut by way of an earlier one. */
   boolean leads(BackupCut earlier, BackupCut now) throws SQLException, IOException {
+    if (earlier.cluster() == now.cluster() && earlier.watermark() == 0) {
+      // Every history begins without rows, also one that a restore has since brought.
+      return true;
+    }
     if (earlier.cluster() != now.cluster()
         || earlier.watermark() > now.watermark()
         || earlier.stampPages() > now.stampPages()) {

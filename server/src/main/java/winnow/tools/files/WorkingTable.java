@@ -43,7 +43,8 @@ final class WorkingTable {
   WorkingTable(BackupTable saved, String finalName) {
     this.saved = saved;
     this.finalName = finalName;
-    origin = Hashing.murmur3_128().hashUnencodedChars(saved + finalName).toString();
+    String content = saved.table() + " " + saved.files();
+    origin = Hashing.murmur3_128().hashUnencodedChars(content + finalName).toString();
   }
 
   BackupTable saved() {
