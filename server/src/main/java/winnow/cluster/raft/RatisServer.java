@@ -63,7 +63,6 @@ final class RatisServer {
   private final LinkRpc rpc;
   private final RaftServer server;
   private final RaftServer.Division division;
-  private long unrecordedTerm = -1;
   private boolean heldBack;
   private final RaftCalls calls;
   private final ClientId client = ClientId.randomId();
@@ -196,21 +195,27 @@ final class RatisServer {
    * that never stands again, even once its disk has room. On the voter's loop only.
    */
   void checkTermIsRecorded() {
-    // A candidate raises and records its term under this lock. A follower may record one later.
+    // An election begins under this lock, but its thread records the term without it.
     synchronized (division) {
       try {
-        long before = unrecordedTerm;
-        unrecordedTerm =
-            division.getInfo().isCandidate() && folder.ratisTerm().orElse(-1) < term()
-                ? term()
-                : -1;
-        if (unrecordedTerm >= 0 && unrecordedTerm == before) {
+        if (division.getInfo().isCandidate()
+            && !hasElectionThread()
+            && folder.ratisTerm().orElse(-1) < term()) {
           machine.fail(new IOException("Raft could not record term " + term()));
         }
       } catch (UncheckedIOException unreadable) {
         machine.fail(unreadable);
       }
     }
+  }
+
+  /** A failed write ends that thread, and Ratis tells of it in no other way. */
+  private boolean hasElectionThread() {
+    ThreadGroup group = division.getThreadGroup();
+    // No further election can begin meanwhile, but other threads may.
+    Thread[] threads = new Thread[2 * group.activeCount() + 1];
+    return Arrays.stream(threads, 0, group.enumerate(threads))
+        .anyMatch(thread -> thread.getName().contains("-LeaderElection"));
   }
 
   /** Why it must be restarted, or null. */
