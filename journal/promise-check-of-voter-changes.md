@@ -17,13 +17,12 @@ Found by the promise checker (a model).
 |---|---|---|---|
 | 953072389 | Old, at 7a81afc | All 30, with `--catalog --files --transactions --moments` | Passed; 7,038,742 rows |
 | 51674347 | New | `voter_change` twice, with `--transactions --moments` | Passed; longest stall 1.66 s |
-| 503945540 | New | 14, two of them `clock_jump`, with `--moments` | Six promises broken: the check was wrong |
-| 503945540 | Mended | The same | Passed, but drained another node than the founder |
-| 878359629 | Mended | `shrink` of the founder, `refound`, `stale_vote` | Passed |
-| 551480495 | Mended | `grow` to 7 nodes, `voter_change`, `chaos` | Passed |
+| 503945540 | New | 14, two of them `clock_jump`, with `--moments` | Six promises broken by a second cluster |
+| 503945540 | With only the founder refounding | The same | Passed, but drained another node than the founder |
+| 878359629 | With only the founder refounding | `shrink` of the founder, `refound`, `stale_vote` | Passed |
+| 551480495 | With only the founder refounding | `grow` to 7 nodes, `voter_change`, `chaos` | Passed |
 | 438925199 | At a6231a3 | `voter_change`, with `--catalog --files --transactions --moments` | Passed; 1,116,998 rows |
 | 417301841 | At a6231a3 | `kill`, `power_loss`, `isolate`, `restore`, `clock_jump`, `pause`, `kill_all`, with the same clients | Passed; 1,636,549 rows |
 
 In the failed run, `shrink` had drained the founder, and `refound` then gave `--found` to the first remaining member. That node began a
-second cluster. The manual promises a refusal only from the founder, so the check now lets the founder join again first. The other node's voter
-record lay beside its emptied folder, so it could have refused too.
+second cluster. The check was at first changed to use only the founder. But it had been right, and [the node now refuses](bug-second-cluster-by-a-member.md).

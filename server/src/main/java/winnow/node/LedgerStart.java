@@ -1,8 +1,10 @@
 package winnow.node;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
@@ -38,7 +40,7 @@ final class LedgerStart {
             voters,
             config.place(),
             seeds,
-            blank ? founding(config, record, network) : null);
+            blank ? founding(config, record, voters, network) : null);
     voters.follow(host, ledger);
     if (config.secrets() != null) {
       config.secrets().dropFoundingToken();
@@ -49,35 +51,40 @@ final class LedgerStart {
     return ledger;
   }
 
-  /** Several nodes may share a secrets folder. */
   private static Path voterRecord(NodeConfig config) {
     Path folder = config.folder().toAbsolutePath().normalize();
     Secrets secrets = config.secrets();
     return secrets == null
         ? folder.resolveSibling(folder.getFileName() + ".voters")
-        : secrets
-            .folder()
-            .toAbsolutePath()
-            .resolve("voters-" + config.place().link().replaceAll("\\W", "-"));
+        : secrets.voterRecord(config.place().link()).toAbsolutePath();
   }
 
   private static RaftLedger.@Nullable Founding founding(
-      NodeConfig config, FoundingRecord record, NettyNetwork network) {
+      NodeConfig config, FoundingRecord record, VoterRecord voters, NettyNetwork network) {
     if (config.founding().isEmpty()) {
       return null;
     }
     int tolerance = config.founding().getAsInt();
     Secrets secrets = config.secrets();
-    if (secrets == null) {
-      if (record.hasOthers()) {
-        throw secondCluster("this node has founded a cluster before", "delete " + record.file());
-      }
-      return new RaftLedger.Founding(tolerance, () -> {});
-    }
-    if (!secrets.hasFoundingToken()) {
+    String remedy =
+        secrets == null
+            ? Stream.of(record.file(), voterRecord(config))
+                .filter(Files::exists)
+                .map(Path::toString)
+                .collect(Collectors.joining(" and ", "delete ", ""))
+            : "run 'winnow secrets --renew-token " + secrets.folder() + "'";
+    if (secrets != null && !secrets.hasFoundingToken()) {
       throw secondCluster(
-          "the token in " + secrets.folder() + " has been spent on a cluster",
-          "run 'winnow secrets --renew-token " + secrets.folder() + "'");
+          "the token in " + secrets.folder() + " has been spent on a cluster", remedy);
+    }
+    if (record.hasOthers() && (secrets == null || record.isOwn())) {
+      throw secondCluster("this node has founded a cluster before", remedy);
+    }
+    if (voters.tellsOfOthers()) {
+      throw secondCluster("this node has been a member of a cluster", remedy);
+    }
+    if (secrets == null) {
+      return new RaftLedger.Founding(tolerance, () -> {});
     }
     // The secrets may have been copied here again, token and all.
     if (network.isSought(LISTEN_MILLIS)) {

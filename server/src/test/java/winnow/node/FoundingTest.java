@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.FutureTask;
 import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -21,12 +22,14 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.base.host.LocalDisk;
 import winnow.base.host.Machine;
 import winnow.base.host.Message;
 import winnow.base.host.Settings;
 import winnow.base.net.NettyNetwork;
 import winnow.base.net.Secrets;
+import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.MemberCommand;
 import winnow.cluster.raft.RaftLedger;
@@ -43,8 +46,14 @@ class FoundingTest {
   void makeSecrets() throws Exception {
     secrets = new Secrets(folder.resolve("secrets"));
     secrets.create();
-    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      linkPort = free.getLocalPort();
+    takeAnotherPort();
+  }
+
+  private void takeAnotherPort() throws IOException {
+    for (int last = linkPort; linkPort == last; ) {
+      try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        linkPort = free.getLocalPort();
+      }
     }
   }
 
@@ -98,6 +107,74 @@ class FoundingTest {
 
     assertThat(new FoundingRecord(config).others()).containsExactly(other.link());
     assertThatThrownBy(() -> run(config, _ -> {})).hasMessageContaining("founded a cluster before");
+  }
+
+  /** With F = 0 the second member does not vote. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anyEmptiedMemberRemembersItsClusterThoughItHasAToken(boolean secure) throws IOException {
+    NodeConfig first = founder("first", null);
+    takeAnotherPort();
+    NodeConfig second = founder("second", secure ? secrets : null);
+    run(first, _ -> run(joining(second, first), _ -> awaitVoterRecord(second)));
+    Files.move(second.folder(), folder.resolve("lost"));
+    Files.writeString(secrets.folder().resolve("founding-token"), "copied back");
+
+    assertThatThrownBy(() -> run(second, _ -> {})).hasMessageContaining("has been a member");
+    assertThat(second.folder().resolve("ledger")).doesNotExist();
+
+    if (secure) {
+      secrets.renewFoundingToken();
+    } else {
+      Files.delete(voterRecord(second));
+    }
+    run(second, ledger -> assertThat(ledger.self()).isEqualTo(1));
+  }
+
+  @Test
+  void aFolderThatOnlyTriedToJoinCanFound() throws Exception {
+    NodeConfig absent = founder("absent", null);
+    takeAnotherPort();
+    NodeConfig config = founder("data", null);
+    FutureTask<?> trying =
+        new FutureTask<>(
+            () -> {
+              run(joining(config, absent), _ -> {});
+              return true;
+            });
+    Thread thread = Thread.ofPlatform().start(trying);
+    while (!Files.exists(config.folder().resolve("ledger/papers"))
+        || thread.getState() != Thread.State.WAITING) {
+      Thread.sleep(10);
+    }
+    thread.interrupt();
+    assertThatThrownBy(trying::get).hasCauseInstanceOf(WinnowException.class);
+
+    run(config, ledger -> assertThat(ledger.self()).isEqualTo(1));
+  }
+
+  private static NodeConfig joining(NodeConfig node, NodeConfig seed) {
+    return new NodeConfig(
+        node.folder(),
+        node.listen(),
+        node.advertisedHost(),
+        List.of(seed.listen()),
+        node.zone(),
+        OptionalInt.empty(),
+        node.secrets(),
+        node.settings());
+  }
+
+  private Path voterRecord(NodeConfig config) {
+    return config.secrets() == null
+        ? Path.of(config.folder() + ".voters")
+        : secrets.folder().resolve("voters-127-0-0-1-" + linkPort);
+  }
+
+  private void awaitVoterRecord(NodeConfig config) throws InterruptedException {
+    while (!Files.exists(voterRecord(config))) {
+      Thread.sleep(10);
+    }
   }
 
   @ParameterizedTest

@@ -91,10 +91,6 @@ public final class Nemesis {
     Aim aim = (wanted == Aim.REPAIR && tooMuch) || fault == Fault.INBOUND ? Aim.LEADER : wanted;
     requireNoneStopped(List.of());
     long began = System.nanoTime();
-    if (fault == Fault.REFOUND && !rig.members().contains(Rig.FOUNDER)) {
-      rig.add(Rig.FOUNDER);
-      rig.awaitRepair();
-    }
     List<Integer> victims = choose(fault, aim, minority);
     if (aim == Aim.REPAIR) {
       rig.wipe(victims.getFirst());
@@ -351,7 +347,7 @@ public final class Nemesis {
     switch (fault) {
       case PAUSE, CHAOS -> victims.forEach(rig.cluster::resume);
       case FAILED_SYNC -> losePower(victims);
-      case REFOUND -> rig.wipe(Rig.FOUNDER);
+      case REFOUND -> rig.wipe(rig.members().getFirst());
       case FLIP_BITS, DELETE_FILES -> {
         // Damage that nobody has come across yet would add to the next fault's, past any promise.
         for (int node : victims) {

@@ -21,9 +21,6 @@ public final class Rig implements AutoCloseable {
   /** How many nodes may be added to the first ones. */
   static final int SPARE_NODES = 2;
 
-  /** The one node that was ever started with {@code --found}. */
-  static final int FOUNDER = 0;
-
   static final int MAX_TOLERANCE = 4;
   private static final long REPAIR_PATIENCE_NANOS = 120_000_000_000L;
 

@@ -75,8 +75,9 @@ record Scenarios(Rig rig, RandomGenerator random, Consumer<String> log) {
 
   /** All nodes stop. The founder comes back first, with an empty disk and its first options. */
   void refound() throws IOException {
-    log.accept("  emptying " + Rig.FOUNDER + ", and starting it with --found");
-    rig.refound(Rig.FOUNDER);
+    int founder = rig.members().getFirst();
+    log.accept("  emptying " + founder + ", and starting it with --found");
+    rig.refound(founder);
   }
 
   /** Every disk is full while the leader is paused for long enough to be replaced. */

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -57,6 +58,7 @@ public record Secrets(Path folder) {
   private static final Duration BACKDATING = Duration.ofDays(365);
 
   private static final String TOKEN = "founding-token";
+  private static final String VOTER_RECORD = "voters-";
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /** Makes new secrets, readable by their owner alone. Existing ones are never replaced. */
@@ -81,6 +83,11 @@ public record Secrets(Path folder) {
   public void renewFoundingToken() throws IOException {
     privateFile("ca.key");
     Files.deleteIfExists(foundingRecord());
+    try (DirectoryStream<Path> records = Files.newDirectoryStream(folder, VOTER_RECORD + "*")) {
+      for (Path record : records) {
+        Files.delete(record);
+      }
+    }
     if (!hasFoundingToken()) {
       write(TOKEN, "While this file exists, 'winnow node --found' may found one cluster.\n");
     }
@@ -113,6 +120,11 @@ public record Secrets(Path folder) {
   /** Where the founder notes the other nodes. */
   public Path foundingRecord() {
     return folder.resolve("founded");
+  }
+
+  /** That of the node with this link address. Several nodes may share the folder. */
+  public Path voterRecord(String link) {
+    return folder.resolve(VOTER_RECORD + link.replaceAll("\\W", "-"));
   }
 
   public String firstPassword() throws IOException {

@@ -19,7 +19,8 @@ import winnow.cluster.ledger.LedgerState;
 /**
  * The latest change of voters, which a voter keeps outside its data folder. Copies of folders from
  * before the change would otherwise agree that they are all the voters there are, and F may have
- * grown past their number since.
+ * grown past their number since. Other members keep it too, so that none founds a second cluster
+ * once its folder is lost.
  */
 public final class VoterRecord {
   /**
@@ -76,6 +77,11 @@ public final class VoterRecord {
         : papers;
   }
 
+  /** Whether this node has been in a cluster with others. A damaged record may have said so. */
+  public synchronized boolean tellsOfOthers() {
+    return noted == null ? outside.exists(name) : noted.cluster.members().size() > 1;
+  }
+
   /** An index that is committed in that cluster, though no papers may have it, or else -1. */
   synchronized long settledIn(long clusterId) {
     return noted != null && noted.cluster.id() == clusterId ? noted.settled : -1;
@@ -101,11 +107,12 @@ public final class VoterRecord {
     if (cluster == seen) {
       return;
     }
+    boolean first = seen == null;
     seen = cluster;
     // The record is ahead for good only where an operator has accepted a loss.
     boolean due =
         noted == null
-            ? cluster.voters().contains(self)
+            ? first || cluster.voters().contains(self)
             : noted.cluster.id() != cluster.id()
                 || noted.index > state.index()
                 || noted.settled > Math.max(settled, state.index())
