@@ -1,49 +1,77 @@
 package winnow.lab.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.KnownBug;
 
-/** A sole voter that stands still looks dead to a copy of its folder, and then needs nobody. */
+/** A sole voter needs nobody's answer, and neither does a copy of its folder. */
 @Timeout(240)
 class SoleVoterCopyTest {
-  @Test
-  void aKeyHasOneWinnerThoughAPausedSoleVoterWasCopied(@TempDir Path dir) throws Exception {
+  private ProcessCluster original;
+  private ProcessCluster copy;
+
+  @BeforeEach
+  void copyDuringAPause(@TempDir Path dir) throws Exception {
+    original = ProcessCluster.start(dir.resolve("original"), 1);
     Path other = Files.createDirectory(dir.resolve("copy"));
-    try (ProcessCluster original = ProcessCluster.start(dir.resolve("original"), 1);
-        ProcessCluster copy = new ProcessCluster(other, 1, ProcessCluster.freePort(1), Map.of())) {
-      try (Client client = new Client(original.endpoints(), 0, 30)) {
-        client.execute("CREATE TABLE t (id bigint PRIMARY KEY, sent_to text)");
-      }
-      startCopyDuringPause(original, copy);
-      Set<String> winners = new HashSet<>(winnerAfterInsert(copy, "copy"));
-
-      KnownBug.shows(
-          "the winners of one key",
-          () -> {
-            winners.addAll(winnerAfterInsert(original, "original"));
-            assertThat(winners).as("the winners of one key").hasSize(1);
-          });
+    copy = new ProcessCluster(other, 1, ProcessCluster.freePort(1), Map.of());
+    try (Client client = new Client(original.endpoints(), 0, 30)) {
+      client.execute("CREATE TABLE t (id bigint PRIMARY KEY, sent_to text)");
     }
-  }
-
-  private static void startCopyDuringPause(ProcessCluster original, ProcessCluster copy)
-      throws IOException {
     original.pause(0);
     Folders.copy(original.folder(0), copy.folder(0));
-    copy.up("768m", List.of());
+  }
+
+  @AfterEach
+  void stopBoth() {
+    Stream.of(original, copy).filter(Objects::nonNull).forEach(ProcessCluster::close);
+  }
+
+  @Test
+  void theCopyWaitsWhileTheOriginalIsPausedAndEndsWhenThatGoesOn() throws Exception {
+    FutureTask<?> starting = new FutureTask<>(() -> copy.up("768m", List.of()));
+    Thread.ofPlatform().daemon().start(starting);
+    Path log = copy.dir().resolve("node-0.log");
+    while (!starting.isDone()
+        && !(Files.exists(log) && Files.readString(log).contains("Waiting for the end of"))) {
+      Thread.sleep(50);
+    }
+
     original.resume(0);
+
+    assertThatThrownBy(starting::get).hasMessageContaining("already runs at");
+    assertThat(winnerAfterInsert(original, "original")).containsExactly("original");
+  }
+
+  @Test
+  void aKeyHasOneWinnerThoughTheOriginalStartsAgainAfterItsCopy() throws Exception {
+    original.kill(0);
+    copy.up("768m", List.of());
+    Set<String> winners = new HashSet<>(winnerAfterInsert(copy, "copy"));
+
+    KnownBug.shows(
+        "the winners of one key",
+        () -> {
+          original.start(0);
+          winners.addAll(winnerAfterInsert(original, "original"));
+          assertThat(winners).as("the winners of one key").hasSize(1);
+        });
   }
 
   private static List<String> winnerAfterInsert(ProcessCluster cluster, String name)

@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.List;
 import winnow.base.host.Request;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
 
 /**
  * Whom a restarted voter waits for, as it tells its operator.
@@ -17,8 +19,13 @@ public record Absentees(String at, long waitedMillis, List<Absentee> absent, boo
    * One of them.
    *
    * @param name a member's id, or the link address of a node that the voter's folder does not know
+   * @param predecessor whether it is this voter's {@link Predecessor}, named by its link address
    */
-  public record Absentee(String name, String description) {}
+  public record Absentee(String name, String description, boolean predecessor) {
+    Absentee(String name, String description) {
+      this(name, description, false);
+    }
+  }
 
   /** With no names it only asks. Otherwise the answer tells who is still awaited afterwards. */
   public record GiveUp(List<String> names) implements Request<Absentees> {}
@@ -26,10 +33,23 @@ public record Absentees(String at, long waitedMillis, List<Absentee> absent, boo
   /** An ordinary restart takes less, and is not worth a word. */
   static final long NOTABLE_MILLIS = 3000;
 
+  static final long COMPLAINT_MILLIS = 15_000;
+
   public static final Absentees NONE = new Absentees("", -1, List.of(), true);
 
   public boolean isNotable() {
     return waitedMillis >= NOTABLE_MILLIS;
+  }
+
+  void requireAwaited(List<String> names) {
+    for (String name : names) {
+      if (absent.stream().noneMatch(one -> one.name.equals(name))) {
+        throw new WinnowException(
+            SqlState.WRONG_STATE,
+            "this node does not wait for " + name + ", so nothing was given up",
+            describe());
+      }
+    }
   }
 
   public String describe() {
@@ -44,15 +64,27 @@ public record Absentees(String at, long waitedMillis, List<Absentee> absent, boo
           + " committed. Put the newest disks back."
           + acceptDamage;
     }
+    if (absent.getFirst().predecessor) {
+      return "Waiting for the end of "
+          + absent.getFirst().description
+          + ", which may only be paused or cut off, and would serve beside this one. If it has"
+          + " ended for good, run "
+          + giveUpCommand()
+          + ".";
+    }
     return "Waiting for "
         + absent.stream().map(Absentee::description).collect(joining(", "))
         + ", since this node cannot show that its log is current. Start "
         + (absent.size() == 1 ? "it" : "them")
         + (enoughLogs ? "." : ": the logs at hand are too few or too old to go on with.")
-        + " If that will never be possible, run 'winnow give-up --at "
-        + at
-        + " "
-        + absent.stream().map(Absentee::name).collect(joining(" "))
-        + "', which loses any entry that only the absent have.";
+        + " If that will never be possible, run "
+        + giveUpCommand()
+        + ", which loses any entry that only the absent have.";
+  }
+
+  private String giveUpCommand() {
+    return absent.stream()
+        .map(Absentee::name)
+        .collect(joining(" ", "'winnow give-up --at " + at + " ", "'"));
   }
 }

@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -33,7 +34,7 @@ import winnow.cluster.ledger.Replica;
 /** The ledger of a real node: a Raft group among the voters, which all other nodes follow. */
 public final class RaftLedger implements Ledger, AutoCloseable {
   /**
-   * Permission to found a cluster, if the disk is empty.
+   * Permission to found a cluster, if the disk has never been a member's.
    *
    * @param tolerance F, or {@code Cluster.AUTOMATIC}
    * @param spend uses the permission up, at the last moment. No cluster is left if it throws.
@@ -109,7 +110,9 @@ public final class RaftLedger implements Ledger, AutoCloseable {
       Member.Place place,
       List<String> seeds,
       @Nullable Founding founding) {
-    NodeIdentity saved = NodeIdentity.load(host.disk());
+    // A cluster may have admitted the identity that tried to join it, so a founder takes a new one.
+    NodeIdentity saved =
+        founding != null && isBlank(host.disk()) ? null : NodeIdentity.load(host.disk());
     NodeIdentity papers =
         saved != null ? record.remind(saved) : NodeIdentity.blank(host.random().nextLong());
     CompletableFuture<Roster> joined = new CompletableFuture<>();
@@ -135,7 +138,8 @@ public final class RaftLedger implements Ledger, AutoCloseable {
 
   /** Whether the disk has never been a member's, as far as it knows. */
   public static boolean isBlank(Disk disk) {
-    return NodeIdentity.load(disk) == null;
+    NodeIdentity papers = NodeIdentity.load(disk);
+    return papers == null || !papers.hasJoined();
   }
 
   /** The papers are written last, so a founding that is cut short leaves no cluster behind. */
@@ -198,9 +202,12 @@ public final class RaftLedger implements Ledger, AutoCloseable {
 
   private void resume(List<String> seeds) {
     long identity = papers.identity();
-    admitOthers();
+    Optional<Predecessor> predecessor = WinnowException.await(core.voter().findPredecessor(place));
     core.voter().expect(seeds);
     core.start(false);
+    // Greetings and their answers tell the others of this address, so they come later.
+    predecessor.ifPresent(core.voter()::succeed);
+    admitOthers();
     loop.after(hasMoved() ? 0 : GREET_MILLIS, () -> greetUntilLed(identity, seeds));
     persist(core::read);
     core.history().require(papers.tip());

@@ -7,7 +7,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +16,6 @@ import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Message;
 import winnow.base.host.Request;
-import winnow.base.row.SqlState;
-import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.raft.Absentees.Absentee;
 
@@ -44,7 +41,6 @@ final class Surveyor {
   private static final Logger LOG = LoggerFactory.getLogger(Surveyor.class);
   private static final long POLL_MILLIS = 100;
   private static final long ASK_MILLIS = 1000;
-  private static final long COMPLAINT_MILLIS = 15_000;
 
   private final Host host;
   private final Loop loop;
@@ -70,11 +66,6 @@ final class Surveyor {
   }
 
   void serve() {
-    host.network()
-        .serve(
-            Absentees.GiveUp.class,
-            loop,
-            (_, order) -> CompletableFuture.completedFuture(obey(order.names())));
     host.network()
         .serve(
             Introduce.class,
@@ -205,7 +196,7 @@ final class Surveyor {
       survey = null;
       onFloor.accept(floor.get(), polled.voters());
     } else if (host.nowMillis() >= complainAtMillis) {
-      complainAtMillis = host.nowMillis() + COMPLAINT_MILLIS;
+      complainAtMillis = host.nowMillis() + Absentees.COMPLAINT_MILLIS;
       LOG.warn("{}", absentees().describe());
     }
   }
@@ -254,20 +245,13 @@ final class Surveyor {
     return member == null ? "address unknown" : member.place().sql();
   }
 
-  private Absentees obey(List<String> names) {
+  /** Takes an operator's {@link Absentees.GiveUp}. */
+  Absentees obey(List<String> names) {
     Absentees before = absentees();
     if (names.isEmpty()) {
       return before;
     }
-    List<String> awaited = before.absent().stream().map(Absentee::name).toList();
-    for (String name : names) {
-      if (!awaited.contains(name)) {
-        throw new WinnowException(
-            SqlState.WRONG_STATE,
-            "this node does not wait for " + name + ", so nothing was given up",
-            before.describe());
-      }
-    }
+    before.requireAwaited(names);
     Stream.concat(Objects.requireNonNull(survey).others().stream(), roster.others().stream())
         .distinct()
         .forEach(member -> host.network().send(member, new GivenUp(names)));

@@ -41,8 +41,11 @@ final class Tenancy {
             });
   }
 
-  /** Fails if the member answers at its last address, unless that is another name for the new. */
-  static CompletableFuture<?> requireVacant(
+  /**
+   * Fails if the member answers at its last address, unless that is another name for the new. The
+   * result is false if nobody answers there.
+   */
+  static CompletableFuture<Boolean> requireVacant(
       Host host, @Nullable Member member, String last, String link) {
     if (member == null || last.equals(link)) {
       return CompletableFuture.completedFuture(true);
@@ -56,7 +59,7 @@ final class Tenancy {
                   && !there.link().equals(link)) {
                 throw taken(member.id(), there.link());
               }
-              return true;
+              return there != null;
             });
   }
 

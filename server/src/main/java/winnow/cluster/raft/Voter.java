@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -66,6 +67,7 @@ final class Voter {
   private volatile @Nullable LeaderWatch watch;
   private @Nullable RatisServer stopped;
   private @Nullable Expunger expunger;
+  private @Nullable Predecessor predecessor;
 
   /** The files as they were last read, while Ratis does not run. */
   private @Nullable Salvage files;
@@ -104,6 +106,35 @@ final class Voter {
     loop.execute(() -> surveyor.expect(seeds));
   }
 
+  /**
+   * Holds back a sole voter whose folder last ran at another address. Call it before {@link
+   * #start}, and {@link #succeed} with what it finds.
+   */
+  CompletableFuture<Optional<Predecessor>> findPredecessor(Member.Place here) {
+    return loop.submit(
+        () -> {
+          Member last = roster.cluster().member(self);
+          if (last != null
+              && !last.place().link().equals(here.link())
+              && standing().voters().isOnly(self)) {
+            predecessor = new Predecessor(host, last, here);
+          }
+          return Optional.ofNullable(predecessor);
+        });
+  }
+
+  /** Blocks until that process has ended. */
+  void succeed(Predecessor earlier) {
+    earlier.awaitEnd();
+    loop.execute(this::wake);
+  }
+
+  private Absentees obey(List<String> names) {
+    return predecessor == null || predecessor.isGone()
+        ? surveyor.obey(names)
+        : predecessor.obey(names);
+  }
+
   void start(boolean founder) {
     loop.execute(
         () -> {
@@ -117,6 +148,11 @@ final class Voter {
                   Ballots.AskRun.class,
                   Runnable::run,
                   (_, _) -> CompletableFuture.completedFuture(run));
+          host.network()
+              .serve(
+                  Absentees.GiveUp.class,
+                  loop,
+                  (_, order) -> CompletableFuture.completedFuture(obey(order.names())));
           surveyor.serve();
           Reachability.serve(host);
           calledAtMillis = host.nowMillis();
@@ -248,7 +284,8 @@ final class Voter {
     if (server != null || surveyor.isBusy() || closed || host.nowMillis() < restUntilMillis) {
       return;
     }
-    if (stopped != null && !stopped.hasLeftItsFiles()) {
+    if ((stopped != null && !stopped.hasLeftItsFiles())
+        || (predecessor != null && !predecessor.isGone())) {
       return;
     }
     stopped = null;

@@ -86,6 +86,45 @@ class TwoCopiesTest {
     }
   }
 
+  /** The other member must go on knowing the original. */
+  @Test
+  void aSoleVotersCopyWaitsWhileItsOriginalIsSilentAndEndsOnceThatAnswers() {
+    try (TestCluster cluster = new TestCluster(folder, 2)) {
+      TestNode original = cluster.node(0);
+      await("its papers", () -> original.knownMembers() == 2);
+      original.setCutOff(true);
+      TestNode copy = startCopy(cluster, original);
+      await("a long wait", () -> copy.serves() || copy.giveUp().isNotable());
+      assertThat(copy.awaited()).containsExactly(original.link());
+
+      original.setCutOff(false);
+
+      assertThatThrownBy(copy::ledger).hasMessageContaining("already runs at " + original.link());
+      assertThat(write(cluster.node(1), 1)).isEqualTo(version(original));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSoleVotersCopyServesOnceItsOriginalHasEndedOrIsGivenUp(boolean ends) {
+    try (TestCluster cluster = new TestCluster(folder, 1)) {
+      TestNode original = cluster.node(0);
+      long version = write(original, 1);
+      original.setCutOff(true);
+      TestNode copy = startCopy(cluster, original);
+      assertThat(copy.awaited()).containsExactly(original.link());
+      assertThatThrownBy(() -> copy.giveUp("1")).hasMessageContaining("does not wait for 1");
+
+      if (ends) {
+        original.stop();
+      } else {
+        copy.giveUp(original.link());
+      }
+
+      assertThat(version(copy)).isEqualTo(version);
+    }
+  }
+
   private static TestNode startCopy(TestCluster cluster, TestNode original) {
     TestNode copy = new TestNode(cluster, original.backUp(), "");
     copy.start(cluster.links(), null);
