@@ -19,5 +19,6 @@ topic's start over one that another node has stored meanwhile.
 **Cost.** A delivery with rejections waits for their verdicts, and runs one query for each partition that has some.
 
 **A bug of this fix**, found by the tester of the backup and Kafka fixes (a model). Once `NAME_rejected` had over 131,072 rows, that query waited for a seat behind
-long reports, and the partition's good messages with it. It now names `_seq`, as a reader of new rows does, and needs no seat for its size.
+long reports, and the partition's good messages with it. It now names `_seq`, as a reader of new rows does, and needs no seat for the table's size.
+It still needs one if it holds over 512 KiB, which takes thousands of bad messages in one delivery.
 Test: `KafkaTest.aBadMessageDoesNotWaitBehindReports`.

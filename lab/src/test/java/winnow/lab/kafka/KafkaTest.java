@@ -109,7 +109,7 @@ class KafkaTest {
           own,
           """
           INSERT INTO late_rejected (topic, kafka_partition, kafka_offset, kafka_time, error)
-          SELECT 'busy', 0, 0, to_timestamp(g), 'old' FROM generate_series(1, 150000) g""");
+          SELECT 'busy', 0, g % 1000, to_timestamp(g), 'old' FROM generate_series(1, 150000) g""");
       for (int report = 0; report < 30; report++) {
         Connection analyst = small.connect(0);
         analysts.submit(
@@ -122,7 +122,7 @@ class KafkaTest {
       await(own, queued, "t");
 
       broker.send("busy", "", "bad");
-      await(own, "SELECT count(*) FROM late_rejected WHERE _seq > 150000", "1");
+      await(own, "SELECT count(*) FROM late_rejected WHERE _seq >= 150000", "1");
       broker.send("busy", "", "1");
       await(own, "TABLE busy", "1");
       assertThat(rows(own, queued)).as("reports still wait").containsExactly("t");
