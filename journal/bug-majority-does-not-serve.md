@@ -11,15 +11,18 @@ Test: `twoOfThreeNodesServeAfterOneOfThemRestarts`.
 **Cause.** Say A runs, B has restarted and C is absent. B and C may have elected C and committed entries, and B's disk may since have been restored.
 A and B would see just what they see after a plain restart. See [the survey](no-timeout-decides.md).
 
-| Attempt (reasoned, not built) | Result |
+| Attempt | Result |
 |---|---|
 | Trust a restarted disk, as plain Raft does | Serves, but one restored disk then loses acknowledged rows. That is the worse bug. |
 | A vouches, if it was the leader | It cannot tell B's death from a cut, behind which B voted for C. A lease could, but a clock would decide safety. |
-| At an orderly stop, B tells A its term and last entry and then says nothing more. A keeps that in memory. | **Seems sound.** No copy of a disk has it, and among three voters no later run of B can vote without A's answer. It covers planned restarts. |
-| While A and B both run, drop the silent C from the voters, though no node can take its place | **Seems sound.** A and B are then all the voters, and each has every entry. It covers any restart after `ledger.voter_away_ms`. But if C was only cut off, A and C can no longer carry on without B. |
+| At an orderly stop, B tells A its term and last entry and then says nothing more. A keeps that in memory. | **Loses an entry among five voters**, with one restored disk: B starts without asking A, commits, dies, is restored, and then finds its old note. Among three it loses one if the note can be late. Only among three, and with the note tied to a run of B, did no history lose any. |
+| While A and B both run, drop the silent C from the voters, though no node can take its place | **Breaks "any F down".** On real Ratis servers C was cut off and dropped, B was stopped, and the cut healed. A and C served nothing in 25 s. Without the drop they served. If B's disk is gone that is for ever: giving B up ends a survey, but elects nobody among two voters. |
 
-So the argument holds for the test's case, in which both fail at once, and for a power cut that one machine does not survive. It does not
-show that a restart must wait when a voter has been dead for an hour. The last two rows are fixes left to try.
+The first two rows are reasoned. The third is from `SurveyHistoriesTest`, which tries every order of stops, restores, surveys and one commit on the real `Survey`.
+For today's rule it finds no loss in 184 states of three voters and 11,104 of five. The simulator could not help, since it has no Raft.
+
+Neither of the last two was built. Dropping C trades a wait that an operator can end for an outage that nobody can. The note's safe form needs an orderly stop, which
+nodes do not have, and covers neither a crash nor the test's case. The search also leaves out terms, changes of voters, copied folders and `give-up`, so it does not show that form safe.
 
 ## Five nodes down among eleven or more
 

@@ -1,0 +1,196 @@
+package winnow.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import winnow.cluster.raft.Standing.Trust;
+
+/**
+ * Tries every order of stops, restores of up to F disks, surveys with any answers, and the commit
+ * of one entry. No floor may lack that entry.
+ *
+ * <p>It also tries a short cut that the survey does not take: as it stops, voter 1 leaves the end
+ * of its log in voter 2's memory, and counts as current if its next survey finds that note.
+ */
+class SurveyHistoriesTest {
+  private enum Notes {
+    NONE,
+    HANDED_OVER,
+    SENT
+  }
+
+  private static final int AUTHOR = 1;
+  private static final int KEEPER = 2;
+  private static final int NO_NOTE = -1;
+
+  /**
+   * Voter i is bit i of each set.
+   *
+   * @param holding who has the entry
+   * @param note the end that the keeper remembers
+   * @param travelling one that has yet to reach it
+   */
+  private record Moment(
+      boolean committed, int current, int holding, int restored, int note, int travelling) {
+    Moment with(int newNote, int newTravelling) {
+      return new Moment(committed, current, holding, restored, newNote, newTravelling);
+    }
+
+    int end(int voter) {
+      return holding >> voter & 1;
+    }
+  }
+
+  private final Map<Moment, String> histories = new HashMap<>();
+  private final Queue<Moment> open = new ArrayDeque<>();
+  private int size;
+  private Notes notes;
+  private String loss;
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void noHistoryLosesACommittedEntry(int voters) {
+    assertThat(shortestLoss(voters, Notes.NONE)).isEmpty();
+  }
+
+  @Test
+  void aNoteWouldLoseNoneAmongThreeVoters() {
+    assertThat(shortestLoss(3, Notes.HANDED_OVER)).isEmpty();
+  }
+
+  @Test
+  void unlessItCanBeLate() {
+    assertThat(shortestLoss(3, Notes.SENT).orElseThrow()).contains("the note arrives");
+  }
+
+  @Test
+  void amongFiveItWouldLoseOneWithASingleRestoredDisk() {
+    assertThat(shortestLoss(5, Notes.HANDED_OVER).orElseThrow()).containsOnlyOnce("is restored");
+  }
+
+  private Optional<String> shortestLoss(int voters, Notes kind) {
+    size = voters;
+    notes = kind;
+    Moment first = new Moment(false, everyone(), 0, 0, NO_NOTE, NO_NOTE);
+    histories.put(first, "All run");
+    for (Moment now = first; now != null && loss == null; now = open.poll()) {
+      commit(now);
+      for (int voter = 1; voter <= size; voter++) {
+        if (has(now.current, voter)) {
+          stop(now, voter);
+        } else {
+          restore(now, voter);
+          restart(now, voter);
+        }
+      }
+      if (now.travelling != NO_NOTE && has(now.current, KEEPER)) {
+        reach(now, "the note arrives", now.with(now.travelling, NO_NOTE));
+      }
+    }
+    return Optional.ofNullable(loss);
+  }
+
+  private void commit(Moment now) {
+    for (int set = now.current; set > 0 && !now.committed; set = (set - 1) & now.current) {
+      if (2 * Integer.bitCount(set) > size) {
+        Moment next = new Moment(true, now.current, set, now.restored, now.note, now.travelling);
+        reach(now, name(set) + " commit", next);
+      }
+    }
+  }
+
+  private void stop(Moment now, int voter) {
+    int note = voter == KEEPER ? NO_NOTE : now.note;
+    int current = now.current & ~(1 << voter);
+    Moment next =
+        new Moment(now.committed, current, now.holding, now.restored, note, now.travelling);
+    reach(now, voter + " dies", next);
+    if (notes != Notes.NONE && voter == AUTHOR && has(current, KEEPER)) {
+      int end = now.end(voter);
+      reach(
+          now,
+          voter + " stops with a note",
+          notes == Notes.SENT ? next.with(note, end) : next.with(end, NO_NOTE));
+    }
+  }
+
+  private void restore(Moment now, int voter) {
+    int restored = now.restored | 1 << voter;
+    if (2 * Integer.bitCount(restored) < size) {
+      int holding = now.holding & ~(1 << voter);
+      reach(
+          now,
+          voter + " is restored",
+          new Moment(now.committed, now.current, holding, restored, now.note, now.travelling));
+    }
+  }
+
+  private void restart(Moment now, int voter) {
+    for (int answering = 0; answering <= everyone(); answering += 2) {
+      if (has(answering, voter)) {
+        continue;
+      }
+      boolean noted = voter == AUTHOR && now.note != NO_NOTE && has(answering, KEEPER);
+      Optional<Floor> floor = survey(now, voter, answering, noted).floor(-1, false);
+      if (floor.isPresent()) {
+        String step = voter + " starts and hears " + name(answering);
+        if (now.committed && floor.get().end().index() == 0) {
+          loss = histories.get(now) + "; " + step;
+        }
+        int holding = now.holding | (now.committed ? 1 << voter : 0);
+        int note = noted ? NO_NOTE : now.note;
+        int current = now.current | 1 << voter;
+        reach(
+            now,
+            step,
+            new Moment(now.committed, current, holding, now.restored, note, now.travelling));
+      }
+    }
+  }
+
+  /** Any current voter may be the leader. One that is not current answers from its disk. */
+  private Survey survey(Moment now, int voter, int answering, boolean noted) {
+    int end = Math.max(now.end(voter), noted ? now.note : NO_NOTE);
+    Survey survey = new Survey(voter, standing(end, noted));
+    for (int other : members(answering).toArray()) {
+      survey.addLeader(other, standing(now.end(other), has(now.current, other)));
+    }
+    return survey;
+  }
+
+  private Standing standing(int end, boolean current) {
+    Voters voters = Voters.of(members(everyone()).boxed().toList());
+    return new Standing(1, new LogEnd(1, end), voters, current ? Trust.CURRENT : Trust.UNCHECKED);
+  }
+
+  private void reach(Moment from, String step, Moment next) {
+    if (!histories.containsKey(next)) {
+      histories.put(next, histories.get(from) + "; " + step);
+      open.add(next);
+    }
+  }
+
+  private int everyone() {
+    return (2 << size) - 2;
+  }
+
+  private IntStream members(int set) {
+    return IntStream.rangeClosed(1, size).filter(voter -> has(set, voter));
+  }
+
+  private String name(int set) {
+    return members(set).boxed().toList().toString();
+  }
+
+  private static boolean has(int set, int voter) {
+    return (set >> voter & 1) == 1;
+  }
+}
