@@ -23,3 +23,5 @@ with each truncation, while the committed end never does.
 **A failed fsync as Ratis rolls its log** was suspected to go unnoticed, since `FinalizeLogSegment` swallows errors. It does not.
 `shouldFlush` syncs after any entry that no further entry is queued behind, so a roll finds nothing left to sync. A preloaded library
 saw no sync in the roll, and failed each of the five around it in turn on 0.4.0. The voter stopped Raft every time.
+`LogRollTest` queues a roll behind an entry and fails the step that goes with that entry's sync. It fails on a Ratis that is changed to put the sync off.
+The fault shim fails all of a node's syncs at once, and so cannot aim at this one.
