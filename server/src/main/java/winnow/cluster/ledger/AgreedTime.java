@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
@@ -61,11 +62,21 @@ public final class AgreedTime {
 
   /** Asks the voters for a time that has come, or {@link #UNKNOWN}. It never fails. */
   public static CompletableFuture<Long> ask(Host host, Cluster cluster) {
+    return ask(host, cluster, Offset::least);
+  }
+
+  /** The same, for the latest time that it can be. */
+  static CompletableFuture<Long> askLatest(Host host, Cluster cluster) {
+    return ask(host, cluster, Offset::most);
+  }
+
+  private static CompletableFuture<Long> ask(
+      Host host, Cluster cluster, ToLongFunction<Offset> bound) {
     if (cluster.voters().isEmpty()) {
       return CompletableFuture.completedFuture(host.wallMillis());
     }
     CompletableFuture<Long> time = new CompletableFuture<>();
-    Consumer<Offset> found = offset -> time.complete(host.nowMillis() + offset.least);
+    Consumer<Offset> found = offset -> time.complete(host.nowMillis() + bound.applyAsLong(offset));
     var _ = search(host, cluster, found, time::isDone).thenRun(() -> time.complete(UNKNOWN));
     return time;
   }

@@ -1,5 +1,6 @@
 package winnow.cluster.ledger;
 
+import com.google.common.collect.Range;
 import java.util.List;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -22,6 +23,14 @@ public sealed interface TimelineCommand extends Command {
               && !state.timeline().lacksRise(state.order())
           ? state.with(state.timeline().plus(still))
           : state;
+    }
+  }
+
+  /** Adds to the {@link RepeatedTimes}. */
+  record Repeat(long fromMillis, long toMillis) implements TimelineCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      return state.with(RepeatedTimes.plus(state.catalog(), Range.closed(fromMillis, toMillis)));
     }
   }
 

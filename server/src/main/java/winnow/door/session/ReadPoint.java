@@ -7,6 +7,7 @@ import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.AgreedTime;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.RepeatedTimes;
 import winnow.verdict.round.Sequencer;
 
 /**
@@ -68,6 +69,7 @@ record ReadPoint(LedgerState state, long watermark, boolean chosen) {
 
   /** While no rows come, no stamp does, and the reader has one made. */
   private static long watermarkAt(Sessions node, LedgerState read, long millis) {
+    WinnowException.await(RepeatedTimes.refuse(node.host(), read, millis));
     if (millis >= read.timeline().clockMillis()) {
       long now = WinnowException.await(AgreedTime.ask(node.host(), read.cluster()));
       if (now == AgreedTime.UNKNOWN) {

@@ -119,6 +119,7 @@ public final class Sequencer {
 
   private void lookAround() {
     sightings.look();
+    sightings.noteRepeatedTimes();
     LedgerState latest = ledger.state();
     Order order = latest.order();
     if (ledger.leads() && (latest.timeline().lacksRise(order) || !order.tail().isEmpty())) {

@@ -1,11 +1,13 @@
 package winnow.verdict.round;
 
 import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.cluster.ledger.AgreedTime;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.RepeatedTimes;
 import winnow.cluster.ledger.Sight;
 import winnow.cluster.ledger.Timeline;
 
@@ -27,6 +29,7 @@ final class Sightings {
   private Rise last;
   private long watchingSinceMillis = NEVER;
   private long lookedMillis;
+  private CompletableFuture<?> noting = CompletableFuture.completedFuture(true);
 
   Sightings(Host host, Ledger ledger, Loop loop) {
     this.host = host;
@@ -37,7 +40,21 @@ final class Sightings {
   }
 
   boolean knowsTime() {
-    return time.millis() != AgreedTime.UNKNOWN;
+    return stampMillis() != AgreedTime.UNKNOWN;
+  }
+
+  /** Stamps never fall, so a time that has come before is of no use for one. */
+  private long stampMillis() {
+    LedgerState state = ledger.state();
+    long millis = time.millis();
+    return RepeatedTimes.hasCome(state, millis) ? AgreedTime.UNKNOWN : millis;
+  }
+
+  /** Called from one loop. What fails is still due at the next call. */
+  void noteRepeatedTimes() {
+    if (ledger.leads() && noting.isDone()) {
+      noting = RepeatedTimes.note(host, ledger, time.millis());
+    }
   }
 
   /** A leader calls it several times in each {@link Timeline#GRAIN_MILLIS}. */
@@ -53,7 +70,7 @@ final class Sightings {
 
   synchronized Sight now() {
     look();
-    long nowMillis = time.millis();
+    long nowMillis = stampMillis();
     long sinceMillis = time.at(last.atMillis);
     Rise first = unstamped.isEmpty() ? last : unstamped.getFirst();
     long stoodMillis =

@@ -1,0 +1,180 @@
+package winnow.cluster.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Range;
+import java.lang.reflect.Proxy;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import winnow.base.host.Host;
+import winnow.base.host.Settings;
+import winnow.base.row.Batch;
+import winnow.base.row.Field;
+import winnow.base.row.LongColumn;
+import winnow.base.row.SqlState;
+import winnow.base.row.Table;
+import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
+import winnow.node.DataPath;
+import winnow.rows.ingest.Ingest;
+import winnow.sim.SimHost;
+import winnow.sim.SimNode;
+import winnow.sim.World;
+
+/** A time is right by the true clock or by the voters' own, or it is unknown. */
+class ClocksGoBackTest {
+  private static final long MINUTE = 60_000;
+  private static final long HOUR = 60 * MINUTE;
+
+  private final Map<Integer, Ingest> writers = new HashMap<>();
+  private final World world =
+      new World(
+          1,
+          new Settings(Map.of()),
+          (host, ledger) ->
+              writers.put(host.id(), DataPath.start(withClock(host), ledger).ingest()));
+  private Set<Integer> wrong = Set.of(1, 2, 3);
+  private long clocksOffMillis;
+  private SimNode node;
+  private Table table;
+
+  @BeforeEach
+  void start() {
+    world.runFor(2 * HOUR);
+    node = world.addNodes(3).getFirst();
+    world.consensus().commit(new MemberCommand.SetVoters(List.of(1, 2, 3)));
+    List<Field> fields = List.of(new Field("id", Type.INT8, true));
+    long id = world.consensus().commit(new CatalogCommand.CreateTable("t", fields, List.of(0)));
+    table = world.consensus().state().catalog().table(id);
+  }
+
+  @Test
+  void aRowsArrivalTimeIsUnknownWhileTheClocksAreBack() {
+    assertThat(arrivalOfALaterRow()).isEqualTo("right");
+
+    clocksOffMillis = -HOUR;
+    assertThat(arrivalOfALaterRow()).isEqualTo("unknown");
+
+    clocksOffMillis = 0;
+    assertThat(arrivalOfALaterRow()).isEqualTo("right");
+  }
+
+  @Test
+  void aTimeThatCameTwiceIsRefusedAtOnceAndForEver() {
+    long earlyMillis = world.nowMillis() + 10_000;
+    feed(MINUTE);
+    long early = watermarkAt(earlyMillis);
+
+    clocksOffMillis = -30_000;
+    long repeatedMillis = world.nowMillis() + clocksOffMillis;
+    assertThat(watermarkAt(repeatedMillis)).isNegative();
+    feed(35_000);
+    long laterMillis = world.nowMillis() + clocksOffMillis;
+    long later = world.consensus().state().watermark();
+    feed(2_000);
+
+    for (long since = 0; since < 30_000; since += 100) {
+      assertThat(watermarkAt(repeatedMillis + since))
+          .as("%d ms after the jump", since)
+          .isNegative();
+    }
+    assertThat(watermarkAt(earlyMillis)).isEqualTo(early).isPositive();
+    assertThat(watermarkAt(laterMillis)).isBetween(later - 1, later);
+  }
+
+  @Test
+  void aShortVisitToThePastLeavesTheTimesInBetweenAndRefusesItsOwn() {
+    feed(10_000);
+    long earlyMillis = world.nowMillis() - 5_000;
+    long early = watermarkAt(earlyMillis);
+
+    clocksOffMillis = -HOUR;
+    feed(10_000);
+    long visitMillis = world.nowMillis();
+    clocksOffMillis = 0;
+    feed(5_000);
+
+    assertThat(watermarkAt(earlyMillis)).isEqualTo(early).isPositive();
+    assertThat(watermarkAt(visitMillis)).isNegative();
+  }
+
+  @Test
+  void oneClockThatGoesBackTakesNoTimeAway() {
+    feed(20_000);
+    wrong = Set.of(node.id());
+    clocksOffMillis = -10_000;
+    long repeatedMillis = world.nowMillis() + clocksOffMillis;
+    feed(5_000);
+
+    assertThat(watermarkAt(repeatedMillis + 5_000)).isPositive();
+    assertThat(arrivalOfALaterRow()).isEqualTo("right");
+  }
+
+  @Test
+  void theLedgerKeepsALimitedNumberOfSpansAndForgetsNone() {
+    feed(1_000);
+    Catalog catalog = world.consensus().state().catalog();
+    for (long i = 0; i < 1_000; i++) {
+      catalog = RepeatedTimes.plus(catalog, Range.closed(i * i * 3, i * i * 3 + 1));
+    }
+    LedgerState state = world.consensus().state().with(catalog);
+
+    assertThat(catalog.properties().get("times/repeated").split(",")).hasSize(256);
+    for (long i = 0; i < 1_000; i++) {
+      assertThat(RepeatedTimes.refuse(node.host(), state, i * i * 3)).isCompletedExceptionally();
+    }
+  }
+
+  /** Negative if the time is refused. */
+  private long watermarkAt(long millis) {
+    LedgerState state = world.consensus().state();
+    try {
+      world.await(RepeatedTimes.refuse(withClock(node.host()), state, millis));
+      return new Stamps(node.host(), node.ledger()).watermarkAt(state.timeline(), millis);
+    } catch (WinnowException refused) {
+      assertThat(refused.state()).isEqualTo(SqlState.INVALID_PARAMETER);
+      return -1;
+    }
+  }
+
+  private void feed(long millis) {
+    for (long end = world.nowMillis() + millis; world.nowMillis() < end; world.runFor(500)) {
+      writeRow();
+    }
+  }
+
+  private long writeRow() {
+    Batch row = Batch.of(LongColumn.of(world.nowMillis()));
+    return world.await(writers.get(node.id()).write(1, table, row)) - 1;
+  }
+
+  private String arrivalOfALaterRow() {
+    world.runFor(MINUTE);
+    long seq = writeRow();
+    long arrivedMillis = world.nowMillis();
+    world.runFor(1_000);
+    Stamp stamp = new Stamps(node.host(), node.ledger()).ofRow(seq);
+    if (stamp.isBlind()) {
+      return "unknown";
+    }
+    long errorMillis = stamp.firstMillis() - arrivedMillis;
+    return Math.min(Math.abs(errorMillis), Math.abs(errorMillis - clocksOffMillis)) < 1_000
+        ? "right"
+        : "stale";
+  }
+
+  private Host withClock(SimHost host) {
+    return (Host)
+        Proxy.newProxyInstance(
+            Host.class.getClassLoader(),
+            new Class<?>[] {Host.class},
+            (_, method, arguments) ->
+                method.getName().equals("wallMillis") && wrong.contains(host.id())
+                    ? host.wallMillis() + clocksOffMillis
+                    : method.invoke(host, arguments));
+  }
+}
