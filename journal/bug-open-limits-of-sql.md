@@ -4,15 +4,13 @@
 
 | How it shows | Cause | A fix to try | Test |
 |---|---|---|---|
-| A query string that writes, reads that table and then fails keeps its rows | A read needs verdicts, and only committed rows get them | Refuse the read, as a block does. That breaks scripts which work today. | `SqlPromisesTest.aFailedQueryStringLeavesNoRowThoughItReadItsTable` |
-| A transaction of over 16 MiB shows in part at some watermarks, and leaves its first rows if it fails. The test shows the former. | It is stored in pieces | Number the pieces only when all are stored | `SqlPromisesTest.aLargeTransactionShowsWholeOrNotAtAll` |
 | After most voters' clocks go back, `arrival_time` is the time of the jump | Stamps never fall | Mark those stamps as unknown | `ClocksGoBackTest` |
 | `winnow.as_of` can split a statement from before 0.4.0 | Its bounds were not recorded | None seen: a refusal would also hit real watermarks of that time | `UpgradedRowsTest` |
 | A cast in a derived table, inside a subquery that `CASE` guards, fails for a row that is not asked for | [It is computed for all rows](guarded-subqueries.md) | Errors as values | `SqlPromisesTest.caseGuardsADerivedTableInsideASubquery` |
 | A group of a regular expression takes its first alternative, not the longest | The JDK's engine | A POSIX matcher | `SqlPromisesTest.aGroupOfARegularExpressionCapturesAsMuchAsItCan` |
 | Some zones are off before 1970, as Oslo by an hour in the summer of 1960 | The JDK's data merges zones that agree since 1970 | Ship the full data | `SqlPromisesTest.osloHasItsSummerTimeOf1960` |
-| `statement_timestamp()` stands still in a block | It is `now()` | Keep a second time | `SqlPromisesTest.aLaterStatementOfABlockHasALaterTimestamp` |
-| Two sessions that want each other's advisory locks wait until `lock_timeout`, or for ever | Nothing records who waits | Put waits in the ledger | `SqlPromisesTest.aDeadlockOfAdvisoryLocksIsDetected` |
+
+Two more have entries of their own: [large transactions](bug-large-transaction-leaves-a-part.md) and [query strings that read their rows](bug-read-commits-its-query-string.md).
 
 ## Listed as bugs, but none
 

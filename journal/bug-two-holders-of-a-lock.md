@@ -8,7 +8,7 @@ write released its transaction's locks before it was acknowledged.
 **Cause.** Locks lived in each node's memory, and a taker asked only the nodes that were up. Nothing that a holder did was tied to its lock.
 
 **Fix.** A lock is a property in the ledger, with a token for each taking. The holder's reads, changes and rows have it as a premise. A takeover sets the fence in its own entry, so
-rows that were reported before are not numbered. So does a release after a write whose outcome is unknown. A node that hears of a loss closes the holder's connection.
+rows that were reported before are not numbered. So does a release after a write that failed with an unknown outcome. A node that hears of a loss closes the holder's connection.
 A write under a lock is not pipelined, and a new holder's reads wait for the rows that were numbered before it took the lock.
 
 **Not chosen.** Never taking a lock over: a crashed node would block migrations until an operator retired it. A fence at every release: a busy lock could starve the feeds.

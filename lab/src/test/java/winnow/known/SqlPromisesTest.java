@@ -10,10 +10,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -23,7 +19,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.KnownBug;
 import winnow.lab.cluster.Endpoints;
-import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.ProcessCluster;
 
 /**
@@ -107,40 +102,8 @@ class SqlPromisesTest {
         "1960-06-01 13:00:00");
   }
 
-  @Test
-  void aLaterStatementOfABlockHasALaterTimestamp() throws SQLException {
-    execute(db, "BEGIN");
-    execute(db, "SELECT now()");
-    Pause.millis(20);
-
-    showsOtherValue("SELECT statement_timestamp() = now()", "f", "t");
-  }
-
-  @Test
-  void aDeadlockOfAdvisoryLocksIsDetected() throws Exception {
-    try (Connection other = node.connect(0);
-        ExecutorService thread = Executors.newSingleThreadExecutor()) {
-      // Twice the time after which PostgreSQL looks for a deadlock.
-      execute(db, "SELECT pg_advisory_lock(1); SET lock_timeout = '2s'");
-      execute(other, "SELECT pg_advisory_lock(2); SET lock_timeout = '2s'");
-      Future<String> second = thread.submit(() -> outcome(other, "SELECT pg_advisory_lock(1)"));
-      List<String> ends = List.of(outcome(db, "SELECT pg_advisory_lock(2)"), second.get());
-
-      KnownBug.shows("[\"55P03\", \"55P03\"]", () -> assertThat(ends).contains("40P01"));
-    }
-  }
-
   private void showsOtherValue(String sql, String right, String given) {
     KnownBug.shows(
         "but was: \"" + given + "\"", () -> assertThat(rows(db, sql).getFirst()).isEqualTo(right));
-  }
-
-  /** The rows, or the SQLSTATE. */
-  private static String outcome(Connection connection, String sql) {
-    try {
-      return rows(connection, sql).toString();
-    } catch (SQLException refusal) {
-      return refusal.getSQLState();
-    }
   }
 }

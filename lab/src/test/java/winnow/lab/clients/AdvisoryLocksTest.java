@@ -20,6 +20,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import winnow.lab.cluster.ProcessCluster;
 
 class AdvisoryLocksTest {
@@ -86,6 +88,71 @@ class AdvisoryLocksTest {
       }
       execute(db, "SET winnow.fresh = on");
       assertThat(rows(db, "SELECT count(*), max(n) FROM counter")).containsExactly("40|39");
+    }
+  }
+
+  @Test
+  void aDeadlockFailsOneTransactionAndTheOthersGoOn() throws Exception {
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+        Connection a = cluster.connect(0);
+        Connection b = cluster.connect(0);
+        Connection c = cluster.connect(1)) {
+      List<Connection> ring = List.of(a, b, c);
+      List<Callable<String>> waits = new ArrayList<>();
+      for (int at = 0; at < ring.size(); at++) {
+        Connection db = ring.get(at);
+        execute(db, "SET lock_timeout = '20s'; BEGIN");
+        execute(db, "SELECT pg_advisory_xact_lock(10, " + at + ")");
+        String next = "SELECT pg_advisory_xact_lock(10, " + (at + 1) % ring.size() + "); COMMIT";
+        waits.add(() -> outcome(db, next));
+      }
+
+      assertThat(threads.invokeAll(waits))
+          .map(Future::resultNow)
+          .containsExactlyInAnyOrder("40P01", "done", "done");
+    }
+  }
+
+  @Test
+  void aWaitThatHasEndedIsPartOfNoDeadlock() throws SQLException {
+    try (Connection a = cluster.connect(0);
+        Connection b = cluster.connect(1)) {
+      execute(a, "SELECT pg_advisory_lock(20); SET lock_timeout = '1500ms'");
+      execute(b, "SELECT pg_advisory_lock(21); SET lock_timeout = '1500ms'");
+
+      assertThat(outcome(a, "SELECT pg_advisory_lock(21)")).isEqualTo("55P03");
+      assertThat(outcome(b, "SELECT pg_advisory_lock(20)")).isEqualTo("55P03");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30, ROLLBACK TO s", "31, SELECT 1/0"})
+  void whatIsUndoneGivesUpTheLocksThatOnlyItTookForTheTransaction(int group, String undo)
+      throws SQLException {
+    try (Connection db = cluster.connect(0);
+        Connection rival = cluster.connect(1)) {
+      String lock = "SELECT pg_advisory%s_lock(" + group + ", %d)";
+      execute(db, "BEGIN; " + lock.formatted("_xact", 1) + "; SAVEPOINT s");
+      execute(db, lock.formatted("_xact", 1));
+      execute(db, lock.formatted("_xact", 2));
+      execute(db, lock.formatted("_xact", 3));
+      execute(db, lock.formatted("", 3));
+      outcome(db, undo);
+
+      assertThat(
+              rows(
+                  rival,
+                  "SELECT pg_try_advisory_lock(" + group + ", k) FROM (VALUES (1), (2), (3)) v(k)"))
+          .containsExactly("f", "t", "f");
+    }
+  }
+
+  private static String outcome(Connection db, String sql) {
+    try {
+      execute(db, sql);
+      return "done";
+    } catch (SQLException refusal) {
+      return refusal.getSQLState();
     }
   }
 

@@ -1,7 +1,10 @@
 package winnow.cluster.ledger;
 
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 
@@ -9,10 +12,15 @@ import winnow.base.row.WinnowException;
  * Taking and releasing advisory locks. One that is held is the catalog property {@code lock/KEY},
  * holding {@code NODE/TOKEN}. All that its holder commits has that as a premise, so safety does not
  * rest on whether a node that is marked down has stopped.
+ *
+ * <p>While its holder waits for another lock, {@code lock-wait/KEY} holds that one's key. No entry
+ * closes a circle of these.
  */
 public sealed interface LockCommand extends Command {
   String PREFIX = "lock/";
+  String WAIT_PREFIX = "lock-wait/";
   SqlState HELD = new SqlState("55P03");
+  SqlState DEADLOCK = new SqlState("40P01");
 
   /** Every node holds them all in memory. */
   int MAX_LOCKS = 50_000;
@@ -42,6 +50,11 @@ public sealed interface LockCommand extends Command {
       return Premise.property("the holder of advisory lock " + key, PREFIX + key, text());
     }
 
+    /** The key of the lock that its holder is known to wait for. */
+    public @Nullable String awaited(Catalog catalog) {
+      return awaitedBy(catalog, key);
+    }
+
     private String text() {
       return node + "/" + token;
     }
@@ -63,7 +76,7 @@ public sealed interface LockCommand extends Command {
         throw new WinnowException(
             SqlState.LIMIT_EXCEEDED, "a cluster may hold at most " + MAX_LOCKS + " advisory locks");
       }
-      return fenced(state, over).with(state.catalog().withProperty(PREFIX + hold.key, hold.text()));
+      return fenced(state, over).with(withHolder(state.catalog(), hold.key, hold.text()));
     }
   }
 
@@ -76,8 +89,58 @@ public sealed interface LockCommand extends Command {
     @Override
     public LedgerState apply(LedgerState state) {
       Premise.require(List.of(hold.premise()), state.catalog());
-      return fenced(state, unsettled).with(state.catalog().withProperty(PREFIX + hold.key, null));
+      return fenced(state, unsettled).with(withHolder(state.catalog(), hold.key, null));
     }
+  }
+
+  /** One session, which has these locks, waits for another. Is rejected if that is a deadlock. */
+  record Wait(List<Hold> holds, String key) implements LockCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      Catalog catalog = state.catalog();
+      Premise.require(holds.stream().map(Hold::premise).toList(), catalog);
+      Set<String> own = holds.stream().map(Hold::key).collect(Collectors.toSet());
+      for (String next = key; next != null; next = awaitedBy(catalog, next)) {
+        if (own.contains(next)) {
+          throw new WinnowException(
+              DEADLOCK,
+              "deadlock detected: the holder of advisory lock %s is waiting for lock %s, which this connection has"
+                  .formatted(key, next),
+              "Release this connection's locks, and try again.");
+        }
+      }
+      for (Hold hold : holds) {
+        catalog = catalog.withProperty(WAIT_PREFIX + hold.key, key);
+      }
+      return state.with(catalog);
+    }
+  }
+
+  /** The holder of these locks waits no more. Those that it has lost are left alone. */
+  record EndWait(List<Hold> holds) implements LockCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      Catalog catalog = state.catalog();
+      for (Hold hold : holds) {
+        if (hold.premise().holds(catalog)) {
+          catalog = catalog.withProperty(WAIT_PREFIX + hold.key, null);
+        }
+      }
+      return state.with(catalog);
+    }
+  }
+
+  /** Whether a catalog property is about locks. */
+  static boolean owns(String property) {
+    return property.startsWith(PREFIX) || property.startsWith(WAIT_PREFIX);
+  }
+
+  private static @Nullable String awaitedBy(Catalog catalog, String key) {
+    return catalog.properties().get(WAIT_PREFIX + key);
+  }
+
+  private static Catalog withHolder(Catalog catalog, String key, @Nullable String holder) {
+    return catalog.withProperty(WAIT_PREFIX + key, null).withProperty(PREFIX + key, holder);
   }
 
   private static SortedMap<String, String> held(Catalog catalog) {

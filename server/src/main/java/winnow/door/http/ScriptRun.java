@@ -39,6 +39,7 @@ record ScriptRun(Session session, Exchange exchange, List<Notice> notices) {
     Script script = new Script(text);
     try {
       do {
+        session.beginStatement();
         session.run(() -> run(script.next()));
       } while (script.hasNext());
       if (session.status() != Session.Status.IDLE) {

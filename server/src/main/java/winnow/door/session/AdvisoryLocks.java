@@ -28,6 +28,10 @@ import winnow.cluster.ledger.Premise;
 public final class AdvisoryLocks {
   static final int MAX_PER_SESSION = 1000;
   private static final int MAX_PAUSE_MILLIS = 200;
+
+  /** Shorter waits cost no entry. It is PostgreSQL's default {@code deadlock_timeout}. */
+  private static final long QUIET_WAIT_MILLIS = 1_000;
+
   private static final long SWEEP_MILLIS = 1_000;
   private static final int MOST_PER_SWEEP = 1_000;
 
@@ -37,8 +41,12 @@ public final class AdvisoryLocks {
     final Premise premise;
     final long takenAt;
     int lasting;
-    boolean forTransaction;
-    boolean unsettled;
+
+    /** When it was first taken for the transaction, as a {@link #mark}, or 0. */
+    long forTransaction;
+
+    /** Ends once its session's writes are answered: with true if any may yet be numbered. */
+    CompletableFuture<Boolean> unsettled = CompletableFuture.completedFuture(false);
 
     Claim(Hold hold, long takenAt) {
       this.hold = hold;
@@ -50,10 +58,14 @@ public final class AdvisoryLocks {
   private final Host host;
   private final Ledger ledger;
   private final AtomicLong tokens;
+  private final AtomicLong takings = new AtomicLong();
   private final Map<Long, Map<String, Claim>> bySession = new ConcurrentHashMap<>();
 
   /** From before one is proposed until its release has been answered. */
   private final Set<Hold> wanted = ConcurrentHashMap.newKeySet();
+
+  /** Those whose sessions have told the ledger of a wait, and are still in it. */
+  private final Set<Hold> waiting = ConcurrentHashMap.newKeySet();
 
   AdvisoryLocks(Host host, Ledger ledger, Loop loop) {
     this.host = host;
@@ -64,15 +76,36 @@ public final class AdvisoryLocks {
 
   /** Waits for the lock; without end if the timeout is 0. */
   void lock(Session session, String key, boolean forTransaction, long timeoutMillis) {
-    long deadline = host.wallMillis() + timeoutMillis;
-    while (!tryLock(session, key, forTransaction)) {
-      if (timeoutMillis > 0 && host.wallMillis() >= deadline) {
-        throw new WinnowException(LockCommand.HELD, "canceling statement due to lock timeout");
+    long start = host.nowMillis();
+    List<Hold> told = List.of();
+    try {
+      while (!tryLock(session, key, forTransaction)) {
+        long waited = host.nowMillis() - start;
+        if (timeoutMillis > 0 && waited >= timeoutMillis) {
+          throw new WinnowException(LockCommand.HELD, "canceling statement due to lock timeout");
+        }
+        if (waited >= QUIET_WAIT_MILLIS) {
+          told = claims(session.id()).values().stream().map(claim -> claim.hold).toList();
+          tellOfWait(told, key);
+        }
+        // At random, so that rivals do not all ask at once.
+        LockSupport.parkNanos(
+            TimeUnit.MILLISECONDS.toNanos(ThreadLocalRandom.current().nextInt(MAX_PAUSE_MILLIS)));
+        Cancellation.check();
       }
-      // At random, so that rivals do not all ask at once.
-      LockSupport.parkNanos(
-          TimeUnit.MILLISECONDS.toNanos(ThreadLocalRandom.current().nextInt(MAX_PAUSE_MILLIS)));
-      Cancellation.check();
+    } finally {
+      if (!told.isEmpty()) {
+        told.forEach(waiting::remove);
+        ledger.propose(new LockCommand.EndWait(told)).exceptionally(_ -> 0L).join();
+      }
+    }
+  }
+
+  /** Fails if the wait closes a circle. A session without locks is part of none. */
+  private void tellOfWait(List<Hold> holds, String key) {
+    waiting.addAll(holds);
+    if (holds.stream().anyMatch(hold -> !key.equals(hold.awaited(ledger.state().catalog())))) {
+      WinnowException.await(ledger.propose(new LockCommand.Wait(holds, key)));
     }
   }
 
@@ -92,7 +125,9 @@ public final class AdvisoryLocks {
       bySession.computeIfAbsent(session.id(), _ -> new ConcurrentHashMap<>()).put(key, claim);
       session.transaction().readAtLeast(ledger.state().order().numbered());
     }
-    claim.forTransaction |= forTransaction;
+    if (forTransaction && claim.forTransaction == 0) {
+      claim.forTransaction = takings.incrementAndGet();
+    }
     claim.lasting += forTransaction ? 0 : 1;
     return true;
   }
@@ -119,35 +154,67 @@ public final class AdvisoryLocks {
     if (claim == null || claim.lasting == 0) {
       return false;
     }
-    if (--claim.lasting == 0 && !claim.forTransaction) {
+    if (--claim.lasting == 0 && claim.forTransaction == 0) {
       Outcomes.ofProposing("the release", () -> WinnowException.await(release(session, claim)));
     }
     return true;
   }
 
-  /** Releases what was taken for the transaction, or everything. Blocks, and never fails. */
-  void release(long session, boolean all) {
-    List<CompletableFuture<Long>> answers = new ArrayList<>();
+  /** For {@link #releaseSince}. 0 is the mark of any transaction's start. */
+  long mark() {
+    return takings.get();
+  }
+
+  /** Releases what has been taken only for the transaction, and only since a mark. */
+  void releaseSince(long session, long mark) {
+    List<Claim> ended = new ArrayList<>();
     for (Claim claim : claims(session).values()) {
-      claim.forTransaction = false;
-      if (all || claim.lasting == 0) {
-        answers.add(release(session, claim).exceptionally(_ -> 0L));
+      if (claim.forTransaction > mark) {
+        claim.forTransaction = 0;
+        if (claim.lasting == 0) {
+          ended.add(claim);
+        }
+      }
+    }
+    release(session, ended);
+  }
+
+  void releaseAll(long session) {
+    release(session, List.copyOf(claims(session).values()));
+  }
+
+  /** Never fails. It waits for the ledger, but not for a write that its client has given up. */
+  private void release(long session, List<Claim> claims) {
+    List<CompletableFuture<Long>> answers = new ArrayList<>();
+    for (Claim claim : claims) {
+      boolean prompt = claim.unsettled.isDone();
+      CompletableFuture<Long> answer = release(session, claim).exceptionally(_ -> 0L);
+      if (prompt) {
+        answers.add(answer);
       }
     }
     answers.forEach(CompletableFuture::join);
   }
 
+  /**
+   * The lock outlasts the writes that were made under it. Refusing them instead would close their
+   * extents, which other feeds share.
+   */
   private CompletableFuture<Long> release(long session, Claim claim) {
     claims(session).remove(claim.hold.key());
     bySession.computeIfPresent(session, (_, left) -> left.isEmpty() ? null : left);
-    return ledger
-        .propose(new LockCommand.Release(claim.hold, claim.unsettled))
+    return claim
+        .unsettled
+        .thenCompose(unsettled -> ledger.propose(new LockCommand.Release(claim.hold, unsettled)))
         .whenComplete((_, _) -> wanted.remove(claim.hold));
   }
 
-  /** Notes that some of the session's rows may or may not be numbered later. */
-  void noteUnsettled(long session) {
-    claims(session).values().forEach(claim -> claim.unsettled = true);
+  /** Notes writes that the session no longer waits for. If they fail, they may yet be numbered. */
+  void noteUnanswered(long session, CompletableFuture<Void> writes) {
+    CompletableFuture<Boolean> failed = writes.handle((_, failure) -> failure != null);
+    for (Claim claim : claims(session).values()) {
+      claim.unsettled = claim.unsettled.thenCombine(failed, Boolean::logicalOr);
+    }
   }
 
   /** That the session still has its locks. */
@@ -170,11 +237,22 @@ public final class AdvisoryLocks {
 
   /**
    * Releases the locks that no session has: this node's after a restart or a proposal without an
-   * answer, and on the leader those of retired nodes.
+   * answer, and on the leader those of retired nodes. Ends the waits that none of its sessions is
+   * in.
    */
   private void sweep() {
     LedgerState state = ledger.state();
-    Hold.all(state.catalog()).stream()
+    List<Hold> holds = Hold.all(state.catalog());
+    List<Hold> rested =
+        holds.stream()
+            .filter(hold -> hold.node() == ledger.self() && !waiting.contains(hold))
+            .filter(hold -> hold.awaited(state.catalog()) != null)
+            .limit(MOST_PER_SWEEP)
+            .toList();
+    if (!rested.isEmpty()) {
+      var _ = ledger.propose(new LockCommand.EndWait(rested));
+    }
+    holds.stream()
         .filter(
             hold ->
                 hold.node() == ledger.self()

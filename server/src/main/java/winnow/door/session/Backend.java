@@ -109,6 +109,7 @@ public final class Backend implements Caller, AutoCloseable {
 
   /** Says that it has begun a statement, of which this is {@link #shown}. */
   public synchronized void begin(byte[] statement) {
+    session.beginStatement();
     query = statement;
     queryMillis = all.wallMillis();
     changeMillis = queryMillis;

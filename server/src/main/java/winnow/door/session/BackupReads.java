@@ -59,7 +59,7 @@ final class BackupReads {
         .removeIf(
             name ->
                 name.startsWith("kafka")
-                    || name.startsWith(LockCommand.PREFIX)
+                    || LockCommand.owns(name)
                     || (!admin && name.startsWith("password/")));
     List<Table> tables = List.copyOf(state.catalog().published().tables().values());
     return new CountedCut(
@@ -128,6 +128,7 @@ final class BackupReads {
                 state.watermark(),
                 ZoneOffset.UTC,
                 session.transaction().nowMicros(),
+                session.transaction().statementMicros(),
                 session.variables().all(),
                 access::shown));
   }

@@ -14,6 +14,8 @@ final class Cancellation {
   private @Nullable Future<?> timeout;
   private @Nullable String reason;
   private long statement;
+  private boolean deferring;
+  private @Nullable String deferred;
 
   Cancellation(ScheduledExecutorService timers) {
     this.timers = timers;
@@ -41,6 +43,8 @@ final class Cancellation {
             : Math.min(wantedMillis, limitMillis);
     running = Thread.currentThread();
     reason = null;
+    deferring = false;
+    deferred = null;
     long begun = ++statement;
     if (timeoutMillis > 0) {
       timeout = timers.schedule(() -> expire(begun), timeoutMillis, TimeUnit.MILLISECONDS);
@@ -58,9 +62,25 @@ final class Cancellation {
   }
 
   synchronized void cancel(String why) {
-    if (running != null && reason == null) {
+    if (deferring) {
+      deferred = why;
+    } else if (running != null && reason == null) {
       reason = why;
       running.interrupt();
+    }
+  }
+
+  /** Fails if the step has been canceled. If not, nothing cancels it until {@link #resume}. */
+  synchronized void defer() {
+    check();
+    deferring = true;
+  }
+
+  /** Lets in the cancellation that has come since {@link #defer}, if one has, and later ones. */
+  synchronized void resume() {
+    deferring = false;
+    if (deferred != null) {
+      cancel(deferred);
     }
   }
 

@@ -27,7 +27,8 @@ import winnow.rows.ingest.RowWrite;
  * Stores one transaction. Up to {@link RowCommit#ATOMIC_BYTES}, one ledger entry numbers its rows
  * and makes its changes. A larger one stores its rows first, those of new tables out of sight, so
  * that it drops and replaces nothing unless all of them are in. Its last rows go with the changes,
- * so that a row which marks it as complete does not show before them.
+ * so that a row which marks it as complete does not show before them. Rows that show cannot be
+ * taken back, so once some may, it runs to its end although it is canceled or its client leaves.
  */
 final class Commit {
   private static final List<Field> MARKER = List.of(new Field("marker", Type.INT8, true));
@@ -36,13 +37,20 @@ final class Commit {
   private final Changes changes;
   private final @Nullable PendingRows rows;
   private final RowCommit writer;
+  private final Cancellation cancellation;
   private boolean visible;
 
-  Commit(Sessions node, Changes changes, @Nullable PendingRows rows, RowCommit writer) {
+  Commit(
+      Sessions node,
+      Changes changes,
+      @Nullable PendingRows rows,
+      RowCommit writer,
+      Cancellation cancellation) {
     this.node = node;
     this.changes = changes;
     this.rows = rows;
     this.writer = writer;
+    this.cancellation = cancellation;
   }
 
   /**
@@ -60,6 +68,7 @@ final class Commit {
       } else if (rows != null) {
         Map<Table, List<Chunk>> tables = tables();
         if (isLarge(tables)) {
+          deferCancellationIfShown(tables.keySet());
           endSeq = storeInPieces(new Pieces(tables, 0), tables.keySet());
         } else if (!tables.isEmpty()) {
           boolean whole = tables.size() > 1 || (block && rows.statements() > 1);
@@ -88,6 +97,7 @@ final class Commit {
       List<Table> written = List.copyOf(tables.keySet());
       // Before any piece is stored, and with room for a marker and its drop.
       EntrySize.requireJointFits(written.size() + 2, changes.commit(changes.steps(), written));
+      deferCancellationIfShown(tables.keySet());
       List<Step> rest = widenFirst(tables.keySet());
       Pieces pieces = new Pieces(tables, Pieces.BYTES);
       storeInPieces(pieces, tables.keySet());
@@ -129,6 +139,12 @@ final class Commit {
       bytes += RowCommit.bytes(chunks);
     }
     return bytes > RowCommit.ATOMIC_BYTES;
+  }
+
+  private void deferCancellationIfShown(Set<Table> written) {
+    if (!published(written).isEmpty()) {
+      cancellation.defer();
+    }
   }
 
   /** Adds the columns that these tables' rows need, and returns the other steps. */

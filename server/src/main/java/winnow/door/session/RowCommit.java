@@ -36,6 +36,7 @@ final class RowCommit {
   private final ArrayDeque<CompletableFuture<Long>> inFlight = new ArrayDeque<>();
   private final Series series = new Series();
   private final Set<Long> sentInPieces = new HashSet<>();
+  private CompletableFuture<Long> awaited = CompletableFuture.completedFuture(0L);
   private long acknowledged;
 
   RowCommit(Sessions node, long feed, @Nullable PendingRows pending, RowWrite.Permit permit) {
@@ -99,6 +100,12 @@ final class RowCommit {
   /** Calls back the pieces that still wait for their turn. */
   void abandon(WinnowException cause) {
     series.end(cause);
+  }
+
+  /** Ends when all writes that nobody waits for any more have, and fails if any of them does. */
+  CompletableFuture<Void> unanswered() {
+    return CompletableFuture.allOf(
+        awaited, CompletableFuture.allOf(inFlight.toArray(CompletableFuture<?>[]::new)));
   }
 
   boolean hasSentPieceTo(Table table) {
@@ -185,7 +192,8 @@ final class RowCommit {
 
   private void awaitAllBut(int count) {
     while (inFlight.size() > count) {
-      acknowledged = Math.max(acknowledged, WinnowException.await(inFlight.remove()));
+      awaited = inFlight.remove();
+      acknowledged = Math.max(acknowledged, WinnowException.await(awaited));
     }
   }
 }

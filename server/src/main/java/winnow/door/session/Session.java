@@ -107,6 +107,11 @@ public final class Session implements AutoCloseable {
         : WinnowException.of(failure);
   }
 
+  /** Says that the client has sent a statement, which has its own {@code statement_timestamp()}. */
+  public void beginStatement() {
+    transaction.beginStatement();
+  }
+
   /** Checks and plans a statement. A null or missing parameter type is inferred. */
   public Prepared prepare(Statement statement, List<@Nullable Type> declared) {
     transaction.admit(statement);
@@ -236,7 +241,7 @@ public final class Session implements AutoCloseable {
   @Override
   public void close() {
     transaction.finish(false);
-    node.backends().locks().release(id, true);
+    node.backends().locks().releaseAll(id);
     portals.closeAll();
     preparedStatements.clear();
   }
@@ -250,6 +255,10 @@ public final class Session implements AutoCloseable {
   List<Premise> premises() {
     List<Premise> locks = node.backends().locks().premises(id);
     return locks.isEmpty() ? mandate : Stream.concat(mandate.stream(), locks.stream()).toList();
+  }
+
+  Cancellation cancellation() {
+    return cancellation;
   }
 
   long id() {

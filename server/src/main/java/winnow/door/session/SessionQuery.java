@@ -73,12 +73,20 @@ public final class SessionQuery {
 
   /**
    * Commits an implicit transaction so far, if the query must see its rows, and says whether it
-   * did. That divides the transaction, so a query of other tables leaves it as it is.
+   * did. That divides the transaction, so a query of other tables or of the past leaves it as it
+   * is, as does one that would be refused.
    */
   boolean storeRowsThatItReads() {
-    return plan.needsWatermark()
-        && (plan.tables().isEmpty() || readsOwnRows())
-        && session.transaction().storeIfImplicit();
+    boolean must =
+        session.transaction().hasImplicitRows()
+            && plan.needsWatermark()
+            && (plan.tables().isEmpty() || readsOwnRows())
+            && session.variables().asOf() == null;
+    if (must) {
+      requireRights(session.transaction().changes().over(node.ledger().state()));
+      session.transaction().storeForRead();
+    }
+    return must;
   }
 
   /**
@@ -112,10 +120,7 @@ public final class SessionQuery {
       plan = fresh;
       plannedKeys = keys;
     }
-    Access access = session.access();
-    for (String relation : plan.relations()) {
-      access.require(state.catalog(), Privilege.SELECT, relation);
-    }
+    Access access = requireRights(state);
     if (point != null) {
       refuseOwnRows();
       Restoration.requireReadable(state.catalog(), watermark);
@@ -131,11 +136,21 @@ public final class SessionQuery {
                 watermark,
                 variables.zone(),
                 transaction.nowMicros(),
+                transaction.statementMicros(),
                 variables.all(),
                 access::shown));
   }
 
-  private boolean readsOwnRows() {
+  private Access requireRights(LedgerState state) {
+    Access access = session.access();
+    for (String relation : plan.relations()) {
+      access.require(state.catalog(), Privilege.SELECT, relation);
+    }
+    return access;
+  }
+
+  /** Whether it reads a table to which the transaction has added rows. */
+  boolean readsOwnRows() {
     return !Collections.disjoint(plan.tables(), session.transaction().written());
   }
 

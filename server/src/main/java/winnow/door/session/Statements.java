@@ -182,7 +182,7 @@ final class Statements {
     session.portals().closeAll();
     session.preparedStatements().clear();
     session.variables().resetAll();
-    node.backends().locks().release(session.id(), true);
+    node.backends().locks().releaseAll(session.id());
     return "DISCARD ALL";
   }
 }

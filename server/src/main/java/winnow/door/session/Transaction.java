@@ -39,6 +39,7 @@ final class Transaction {
   private Session.Status status = Session.Status.IDLE;
   private long watermark = UNPINNED;
   private long startMicros = UNPINNED;
+  private long statementMicros = UNPINNED;
   private long acknowledged;
   private boolean caughtUp;
   private boolean queried;
@@ -48,7 +49,12 @@ final class Transaction {
   private @Nullable String committedPart;
 
   private record Savepoint(
-      String name, Map<Long, Integer> rows, int changes, Variables.Mark variables, long portals) {}
+      String name,
+      Map<Long, Integer> rows,
+      int changes,
+      Variables.Mark variables,
+      long portals,
+      long locks) {}
 
   Transaction(Sessions node, Session session) {
     this.node = node;
@@ -144,9 +150,21 @@ final class Transaction {
   /** The value of {@code now()}, which stays as it is until the transaction ends. */
   long nowMicros() {
     if (startMicros == UNPINNED) {
-      startMicros = node.host().wallMillis() * 1000;
+      startMicros = statementMicros();
     }
     return startMicros;
+  }
+
+  /** The value of {@code statement_timestamp()}, which stays until {@link #beginStatement}. */
+  long statementMicros() {
+    if (statementMicros == UNPINNED) {
+      statementMicros = node.host().wallMillis() * 1000;
+    }
+    return statementMicros;
+  }
+
+  void beginStatement() {
+    statementMicros = UNPINNED;
   }
 
   /** Refuses anything but the way out of a failed transaction. */
@@ -275,17 +293,21 @@ final class Transaction {
       if (savepoints.isEmpty()) {
         discard();
       }
+      long undone = savepoints.isEmpty() ? 0 : savepoints.getLast().locks();
+      node.backends().locks().releaseSince(session.id(), undone);
     }
   }
 
-  /** Stores what an implicit transaction has written so far, and says whether there was any. */
-  boolean storeIfImplicit() {
-    boolean any = status == Session.Status.IDLE && !written().isEmpty();
-    if (any) {
-      store();
-      committedPart = "the statements before the last read were already committed";
-    }
-    return any;
+  /** Whether it is an implicit one that has written rows. */
+  boolean hasImplicitRows() {
+    return status == Session.Status.IDLE && !written().isEmpty();
+  }
+
+  /** Stores what an implicit transaction has written so far. */
+  void storeForRead() {
+    store();
+    committedPart = "the statements before the last read were already committed";
+    session.cancellation().resume();
   }
 
   void requireBlock(String what) {
@@ -311,7 +333,8 @@ final class Transaction {
     status = Session.Status.IDLE;
     watermark = UNPINNED;
     startMicros = UNPINNED;
-    node.backends().locks().release(session.id(), false);
+    statementMicros = UNPINNED;
+    node.backends().locks().releaseSince(session.id(), 0);
     session.variables().endTransaction(committed);
     session.portals().endTransaction(committed);
   }
@@ -377,16 +400,21 @@ final class Transaction {
         changes.relyOn(premisesOfRows());
         changes.relyOn(session.premises());
       }
-      RowCommit writer = new RowCommit(node, session.id(), rows, permit());
-      long endSeq = new Commit(node, changes, rows, writer).run(status != Session.Status.IDLE);
-      readAtLeast(endSeq);
-    } catch (WinnowException failure) {
-      if (failure.state().equals(SqlState.OUTCOME_UNKNOWN)) {
-        node.backends().locks().noteUnsettled(session.id());
-      }
-      throw failure;
+      storeBy(new RowCommit(node, session.id(), rows, permit()));
     } finally {
       discard();
+    }
+  }
+
+  private void storeBy(RowCommit writer) {
+    try {
+      Commit commit = new Commit(node, changes, rows, writer, session.cancellation());
+      readAtLeast(commit.run(status != Session.Status.IDLE));
+    } catch (WinnowException failure) {
+      if (failure.state().equals(SqlState.OUTCOME_UNKNOWN)) {
+        node.backends().locks().noteUnanswered(session.id(), writer.unanswered());
+      }
+      throw failure;
     }
   }
 
@@ -440,7 +468,8 @@ final class Transaction {
             rows == null ? Map.of() : rows.mark(),
             changes.size(),
             session.variables().mark(),
-            session.portals().mark()));
+            session.portals().mark(),
+            node.backends().locks().mark()));
   }
 
   private int find(String name) {
@@ -462,6 +491,7 @@ final class Transaction {
     changes.dropSince(savepoint.changes());
     session.variables().restore(savepoint.variables());
     session.portals().closeSince(savepoint.portals());
+    node.backends().locks().releaseSince(session.id(), savepoint.locks());
     status = Session.Status.IN_TRANSACTION;
   }
 }

@@ -1,5 +1,6 @@
 package winnow.door.session;
 
+import com.google.common.base.Suppliers;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,7 +27,9 @@ import winnow.door.session.syntax.Cell;
 import winnow.door.session.syntax.Statement;
 import winnow.door.session.syntax.ValueRows;
 import winnow.query.exec.function.ColumnCast;
+import winnow.query.sql.syntax.Lexer;
 import winnow.query.sql.syntax.Sql;
+import winnow.query.sql.syntax.Token;
 
 /** INSERT ... VALUES. Constants and parameters go straight from their bytes into columns. */
 final class ValuesInsert {
@@ -45,6 +48,7 @@ final class ValuesInsert {
 
   private final List<Type> parameters;
   private final Map<Cell, SessionQuery> queries = new HashMap<>();
+  private final Supplier<Boolean> hasSubquery;
   private Target target;
   private ZoneId zone;
   private Reading[] readings;
@@ -57,6 +61,7 @@ final class ValuesInsert {
     this.node = node;
     this.session = session;
     this.insert = insert;
+    hasSubquery = Suppliers.memoize(() -> hasSubquery(insert.source()));
     target = Writes.target(session, insert);
     zone = session.variables().zone();
     readings = new Reading[target.width()];
@@ -99,7 +104,35 @@ final class ValuesInsert {
 
   /** Adds the rows to the transaction, and returns how many there are. */
   long run(List<Argument> arguments) {
+    if (session.transaction().hasImplicitRows() && hasSubquery.get()) {
+      storeRowsThatItReads();
+    }
     return session.transaction().atOneWatermark(() -> addRows(arguments));
+  }
+
+  /** Comes before its first row, which must not be committed without the others. */
+  private void storeRowsThatItReads() {
+    Supplier<@Nullable List<Cell>> rows = rows();
+    for (List<Cell> row = rows.get(); row != null; row = rows.get()) {
+      Cancellation.check();
+      for (Cell cell : row) {
+        if (cell instanceof Cell.Expression expression) {
+          SessionQuery query = query(expression, parameters);
+          if (query.readsOwnRows() && query.storeRowsThatItReads()) {
+            return;
+          }
+        }
+      }
+    }
+  }
+
+  private static boolean hasSubquery(Sql rows) {
+    for (Lexer at = new Lexer(rows); at.sort() != Token.Sort.END; at.advance()) {
+      if (at.is("select") || at.is("table")) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private long addRows(List<Argument> arguments) {

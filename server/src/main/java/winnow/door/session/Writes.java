@@ -119,9 +119,12 @@ final class Writes {
 
   private long insertSelected(
       Statement.Insert insert, SessionQuery query, List<Argument> arguments) {
-    query.storeRowsThatItReads();
     Target target = target(session, insert);
     checkWidth(insert, target, query.fields().size());
+    if (query.storeRowsThatItReads()) {
+      // The commit may have published or changed the table.
+      return insertSelected(insert, query, arguments);
+    }
     query.fillKeys(target::isKey);
     try (Batches selected = query.run(arguments)) {
       return load(

@@ -47,6 +47,7 @@ final class Query {
             context.watermark(),
             context.zone().getId(),
             context.nowMicros(),
+            context.statementMicros(),
             context.settings());
     this.execution = shared.workspace().open(bindings);
     this.task = new QueryTask(execution.scratch(), null);
@@ -142,7 +143,13 @@ final class Query {
     Batch none = Bindings.NONE.arguments();
     return new Fragment(
         plan,
-        new Bindings(none, watermark(), bindings.zone(), bindings.nowMicros(), bindings.settings()),
+        new Bindings(
+            none,
+            watermark(),
+            bindings.zone(),
+            bindings.nowMicros(),
+            bindings.statementMicros(),
+            bindings.settings()),
         broadcast);
   }
 

@@ -55,6 +55,7 @@ public interface QueryEngine {
    *
    * @param watermark the state's, or a lower one for {@code as_of} and transactions
    * @param nowMicros the value of {@code now()}
+   * @param statementMicros the value of {@code statement_timestamp()}
    * @param settings the session's, by lower-case name, with {@code current_user}
    * @param shown gives the part of the catalog that listings may show to this user
    */
@@ -63,6 +64,7 @@ public interface QueryEngine {
       long watermark,
       ZoneId zone,
       long nowMicros,
+      long statementMicros,
       Map<String, String> settings,
       UnaryOperator<Catalog> shown) {
     public Context(
@@ -71,7 +73,7 @@ public interface QueryEngine {
         ZoneId zone,
         long nowMicros,
         Map<String, String> settings) {
-      this(state, watermark, zone, nowMicros, settings, UnaryOperator.identity());
+      this(state, watermark, zone, nowMicros, nowMicros, settings, UnaryOperator.identity());
     }
   }
 

@@ -13,7 +13,12 @@ import winnow.base.row.Batch;
  * @param settings the session's, by lower-case name, with {@code current_user}
  */
 public record Bindings(
-    Batch arguments, long watermark, String zone, long nowMicros, Map<String, String> settings) {
+    Batch arguments,
+    long watermark,
+    String zone,
+    long nowMicros,
+    long statementMicros,
+    Map<String, String> settings) {
   public static final Bindings NONE =
-      new Bindings(new Batch(1, List.of()), 0, ZoneOffset.UTC.getId(), 0, Map.of());
+      new Bindings(new Batch(1, List.of()), 0, ZoneOffset.UTC.getId(), 0, 0, Map.of());
 }

@@ -2,6 +2,7 @@ package winnow.door.session;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.door.session.Jdbc.copy;
 import static winnow.door.session.Jdbc.refused;
 import static winnow.door.session.Jdbc.run;
@@ -30,6 +31,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.base.row.LongColumn;
+import winnow.door.session.syntax.Script;
+import winnow.query.sql.syntax.Sql;
 import winnow.rows.ingest.RowWrite;
 
 /** Transactions that are stored in pieces. Their rows have the keys 0, 1, 2 in the order sent. */
@@ -79,6 +82,41 @@ class LargeTransactionTest {
     refused("40003", () -> copyRows("a", 20_000));
 
     assertThat(node.writes).hasSize(1);
+  }
+
+  @Test
+  void aCancelRequestOrAHangUpAfterTheFirstPieceLeavesNoPart() {
+    try (Session session = cancelledAtEachWrite()) {
+      fill(session, "a");
+      session.run(session::sync);
+    }
+
+    assertThat(writes).hasSizeGreaterThan(1);
+    assertThat(node.rows()).hasSize(20_000);
+  }
+
+  @Test
+  void theReadForWhichPiecesAreStoredIsStillCanceled() {
+    try (Session session = cancelledAtEachWrite()) {
+      fill(session, "a");
+
+      assertThatThrownBy(() -> step(session, "SELECT forever()"))
+          .hasMessageContaining("already committed")
+          .hasMessageContaining("canceling statement due to user request");
+    }
+    assertThat(node.rows()).hasSize(20_000);
+  }
+
+  @Test
+  void piecesThatAreOutOfSightCanBeCanceled() {
+    try (Session session = cancelledAtEachWrite()) {
+      step(session, "CREATE TABLE d (k bigint PRIMARY KEY, v text)");
+      fill(session, "d");
+
+      assertThatThrownBy(() -> session.run(session::sync))
+          .hasMessage("canceling statement due to user request");
+    }
+    assertThat(node.state().catalog().tables()).doesNotContainKey("d");
   }
 
   @Test
@@ -188,16 +226,45 @@ class LargeTransactionTest {
     assertThat(writes).isEmpty();
   }
 
+  private Session cancelledAtEachWrite() {
+    Session session = node.sessions.open(new Session.Login("winnow", false), Map.of(), _ -> {});
+    node.beforeWrite =
+        write -> {
+          writes.add(write);
+          session.cancel();
+        };
+    return session;
+  }
+
+  private void fill(Session session, String table) {
+    step(session, insert(table, 20_000));
+  }
+
+  private static void step(Session session, String sql) {
+    session.run(
+        () -> {
+          try (Portal portal = session.start(Script.single(Sql.of(sql)), List.of())) {
+            if (portal.result() instanceof Result.Rows) {
+              portal.take(1).next();
+            }
+          }
+        });
+  }
+
   private static LongStream keys(LoneNode.Write write) {
     return LongStream.of(((LongColumn) write.rows().column(0)).values()).limit(write.rows().rows());
   }
 
   private void insertRows(String table, int count) throws SQLException {
+    run(db, insert(table, count));
+  }
+
+  private String insert(String table, int count) {
     StringJoiner sql = new StringJoiner(", ", "INSERT INTO " + table + " VALUES ", "");
     for (int row = 0; row < count; row++) {
       sql.add("(" + nextKey++ + ", '" + KILOBYTE + "')");
     }
-    run(db, sql.toString());
+    return sql.toString();
   }
 
   private void copyRows(String table, int count) throws SQLException, IOException {

@@ -79,6 +79,23 @@ class LockedWritesTest {
     assertThat(node.state().barriers().fence()).isEqualTo(node.state().index());
   }
 
+  /** A fence would have the writer refuse those rows, and close the extent that all feeds share. */
+  @Test
+  void aCommitThatIsCanceledKeepsTheLockUntilItsRowsAreAnsweredAndNeedsNoFence() {
+    run("INSERT INTO t VALUES (1)");
+    CompletableFuture<Void> answers = new CompletableFuture<>();
+    node.answers = answers;
+    node.beforeWrite = _ -> session.cancel();
+    long fence = node.state().barriers().fence();
+
+    assertThatThrownBy(() -> session.run(session::sync)).hasMessageContaining("may or may not");
+    assertThat(holds()).hasSize(1);
+
+    answers.complete(null);
+    assertThat(holds()).isEmpty();
+    assertThat(node.state().barriers().fence()).isEqualTo(fence);
+  }
+
   @Test
   void aLockOfAnEarlierProcessIsReleased() {
     node.propose(new LockCommand.Take(new Hold("8", node.self(), 0))).join();

@@ -62,7 +62,7 @@ final class Sandbox {
 
   private String compute(String sql, String zone) {
     try (Execution execution =
-        workspace.open(new Bindings(Bindings.NONE.arguments(), 0, zone, 0, Map.of()))) {
+        workspace.open(new Bindings(Bindings.NONE.arguments(), 0, zone, 0, 0, Map.of()))) {
       Planned planned =
           Planner.plan(
               new Schemas(

@@ -39,8 +39,10 @@ public final class SessionFunctions {
   static void define(Library library) {
     library.strict("watermark() int8", row -> row.context().bindings().watermark());
     library.strict(
-        "now / current_timestamp / transaction_timestamp / statement_timestamp() timestamptz",
+        "now / current_timestamp / transaction_timestamp() timestamptz",
         row -> row.context().bindings().nowMicros());
+    library.strict(
+        "statement_timestamp() timestamptz", row -> row.context().bindings().statementMicros());
     library.strict(
         "clock_timestamp() timestamptz",
         _ -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));

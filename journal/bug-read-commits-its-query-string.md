@@ -1,0 +1,29 @@
+# Partly open: a read commits the rows before it in its query string
+
+**Found by** the developers (models), who had documented it as a limit. The error from a subquery among VALUES was found by a tester (a model).
+
+**How it showed.** `INSERT INTO t ...; TABLE t; SELECT 1/0` keeps its row. So did strings whose read never looked at the rows: one that was refused for
+lack of a right, an `INSERT ... SELECT` with a missing or too narrow target, and one with `winnow.as_of`. And
+`INSERT INTO t ...; INSERT INTO t VALUES ((SELECT max(k) + 1 FROM t))` got `0A000`, against the manual.
+
+**Cause.** Only committed rows have verdicts, so such a read commits first. It did so before its own checks. A subquery among VALUES runs in the middle of its
+statement, where nothing may be committed.
+
+**Fix.** Those checks come first, and a read of the past commits nothing. An INSERT with subqueries looks at them before its first row.
+
+**Tests.** `QueryStringsTest`.
+
+**Cost.** An `INSERT ... VALUES` behind other rows of its query string is scanned once more for subqueries.
+
+## Still open
+
+A read that does show the rows commits them, and a later failure keeps them. `SqlPromisesTest.aFailedQueryStringLeavesNoRowThoughItReadItsTable` is expected to fail.
+A read can do only one of these:
+
+| Way | Against it |
+|---|---|
+| Show the rows uncommitted | Another feed can win their keys before the commit, so a winner would change after it was returned. |
+| Leave them out | A silent wrong answer. |
+| Be refused, as in a block | It is sound, but breaks `psql -c "INSERT ...; SELECT ..."`, set-up scripts and pipelines that follow the manual, all of which succeed as a rule. |
+| Be refused only if a write follows | A pipeline's later statements are not known yet, and `INSERT INTO b SELECT ... FROM a` after filling `a` would break. |
+| **Commit first** | This bug. The rows that stay are whole statements that the client meant to store, and a block gives all or nothing. |
