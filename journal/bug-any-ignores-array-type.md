@@ -10,10 +10,15 @@ became an IN list, which finds one type for the operand and the list together, w
 
 **Fix.** A parameter keeps its declared element type. `AnyOf` casts each element to it and to each written cast, and then compares as `=` does.
 
-**Not done.** Giving such a parameter a real array type everywhere was the first idea. Arrays are compared as text, and a client may spell one in
-ways that a query never would, so that would have made new wrong answers. It stays text outside ANY. An array of strings against a column of
-another type is still read as that type, as in 0.4.0, although PostgreSQL refuses it.
+**The first fix was too narrow,** as the tester of the SQL fixes (a model) found. The parameter had its type only as the whole operand of ANY, so inside
+`coalesce`, `CASE` or `nullif` it was text again. It had been left text because arrays are compared as text, and a client may spell one in ways that a
+query never would. Now such a parameter is an array everywhere, and `ArrayCasts` reads its elements and writes them again. The same cast gives
+alternatives one type, as a driver's `int2[]` beside an `int4[]`, or a quoted `'{1}'`.
 
-**Tests.** `ArrayParametersTest`, of which 11 of 18 cases failed before, and four queries that the oracle compares with PostgreSQL.
+**Not done.** An array of strings against a column of another type is still read as that type, as in 0.4.0, although PostgreSQL refuses it.
+
+**Tests.** `ArrayParametersTest`, of which 11 of the first 18 cases failed before, and 13 more cases for the expressions. There are also four queries that the oracle compares with PostgreSQL.
 
 **Cost.** Where the comparison casts the column, as for `timestamp` against `timestamptz[]` in a zone with summer time, the query scans, just as `=` does.
+A function of text, `greatest` or an ordering of an array parameter is refused like that of any array. So is `=` of one that holds numerics or floats,
+except with `'{}'`.

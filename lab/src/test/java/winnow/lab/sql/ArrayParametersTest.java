@@ -65,6 +65,19 @@ class ArrayParametersTest {
           id = ANY (?::numeric[]::int[])     |             | 1.5                 | 2
           id = ANY (?)                       | int8        | 5000000000          |
           id = ANY (?)                       | text        | 2                   | 2
+          at = ANY (coalesce(?, '{}'))       | timestamptz | 2030-05-01 14:00+05 | 1
+          at <> ALL (nullif(?, '{}'))        | timestamptz | 2030-05-01 14:00+05 | 2
+          at = ANY (coalesce(?, ARRAY[at]))  | timestamptz | 2030-05-01 14:00+05 | 1
+          at = ANY (coalesce((SELECT ?)))    | timestamptz | 2030-05-01 14:00+05 | 1
+          at = ANY (CASE WHEN true THEN ? END) | timestamptz | 2030-05-01 14:00+05 | 1
+          at = ANY (CASE WHEN id > 0 THEN ? END) | timestamptz | 2030-05-01 14:00+05 | 1
+          at = ANY (array_append(?, NULL))   | timestamptz | 2030-05-01 14:00+05 | 1
+          at IN (SELECT unnest(?))           | timestamptz | 2030-05-01 14:00+05 | 1
+          rate = ANY (nullif(?, '{}'))       | float8      | 0.3                 |
+          day = ANY (coalesce(?, '{2030-05-01}')) | timestamp | 2030-05-02 00:01 |
+          id = ANY (coalesce(?, ARRAY[70000])) | int2      | 1                   | 1
+          id = ANY (coalesce(?, '{}'))       | text        | 2                   | 2
+          ? = '{1, 01}'                      | int4        | 1                   | 2
           """)
   void anyComparesAsTheElementsOperatorDoes(String test, String declared, String value, String id)
       throws SQLException {
@@ -82,7 +95,7 @@ class ArrayParametersTest {
   }
 
   @Test
-  void elsewhereAnArrayIsItsText() throws SQLException {
+  void aTextColumnTakesAnArrayAsItsText() throws SQLException {
     execute(db, "CREATE TABLE lists (id int PRIMARY KEY, list text)");
     try (PreparedStatement insert = db.prepareStatement("INSERT INTO lists VALUES (1, ?)")) {
       insert.setArray(1, db.createArrayOf("numeric", new Object[] {"1.5"}));

@@ -18,7 +18,7 @@ import winnow.door.session.Argument;
 
 /**
  * PostgreSQL's numbers for types. A parameter of a type that Winnow lacks is taken as its text. So
- * is an array, whose type only {@code = ANY($1)} looks at.
+ * is an array, which the query reads as its type.
  */
 final class Oids {
   private static final int UNKNOWN = 705;

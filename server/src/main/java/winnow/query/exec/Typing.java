@@ -97,7 +97,10 @@ public final class Typing {
     return AnyOf.test(operand, elements);
   }
 
-  /** The same for an array's text, whose elements are cast to each of some types in turn. */
+  /**
+   * The same for a constant array or its text, whose elements are cast to each of some types in
+   * turn.
+   */
   public static Expr equalsAnyOfText(Expr operand, Expr text, List<Type> casts) {
     return AnyOf.deferred(operand, text, casts);
   }

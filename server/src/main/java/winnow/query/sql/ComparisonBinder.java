@@ -172,7 +172,7 @@ record ComparisonBinder(TermBinder terms) {
     return negated ? call("not", test) : test;
   }
 
-  /** An array that arrives as a parameter is held as its text. */
+  /** An array that is not written out. A parameter of no declared type is the text of one. */
   private Expr anyOfText(Expr sought, String operator, boolean negated, Term array) {
     List<Type> casts = new ArrayList<>();
     Term bare = array;
@@ -182,7 +182,15 @@ record ComparisonBinder(TermBinder terms) {
     }
     Expr text = terms.bind(bare);
     BindingContext statement = terms.block().statement();
-    if (text.type().element() != null && !statement.readsCatalog()) {
+    Type own = text.type().element();
+    // The catalog's arrays are all called text, whatever they hold.
+    boolean typed = own != null && !(statement.readsCatalog() && own.kind().isText());
+    boolean becomesList =
+        operator.equals("=")
+            && Exprs.reads(text).isEmpty()
+            && !Typing.isVolatile(text)
+            && hasParameter(text);
+    if (typed && !becomesList) {
       Bound elements = new RowFunctions(statement, terms.scope()).unnest(Rel.unit(), List.of(text));
       Expr element = elements.outputs().getFirst();
       for (Type type : casts) {
@@ -199,10 +207,12 @@ record ComparisonBinder(TermBinder terms) {
     if (!Exprs.reads(text).isEmpty()) {
       return new Introspection(terms).holds(text, sought);
     }
-    Type declared = statement.parameters().elementOf(text);
-    if (declared != null) {
-      casts.addFirst(declared);
-    }
-    return Typing.equalsAnyOfText(sought, Typing.coerce(text, Type.TEXT), casts);
+    return Typing.equalsAnyOfText(
+        sought, own != null ? text : Typing.coerce(text, Type.TEXT), casts);
+  }
+
+  private static boolean hasParameter(Expr expr) {
+    return expr instanceof Expr.Parameter
+        || expr.operands().stream().anyMatch(ComparisonBinder::hasParameter);
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Type;
+import winnow.query.exec.Typing;
 import winnow.query.plan.Expr;
 import winnow.query.sql.rel.Exprs;
 
@@ -22,18 +23,13 @@ final class Parameters {
     }
     Type type = types.get(index);
     inferred |= type == null;
-    return type == null
-        ? new Expr.UntypedParameter(index)
-        : new Expr.Parameter(index, type.element() == null ? type : Type.TEXT);
-  }
-
-  /**
-   * The type of the elements, if this is a parameter that was declared an array. Its value is mere
-   * text, since the client may spell an array in ways that a query never would.
-   */
-  @Nullable Type elementOf(Expr value) {
-    Type type = value instanceof Expr.Parameter(int index, _) ? types.get(index) : null;
-    return type == null ? null : type.element();
+    if (type == null) {
+      return new Expr.UntypedParameter(index);
+    }
+    // An array arrives as text, which the client may spell in ways that a query never would.
+    return type.element() == null
+        ? new Expr.Parameter(index, type)
+        : Typing.coerce(new Expr.Parameter(index, Type.TEXT), type);
   }
 
   /** Notes the types that an expression has just given to its operands. */

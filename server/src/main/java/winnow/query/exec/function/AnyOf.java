@@ -33,11 +33,24 @@ public final class AnyOf {
         sides.getFirst(), Expr.map(elements, element -> Coercions.toKind(element, compared)));
   }
 
-  /** Waits for the text to be a constant. A NULL of each cast's type stands for that cast. */
-  public static Expr deferred(Expr operand, Expr text, List<Type> casts) {
-    List<Expr> arguments = new ArrayList<>(List.of(Coercions.typed(operand), text));
+  /** Waits for the array to be a constant. A NULL of each cast's type stands for that cast. */
+  public static Expr deferred(Expr operand, Expr array, List<Type> casts) {
+    List<Expr> arguments = new ArrayList<>(List.of(Coercions.typed(operand), text(array)));
+    Type element = array.type().element();
+    if (element != null) {
+      arguments.add(Expr.Literal.ofNull(element));
+    }
     casts.forEach(type -> arguments.add(Expr.Literal.ofNull(type)));
     return new Expr.Call("= any", List.copyOf(arguments), Type.BOOL);
+  }
+
+  /** The elements are read anyway, so the client's own spelling will do. */
+  private static Expr text(Expr array) {
+    return array instanceof Expr.Call call
+            && call.function().equals(ArrayCasts.CAST)
+            && call.arguments().getFirst() instanceof Expr.Parameter parameter
+        ? parameter
+        : Casts.explicit(array, Type.TEXT);
   }
 
   /** A {@link #deferred} test whose text is now a constant. */

@@ -43,7 +43,7 @@ public final class ArrayFunctions {
           "last_value",
           "nth_value");
 
-  private static final Set<String> EQUALITIES = Set.of("=", "<>", "is distinct from");
+  private static final Set<String> EQUALITIES = Set.of("=", "<>", "is distinct from", "nullif");
 
   /** Equal values of these kinds can be written in several ways. */
   private static final Set<Kind> MANY_SPELLINGS =
@@ -126,6 +126,13 @@ public final class ArrayFunctions {
     if (Set.of("||/2", "array_append/2", "array_prepend/2", "array_cat/2").contains(function)
         && arguments.stream().anyMatch(value -> value.type().element() != null)) {
       return joined(name, arguments);
+    }
+    if (Set.of("=/2", "<>/2").contains(function)
+        && arguments.stream().allMatch(ArrayCasts::mayBeArray)) {
+      Type type = ArrayCasts.commonType(arguments, "array elements");
+      return type == null
+          ? null
+          : Library.resolve(name, Expr.map(arguments, value -> Coercions.toType(value, type)));
     }
     Type element = arguments.isEmpty() ? null : arguments.getFirst().type().element();
     if (element == null) {
@@ -223,7 +230,7 @@ public final class ArrayFunctions {
       case Expr.Cast cast -> {
         boolean empty =
             cast.operand() instanceof Expr.Literal literal
-                && (literal.isNull() || literal.equals(Expr.Literal.of("{}")));
+                && (literal.isNull() || literal.equals(ArrayCasts.EMPTY));
         check("a cast", empty ? List.of() : List.of(cast, cast.operand()));
       }
       default -> {}
@@ -241,7 +248,8 @@ public final class ArrayFunctions {
       return;
     }
     if (!EQUALITIES.contains(use)
-        || MANY_SPELLINGS.contains(element.kind())
+        || (MANY_SPELLINGS.contains(element.kind())
+            && arguments.stream().noneMatch(ArrayCasts::isEmpty))
         || !arguments.getFirst().type().equals(arguments.getLast().type())) {
       throw FunctionErrors.unsupported(use + " of an array of " + element.kind().sqlName());
     }

@@ -2,6 +2,7 @@ package winnow.query.exec.function;
 
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Objects;
 import winnow.base.row.Column;
 import winnow.base.row.ColumnBuilder;
 import winnow.base.row.Kind;
@@ -55,6 +56,10 @@ public final class Coercions {
 
   /** The value as exactly this type. */
   public static Expr toType(Expr value, Type type) {
+    Expr array = ArrayCasts.implicit(value, type);
+    if (array != null) {
+      return array;
+    }
     Expr typed = isUntyped(value) ? settle(value, Type.of(type.kind())) : value;
     return typed.type().equals(type) ? typed : new Expr.Cast(typed, type);
   }
@@ -127,11 +132,7 @@ public final class Coercions {
       return first;
     }
     if (kind != Kind.NUMERIC) {
-      return values.stream()
-          .map(Expr::type)
-          .filter(type -> type.element() != null)
-          .findFirst()
-          .orElse(Type.of(kind));
+      return Objects.requireNonNullElse(ArrayCasts.commonType(values, construct), Type.of(kind));
     }
     List<Integer> scales =
         values.stream()

@@ -33,6 +33,7 @@ final class Generics {
       case "format" -> format(call, context);
       case Constants.FIRST -> (arguments, rows) -> arguments[0];
       case Casts.EXACT -> Casts.parseExactly(call.type(), context);
+      case ArrayCasts.CAST, ArrayCasts.EXACT -> ArrayCasts.kernel(call, context);
       case "single_row" -> Generics::singleRow;
       default -> Library.kernelFor(call, context);
     };
