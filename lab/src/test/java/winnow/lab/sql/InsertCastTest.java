@@ -110,6 +110,10 @@ class InsertCastTest {
         "SELECT unnest(a) FROM (SELECT ARRAY[@::#] a) x",
         "SELECT max(@::#) FROM generate_series(1, 2)",
         "SELECT first_value(@::#) OVER (ORDER BY g) FROM generate_series(1, 2) g",
+        "SELECT (array_agg(@::#))[1] FROM generate_series(1, 2)",
+        "SELECT (@::# || '')::#",
+        "SELECT generate_series(@::#, '2026-01-02', '1 year')",
+        "SELECT mode() WITHIN GROUP (ORDER BY @::#) FROM generate_series(1, 2)",
         "SELECT DISTINCT @::# FROM generate_series(1, 2)",
         "SELECT unnest(ARRAY[@]::#[])",
         "SELECT s::# FROM string_to_table(@, ',') s",
@@ -148,6 +152,45 @@ class InsertCastTest {
         "CREATE TABLE u (PRIMARY KEY (k)) AS SELECT 1 n, '" + NANOSECONDS + "'::timestamptz k");
     execute(db, "DROP TABLE IF EXISTS t; CREATE TABLE t (k date PRIMARY KEY)");
     refused("22000", db, "INSERT INTO t VALUES (CAST('2026-01-01 10:00' AS date))");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      timestamptz   | to_timestamp(1767225600.@)
+      timestamptz   | to_timestamp(1.@::float8)
+      timestamp     | make_timestamp(2026, 1, 1, 10, 0, 0.@)
+      timestamp     | timestamp '2026-01-01' + make_interval(0, 0, 0, 0, 0, 0, 0.@)
+      """)
+  void aKeyThatIsComputedFromATimeKeepsItsDigits(String type, String key) throws SQLException {
+    execute(db, "DROP TABLE IF EXISTS t; CREATE TABLE t (k " + type + " PRIMARY KEY)");
+    for (String source : List.of("SELECT " + key, "VALUES (" + key + ")")) {
+      refused("22000", db, "INSERT INTO t " + source.replace("@", "123456101"));
+      execute(db, "INSERT INTO t " + source.replace("@", "123456"));
+    }
+  }
+
+  @Test
+  void anArrayParametersTimesAreReadExactlyForAKey() throws SQLException {
+    execute(db, "DROP TABLE IF EXISTS t; CREATE TABLE t (k timestamptz PRIMARY KEY)");
+    try (PreparedStatement insert = db.prepareStatement("INSERT INTO t SELECT unnest(?)")) {
+      insert.setArray(1, db.createArrayOf("timestamptz", new Object[] {NANOSECONDS}));
+      refused("22000", insert::execute);
+      insert.setArray(1, db.createArrayOf("timestamptz", new Object[] {"2026-01-01 10:00Z"}));
+      assertThat(insert.executeUpdate()).isOne();
+    }
+  }
+
+  @Test
+  void aTextKeyMayBeMadeOfACoarsePartOfATime() throws SQLException {
+    execute(db, "DROP TABLE IF EXISTS t; CREATE TABLE t (k text PRIMARY KEY)");
+    for (String key : List.of("to_char(@, 'YYYY-MM')", "extract(hour FROM @)", "@::date")) {
+      execute(db, "INSERT INTO t SELECT " + key.replace("@", "'" + NANOSECONDS + "'::timestamptz"));
+    }
+    assertThat(rows(db, "TABLE t")).containsExactlyInAnyOrder("2026-01", "10", "2026-01-01");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package winnow.query.sql;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
@@ -8,46 +9,36 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import winnow.base.row.Kind;
+import winnow.base.row.Type;
 import winnow.query.exec.Typing;
+import winnow.query.exec.function.ArrayCasts;
+import winnow.query.exec.function.ExactSeconds;
 import winnow.query.plan.AggregateCall;
+import winnow.query.plan.Datum;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 import winnow.query.plan.WindowCall;
 
 /**
- * Follows the times that a query puts into a key back to where they are read from text or from a
- * parameter, and has them read exactly there. It stops at what rounds on purpose, such as {@code
- * date_trunc} or a cast to date.
+ * Follows the values that a query puts into a key back to where times are read from text, from a
+ * parameter or from seconds, and has them read exactly there. It stops at conditions and at what
+ * rounds on purpose, such as {@code date_trunc} or a cast to date.
  */
 final class ExactKeys {
-  /** The calls whose result keeps the digits of a time. An array holds its times as text. */
-  private static final Set<String> CARRIERS =
-      Set.of(
-          "coalesce",
-          "nullif",
-          "greatest",
-          "least",
-          "single_row",
-          "timezone",
-          "+",
-          "-",
-          "only value",
-          "any_value",
-          "min",
-          "max",
-          "lag",
-          "lead",
-          "first_value",
-          "last_value",
-          "nth_value",
-          "array of",
-          "array text",
-          "array element",
-          "array concat",
-          "concat_ws",
-          "quoting");
+  private static final Set<String> ROUNDING =
+      Set.of("date_trunc", "date_bin", "round time", "count");
+
+  /** A float among their arguments is a number of seconds. */
+  private static final Set<String> OF_SECONDS =
+      Set.of("to_timestamp", "make_timestamp", "make_timestamptz", "make_interval");
+
+  /** The fields that hold a second's last digits, by the starts of their names. */
+  private static final Pattern FINE_FIELD = Pattern.compile("(?i)epoch|julian|s|us|ms|mic|millis");
+
+  private static final Pattern FINE_PICTURE = Pattern.compile("(?i)US|FF6");
 
   private final Set<Integer> parameters = new HashSet<>();
 
@@ -90,7 +81,7 @@ final class ExactKeys {
             IntStream.range(0, calls.size())
                 .mapToObj(
                     i ->
-                        keys.get(groups.size() + i) && CARRIERS.contains(calls.get(i).function())
+                        keys.get(groups.size() + i) && !ROUNDING.contains(calls.get(i).function())
                             ? calls.get(i).mapExprs(value -> exact(value, below))
                             : calls.get(i))
                 .toList();
@@ -103,16 +94,16 @@ final class ExactKeys {
             IntStream.range(0, calls.size())
                 .mapToObj(
                     i ->
-                        keys.get(width + i) && CARRIERS.contains(calls.get(i).function())
+                        keys.get(width + i) && !ROUNDING.contains(calls.get(i).function())
                             ? calls.get(i).mapExprs(value -> exact(value, below))
                             : calls.get(i))
                 .toList();
         yield new Plan.Window(exact(input, below), partition, order, carried);
       }
       case Plan.Expand(Plan input, String function, List<Expr> arguments)
-          when function.equals("unnest") && keys.get(input.types().size()) -> {
+          when keys.get(input.types().size()) -> {
         below.or(within(input, keys));
-        List<Expr> read = Expr.map(arguments, array -> exact(array, below));
+        List<Expr> read = Expr.map(arguments, argument -> exact(argument, below));
         yield new Plan.Expand(exact(input, below), function, read);
       }
       case Plan.Join join -> {
@@ -144,7 +135,7 @@ final class ExactKeys {
   /** Adds to {@code below} the columns that the value is taken from. */
   private Expr exact(Expr value, BitSet below) {
     Kind kind = value.type().kind();
-    if (!kind.isTime() && !kind.isText()) {
+    if (kind == Kind.BOOL) {
       return value;
     }
     return switch (value) {
@@ -153,14 +144,47 @@ final class ExactKeys {
         yield ref;
       }
       case Expr.Parameter parameter -> {
-        parameters.add(parameter.index());
+        if (kind.isTime()) {
+          parameters.add(parameter.index());
+        }
         yield parameter;
       }
       case Expr.Cast cast when kind == Kind.DATE -> cast;
       case Expr.Cast cast when kind.isTime() && cast.operand().type().kind().isText() ->
           Typing.exactly(new Expr.Cast(exact(cast.operand(), below), cast.type()));
-      case Expr.Call call when !CARRIERS.contains(call.function()) -> call;
+      case Expr.Call call -> roundsOnPurpose(call) ? call : exactly(call, below);
       default -> value.mapOperands(operand -> exact(operand, below));
+    };
+  }
+
+  private Expr exactly(Expr.Call call, BitSet below) {
+    List<Expr> arguments =
+        new ArrayList<>(Expr.map(call.arguments(), value -> exact(value, below)));
+    String function = call.function();
+    Type element = call.type().element();
+    if (function.equals(ArrayCasts.CAST)
+        && arguments.getFirst().type().element() == null
+        && element != null
+        && element.kind().isTime()) {
+      function = ArrayCasts.EXACT;
+    } else if (OF_SECONDS.contains(function)) {
+      arguments.replaceAll(
+          value -> value.type().kind() == Kind.FLOAT8 ? ExactSeconds.of(value) : value);
+    }
+    return new Expr.Call(function, List.copyOf(arguments), call.type());
+  }
+
+  private static boolean roundsOnPurpose(Expr.Call call) {
+    List<Expr> arguments = call.arguments();
+    return switch (call.function()) {
+      case "extract", "date_part" ->
+          arguments.getFirst() instanceof Expr.Literal(Datum.Bytes field, _)
+              && !FINE_FIELD.matcher(field.toString()).lookingAt();
+      case "to_char" ->
+          arguments.getFirst().type().kind().isTime()
+              && arguments.getLast() instanceof Expr.Literal(Datum.Bytes picture, _)
+              && !FINE_PICTURE.matcher(picture.toString()).find();
+      default -> ROUNDING.contains(call.function());
     };
   }
 }

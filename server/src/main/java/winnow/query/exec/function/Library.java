@@ -36,6 +36,7 @@ public final class Library {
     TimeArithmetic.define(this);
     TimeFunctions.define(this);
     TimeFields.define(this);
+    ExactSeconds.define(this);
     TimePictures.define(this);
     NumberPictures.define(this);
     SessionFunctions.define(this);
