@@ -19,5 +19,5 @@ unless their plan is repeatable.
 **Test.** `RereadTest`. All four of its queries failed before.
 
 **Cost.** Such an input is now kept on the coordinator and not computed again, so conditions are not pushed into a `WITH` entry that is used twice and
-groups by a float, an interval or a numeric without a fixed scale. If it reads an outer query's columns and has to be read twice, the query is refused with
-`0A000`, as it already was with a float sum. The join in question runs on the coordinator, where it was shuffled.
+groups by a float, an interval or a numeric without a fixed scale. Two uses of such an entry are refused with
+`0A000` if it reads an outer query's columns, as they already were with a float sum. The join in question runs on the coordinator, where it was shuffled.

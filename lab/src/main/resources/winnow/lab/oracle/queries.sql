@@ -296,3 +296,13 @@ select count(distinct m) > 2 from (select n % 2 as odd from generate_series(1, 2
 
 -- An infinite offset from an infinite value reaches every number.
 select f::text, count(*) over (order by f range 'Infinity'::float8 preceding), count(*) over (order by f desc range between current row and 'Infinity'::float8 following), count(*) over (order by f range between 'Infinity'::float8 following and unbounded following), count(*) over (order by f desc range between unbounded preceding and 'Infinity'::float8 preceding) from (values (1::float8), ('Infinity'), ('-Infinity'), ('NaN'), (null)) v (f)
+
+-- A subquery inside a correlated one, whose rows could differ if they were computed twice.
+with t as (select n as id, n % 4 as g, n % 5 / 2::float8 as f from generate_series(1, 24) n) select id, (select count(*) from (select distinct f from t i where i.g = o.g) z, lateral (select count(*) from t j where j.f < z.f) y) from t o
+with t as (select n as id, n % 4 as g, n % 5 / 2::float8 as f from generate_series(1, 24) n) select id, (select sum(c) from (select distinct f from t i where i.g = o.g and i.id < o.id) z, lateral (select count(*) as c from t j where j.f < z.f and j.id > o.id) y) from t o
+with t as (select n as id, n % 4 as g from generate_series(1, 24) n) select id, (select count(*) from t i where i.g = o.g and (select random() where i.id > 0) < 2) from t o
+with t as (select n as id, n % 4 as g from generate_series(1, 24) n) select count(distinct (select max((select gen_random_uuid()::text where i.id > 0)) from t i where i.g = o.g)) from t o
+with t as (select n as id, n % 4 as g from generate_series(1, 24) n) select id, (select sum((select sum(c) from (select id from t i where i.g = o.g and i.id > m.id order by id limit 2) z, lateral (select count(*) as c from t j where j.id < z.id + m.g - o.g) y) + m.id) from (select * from t m where m.id < o.id order by id desc limit 3) m) from t o
+
+-- A date beyond all timestamps can be compared with them.
+select t::text, t < date '5000000-01-01', t = date '5000000-01-01', date '5000000-01-01' <= t::timestamptz from (values (timestamp '2026-01-01'), ('infinity'), ('-infinity')) v (t)

@@ -53,6 +53,12 @@ final class Unnesting {
 
   private Rel left;
 
+  /**
+   * Whether the left side would have to be read twice, but could differ and cannot be kept, since
+   * it still reads an enclosing query. The join then stays dependent until that query's turn.
+   */
+  private boolean waits;
+
   private Unnesting(
       RelVariables variables,
       Rel left,
@@ -127,11 +133,13 @@ final class Unnesting {
     Unnesting unnesting = new Unnesting(variables, left, outer, unread, tableRows);
     if (kind == JoinKind.INNER && right instanceof Rel.Aggregate total && total.keys().isEmpty()) {
       Lifted groups = unnesting.group(total);
-      return Rel.filter(unnesting.padded(unnesting.left, groups), condition.conjuncts());
+      return unnesting.waits
+          ? join
+          : Rel.filter(unnesting.padded(unnesting.left, groups), condition.conjuncts());
     }
     Lifted lifted = unnesting.lift(right);
     Expr both = Expr.and(Rel.concat(lifted.conditions(), condition.conjuncts()));
-    return new Rel.Join(kind, unnesting.left, lifted.rel(), both);
+    return unnesting.waits ? join : new Rel.Join(kind, unnesting.left, lifted.rel(), both);
   }
 
   /** Whether it only expands its arguments, which are then computed for the left rows alone. */
@@ -159,7 +167,7 @@ final class Unnesting {
           aggregate.keys().isEmpty() ? total(aggregate) : group(aggregate);
       case Rel.Window window -> window(window);
       case Rel.Limit limit -> lift(limited(limit));
-      case Rel.Join join -> liftJoin(join);
+      case Rel.Join join -> join.isDependent() ? liftWaiting(join) : liftJoin(join);
       case Rel.Union union -> union(union);
       case Rel.Scan _, Rel.Source _, Rel.Shared _, Rel.Recursion _, Rel.Fence _ ->
           new Lifted(rel, List.of());
@@ -213,26 +221,17 @@ final class Unnesting {
 
   /** Each distinct combination of the outer variables' values. */
   private Keyed domain() {
-    left =
-        variables.rereadable(
-            left,
-            left.outputs().stream()
-                .<Expr>map(ref -> ref)
-                .filter(ref -> !Exprs.readsAny(ref, unread))
-                .toList());
-    Rel source = left;
-    while (true) {
-      Rel first = source.inputs().isEmpty() ? source : source.inputs().getFirst();
-      boolean keepsAllRows =
-          source instanceof Rel.Extend
-              || (source instanceof Rel.Join join && join.kind() == JoinKind.LEFT);
-      BitSet missing = (BitSet) outer.clone();
-      missing.andNot(first.yielded());
-      if (!keepsAllRows || !missing.isEmpty()) {
-        break;
-      }
-      source = first;
+    waits |= !left.free().isEmpty() && !Facts.isRepeatable(left);
+    if (!waits) {
+      left =
+          variables.rereadable(
+              left,
+              left.outputs().stream()
+                  .<Expr>map(ref -> ref)
+                  .filter(ref -> !Exprs.readsAny(ref, unread))
+                  .toList());
     }
+    Rel source = sourceOf(outer, left);
     List<Def<Expr>> keys = new ArrayList<>();
     List<Expr> conditions = new ArrayList<>();
     Map<Integer, Expr> standIns = new HashMap<>();
@@ -250,6 +249,26 @@ final class Unnesting {
     }
     Rel distinct = new Rel.Aggregate(variables.copy(source), keys, List.of());
     return new Keyed(distinct, Def.variables(keys), conditions, standIns);
+  }
+
+  /**
+   * Rows with the same values of these variables, without the subqueries that they do not depend
+   * on. Each copy would otherwise hold all the copies before it.
+   */
+  private static Rel sourceOf(BitSet wanted, Rel rel) {
+    if (rel instanceof Rel.Extend(Rel input, List<Def<Expr>> all)) {
+      List<Def<Expr>> defs =
+          all.stream().filter(def -> wanted.get(def.variable().index())).toList();
+      BitSet below = Exprs.reads(defs.stream().map(Def::value).toList());
+      below.or(wanted);
+      Rel source = sourceOf(below, input);
+      return defs.isEmpty() ? source : new Rel.Extend(source, defs);
+    }
+    return rel instanceof Rel.Join join
+            && join.kind() == JoinKind.LEFT
+            && !wanted.intersects(join.right().yielded())
+        ? sourceOf(wanted, join.left())
+        : rel;
   }
 
   private Keyed overDomain(Lifted input) {
@@ -353,6 +372,14 @@ final class Unnesting {
         Exprs.withinLimit(number.variable(), number.variable(), limit.count(), limit.offset());
     List<SortKey> order = Facts.order(limit.input());
     return new Rel.Filter(new Rel.Window(limit.input(), List.of(), order, List.of(number)), kept);
+  }
+
+  /** Once its left side has the outer values as columns, it can be kept and read twice. */
+  private Lifted liftWaiting(Rel.Join join) {
+    Keyed rows = overDomain(lift(join.left()));
+    Rel right = join.right().mapAllExprs(rows::local);
+    Rel.Join local = new Rel.Join(join.kind(), rows.rel(), right, rows.local(join.condition()));
+    return new Lifted(unnest(local, variables, unread, tableRows), rows.conditions());
   }
 
   private Lifted liftJoin(Rel.Join join) {
