@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.pcollections.TreePMap;
+import winnow.base.row.Effort;
 import winnow.base.row.Field;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
@@ -58,6 +59,28 @@ class PlannerTest {
 
   private static List<String> columns(String sql) {
     return plan(sql).fields().stream().map(Field::name).toList();
+  }
+
+  @Test
+  void bindingATextThatStandsForAHugeTreeCanBeCanceled() {
+    class Canceled extends Effort {
+      Planned run(String sql) {
+        return asCurrent(() -> plan(sql));
+      }
+
+      @Override
+      protected void checkpoint() {
+        throw canceled();
+      }
+
+      @Override
+      protected void excuse(long nanos) {}
+
+      @Override
+      protected void makeRoom(long bytes) {}
+    }
+    String nested = "select " + "(".repeat(19) + "true" + " between false and true)".repeat(19);
+    assertThatThrownBy(() -> new Canceled().run(nested)).hasMessage("canceling statement");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package winnow.query.sql.rel;
 
 import java.util.List;
+import winnow.base.row.Effort;
 import winnow.base.row.SqlState;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
@@ -47,6 +48,7 @@ public final class RelVariables {
   }
 
   public void countNodes(int more) {
+    Effort.tick();
     nodes += more;
     require(nodes <= MAX_NODES, MAX_NODES + " operations");
   }
