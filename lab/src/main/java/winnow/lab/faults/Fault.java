@@ -47,7 +47,7 @@ public enum Fault {
   FULL_ELECTION,
   /** All stop. A restored voter and those that fell behind start long before the newest. */
   FORK,
-  /** All stop. The founder starts first, emptied and with {@code --found}. */
+  /** All stop. The first member starts first, emptied and with {@code --found}. */
   REFOUND,
   /** F falls and rises, and nodes join and drain, during cuts, kills and restores within F. */
   VOTER_CHANGE;
