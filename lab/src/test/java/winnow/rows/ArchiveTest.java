@@ -11,7 +11,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import winnow.KnownBug;
 import winnow.base.host.Disk;
 import winnow.base.wire.Codec;
 import winnow.cluster.ledger.Archive;
@@ -122,18 +121,17 @@ class ArchiveTest {
     }
     shelf.delete(FileId.of(segment));
     LedgerState state = rig.state();
-    KnownBug.shows(
-        "Expecting code to raise a throwable",
-        () ->
-            assertThatThrownBy(
-                    () -> rig.store(node).open(state, segment.table(), segment.extent()).close())
-                .hasMessageContaining("lacks"));
+    assertThatThrownBy(() -> rig.store(node).open(state, segment.table(), segment.extent()).close())
+        .hasMessageContaining("lacks");
+    rig.world.runFor(10_000);
+    settle(rig);
   }
 
   @Test
   void aSegmentWithoutASoundCopyDoesNotKeepTheRestOfItsLotShortOfCopies() {
     Rig rig = filled(3, 3);
     String hopeless = FileId.of(archived(rig).getFirst()).path();
+    byte[] sound = rig.node(0).host().disk().readAll(hopeless);
     rig.world.nodes().forEach(node -> node.disk().flipBit(hopeless));
     SimNode newcomer = rig.world.addNodes(1).getFirst();
     rig.node(2).kill();
@@ -145,9 +143,18 @@ class ArchiveTest {
     List<Holding> waiting =
         archived(rig).stream().filter(one -> !one.holders().contains(newcomer.id())).toList();
     assertThat(waiting).as("other lots are repaired").hasSizeLessThan(archived(rig).size());
-    KnownBug.shows(
-        "segments that are short of a copy",
-        () -> assertThat(waiting).as("segments that are short of a copy").hasSizeLessThan(2));
+    assertThat(waiting).as("segments that are short of a copy").hasSizeLessThan(2);
+    assertThat(Rig.files(newcomer))
+        .containsAll(archived(rig).stream().skip(1).map(one -> FileId.of(one).path()).toList())
+        .doesNotContain(hopeless);
+
+    rig.node(0).host().disk().replace(hopeless, sound);
+    rig.node(0).kill();
+    rig.node(0).start();
+    rig.world.runFor(60_000);
+    assertThat(newcomer.host().disk().readAll(hopeless))
+        .as("it still asks for the segment that it lacks")
+        .isEqualTo(sound);
   }
 
   @Test

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Sets;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -235,11 +236,22 @@ final class ArchiveWatch {
     for (Lot lot : archive.lots().values()) {
       rest[0] += lot.holders().contains(ledger.self()) ? lot.digest() : 0;
     }
+    List<FileId> unproven = new ArrayList<>();
     shelf.forEachSegment(
         table,
         archive.lastId(),
-        file ->
-            rest[0] -= isArchived(state, file) ? Lot.digestOf(file.extent(), file.checksum()) : 0);
+        file -> {
+          if (isArchived(state, file)) {
+            rest[0] -= Lot.digestOf(file.extent(), file.checksum());
+            if (!file.equals(shelf.archived(table, file.extent()))) {
+              unproven.add(file);
+            }
+          }
+        });
+    // Only those that went into the sum, since others may arrive at any time.
+    if (rest[0] == 0) {
+      unproven.forEach(shelf::noteListed);
+    }
     return rest[0] == 0
         && knownDamaged.stream().noneMatch(file -> file.table() == table)
         && archive.volumes().stream()
@@ -288,6 +300,7 @@ final class ArchiveWatch {
     for (int i = 0; i < list.size(); i++) {
       LotId lot = new LotId(table, list.lot(i));
       FileId listed = FileId.segment(table, list.id(i), list.checksum(i));
+      shelf.noteListed(listed);
       for (FileId file : shelf.segmentsOf(table, listed.extent())) {
         if (!file.equals(listed) || !wants(state, lot)) {
           shelf.delete(file);

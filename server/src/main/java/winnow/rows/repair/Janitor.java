@@ -97,7 +97,11 @@ final class Janitor {
       store.shelf().delete(file);
       return true;
     }
-    return holding != null && holding.isSegment() && file.segment();
+    boolean listed = holding != null && holding.isSegment() && file.segment();
+    if (listed) {
+      store.shelf().noteListed(file);
+    }
+    return listed;
   }
 
   private boolean isNeeded(LedgerState state, FileId file, @Nullable Holding holding) {

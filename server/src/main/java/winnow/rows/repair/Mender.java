@@ -7,12 +7,15 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Request;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.ExtentCommand;
 import winnow.cluster.ledger.Holding;
@@ -87,6 +90,7 @@ final class Mender {
     return store
         .transfers()
         .fetch(FileId.of(holding), holding.rows(), sources, throttle)
+        .whenComplete((_, _) -> store.shelf().noteListed(FileId.of(holding)))
         .exceptionallyCompose(failure -> thaw(holding, failure));
   }
 
@@ -103,16 +107,52 @@ final class Mender {
   /** Makes this node one more holder. The rate is asked for anew for each segment of a lot. */
   CompletableFuture<?> join(Holding holding, List<Integer> holders, Supplier<Throttle> rate) {
     if (holding.form() == Holding.Form.LOT) {
-      archives.spare(holding);
-      return lots.fetch(holding, segment -> fetchUnlessSound(segment, rate.get()))
-          .thenCompose(_ -> ledger.propose(holding.moveTo(holders)))
-          .whenCompleteAsync((_, failure) -> archives.release(holding, failure == null), loop);
+      return joinLot(holding, holders, rate);
     }
     FileId file = FileId.of(holding);
     janitor.spare(file);
     return fetchUnlessSound(holding, rate.get())
         .thenCompose(_ -> ledger.propose(holding.moveTo(holders)))
         .whenCompleteAsync((_, failure) -> janitor.release(file, failure == null), loop);
+  }
+
+  /**
+   * A segment of which no sound copy can be had must not keep the rest of its lot short of copies.
+   * This node then holds the lot as one that has lost that file: it says that it lacks the lot,
+   * keeps trying, and does not vouch for it, so no other holder is dropped on its account.
+   */
+  private CompletableFuture<?> joinLot(
+      Holding lot, List<Integer> holders, Supplier<Throttle> rate) {
+    AtomicBoolean incomplete = new AtomicBoolean();
+    Function<Holding, CompletableFuture<?>> fetchIfPossible =
+        segment ->
+            fetchUnlessSound(segment, rate.get())
+                .exceptionally(
+                    failure -> {
+                      WinnowException cause = WinnowException.of(failure);
+                      if (!cause.state().equals(SqlState.DATA_CORRUPTED) || !isShort(lot)) {
+                        throw cause;
+                      }
+                      incomplete.set(true);
+                      return null;
+                    });
+    archives.spare(lot);
+    return lots.fetch(lot, fetchIfPossible)
+        .thenCompose(_ -> ledger.propose(lot.moveTo(holders)))
+        .whenCompleteAsync(
+            (_, failure) -> {
+              archives.release(lot, failure == null);
+              if (incomplete.get()) {
+                archives.noteLacking(lot);
+              }
+            },
+            loop);
+  }
+
+  /** Whether fewer of its holders are up than the cluster keeps copies. */
+  boolean isShort(Holding holding) {
+    Cluster cluster = ledger.state().cluster();
+    return holding.holders().stream().filter(cluster::isUp).count() < cluster.copies();
   }
 
   /** A log that is already here may never have been synced, so only a segment is taken as it is. */

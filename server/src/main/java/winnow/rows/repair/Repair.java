@@ -294,9 +294,7 @@ public final class Repair {
   }
 
   private boolean isUrgent(Holding holding) {
-    Cluster cluster = ledger.state().cluster();
-    return holding.holders().stream().filter(cluster::isUp).count() < cluster.copies()
-        || lacks(holding);
+    return mender.isShort(holding) || lacks(holding);
   }
 
   /** Decides afresh, since the survey may be a second old. Null if there is nothing to do. */

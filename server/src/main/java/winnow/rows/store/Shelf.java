@@ -84,15 +84,21 @@ public final class Shelf {
   }
 
   /**
-   * The segment of an extent whose checksum the state no longer has. Null unless the table's files
-   * have been {@link #noteChecked checked}, and there is just one.
+   * The segment of an extent whose checksum the state no longer has. Null unless that very file has
+   * been {@link #noteListed found to be listed}.
    */
   public @Nullable FileId archived(long table, long extent) {
-    List<FileId> found = segments.of(table, extent);
-    return found.size() == 1 && isChecked(table) ? found.getFirst() : null;
+    return segments.listed(table, extent);
   }
 
-  /** Says that no file of an archived extent is left from a build that the ledger did not take. */
+  /** Says that the ledger or one of its volumes names this segment, and not another build. */
+  public void noteListed(FileId file) {
+    if (file.segment()) {
+      segments.noteListed(file);
+    }
+  }
+
+  /** Says that a table's archived files have been compared with its lots, at least once. */
   public void noteChecked(long table) {
     checkedTables.add(table);
   }

@@ -1,5 +1,6 @@
 package winnow.rows.store;
 
+import com.google.common.primitives.Booleans;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,7 +10,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The names of the segments on a shelf, in 16 bytes each. A holder may have very many, and few are
+ * The names of the segments on a shelf, in 17 bytes each. A holder may have very many, and few are
  * in use. Safe from any thread.
  */
 final class ShelfIndex {
@@ -17,6 +18,7 @@ final class ShelfIndex {
   private static final class Names {
     long[] extents = new long[0];
     long[] checksums = new long[0];
+    boolean[] listed = new boolean[0];
     int size;
 
     /** The position of the first with this extent or a later one. */
@@ -42,7 +44,9 @@ final class ShelfIndex {
     void insert(int at, FileId file) {
       extents = Longs.ensureCapacity(extents, size + 1, size / 8);
       checksums = Longs.ensureCapacity(checksums, size + 1, size / 8);
+      listed = Booleans.ensureCapacity(listed, size + 1, size / 8);
       shift(at, at + 1);
+      listed[at] = false;
       extents[at] = file.extent();
       checksums[at] = file.checksum();
     }
@@ -50,6 +54,7 @@ final class ShelfIndex {
     void shift(int from, int to) {
       System.arraycopy(extents, from, extents, to, size - from);
       System.arraycopy(checksums, from, checksums, to, size - from);
+      System.arraycopy(listed, from, listed, to, size - from);
       size += to - from;
     }
 
@@ -92,6 +97,27 @@ final class ShelfIndex {
       tables.remove(file.table());
     }
     return true;
+  }
+
+  synchronized void noteListed(FileId file) {
+    Names names = tables.get(file.table());
+    int at = names == null ? -1 : names.find(file);
+    if (names != null && at >= 0) {
+      names.listed[at] = true;
+    }
+  }
+
+  /** The file of an extent that was {@link #noteListed noted}, if any. */
+  synchronized @Nullable FileId listed(long table, long extent) {
+    Names names = tables.get(table);
+    if (names != null) {
+      for (int at = names.from(extent); at < names.size && names.extents[at] == extent; at++) {
+        if (names.listed[at]) {
+          return names.get(table, at);
+        }
+      }
+    }
+    return null;
   }
 
   synchronized List<FileId> of(long table, long extent) {
