@@ -3,7 +3,8 @@ package winnow.base.host;
 /**
  * The one budget of a node's heap. Whatever grows with input is kept within one of these shares. No
  * part borrows from another, so a feed never waits for memory that a query holds. What the shares
- * leave is for the ledger's state and its cached volumes, idle connections and the collector.
+ * leave is for the ledger's state, its cached volumes and stamps, idle connections and the
+ * collector.
  */
 public enum HeapShare {
   /** The filters and newest entries of all key shards. */
@@ -28,7 +29,7 @@ public enum HeapShare {
   READ_PAGES(4),
   /** What clients leave on the node: prepared statements and portals. */
   STATEMENTS(3),
-  /** Plans of recent queries. */
+  /** Plans of recent queries, and what they showed of the data. */
   PLAN_CACHE(1),
   /** Aggregates of frozen segments. */
   AGGREGATE_CACHE(2),

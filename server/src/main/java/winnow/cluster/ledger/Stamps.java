@@ -17,6 +17,10 @@ public final class Stamps {
   /** Enough for two searches of ten million pages, in under 3 MB. */
   private static final int CACHED_PAGES = 48;
 
+  /** A small node keeps fewer, within this part of its heap. */
+  private static final int HEAP_PARTS = 128;
+
+  private static final int PAGE_BYTES = 56 * StampPage.MOST_STAMPS;
   private static final long LAG_MILLIS = 2_000;
   private static final long RISE_MILLIS = 5_000;
 
@@ -25,16 +29,21 @@ public final class Stamps {
 
   private final Ledger ledger;
   private final LongFunction<StampPage> fetch;
-  private final Cache<Long, List<Stamp>> cache =
-      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(CACHED_PAGES).build();
+  private final Cache<Long, List<Stamp>> cache;
 
   public Stamps(Host host, Ledger ledger) {
     this(
         ledger,
-        page -> WinnowException.await(StampKeeper.fetch(host, ledger.state().cluster(), page)));
+        page -> WinnowException.await(StampKeeper.fetch(host, ledger.state().cluster(), page)),
+        Math.clamp(host.memoryBytes() / HEAP_PARTS / PAGE_BYTES, 1, CACHED_PAGES));
   }
 
   Stamps(Ledger ledger, LongFunction<StampPage> fetch) {
+    this(ledger, fetch, CACHED_PAGES);
+  }
+
+  private Stamps(Ledger ledger, LongFunction<StampPage> fetch, int cachedPages) {
+    this.cache = CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(cachedPages).build();
     this.fetch = fetch;
     this.ledger = ledger;
   }

@@ -26,6 +26,7 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Stamps;
 import winnow.door.session.Prepared;
 import winnow.query.exchange.Exchanges;
+import winnow.query.exec.PlanCaches;
 import winnow.query.exec.PlanWeight;
 import winnow.query.exec.Workspace;
 import winnow.query.exec.memory.QueryTask;
@@ -122,12 +123,12 @@ public final class Queries implements QueryEngine {
             keys,
             new Shuffling(host, Exchanges.start(host, ledger, reads, workspace)),
             new AggregateCache(host, ledger.self(), cacheBytes),
-            new TopGroups.Hints(host.settings()),
+            new TopGroups.Hints(host),
             systemTables.stream()
                 .collect(
                     Collectors.toMap(
                         table -> table.schema() + "." + table.name(), table -> table)));
-    return new Queries(shared, ledger, HeapShare.PLAN_CACHE.of(host));
+    return new Queries(shared, ledger, PlanCaches.bytesForPlans(host));
   }
 
   @Override

@@ -1,7 +1,6 @@
 package winnow.query.engine;
 
 import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -13,6 +12,8 @@ import winnow.base.host.Setting;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.query.exchange.Exchanges;
+import winnow.query.exec.PlanCaches;
+import winnow.query.exec.PlanWeight;
 import winnow.query.exec.Typing;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Expr;
@@ -27,7 +28,6 @@ import winnow.query.read.ReadPlan;
  * is then still open: it gives the same rows when run separately on each bucket of the shuffles.
  */
 final class Shuffling {
-  private static final int REMEMBERED_SHAPES = 1024;
   private static final Duration REMEMBERED_FOR = Duration.ofMinutes(5);
   private static final int BYTES_PER_ROW = 64;
 
@@ -47,25 +47,24 @@ final class Shuffling {
   private final long minRows;
 
   /** Inputs that were large a short while ago, whatever constants their filters had. */
-  private final Cache<Plan, Boolean> large = shapes();
+  private final Cache<Plan, Boolean> large;
 
   /** Whether each of the large partial aggregates made far fewer groups than it took rows. */
-  private final Cache<Plan, Boolean> reducing = shapes();
+  private final Cache<Plan, Boolean> reducing;
 
   /** Partial aggregates that made few groups of one extent. */
-  private final Cache<Plan, Boolean> tried = shapes();
+  private final Cache<Plan, Boolean> tried;
 
   Shuffling(Host host, Exchanges exchanges) {
     this.exchanges = exchanges;
     this.minRows = host.settings().getLong(Setting.EXCHANGE_MIN_ROWS);
+    this.large = shapes(host);
+    this.reducing = shapes(host);
+    this.tried = shapes(host);
   }
 
-  private static Cache<Plan, Boolean> shapes() {
-    return Caffeine.newBuilder()
-        .executor(Runnable::run)
-        .maximumSize(REMEMBERED_SHAPES)
-        .expireAfterWrite(REMEMBERED_FOR)
-        .build();
+  private static Cache<Plan, Boolean> shapes(Host host) {
+    return PlanCaches.<Plan>ofHints(host, PlanWeight::of).expireAfterWrite(REMEMBERED_FOR).build();
   }
 
   long minRows() {

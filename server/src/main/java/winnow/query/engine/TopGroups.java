@@ -1,18 +1,19 @@
 package winnow.query.engine;
 
 import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.math.LongMath;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import winnow.base.host.Host;
 import winnow.base.host.Setting;
-import winnow.base.host.Settings;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.Kind;
 import winnow.base.row.Type;
+import winnow.query.exec.PlanCaches;
+import winnow.query.exec.PlanWeight;
 import winnow.query.exec.Typing;
 import winnow.query.plan.AggregateCall;
 import winnow.query.plan.Datum;
@@ -51,16 +52,14 @@ final class TopGroups {
 
   /** What earlier queries showed of each grouping: only how to search, never rows. */
   static final class Hints {
-    private static final int MAX_HINTS = 1000;
-
-    private final Cache<Grouping, Hint> known =
-        Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_HINTS).build();
+    private final Cache<Grouping, Hint> known;
 
     /** Fewer partial groups than this are simply merged. */
     private final long fewGroups;
 
-    Hints(Settings settings) {
-      fewGroups = settings.getLong(Setting.QUERY_FEW_GROUPS);
+    Hints(Host host) {
+      known = PlanCaches.ofHints(host, Grouping::weight).build();
+      fewGroups = host.settings().getLong(Setting.QUERY_FEW_GROUPS);
     }
   }
 
@@ -74,7 +73,15 @@ final class TopGroups {
   }
 
   private record Grouping(
-      long table, List<Integer> columns, List<Expr> keys, AggregateCall call, int firstBits) {}
+      long table, List<Integer> columns, List<Expr> keys, AggregateCall call, int firstBits) {
+    long weight() {
+      return (long) Long.BYTES * columns.size()
+          + PlanWeight.of(keys)
+          + PlanWeight.of(call.arguments())
+          + PlanWeight.of(List.of(call.filter()))
+          + PlanWeight.of(SortKey.values(call.order()));
+    }
+  }
 
   private final Query query;
   private final Plan.Limit top;

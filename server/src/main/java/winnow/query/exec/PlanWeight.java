@@ -1,5 +1,7 @@
 package winnow.query.exec;
 
+import java.math.BigDecimal;
+import java.util.List;
 import winnow.base.row.Effort;
 import winnow.query.plan.Datum;
 import winnow.query.plan.Expr;
@@ -20,7 +22,12 @@ public final class PlanWeight {
     for (Plan child : plan.children()) {
       bytes += of(child);
     }
-    for (Expr expr : plan.exprs()) {
+    return bytes + of(plan.exprs());
+  }
+
+  public static long of(List<Expr> exprs) {
+    long bytes = 0;
+    for (Expr expr : exprs) {
       bytes += of(expr);
     }
     return bytes;
@@ -31,6 +38,8 @@ public final class PlanWeight {
     long bytes = EXPRESSION_BYTES;
     switch (expr) {
       case Expr.Ref _ -> {}
+      case Expr.Literal(Datum.Decimal(BigDecimal value), _) ->
+          bytes += value.unscaledValue().bitLength() / Byte.SIZE;
       case Expr.Literal(Datum value, _) ->
           bytes += value instanceof Datum.Bytes text ? text.value().length : 0;
       default -> {

@@ -1,8 +1,10 @@
 package winnow.query.read;
 
 import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.List;
+import winnow.base.host.Host;
+import winnow.query.exec.PlanCaches;
+import winnow.query.exec.PlanWeight;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 
@@ -15,14 +17,20 @@ final class PageSizes {
   /** Pages below this need not wait for room, as those of a single group need not. */
   static final int SMALL_BYTES = 32 << 10;
 
-  private static final int REMEMBERED = 256;
   private static final int LEAST_PAGE_BYTES = 256 << 10;
   private static final int HEADROOM = 8;
 
-  private record Grouping(long table, List<Integer> columns, List<Expr> keys) {}
+  private record Grouping(long table, List<Integer> columns, List<Expr> keys) {
+    long weight() {
+      return (long) Long.BYTES * columns.size() + PlanWeight.of(keys);
+    }
+  }
 
-  private final Cache<Grouping, Long> largest =
-      Caffeine.newBuilder().executor(Runnable::run).maximumSize(REMEMBERED).build();
+  private final Cache<Grouping, Long> largest;
+
+  PageSizes(Host host) {
+    largest = PlanCaches.ofHints(host, Grouping::weight).build();
+  }
 
   void note(Fragment fragment, Page page) {
     if (fragment.sketch() == null && fragment.plan() instanceof Plan.Aggregate aggregate) {

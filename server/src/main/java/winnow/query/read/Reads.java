@@ -82,7 +82,7 @@ public final class Reads {
             new Buffers(pageBytes / TAIL_SHARE, rowPageBytes),
             new WidePages(loop, pageBytes),
             new ReportPacer(loop, host.patience()),
-            new PageSizes(),
+            new PageSizes(host),
             new Probes(host, loop),
             new Routes(host, ledger),
             retries,
