@@ -41,7 +41,7 @@ class CommandsUnderFaultsTest {
   @BeforeAll
   static void start(@TempDir Path data) throws IOException, SQLException {
     rig =
-        new Rig(data, 3, ProcessCluster.freePort(3), "512m", List.of("exec.memoryBytes=48000000"));
+        new Rig(data, 3, ProcessCluster.freePort(3), "512m", List.of("exec.memoryBytes=16000000"));
     firstNode = "postgresql://winnow@" + rig.endpoints().hosts().getFirst() + "/winnow";
     rig.awaitRepair();
     try (Connection db = rig.cluster().connect(1)) {

@@ -3,16 +3,22 @@ package winnow.lab.storm;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.StringReader;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
 import winnow.lab.cluster.Crew;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.cluster.Sql;
+import winnow.tools.files.Commands;
 
 class FullHeapTest {
   @Test
@@ -34,6 +40,45 @@ class FullHeapTest {
             }
           };
       crew.await(IntStream.range(0, 12).mapToObj(_ -> crew.start("reader", reader)).toList());
+    }
+  }
+
+  @Test
+  void theLargestRowsAreSortedAndBackedUpBySmallNodes(@TempDir Path folder) throws Exception {
+    try (ProcessCluster cluster =
+            new ProcessCluster(folder.resolve("nodes"), 3, ProcessCluster.freePort(3), Map.of());
+        Connection sql = cluster.up("256m", List.of()).connect(0)) {
+      Sql.execute(sql, "CREATE TABLE huge (id int PRIMARY KEY, t text)");
+      RandomGenerator random = new SplittableRandom(1);
+      byte[] noise = new byte[5_900_000];
+      for (int id = 1; id <= 6; id++) {
+        random.nextBytes(noise);
+        String row = id + "\t" + Base64.getEncoder().encodeToString(noise);
+        sql.unwrap(PGConnection.class)
+            .getCopyAPI()
+            .copyIn("COPY huge FROM STDIN", new StringReader(row));
+      }
+      assertThat(
+              Sql.rows(sql, "SELECT * FROM huge ORDER BY id DESC").stream()
+                  .map(row -> row.charAt(0)))
+          .containsExactly('6', '5', '4', '3', '2', '1');
+      assertThat(Commands.run(cluster, "backup", folder.resolve("backup")))
+          .contains("6 rows added");
+      assertThat(IntStream.range(0, 3)).allMatch(node -> cluster.process(node).isPresent());
+    }
+  }
+
+  @Test
+  void groupingsByLargeConstantsLeaveNothingBehind(@TempDir Path folder) throws Exception {
+    try (ProcessCluster cluster =
+            new ProcessCluster(folder, 1, ProcessCluster.freePort(1), Map.of());
+        Connection sql = cluster.up("256m", List.of()).connect(0)) {
+      Sql.execute(sql, "CREATE TABLE t (id int PRIMARY KEY, v text)");
+      Sql.execute(sql, "INSERT INTO t VALUES (1, 'a'), (2, 'b')");
+      for (int i = 0; i < 130; i++) {
+        String grouping = "SELECT count(*) FROM t GROUP BY v = '" + i + "x".repeat(400_000) + "'";
+        assertThat(Sql.number(sql, grouping)).isEqualTo(2);
+      }
     }
   }
 

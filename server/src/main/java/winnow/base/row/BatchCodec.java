@@ -28,6 +28,7 @@ public final class BatchCodec {
       encoders.add(ColumnEncoder.of(column, 0, batch.rows()));
       size = Math.addExact(size, encoders.getLast().sizeBytes());
     }
+    Effort.copying(size);
     byte[] bytes = new byte[size];
     LittleEndian.putInt(bytes, 0, batch.rows());
     LittleEndian.putInt(bytes, Integer.BYTES, encoders.size());

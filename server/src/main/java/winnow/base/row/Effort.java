@@ -11,6 +11,7 @@ public abstract class Effort {
   private static final ThreadLocal<@Nullable Effort> CURRENT = new ThreadLocal<>();
   private static final int TICKS_PER_CHECK = 256;
   private static final int UNCOUNTED_BYTES = 32 << 10;
+  private static final int UNCOUNTED_LOAD_BYTES = 1 << 20;
 
   private int ticks;
 
@@ -38,6 +39,24 @@ public abstract class Effort {
     Effort current = bytes <= UNCOUNTED_BYTES ? null : CURRENT.get();
     if (current != null) {
       current.makeRoom(bytes);
+    }
+  }
+
+  /**
+   * Comes before stored bytes are read to be decoded. If they are many, a query that has to wait
+   * for memory does so now, and not with them in hand.
+   */
+  public static void loading(long bytes) {
+    if (bytes > UNCOUNTED_LOAD_BYTES) {
+      allocating(bytes);
+    }
+  }
+
+  /** Comes before an array of this size is made for values that have been reserved already. */
+  public static void copying(long bytes) {
+    Effort current = bytes <= UNCOUNTED_BYTES ? null : CURRENT.get();
+    if (current != null) {
+      current.findHeap(bytes);
     }
   }
 
@@ -73,4 +92,6 @@ public abstract class Effort {
   protected abstract void excuse(long nanos);
 
   protected abstract void makeRoom(long bytes);
+
+  protected abstract void findHeap(long bytes);
 }

@@ -28,6 +28,9 @@ final class WordPlanes implements ValuePacking {
   private static final long ONES = 0x0101010101010101L;
   private static final long LOW_HALVES = 0x0f * ONES;
 
+  /** Measuring takes four times a value's size, which for the largest row is much of a heap. */
+  private static final int LONGEST_BYTES = 1 << 20;
+
   private record Plane(int code, int shift, int width, long varying, long fixed) {}
 
   private final byte[] data;
@@ -53,10 +56,10 @@ final class WordPlanes implements ValuePacking {
     }
   }
 
-  /** Null if the lengths differ so much that most words would be padding. */
+  /** Null if the lengths differ so much that most words would be padding, or a value is huge. */
   static @Nullable WordPlanes of(BytesColumn column, int from, int to, int shortest, int longest) {
     int bytes = column.offsets()[to] - column.offsets()[from];
-    return (long) longest * (to - from) > 2L * bytes
+    return longest > LONGEST_BYTES || (long) longest * (to - from) > 2L * bytes
         ? null
         : new WordPlanes(column, from, to, shortest, longest);
   }

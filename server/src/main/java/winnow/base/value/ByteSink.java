@@ -105,6 +105,9 @@ public final class ByteSink {
 
   private void grow(int length) {
     Effort.allocating((long) size + length);
-    bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, length), bytes.length * 2));
+    int needed = Math.addExact(size, length);
+    // With no room after a huge value, the next few bytes would double it.
+    int ample = Math.max(needed + needed / 16, bytes.length * 2);
+    bytes = Arrays.copyOf(bytes, Math.max(needed, ample));
   }
 }

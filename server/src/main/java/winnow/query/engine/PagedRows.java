@@ -46,6 +46,7 @@ final class PagedRows implements Batches {
   /** False at the end. */
   private boolean fetch() {
     memory.shrinkTo(0);
+    QueryTask.awaitsRows();
     boolean found = WinnowException.await(read.next()).map(page::addAll).isPresent();
     long bytes = page.stream().mapToLong(Vectors::heapBytes).sum();
     if (pages++ == 0 && bytes > SMALL_PAGE_BYTES && !QueryTask.tryNoteLarge()) {

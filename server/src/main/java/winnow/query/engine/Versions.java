@@ -2,10 +2,12 @@ package winnow.query.engine;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.primitives.Ints;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
 import winnow.base.row.Batch;
+import winnow.query.exec.PlanWeight;
 import winnow.query.plan.Plan;
 
 /** What plans made at some watermarks, in one node's memory. Safe from any thread. */
@@ -55,7 +57,9 @@ final class Versions {
         Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(budgetBytes)
-            .<Question, Entry>weigher((_, entry) -> entry.weight())
+            .<Question, Entry>weigher(
+                (question, entry) ->
+                    Ints.saturatedCast(PlanWeight.of(question.plan) + entry.weight()))
             .build();
   }
 

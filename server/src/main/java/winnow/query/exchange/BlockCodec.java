@@ -9,6 +9,7 @@ import winnow.base.row.BatchCodec;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.Column;
 import winnow.base.row.ColumnSink;
+import winnow.base.row.Effort;
 import winnow.base.row.LittleEndian;
 import winnow.rows.segment.DenseColumn;
 import winnow.rows.segment.DenseEncoder;
@@ -51,10 +52,9 @@ final class BlockCodec {
       LittleEndian.putInt(head, PAIR_BYTES * (i + 1), packed[i]);
       LittleEndian.putInt(head, PAIR_BYTES * (i + 1) + Integer.BYTES, starts[i]);
     }
-    return Bytes.concat(
-        head,
-        BatchCodec.encode(new Batch(batch.rows(), rest)),
-        new byte[packed.length == 0 ? 0 : DenseColumn.SLACK_BYTES]);
+    byte[] unpacked = BatchCodec.encode(new Batch(batch.rows(), rest));
+    Effort.copying((long) head.length + unpacked.length);
+    return Bytes.concat(head, unpacked, new byte[packed.length == 0 ? 0 : DenseColumn.SLACK_BYTES]);
   }
 
   private static boolean repaysPacking(Column column) {

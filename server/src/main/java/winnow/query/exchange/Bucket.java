@@ -1,5 +1,8 @@
 package winnow.query.exchange;
 
+import static java.util.Objects.requireNonNull;
+
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.host.Network;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
+import winnow.base.row.Effort;
 import winnow.base.row.WinnowException;
+import winnow.query.exec.memory.QueryTask;
 
 /** A span of a finished stage's buckets, from every node that holds some of it. */
 final class Bucket implements Batches {
@@ -22,13 +27,13 @@ final class Bucket implements Batches {
   private static final int MAX_FETCH_BYTES = 1 << 20;
   private static final long FETCH_TIMEOUT_MILLIS = 5000;
 
-  private record Asked(int node, Step.Fetch fetch, CompletableFuture<Step.Blocks> answer) {}
+  private record Asked(int node, int from, CompletableFuture<Step.Blocks> answer) {}
 
   private final Network network;
   private final Step.Fetch first;
   private final Deque<Integer> unasked;
   private final Deque<Asked> asked = new ArrayDeque<>();
-  private final Deque<byte[]> blocks = new ArrayDeque<>();
+  private final Deque<Step.Chunk> chunks = new ArrayDeque<>();
 
   Bucket(Network network, long job, int stage, Span span, List<Integer> nodes, long poolBytes) {
     int atOnce = Math.clamp(nodes.size(), 1, FETCHES_AT_ONCE);
@@ -48,35 +53,51 @@ final class Bucket implements Batches {
 
   @Override
   public @Nullable Batch next() {
-    while (blocks.isEmpty()) {
+    QueryTask.awaitsRows();
+    Step.Chunk start = nextChunk();
+    return start == null
+        ? null
+        : BlockCodec.decode(start.restBytes() == 0 ? start.bytes() : joinRest(start));
+  }
+
+  private byte[] joinRest(Step.Chunk start) {
+    int size = start.bytes().length + start.restBytes();
+    Effort.allocating(size);
+    ByteBuffer block = ByteBuffer.allocate(size).put(start.bytes());
+    while (block.hasRemaining()) {
+      block.put(requireNonNull(nextChunk()).bytes());
+    }
+    return block.array();
+  }
+
+  private Step.@Nullable Chunk nextChunk() {
+    while (chunks.isEmpty()) {
       while (asked.size() < FETCHES_AT_ONCE && !unasked.isEmpty()) {
-        ask(unasked.remove(), first);
+        asked.add(ask(unasked.remove(), 0));
       }
       Asked oldest = asked.poll();
       if (oldest == null) {
         return null;
       }
       Step.Blocks answer = WinnowException.await(oldest.answer);
-      blocks.addAll(answer.blocks());
+      chunks.addAll(answer.chunks());
       if (answer.more()) {
-        ask(
-            oldest.node,
-            new Step.Fetch(
-                first.job(),
-                first.stage(),
-                first.span(),
-                oldest.fetch.from() + answer.blocks().size(),
-                first.bytes()));
+        Asked following = ask(oldest.node, oldest.from + answer.chunks().size());
+        // The rest of a block comes before any other node's.
+        if (answer.chunks().getLast().restBytes() > 0) {
+          asked.addFirst(following);
+        } else {
+          asked.addLast(following);
+        }
       }
     }
-    return BlockCodec.decode(blocks.remove());
+    return chunks.remove();
   }
 
-  private void ask(int node, Step.Fetch fetch) {
-    asked.add(
-        new Asked(
-            node,
-            fetch,
-            network.call(node, fetch, network.patience().millis(FETCH_TIMEOUT_MILLIS))));
+  private Asked ask(int node, int from) {
+    Step.Fetch fetch =
+        new Step.Fetch(first.job(), first.stage(), first.span(), from, first.bytes());
+    return new Asked(
+        node, from, network.call(node, fetch, network.patience().millis(FETCH_TIMEOUT_MILLIS)));
   }
 }

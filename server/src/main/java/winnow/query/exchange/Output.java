@@ -3,6 +3,7 @@ package winnow.query.exchange;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -19,16 +20,19 @@ import winnow.query.exec.memory.SpillFile;
  * What one node made in one stage: encoded batches by bucket, in memory or on disk. Thread-safe.
  */
 final class Output {
+  /** A larger block travels in parts, since neither end can reserve room for a message. */
+  private static final int CHUNK_BYTES = 256 << 10;
 
   private final Scratch scratch;
   private final Reservation memory;
   private final long maxMemoryBytes;
   private final boolean packs;
-  private final List<List<Supplier<byte[]>>> buckets = new ArrayList<>();
+  private final List<List<Supplier<Step.Chunk>>> buckets = new ArrayList<>();
   private @Nullable SpillFile file;
   private long memoryBytes;
   private long bytes;
   private long rows;
+  private boolean hasSplitBlock;
 
   Output(int bucketCount, Scratch scratch, long maxMemoryBytes, boolean packs) {
     this.packs = packs;
@@ -41,14 +45,24 @@ final class Output {
   void add(int bucket, Batch batch) {
     byte[] block = BlockCodec.encode(batch, packs);
     SpillFile disk = admit(block.length, batch.rows());
-    Supplier<byte[]> kept = () -> block;
-    if (disk != null) {
-      SpillFile.Block place = disk.write(block);
-      kept = () -> disk.read(place);
+    List<Supplier<Step.Chunk>> chunks = new ArrayList<>();
+    for (int from = 0; from < block.length; from += CHUNK_BYTES) {
+      int to = Math.min(block.length, from + CHUNK_BYTES);
+      byte[] part = to - from == block.length ? block : Arrays.copyOfRange(block, from, to);
+      chunks.add(keep(part, block.length - to, disk));
     }
     synchronized (this) {
-      buckets.get(bucket).add(kept);
+      buckets.get(bucket).addAll(chunks);
+      hasSplitBlock |= chunks.size() > 1;
     }
+  }
+
+  private static Supplier<Step.Chunk> keep(byte[] part, int restBytes, @Nullable SpillFile disk) {
+    if (disk == null) {
+      return () -> new Step.Chunk(part, restBytes);
+    }
+    SpillFile.Block place = disk.write(part);
+    return () -> new Step.Chunk(disk.read(place), restBytes);
   }
 
   /** The file that a block has to go to, or null if memory has room. */
@@ -71,23 +85,31 @@ final class Output {
 
   /** All of these spans, by their first buckets, if that is less than so many bytes. */
   synchronized @Nullable Map<Integer, List<byte[]>> ifSmall(List<Span> wanted, int smallBytes) {
-    return bytes >= smallBytes
+    return bytes >= smallBytes || hasSplitBlock
         ? null
         : wanted.stream()
-            .collect(Collectors.toMap(Span::from, span -> read(span, 0, smallBytes).blocks()));
+            .collect(
+                Collectors.toMap(
+                    Span::from,
+                    span ->
+                        read(span, 0, smallBytes).chunks().stream()
+                            .map(Step.Chunk::bytes)
+                            .toList()));
   }
 
-  /** At least one block, if any is left. */
+  /** At least one chunk, if any is left. */
   Step.Blocks read(Span span, int from, int mostBytes) {
-    Iterator<Supplier<byte[]>> rest;
+    Iterator<Supplier<Step.Chunk>> rest;
     synchronized (this) {
       rest = Iterables.concat(buckets.subList(span.from(), span.to())).iterator();
     }
     Iterators.advance(rest, from);
-    List<byte[]> blocks = new ArrayList<>();
-    for (long size = 0; size < mostBytes && rest.hasNext(); size += blocks.getLast().length) {
-      blocks.add(rest.next().get());
+    List<Step.Chunk> chunks = new ArrayList<>();
+    for (long size = 0;
+        size < mostBytes && rest.hasNext();
+        size += chunks.getLast().bytes().length) {
+      chunks.add(rest.next().get());
     }
-    return new Step.Blocks(blocks, rest.hasNext());
+    return new Step.Blocks(chunks, rest.hasNext());
   }
 }

@@ -161,6 +161,7 @@ final class Share {
   }
 
   private @Nullable Batch pull(Read source) {
+    QueryTask.awaitsRows();
     pulling.lock();
     try {
       while (pulled.isEmpty()) {

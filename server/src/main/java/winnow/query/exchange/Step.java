@@ -62,7 +62,7 @@ interface Step {
    */
   record Status(boolean done, long rows, @Nullable Map<Integer, List<byte[]>> small) {}
 
-  /** Asks for about so many bytes of a finished stage's buckets, from one of their blocks on. */
+  /** Asks for about so many bytes of a finished stage's buckets, from one of their chunks on. */
   record Fetch(long job, int stage, Span span, int from, int bytes) implements Request<Blocks> {
     @Override
     public Lane lane() {
@@ -70,8 +70,10 @@ interface Step {
     }
   }
 
-  /** Batches in {@link BlockCodec}'s layout. */
-  record Blocks(List<byte[]> blocks, boolean more) {}
+  /** A batch in {@link BlockCodec}'s layout, or a part of one that has so many bytes after it. */
+  record Chunk(byte[] bytes, int restBytes) {}
+
+  record Blocks(List<Chunk> chunks, boolean more) {}
 
   /** Is answered by a node that has started, and has applied this entry of the ledger. */
   record Ready(long ledgerIndex, List<Integer> partners) implements Request<Unheard> {}

@@ -38,6 +38,9 @@ final class Worker {
 
   private static final long MEMORY_PER_SHARE = 20 << 20;
 
+  /** A share's threads keep what they have while they wait for more, so all must fit at once. */
+  private static final long MEMORY_PER_THREAD = 32 << 20;
+
   private final Host host;
   private final Ledger ledger;
   private final Reads reads;
@@ -145,7 +148,8 @@ final class Worker {
       young.add(share);
       busyShares++;
       // On a busy node, more threads would only add to the memory in use.
-      share.start(pool, Math.max(1, threads.getAsInt() / busyShares));
+      long affordable = Math.min(threads.getAsInt(), workspace.memoryBytes() / MEMORY_PER_THREAD);
+      share.start(pool, (int) Math.max(1, affordable / busyShares));
       Loop.Timer aging = loop.after(YOUNG_MILLIS, () -> makeRoomAfter(share));
       share
           .result()

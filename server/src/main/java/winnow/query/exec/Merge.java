@@ -1,8 +1,10 @@
 package winnow.query.exec;
 
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
@@ -18,7 +20,10 @@ final class Merge implements Batches {
   private final List<Type> types;
   private final UnaryOperator<Batch> keysOf;
   private final PriorityQueue<Cursor> cursors;
-  private boolean started;
+
+  /** Those whose next batch is due. It is read only once the last one has been let go of. */
+  private final Queue<Batches> due;
+
   private int step = Vectors.BATCH_ROWS;
 
   private static final class Cursor {
@@ -36,9 +41,18 @@ final class Merge implements Batches {
 
   Merge(List<Batches> inputs, List<Type> types, RowOrder order, UnaryOperator<Batch> keysOf) {
     this.inputs = inputs;
+    this.due = new ArrayDeque<>(inputs);
     this.types = types;
     this.keysOf = keysOf;
     this.cursors = new PriorityQueue<>((a, b) -> order.compare(a.keys, a.row, b.keys, b.row));
+  }
+
+  /** False if no row is left. */
+  private boolean refill() {
+    while (!due.isEmpty()) {
+      advance(due.remove());
+    }
+    return !cursors.isEmpty();
   }
 
   private void advance(Batches source) {
@@ -53,16 +67,13 @@ final class Merge implements Batches {
 
   @Override
   public @Nullable Batch next() {
-    if (!started) {
-      started = true;
-      inputs.forEach(this::advance);
-    }
+    refill();
     VectorAppender[] out =
         types.stream()
             .map(type -> new VectorAppender(type, Vectors.BATCH_ROWS))
             .toArray(VectorAppender[]::new);
     int rows = 0;
-    for (; rows < step && !cursors.isEmpty(); rows++) {
+    for (; rows < step && refill(); rows++) {
       Cursor least = cursors.remove();
       for (int column = 0; column < out.length; column++) {
         out[column].add(least.batch.column(column), least.row);
@@ -70,7 +81,7 @@ final class Merge implements Batches {
       if (++least.row < least.batch.rows()) {
         cursors.add(least);
       } else {
-        advance(least.source);
+        due.add(least.source);
       }
     }
     return rows == 0

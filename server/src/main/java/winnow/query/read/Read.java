@@ -154,10 +154,10 @@ public final class Read implements AutoCloseable {
       }
     }
     while (failure == null && !unsent.isEmpty() && maySend()) {
-      send(unsent.removeFirst());
+      send(unsent.removeFirst(), false);
     }
     while (consumer != null && awaited.isEmpty() && !unsentWide.isEmpty() && permit.take()) {
-      send(unsentWide.removeFirst());
+      send(unsentWide.removeFirst(), true);
     }
   }
 
@@ -256,7 +256,7 @@ public final class Read implements AutoCloseable {
         "Try again. winnow status shows which nodes are down.");
   }
 
-  private void send(ReadAttempt attempt) {
+  private void send(ReadAttempt attempt, boolean permitted) {
     List<ReadPiece> pieces = attempt.missingIn(tiling);
     if (pieces.isEmpty()) {
       return;
@@ -267,6 +267,8 @@ public final class Read implements AutoCloseable {
             : Integer.MAX_VALUE;
     int pageBytes =
         Math.min(buffers.pageBytes(attempt.turn, fragment), PageSizes.allowedBytes(usualBytes));
+    // Many holders are asked at once, and their wide pages would fill the heap as they arrive.
+    boolean takesWide = permitted || fragment.sketch() != null || !attempt.relayed.isEmpty();
     ScanRequest request =
         new ScanRequest(
             id,
@@ -276,6 +278,7 @@ public final class Read implements AutoCloseable {
             fragment,
             pieces,
             pageBytes,
+            takesWide ? Long.MAX_VALUE : shared.widePages().wideBytes(),
             attempt.turn);
     awaited.add(attempt);
     int expected =
@@ -338,8 +341,11 @@ public final class Read implements AutoCloseable {
     if (failure != null) {
       return;
     }
-    boolean wide = page != null && fragment.sketch() == null && shared.widePages().isWide(page);
-    if (wide && (consumer == null || !permit.take())) {
+    boolean wide =
+        page != null
+            && fragment.sketch() == null
+            && page.isWiderThan(shared.widePages().wideBytes());
+    if ((page != null && page.withheld()) || (wide && (consumer == null || !permit.take()))) {
       // The page is dropped, and asked for again when it can be taken at once.
       for (ReadAttempt asked : attempt.toHolders()) {
         unsentWide.addLast(

@@ -206,7 +206,8 @@ final class Relay {
               pages.stream().flatMapToLong(page -> LongStream.of(page.fruitful())).toArray(),
               task.get(() -> fragment.merge(execution, batches)),
               List.of(),
-              pages.stream().map(Page::stats).reduce(ScanStats.ZERO, ScanStats::plus)));
+              pages.stream().map(Page::stats).reduce(ScanStats.ZERO, ScanStats::plus),
+              false));
     } catch (RuntimeException error) {
       result.completeExceptionally(WinnowException.of(error));
     }

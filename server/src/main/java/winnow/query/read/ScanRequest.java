@@ -10,6 +10,7 @@ import winnow.base.host.Request;
  * @param read names the read, for a {@link Cancel}
  * @param ledgerIndex an entry at which the watermark was reached, which the holder applies first
  * @param firstSeq rows numbered below it are not wanted
+ * @param wideBytes a larger page of very wide rows is withheld
  * @param turn how many pages this read has had from the holder; long reads yield to short ones
  */
 record ScanRequest(
@@ -20,6 +21,7 @@ record ScanRequest(
     Fragment fragment,
     List<ReadPiece> pieces,
     int pageBytes,
+    long wideBytes,
     int turn)
     implements Request<Page> {
   private static final int LOOKUP_ROWS = 16;
@@ -36,12 +38,13 @@ record ScanRequest(
         fragment,
         pieces,
         (int) Math.min(pageBytes, bytes),
+        wideBytes,
         turn);
   }
 
   ScanRequest of(List<ReadPiece> others) {
     return new ScanRequest(
-        read, ledgerIndex, firstSeq, watermark, fragment, others, pageBytes, turn);
+        read, ledgerIndex, firstSeq, watermark, fragment, others, pageBytes, wideBytes, turn);
   }
 
   /** So few rows that the request need not queue with scans. */

@@ -354,7 +354,8 @@ final class Turn {
       }
       List<Batch> rows = contributors > 1 ? pipeline.combine(batches, stats.rowsPassed()) : batches;
       long[] extents = fruitful.stream().mapToLong(Long::longValue).toArray();
-      result.complete(new Page(List.copyOf(covered.values()), extents, rows, lacking, stats));
+      Page page = new Page(List.copyOf(covered.values()), extents, rows, lacking, stats, false);
+      result.complete(page.isWiderThan(request.wideBytes()) ? Page.WITHHELD : page);
     } catch (RuntimeException error) {
       result.completeExceptionally(WinnowException.of(error));
     }

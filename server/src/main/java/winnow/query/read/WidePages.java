@@ -3,7 +3,6 @@ package winnow.query.read;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import winnow.base.host.Loop;
-import winnow.base.row.Batch;
 
 /**
  * Lets only a few of a node's reads hold a page of very wide rows that their query has not reserved
@@ -12,7 +11,6 @@ import winnow.base.row.Batch;
  */
 final class WidePages {
   private static final long BYTES_PER_PERMIT = 8 << 20;
-  private static final int WIDE_ROW_BYTES = 16 << 10;
   private static final int PAGES_IN_BUDGET = 8;
 
   /** One read's permit. */
@@ -70,8 +68,8 @@ final class WidePages {
     this.free = Math.max(1, budgetBytes / BYTES_PER_PERMIT);
   }
 
-  boolean isWide(Page page) {
-    long rows = page.batches().stream().mapToLong(Batch::rows).sum();
-    return page.sizeBytes() > Math.max(wideBytes, rows * WIDE_ROW_BYTES);
+  /** A page of very wide rows needs a permit if it is larger than this. */
+  long wideBytes() {
+    return wideBytes;
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import winnow.base.host.Chore;
 import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
@@ -134,6 +135,9 @@ final class SegmentWorkers {
     }
     AtomicInteger tasks = idlest.tasks;
     tasks.incrementAndGet();
-    return idlest.loop.submit(work).whenComplete((_, _) -> tasks.decrementAndGet());
+    return idlest
+        .loop
+        .submit(() -> Chore.get(work))
+        .whenComplete((_, _) -> tasks.decrementAndGet());
   }
 }

@@ -10,6 +10,7 @@ import winnow.base.host.DiskFile;
 import winnow.base.host.MappedFaults;
 import winnow.base.host.Shortage;
 import winnow.base.row.Checksum;
+import winnow.base.row.Effort;
 import winnow.base.row.WinnowException;
 
 /**
@@ -71,6 +72,7 @@ final class ChunkReader {
   byte[] borrow(Chunk chunk) {
     int needed = chunk.length() + BitPacking.SLACK_BYTES;
     boolean own = needed > SCRATCH_BYTES || Thread.currentThread().isVirtual();
+    Effort.loading(needed);
     byte[] bytes = own ? new byte[needed] : SCRATCH.get();
     copy(chunk.position(), chunk.length(), bytes);
     if (Checksum.of(ByteBuffer.wrap(bytes, 0, chunk.length())) != chunk.crc()) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
+import winnow.base.row.Effort;
 import winnow.base.row.SeqMap;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -48,6 +49,7 @@ final class SegmentFormat {
   private SegmentFormat() {}
 
   static ByteBuffer buffer(int bytes) {
+    Effort.copying(bytes);
     return ByteBuffer.allocate(bytes).order(LITTLE_ENDIAN);
   }
 

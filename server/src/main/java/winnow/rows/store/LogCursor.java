@@ -7,6 +7,7 @@ import winnow.base.host.DiskFile;
 import winnow.base.host.Shortage;
 import winnow.base.row.ColumnDecoder;
 import winnow.base.row.ColumnSink;
+import winnow.base.row.Effort;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.rows.segment.DenseColumn;
@@ -143,9 +144,11 @@ final class LogCursor {
   }
 
   private byte[] read(byte[] reusable, int fromSpanStart, int length) {
-    byte[] into =
-        reusable.length >= length + SLACK_BYTES ? reusable : new byte[length + SLACK_BYTES];
-    return fill(into, fromSpanStart, length);
+    if (reusable.length >= length + SLACK_BYTES) {
+      return fill(reusable, fromSpanStart, length);
+    }
+    Effort.loading(length);
+    return fill(new byte[length + SLACK_BYTES], fromSpanStart, length);
   }
 
   private byte[] fill(byte[] into, int fromSpanStart, int length) {

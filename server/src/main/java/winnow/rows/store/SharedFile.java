@@ -3,6 +3,7 @@ package winnow.rows.store;
 import java.io.UncheckedIOException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+import winnow.base.host.Chore;
 import winnow.base.host.Disk;
 import winnow.base.host.DiskFile;
 import winnow.base.host.Shortage;
@@ -108,7 +109,7 @@ final class SharedFile {
   static void verifySegment(DiskFile file, FileId id) {
     try (file;
         Segment segment = expected(Segment.openUnmapped(file), id)) {
-      segment.verify();
+      Chore.run(segment::verify);
     }
   }
 

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import winnow.base.host.Chore;
 import winnow.base.host.Disk;
 import winnow.base.host.DiskFile;
 import winnow.base.host.Shortage;
@@ -243,7 +244,7 @@ public final class Shelf {
       if (id.segment()) {
         SharedFile.verifySegment(file, id);
       } else {
-        ExtentLog.recover(id.extent(), file).verify(rows);
+        Chore.run(() -> ExtentLog.recover(id.extent(), file).verify(rows));
       }
       return size;
     } catch (WinnowException | UncheckedIOException failure) {

@@ -1,7 +1,9 @@
 package winnow.door.session.backup;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
 import java.time.ZoneOffset;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -20,7 +22,6 @@ public final class PartPacker implements Batches {
   private final Batches raw;
   private final int width;
   private final CopyWriter writer;
-  private final ByteSink plain = new ByteSink(1 << 16);
   private @Nullable Batch batch;
   private long rowsToCome;
   private int row;
@@ -40,12 +41,22 @@ public final class PartPacker implements Batches {
 
   @Override
   public @Nullable Batch next() {
+    PartChunk chunk = pack();
+    if (chunk == null) {
+      return null;
+    }
+    byte[] sealed = PartChunk.FORMAT.seal(chunk);
+    return Batch.of(new BytesColumn(sealed, new int[] {0, sealed.length}, null, 1));
+  }
+
+  /** One row may be a tenth of the heap, so no form of it is kept once the next one is made. */
+  private @Nullable PartChunk pack() {
     SeqRuns seqs = new SeqRuns();
     RoaringBitmap losers = new RoaringBitmap();
-    plain.truncate(0);
+    ByteSink plain = new ByteSink(1 << 16);
     writer.writeStart(plain);
     while (plain.size() < PartChunk.TARGET_BYTES && seqs.runs() < PartChunk.MAX_RUNS && !ended) {
-      if (batch == null || row == batch.rows()) {
+      if (batch == null) {
         batch = raw.next();
         row = 0;
         ended = batch == null;
@@ -56,6 +67,7 @@ public final class PartPacker implements Batches {
         seqs.add(((LongColumn) batch.column(width)).values()[row]);
         writer.writeRow(batch, row++, plain);
       }
+      batch = batch == null || row == batch.rows() ? null : batch;
     }
     rowsToCome -= seqs.rows();
     if (ended && rowsToCome != 0) {
@@ -69,9 +81,15 @@ public final class PartPacker implements Batches {
     }
     writer.writeEnd(plain);
     losers.runOptimize();
-    byte[] packed = Zstd.compress(plain.toBytes(), 1);
-    byte[] sealed = PartChunk.FORMAT.seal(new PartChunk(seqs.map(), losers, plain.size(), packed));
-    return Batch.of(new BytesColumn(sealed, new int[] {0, sealed.length}, null, 1));
+    return new PartChunk(seqs.map(), losers, plain.size(), compress(plain));
+  }
+
+  private static byte[] compress(ByteSink plain) {
+    byte[] room = new byte[Math.toIntExact(Zstd.compressBound(plain.size()))];
+    try (ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(1)) {
+      return Arrays.copyOf(
+          room, zstd.compressByteArray(room, 0, room.length, plain.array(), 0, plain.size()));
+    }
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.Column;
 import winnow.base.row.ColumnBuilder;
+import winnow.base.row.Effort;
 import winnow.base.row.Type;
 import winnow.query.exec.memory.QueryTask;
 import winnow.query.exec.vector.Vectors;
@@ -92,7 +93,9 @@ final class BytesFold implements Accumulator {
   private void compact() {
     byte[] old = data;
     QueryTask.footprint().add(Math.max(0, liveBytes - old.length) * 3 / 2);
-    data = new byte[Math.toIntExact(liveBytes + liveBytes / 2 + 2L * spans.length)];
+    int room = Math.toIntExact(liveBytes + liveBytes / 2 + 2L * spans.length);
+    Effort.copying(room);
+    data = new byte[room];
     end = 0;
     for (int group = 0; group < spans.length; group++) {
       if (spans[group] != UNSEEN) {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.Column;
 import winnow.base.row.ColumnBuilder;
+import winnow.base.row.Effort;
 import winnow.base.row.LittleEndian;
 import winnow.base.row.Type;
 import winnow.query.exec.memory.QueryTask;
@@ -62,6 +63,7 @@ final class Concatenation implements Accumulator {
     byte[] state = states[group];
     if (state == null) {
       QueryTask.footprint().add(more);
+      Effort.copying(more);
       state = new byte[Integer.BYTES + more];
       LittleEndian.putInt(state, 0, lead);
       sizes[group] = Integer.BYTES;
@@ -69,7 +71,9 @@ final class Concatenation implements Accumulator {
     } else if (more > state.length - sizes[group]) {
       QueryTask.footprint().add(Math.max(more, sizes[group] / 2));
       bytes -= state.length;
-      state = Arrays.copyOf(state, Math.addExact(sizes[group], Math.max(more, sizes[group] / 2)));
+      int room = Math.addExact(sizes[group], Math.max(more, sizes[group] / 2));
+      Effort.copying(room);
+      state = Arrays.copyOf(state, room);
       bytes += state.length;
     }
     states[group] = state;

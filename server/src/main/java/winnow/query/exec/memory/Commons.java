@@ -15,6 +15,12 @@ public final class Commons {
   static final String ADVICE =
       "Narrow the query, run it when fewer others do, or give the nodes more memory.";
 
+  /** What a scan reserves for a row of the largest size: its page, and the copies on the way. */
+  private static final long WIDEST_SCAN_BYTES = 27 << 20;
+
+  /** The same for a batch of ordinary rows. */
+  private static final long USUAL_SCAN_BYTES = 8 << 20;
+
   /** What a query that may yet grow weighs, against 1 for one that has proved to need little. */
   static final int FULL_SEAT = 4;
 
@@ -37,6 +43,12 @@ public final class Commons {
 
   /** What the queries that wait for a seat hold meanwhile. */
   final MemoryPool waitingRoom;
+
+  /**
+   * Counts the part of the pool that could be spilled. An operator spills only when it is handed
+   * more rows, so together they must leave room for the scans that make those.
+   */
+  final MemoryPool spillable;
 
   private final AtomicReference<@Nullable Reservation> favoured = new AtomicReference<>();
 
@@ -63,6 +75,9 @@ public final class Commons {
     this.spillBytes = spillBytes;
     this.clock = clock;
     waitingRoom = new MemoryPool(Math.max(LEAST_WAITING_BYTES, part(1, 3)));
+    long besideScans =
+        Math.min(favouredCeiling() - WIDEST_SCAN_BYTES, part(13, 16) - USUAL_SCAN_BYTES);
+    spillable = new MemoryPool(Math.max(besideScans, part(1, 4)));
     int seatCount = Math.clamp(shareBytes / BYTES_PER_SEAT, LEAST_SEATS, MOST_SEATS);
     // While some wait even for a little memory, newcomers would take what the others free.
     seats =
@@ -79,6 +94,11 @@ public final class Commons {
   /** The most that the pool's use may come to through the favoured query. */
   long favouredCeiling() {
     return pool.capacityBytes() - part(1, 16);
+  }
+
+  /** The same without an overdraft, for what is big but not huge. One scan always fits under it. */
+  long bigCeiling() {
+    return Math.clamp(spillable.usedBytes() + WIDEST_SCAN_BYTES, part(13, 16), part(15, 16));
   }
 
   boolean mayOverdraw() {

@@ -99,6 +99,11 @@ public final class Footprint {
     }
   }
 
+  /** Gives back all but what the work in progress still holds. */
+  void settle() {
+    settle(Math.min(liveBytes, coveredBytes));
+  }
+
   void settle(long heldBytes) {
     reserve.accept(keptBytes + heldBytes);
     coveredBytes = heldBytes;

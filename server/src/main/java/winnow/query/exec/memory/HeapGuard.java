@@ -3,6 +3,7 @@ package winnow.query.exec.memory;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
+import winnow.base.host.HeapRoom;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 
@@ -13,12 +14,9 @@ import winnow.base.row.WinnowException;
  */
 final class HeapGuard {
   private static final double CROWDED = 0.92;
-  private static final double RELIEVED = 0.85;
   private static final long REFUSING_NANOS = 200_000_000;
 
   private static volatile long fullSinceNanos = System.nanoTime() - REFUSING_NANOS;
-
-  private static long collectedNanos = fullSinceNanos;
 
   private HeapGuard() {}
 
@@ -27,28 +25,19 @@ final class HeapGuard {
       collect();
     }
     if (isRefusing()) {
-      throw new WinnowException(
-          SqlState.OUT_OF_MEMORY, "out of memory: this node's heap is full", Commons.ADVICE);
+      throw refusal();
     }
   }
 
-  /**
-   * Whether the heap really has these bytes free, and some to spare. That is in doubt only on a
-   * small node, where a query overdraws its share while freezing may do the same.
-   */
-  static synchronized boolean hasFree(long bytes) {
-    double share = RELIEVED - (double) bytes / (double) Runtime.getRuntime().maxMemory();
-    if (passes(share) && System.nanoTime() - collectedNanos > REFUSING_NANOS) {
-      System.gc();
-      collectedNanos = System.nanoTime();
-    }
-    return !passes(share);
+  static WinnowException refusal() {
+    return new WinnowException(
+        SqlState.OUT_OF_MEMORY, "out of memory: this node's heap is full", Commons.ADVICE);
   }
 
   private static synchronized void collect() {
     if (!isRefusing() && isCrowded()) {
       System.gc();
-      if (passes(RELIEVED)) {
+      if (HeapRoom.passes(HeapRoom.USABLE)) {
         fullSinceNanos = System.nanoTime();
       }
     }
@@ -56,7 +45,7 @@ final class HeapGuard {
 
   /** Young garbage alone often fills the heap, so the old generation has to be full too. */
   private static boolean isCrowded() {
-    return passes(CROWDED)
+    return HeapRoom.passes(CROWDED)
         && ManagementFactory.getMemoryPoolMXBeans().stream()
             .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
             .map(MemoryPoolMXBean::getUsage)
@@ -65,10 +54,5 @@ final class HeapGuard {
 
   private static boolean isRefusing() {
     return System.nanoTime() - fullSinceNanos < REFUSING_NANOS;
-  }
-
-  private static boolean passes(double share) {
-    Runtime heap = Runtime.getRuntime();
-    return heap.totalMemory() - heap.freeMemory() > (long) (share * (double) heap.maxMemory());
   }
 }

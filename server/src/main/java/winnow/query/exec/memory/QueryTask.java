@@ -2,6 +2,7 @@ package winnow.query.exec.memory;
 
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import winnow.base.host.HeapRoom;
 import winnow.base.host.MemoryPool;
 import winnow.base.row.Effort;
 import winnow.base.row.SqlState;
@@ -91,6 +92,16 @@ public final class QueryTask extends Effort implements AutoCloseable {
       return task.scratch;
     }
     throw new IllegalStateException("the thread works for no query");
+  }
+
+  /**
+   * Comes before this thread waits for more rows. The scan that makes them may be on this node, and
+   * need the room of the values that were computed from the last ones.
+   */
+  public static void awaitsRows() {
+    if (current() instanceof QueryTask task) {
+      task.footprint.settle();
+    }
   }
 
   /** Makes this thread's query wait for a seat, if it is a coordinator's and has none. */
@@ -235,6 +246,16 @@ public final class QueryTask extends Effort implements AutoCloseable {
   @Override
   protected void makeRoom(long bytes) {
     footprint.allocating(bytes);
+    findHeap(bytes);
+  }
+
+  /** A huge row is copied more often than its reservation allows for, so each copy is checked. */
+  @Override
+  protected void findHeap(long bytes) {
+    if (!HeapRoom.admits(bytes) && !commons.await(() -> HeapRoom.admits(bytes), false)) {
+      failure = HeapGuard.refusal();
+      throw failure;
+    }
   }
 
   private void reserve(long bytes) {

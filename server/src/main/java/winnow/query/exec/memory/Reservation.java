@@ -2,6 +2,7 @@ package winnow.query.exec.memory;
 
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import winnow.base.host.HeapRoom;
 import winnow.base.host.MemoryPool;
 import winnow.base.row.Effort;
 import winnow.base.row.SqlState;
@@ -21,12 +22,14 @@ public final class Reservation implements AutoCloseable {
   private final Scratch owner;
   private final Commons commons;
   private final MemoryPool.Claim claim;
+  private final MemoryPool.Claim spillable;
   private final AtomicLong held = new AtomicLong();
 
   Reservation(Scratch owner) {
     this.owner = owner;
     this.commons = owner.commons;
     this.claim = commons.pool.claim(0);
+    this.spillable = commons.spillable.claim(Math.clamp(littleBytes(), 0, Integer.MAX_VALUE));
   }
 
   /** Sets the size for an operator that can spill, and must if this is false. */
@@ -39,17 +42,17 @@ public final class Reservation implements AutoCloseable {
    * its own query holds the pool.
    */
   public boolean tryHold(long bytes) {
-    boolean little = bytes <= commons.part(1, 128);
+    boolean little = bytes <= littleBytes();
     boolean othersCanFree = commons.pool.usedBytes() - owner.heldBytes.get() >= bytes - held.get();
     return resize(
         bytes,
-        () -> take(bytes, little ? ceiling(bytes) : commons.part(3, 4)),
+        () -> takeSpillable(bytes, little ? ceiling(bytes) : commons.part(3, 4)),
         little && othersCanFree);
   }
 
   /** As {@link #tryResize}, for rows that are only waiting. It never blocks. */
   public boolean tryResizeIfPlenty(long bytes) {
-    return bytes <= commons.spillBytes && take(bytes, commons.part(2, 5));
+    return bytes <= commons.spillBytes && takeSpillable(bytes, commons.part(2, 5));
   }
 
   public void shrinkTo(long bytes) {
@@ -74,15 +77,33 @@ public final class Reservation implements AutoCloseable {
 
   /**
    * Many that hold part of what they need would wait for each other. So only one query at a time
-   * may go past the middle of the pool with something big, and can finish. Unless that is huge, it
-   * leaves room for the little things that it and the others still need.
+   * may go past the middle of the pool with something big, and can finish. Unless that is huge or
+   * the pool has an overdraft, it leaves room for the little things that it and the others still
+   * need.
    */
   private boolean takeBig(long bytes) {
     if (take(bytes, commons.part(9, 16))) {
       return true;
     }
+    boolean mayFill = bytes > commons.part(1, 4) || commons.mayOverdraw();
     return commons.favours(this)
-        && (take(bytes, commons.part(13, 16)) || (bytes > commons.part(1, 4) && overdraw(bytes)));
+        && (take(bytes, commons.bigCeiling()) || (mayFill && overdraw(bytes)));
+  }
+
+  private boolean takeSpillable(long bytes, long ceiling) {
+    long before = held.get();
+    if (bytes > before && !spillable.tryResize(bytes)) {
+      return false;
+    }
+    boolean taken = take(bytes, ceiling);
+    if (!taken) {
+      spillable.tryResize(before, 0);
+    }
+    return taken;
+  }
+
+  private long littleBytes() {
+    return commons.part(1, 128);
   }
 
   private boolean takeLittle(long bytes) {
@@ -92,7 +113,7 @@ public final class Reservation implements AutoCloseable {
   private boolean overdraw(long bytes) {
     return take(bytes, commons.part(15, 16))
         || (commons.mayOverdraw()
-            && HeapGuard.hasFree(bytes)
+            && HeapRoom.hasFree(bytes)
             && take(bytes, commons.favouredCeiling()));
   }
 
@@ -133,6 +154,9 @@ public final class Reservation implements AutoCloseable {
     }
     long more = bytes - held.getAndSet(bytes);
     count(more);
+    if (more < 0) {
+      spillable.tryResize(bytes, 0);
+    }
     if (more < 0 && !isBig(bytes)) {
       commons.endFavour(this);
     }
@@ -153,6 +177,7 @@ public final class Reservation implements AutoCloseable {
   @Override
   public void close() {
     claim.close();
+    spillable.close();
     commons.endFavour(this);
     count(-held.getAndSet(0));
     owner.forget(this);

@@ -46,6 +46,7 @@ public final class SpillFile implements AutoCloseable {
 
   public byte[] read(Block block) {
     Effort.check();
+    Effort.copying(block.length);
     byte[] bytes = new byte[block.length];
     file.read(block.position, bytes, 0, bytes.length);
     if (Checksum.of(bytes, 0, bytes.length) != block.checksum) {

@@ -10,6 +10,7 @@ import winnow.base.row.Batch;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.Column;
 import winnow.base.row.DictColumn;
+import winnow.base.row.Effort;
 import winnow.base.row.Kind;
 import winnow.base.row.LongColumn;
 import winnow.base.row.Type;
@@ -94,6 +95,7 @@ public final class Dealer {
     for (int piece = 0; piece < pieces.size(); piece++) {
       putLengths(pieces.get(piece), parts.get(piece), offsets, filled, sizes);
     }
+    Effort.copying(Arrays.stream(sizes).asLongStream().sum());
     byte[][] data = new byte[counts.length][];
     Arrays.setAll(data, part -> new byte[sizes[part] + ByteRanges.SLACK_BYTES]);
     Arrays.fill(sizes, 0);

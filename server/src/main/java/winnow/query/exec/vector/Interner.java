@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.Column;
 import winnow.base.row.DictColumn;
+import winnow.base.row.Effort;
 
 /**
  * Numbers distinct byte values, and NULL, from 0. A dictionary's entries are looked up once each.
@@ -244,7 +245,9 @@ final class Interner {
   private int append(byte[] source, int from, int to) {
     int end = Math.addExact(offsets[size], to - from);
     if (end > data.length) {
-      data = Arrays.copyOf(data, Math.max(end, data.length + data.length / 2));
+      int room = Math.max(end, data.length + data.length / 2);
+      Effort.copying(room);
+      data = Arrays.copyOf(data, room);
     }
     if (size + 2 > offsets.length) {
       offsets = Arrays.copyOf(offsets, 2 * offsets.length);

@@ -9,6 +9,7 @@ import winnow.base.row.BytesColumn;
 import winnow.base.row.Column;
 import winnow.base.row.ColumnBuilder;
 import winnow.base.row.DictColumn;
+import winnow.base.row.Effort;
 import winnow.base.row.Kind;
 import winnow.base.row.LongColumn;
 import winnow.base.row.ObjectColumn;
@@ -131,6 +132,7 @@ public final class VectorAppender {
       rows += part.size();
       length = Math.addExact(length, part.offsets()[part.size()] - part.offsets()[0]);
     }
+    Effort.copying(length);
     byte[] data = new byte[length];
     int[] offsets = new int[rows + 1];
     int at = 0;
