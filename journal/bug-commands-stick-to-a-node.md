@@ -22,6 +22,5 @@ The commands also put a role's own `winnow.as_of` aside, by which `export` left 
 **Cost.** `export` keeps a second connection, and asks `sys.nodes` twice a second. It fails if the cluster has no majority for a minute,
 even if its own query could have ended. A query whose every node fails to spill is tried up to three times.
 
-**Still open.** With 15 MB for all of a node's queries, one part alone still ran out of memory in one of two runs (`a page of rows needs
-4 MB`). The cause was not traced. With so little, the tests of the full disk failed for memory whether or not the disk was spared, so
-they now give queries 48 MB, which the table still exceeds. `BackupCrewTest` shows that a task is done again alone.
+With 15 MB for all of a node's queries, one part alone still ran out of memory in one of two runs. That was
+[a bug of its own](bug-sort-starves-its-scan.md). `BackupCrewTest` shows that a task is done again alone.

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
+import winnow.KnownBug;
 import winnow.lab.cluster.Crew;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.cluster.Sql;
@@ -65,6 +66,22 @@ class FullHeapTest {
       assertThat(Commands.run(cluster, "backup", folder.resolve("backup")))
           .contains("6 rows added");
       assertThat(IntStream.range(0, 3)).allMatch(node -> cluster.process(node).isPresent());
+    }
+  }
+
+  @Test
+  void theLeastAndGreatestOfTheLargestValuesAreFoundByASmallNode(@TempDir Path folder)
+      throws Exception {
+    try (ProcessCluster cluster =
+            new ProcessCluster(folder, 1, ProcessCluster.freePort(1), Map.of());
+        Connection sql = cluster.up("256m", List.of()).connect(0)) {
+      Sql.execute(sql, "CREATE TABLE huge (id int PRIMARY KEY, t text)");
+      Sql.execute(sql, "INSERT INTO huge SELECT 1, repeat('a', 7900000)");
+      assertThat(Sql.number(sql, "SELECT count(*) FROM huge")).isEqualTo(1);
+      KnownBug.shows(
+          "out of memory",
+          () -> assertThat(Sql.rows(sql, "SELECT min(t), max(t) FROM huge")).hasSize(1));
+      assertThat(Sql.number(sql, "SELECT length(t) FROM huge")).isEqualTo(7_900_000);
     }
   }
 
