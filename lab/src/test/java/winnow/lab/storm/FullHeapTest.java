@@ -54,10 +54,7 @@ class FullHeapTest {
       byte[] noise = new byte[5_900_000];
       for (int id = 1; id <= 6; id++) {
         random.nextBytes(noise);
-        String row = id + "\t" + Base64.getEncoder().encodeToString(noise);
-        sql.unwrap(PGConnection.class)
-            .getCopyAPI()
-            .copyIn("COPY huge FROM STDIN", new StringReader(row));
+        copy(sql, id, Base64.getEncoder().encodeToString(noise));
       }
       assertThat(
               Sql.rows(sql, "SELECT * FROM huge ORDER BY id DESC").stream()
@@ -76,7 +73,7 @@ class FullHeapTest {
             new ProcessCluster(folder, 1, ProcessCluster.freePort(1), Map.of());
         Connection sql = cluster.up("256m", List.of()).connect(0)) {
       Sql.execute(sql, "CREATE TABLE huge (id int PRIMARY KEY, t text)");
-      Sql.execute(sql, "INSERT INTO huge SELECT 1, repeat('a', 7900000)");
+      copy(sql, 1, "a".repeat(7_900_000));
       assertThat(Sql.number(sql, "SELECT count(*) FROM huge")).isEqualTo(1);
       KnownBug.shows(
           "out of memory",
@@ -108,5 +105,11 @@ class FullHeapTest {
       assertThatThrownBy(() -> Sql.rows(sql, sort)).hasMessageContaining("heap is full");
       assertThat(Sql.number(sql, "SELECT 1")).isEqualTo(1);
     }
+  }
+
+  private static void copy(Connection sql, int id, String text) throws Exception {
+    sql.unwrap(PGConnection.class)
+        .getCopyAPI()
+        .copyIn("COPY huge FROM STDIN", new StringReader(id + "\t" + text));
   }
 }
