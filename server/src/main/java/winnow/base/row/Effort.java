@@ -93,5 +93,6 @@ public abstract class Effort {
 
   protected abstract void makeRoom(long bytes);
 
-  protected abstract void findHeap(long bytes);
+  /** May wait until the heap really has room for an array. */
+  protected void findHeap(long bytes) {}
 }
