@@ -8,7 +8,10 @@
 - **Fix.** `ValueRows` takes `CAST(x AS t)` as `x::t`. A query that fills a key with a time is planned with those outputs named, and
   `ExactKeys` follows them down the plan to their parameters and casts from text, which are then read exactly. A `timestamp` literal
   with an offset or nanoseconds keeps its text in the plan for this. `CREATE TABLE AS` does the same.
-- **Left as it was.** Values that reach no key, and keys that the query computes: by `date_trunc`, a cast with digits or to `date`,
-  `to_timestamp`, `array_agg` or other functions, and a time that the query itself turns into text.
-- **Test.** `InsertCastTest.aTimeIsReadExactlyOnItsWayThroughAQueryIntoAKey` and the two after it.
-- **Cost.** Such a query is planned twice, behind the cache. Statements that relied on the rounding now fail with `22000`.
+- **The first fix** followed only time keys, and only through a list of functions. `::timestamptz::text`, `md5` of that, `array_agg` and
+  `to_timestamp` still merged keys. The list is now of what rounds on purpose, and all else is followed, for keys of any type.
+  `ExactSeconds` checks the seconds given to `to_timestamp` and the `make_` functions, a numeric before it becomes a float.
+- **Left as it was.** Values that reach no key, and what a query asks for by name: `date_trunc`, `date_bin`, a cast with digits or to `date`, a coarse
+  field or picture, and arithmetic. An interval's text is rounded, and a local time that a function puts into a zone's skipped hour is moved, as in PostgreSQL.
+- **Test.** `InsertCastTest.aTimeIsReadExactlyOnItsWayThroughAQueryIntoAKey` and those after it, such as `aKeyThatIsComputedFromATimeKeepsItsDigits`.
+- **Cost.** A query that fills a key is planned twice, behind the cache. Statements that relied on the rounding now fail with `22000`.

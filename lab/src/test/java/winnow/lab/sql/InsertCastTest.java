@@ -19,7 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import winnow.KnownBug;
 import winnow.lab.cluster.ProcessCluster;
 
 /** What INSERT makes of a value whose type is not its column's. */
@@ -160,6 +159,11 @@ class InsertCastTest {
       quoteCharacter = '"',
       textBlock =
           """
+      text          | '2026-01-01 10:00:00.@'::timestamptz::text
+      text          | concat('at ', '2026-01-01 10:00:00.@'::timestamp)
+      text          | to_char('2026-01-01 10:00:00.@'::timestamptz, 'SS.US')
+      uuid          | md5('2026-01-01 10:00:00.@'::timestamptz::text)::uuid
+      numeric(20,6) | extract(epoch FROM '2026-01-01 10:00:00.@'::timestamptz)
       timestamptz   | to_timestamp(1767225600.@)
       timestamptz   | to_timestamp(1.@::float8)
       timestamp     | make_timestamp(2026, 1, 1, 10, 0, 0.@)
@@ -191,16 +195,6 @@ class InsertCastTest {
       execute(db, "INSERT INTO t SELECT " + key.replace("@", "'" + NANOSECONDS + "'::timestamptz"));
     }
     assertThat(rows(db, "TABLE t")).containsExactlyInAnyOrder("2026-01", "10", "2026-01-01");
-  }
-
-  @Test
-  void timesThatAQueryTurnsIntoTextStayDifferentKeys() throws SQLException {
-    execute(db, "DROP TABLE IF EXISTS t; CREATE TABLE t (k text PRIMARY KEY)");
-    for (String time : List.of(NANOSECONDS, NANOSECONDS.replace("101", "202"))) {
-      execute(db, "INSERT INTO t SELECT '" + time + "'::timestamptz::text");
-    }
-    List<String> excluded = rows(db, "SELECT k FROM excluded.t");
-    KnownBug.shows("10:00:00.123456", () -> assertThat(excluded).isEmpty());
   }
 
   @Test

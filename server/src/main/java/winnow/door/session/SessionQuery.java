@@ -57,10 +57,9 @@ public final class SessionQuery {
 
   /** Says which of its outputs fill key columns in the runs to come. */
   void fillKeys(IntPredicate isKey) {
-    // Only times lose a part when they are read. ColumnCast guards the rest.
     keys =
         IntStream.range(0, fields().size())
-            .filter(output -> fields().get(output).type().kind().isTime() && isKey.test(output))
+            .filter(isKey)
             .boxed()
             .collect(Collectors.toUnmodifiableSet());
   }
