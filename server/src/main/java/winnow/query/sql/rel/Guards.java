@@ -47,9 +47,17 @@ public final class Guards {
   }
 
   public static boolean mayFail(Rel rel) {
-    return canReadOuter(rel)
+    return (canReadOuter(rel) || rel instanceof Rel.Fence)
         && (rel.exprs().stream().anyMatch(Guards::mayFail)
             || rel.inputs().stream().anyMatch(Guards::mayFail));
+  }
+
+  /** Whether rows could be paired by it. */
+  static boolean mayBeKey(Expr term) {
+    Equality equality = Equality.of(term);
+    return equality != null
+        && !Exprs.reads(equality.left()).isEmpty()
+        && !Exprs.reads(equality.right()).isEmpty();
   }
 
   private static boolean isPartial(Expr expr) {
@@ -136,16 +144,19 @@ public final class Guards {
       Expr condition,
       List<Expr> guard) {
     List<Expr> steady = guard.stream().takeWhile(term -> !Typing.isVolatile(term)).toList();
-    if (!mayFail(right)
-        || Unnesting.isRowFunction(right)
-        || !(left.free().isEmpty() || Facts.isRepeatable(left))) {
+    Rel late =
+        steady.isEmpty()
+            ? right
+            : new LateFailures(variables, left.yielded()).apply(right, condition);
+    if (!mayFail(late) || Unnesting.isRowFunction(right)) {
       return Unnesting.join(variables, kind, left, right, condition);
     }
     Rel.Def<Expr> flag = variables.define(variables.copy(Expr.and(steady)));
     Guards guards = new Guards(left.yielded(), flag.variable(), !steady.isEmpty());
-    Rel flagged = guards.flagged(right, guards.selective && !guards.isCorrelated(right));
-    Rel flagging = flagged.equals(right) ? left : new Rel.Extend(left, List.of(flag));
-    return Unnesting.join(variables, kind, flagging, flagged, condition);
+    Rel flagged = guards.flagged(late, guards.selective && !guards.isCorrelated(late));
+    return flagged.equals(late)
+        ? Unnesting.join(variables, kind, left, right, condition)
+        : Unnesting.join(variables, kind, new Rel.Extend(left, List.of(flag)), flagged, condition);
   }
 
   /**
@@ -165,11 +176,25 @@ public final class Guards {
           Expr.map(
               condition.conjuncts(),
               term ->
-                  flagged(term, alone && (Equality.of(term) == null || first.inputs().isEmpty())));
+                  flagged(
+                      term,
+                      alone
+                          ? Equality.of(term) == null || first.inputs().isEmpty()
+                          : selective && !mayBeKey(term)));
       return new Rel.Filter(flagged(first, alone), Expr.and(terms));
+    }
+    if (rel instanceof Rel.Union(List<Rel.Branch> branches, List<Expr.Ref> columns)) {
+      return new Rel.Union(
+          branches.stream().map(branch -> flagged(branch, alone)).toList(), columns);
     }
     boolean all = single && (alone || isCorrelated(first));
     return rel.map(input -> flagged(input, alone && single), expr -> flagged(expr, all));
+  }
+
+  private Rel.Branch flagged(Rel.Branch branch, boolean alone) {
+    boolean all = alone || isCorrelated(branch.input());
+    return new Rel.Branch(
+        flagged(branch.input(), alone), Expr.map(branch.values(), value -> flagged(value, all)));
   }
 
   private Expr flagged(Expr expr, boolean all) {

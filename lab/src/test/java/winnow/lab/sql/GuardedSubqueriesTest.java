@@ -1,0 +1,86 @@
+package winnow.lab.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.lab.cluster.Sql.execute;
+import static winnow.lab.cluster.Sql.rows;
+import static winnow.lab.sql.Refusal.refused;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import winnow.KnownBug;
+import winnow.lab.cluster.ProcessCluster;
+
+/** A subquery's derived tables and views fail only on the rows that an outer row asks for. */
+class GuardedSubqueriesTest {
+  @TempDir static Path folder;
+  private static ProcessCluster node;
+  private static Connection db;
+
+  @BeforeAll
+  static void start() throws Exception {
+    node = ProcessCluster.start(folder, 1);
+    db = node.connect(0);
+    execute(
+        db,
+        """
+        CREATE TABLE texts (k int PRIMARY KEY, s text);
+        INSERT INTO texts VALUES (1, '5'), (2, 'no number');
+        CREATE VIEW numbers AS SELECT k, s::int AS n FROM texts WHERE k > 0;
+        CREATE VIEW paired AS SELECT k, n FROM numbers JOIN texts USING (k) ORDER BY k;
+        CREATE VIEW sums AS SELECT k, sum(s::int) AS n FROM texts GROUP BY k""");
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    db.close();
+    node.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(SELECT k, s::int AS n FROM texts)",
+        "(SELECT k, 5 AS n FROM texts WHERE s::int > 0)",
+        "(SELECT k, sum(s::int) AS n FROM texts GROUP BY k)",
+        "(SELECT k, sum(s::int) OVER (PARTITION BY k) AS n FROM texts)",
+        "(SELECT k, s::int AS n FROM texts UNION ALL SELECT -k, s::int FROM texts)",
+        "(SELECT k, n FROM texts JOIN (SELECT k, s::int AS n FROM texts) x USING (k))",
+        "numbers",
+        "paired"
+      })
+  void caseGuardsADerivedTableOrAView(String rows) throws SQLException {
+    assertThat(rows(db, askedFor(1, rows))).containsExactly("5", "");
+    refused("22P02", db, askedFor(2, rows));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sums",
+        "(SELECT k, n FROM texts LEFT JOIN (SELECT k, s::int AS n FROM texts) x USING (k))"
+      })
+  void caseGuardsAViewsAggregateAndTheFarSideOfAnOuterJoin(String rows) {
+    KnownBug.shows(
+        "invalid input syntax for type integer",
+        () -> assertThat(rows(db, askedFor(1, rows))).containsExactly("5", ""));
+  }
+
+  @Test
+  void manyGuardedSubqueriesDoNotDoubleThePlanEach() throws SQLException {
+    String one = "CASE WHEN k = 1 THEN (SELECT n FROM numbers d WHERE d.k = t.k) END";
+    assertThat(rows(db, "SELECT " + (one + " + ").repeat(19) + one + " FROM texts t ORDER BY k"))
+        .containsExactly("100", "");
+  }
+
+  private static String askedFor(int key, String rows) {
+    return "SELECT CASE WHEN k = %d THEN (SELECT n FROM %s d WHERE d.k = t.k) END FROM texts t ORDER BY k"
+        .formatted(key, rows);
+  }
+}
