@@ -6,11 +6,9 @@
 |---|---|---|---|
 | After most voters' clocks go back, `arrival_time` is the time of the jump | Stamps never fall | Mark those stamps as unknown | `ClocksGoBackTest` |
 | `winnow.as_of` can split a statement from before 0.4.0 | Its bounds were not recorded | None seen: a refusal would also hit real watermarks of that time | `UpgradedRowsTest` |
-| A cast in a derived table, inside a subquery that `CASE` guards, fails for a row that is not asked for | [It is computed for all rows](guarded-subqueries.md) | Errors as values | `SqlPromisesTest.caseGuardsADerivedTableInsideASubquery` |
-| A group of a regular expression takes its first alternative, not the longest | The JDK's engine | A POSIX matcher | `SqlPromisesTest.aGroupOfARegularExpressionCapturesAsMuchAsItCan` |
-| Some zones are off before 1970, as Oslo by an hour in the summer of 1960 | The JDK's data merges zones that agree since 1970 | Ship the full data | `SqlPromisesTest.osloHasItsSummerTimeOf1960` |
 
-Two more have entries of their own: [large transactions](bug-large-transaction-leaves-a-part.md) and [query strings that read their rows](bug-read-commits-its-query-string.md).
+More have entries of their own: [large transactions](bug-large-transaction-leaves-a-part.md), [query strings that read their rows](bug-read-commits-its-query-string.md),
+[guards in subqueries](bug-case-and-derived-tables.md) and [regular expressions](bug-regex-groups.md).
 
 ## Listed as bugs, but none
 
@@ -19,6 +17,7 @@ Two more have entries of their own: [large transactions](bug-large-transaction-l
 | `007` and `7` are one integer key, and one wall-clock time from two zones is one `timestamp` key | They are equal values. PostgreSQL 15 reports a duplicate key for both. |
 | In the extended protocol, CommandComplete comes before the commit | PostgreSQL 15 sent it too, and kept no row when the client left without Sync. |
 | A connection outlives a change of its password | It does in PostgreSQL 15. Revoking the right or dropping the role stops it. |
+| Some zones differ from Debian's PostgreSQL before 1970 | [PostgreSQL's own data merges them too.](bug-zones-before-1970.md) |
 | A CSV export keeps a leading `=` | So does PostgreSQL's COPY. Changing it would change the data. Workbooks hold it as text. |
 | A node's whole folder reveals a Kafka password | Nothing else is promised, and the folder has the rows too. PostgreSQL 15 keeps a subscription's password in clear. |
 | Float sums vary in their last digits, and `min` may show `1.0` or `1.00` | Without an order, PostgreSQL promises neither. |

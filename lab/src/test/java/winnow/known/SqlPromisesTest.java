@@ -73,37 +73,4 @@ class SqlPromisesTest {
                 .as("the rows of one transaction that show")
                 .isIn(0L, 60_000L));
   }
-
-  @Test
-  void caseGuardsADerivedTableInsideASubquery() throws SQLException {
-    execute(db, "CREATE TABLE texts (k int PRIMARY KEY, s text)");
-    execute(db, "INSERT INTO texts VALUES (1, '5'), (2, 'no number')");
-    String guarded =
-        """
-        SELECT CASE WHEN k = 1 THEN (SELECT n FROM (SELECT k, s::int AS n FROM texts) d WHERE d.k = t.k) END
-        FROM texts t ORDER BY k
-        """;
-
-    KnownBug.shows(
-        "invalid input syntax for type integer",
-        () -> assertThat(rows(db, guarded)).containsExactly("5", ""));
-  }
-
-  @Test
-  void aGroupOfARegularExpressionCapturesAsMuchAsItCan() {
-    showsOtherValue("SELECT regexp_replace('abc', '(a|ab)(bc|c)', '\\1-\\2')", "ab-c", "a-bc");
-  }
-
-  @Test
-  void osloHasItsSummerTimeOf1960() {
-    showsOtherValue(
-        "SELECT (timestamptz '1960-06-01 12:00+00' AT TIME ZONE 'Europe/Oslo')::text",
-        "1960-06-01 14:00:00",
-        "1960-06-01 13:00:00");
-  }
-
-  private void showsOtherValue(String sql, String right, String given) {
-    KnownBug.shows(
-        "but was: \"" + given + "\"", () -> assertThat(rows(db, sql).getFirst()).isEqualTo(right));
-  }
 }

@@ -304,5 +304,9 @@ with t as (select n as id, n % 4 as g from generate_series(1, 24) n) select id, 
 with t as (select n as id, n % 4 as g from generate_series(1, 24) n) select count(distinct (select max((select gen_random_uuid()::text where i.id > 0)) from t i where i.g = o.g)) from t o
 with t as (select n as id, n % 4 as g from generate_series(1, 24) n) select id, (select sum((select sum(c) from (select id from t i where i.g = o.g and i.id > m.id order by id limit 2) z, lateral (select count(*) as c from t j where j.id < z.id + m.g - o.g) y) + m.id) from (select * from t m where m.id < o.id order by id desc limit 3) m) from t o
 
+-- Each piece of a regular expression takes the longest text that it can, or if lazy the shortest.
+select regexp_replace('abc', '(a|ab)(bc|c)', '\1-\2'), substring('abcd' from '(a|ab)(?:c|bcd)d?'), regexp_match('ABC', '(?i)(a|ab)(bc|c)')::text, regexp_match('😀😀x', '(😀|😀😀)(😀x|x)')::text
+select r, regexp_match(t, r)::text, regexp_replace(t, r, '<\&|\1|\2>', 'g') from (values ('bbbba', '(b+)+?b'), ('abbabb', 'a(b{1,1}?)*'), ('aa', '.(?:a??|cb*^)'), ('abab', '((a)|(b))*'), ('aaa', '(a*)+'), ('xaay', '(a*)*y'), ('weeknights', '(wee|week)(knights|nights)'), ('ab', '(?=(a))(ab|a)'), ('aaaab', '(a+)\1{2,}'), ('abcabc', '(a|ab|abc)c?\1'), ('a]|b', '([]|a]|a])([|]b|.*)')) v (t, r)
+
 -- A date beyond all timestamps can be compared with them.
 select t::text, t < date '5000000-01-01', t = date '5000000-01-01', date '5000000-01-01' <= t::timestamptz from (values (timestamp '2026-01-01'), ('infinity'), ('-infinity')) v (t)

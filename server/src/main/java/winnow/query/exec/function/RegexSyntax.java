@@ -27,25 +27,6 @@ final class RegexSyntax {
 
   private RegexSyntax() {}
 
-  /**
-   * 1 if the whole match is the longest, -1 if it is the shortest, and 0 if Java's first will do.
-   * An alternative at the top decides, or else the first quantifier.
-   */
-  static int preference(String regex) {
-    String bare =
-        regex
-            .replaceAll("(?s)\\\\.|\\[\\^?]?(\\[:\\w+:]|\\\\.|[^]])*]|\\{\\d+}\\??", "x")
-            .replace("(?", "(");
-    String top = bare;
-    for (String outer = ""; !outer.equals(top); top = top.replaceAll("\\([^()]*\\)", "x")) {
-      outer = top;
-    }
-    if (!top.contains("|") && bare.matches("(?s)[^*+?}|]*[*+?}]\\?.*")) {
-      return -1;
-    }
-    return bare.matches("(?s).*(\\||\\)[*+?{]|[*+?}]\\?).*") ? 1 : 0;
-  }
-
   static String translate(String regex) {
     StringBuilder out = new StringBuilder();
     for (int at = 0; at < regex.length(); at++) {
@@ -122,7 +103,7 @@ final class RegexSyntax {
   }
 
   /** Translates a bracket expression, and returns where it ends. */
-  private static int bracket(String regex, int start, StringBuilder out) {
+  static int bracket(String regex, int start, StringBuilder out) {
     int first = regex.startsWith("[^", start) ? start + 2 : start + 1;
     out.append(regex, start, first);
     for (int at = first; at < regex.length(); at++) {

@@ -1,32 +1,39 @@
 package winnow.query.exec.function;
 
 import com.google.common.collect.AbstractIterator;
-import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Iterables;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Effort;
 
 /**
  * The functions of regular expressions. Among alternatives PostgreSQL takes the longest match and
- * Java the first, so the functions that return matched text look for the longest.
+ * Java the first, so the functions that return matched text look for the longest, and leave its
+ * groups to {@link Captures}.
  */
 final class Regexes {
   /** Compiling cannot be stopped, and may take the square of the length. */
   private static final int MAX_LENGTH = 32 << 10;
 
   private static final int READS_PER_CHECK = 4096;
+  private static final Pattern GROUP_NUMBER = Pattern.compile("\\\\[1-9]");
   private String source = "";
   private String flags = "";
-  private int preference;
   private Pattern pattern = Pattern.compile("");
+  private @Nullable RegexParts parts;
+  private final Map<String, Pattern> pieces = new HashMap<>();
 
   static void define(Library library) {
     for (String kind : List.of("text", "char")) {
@@ -122,13 +129,44 @@ final class Regexes {
         throw RegexSyntax.invalid(malformed.getDescription());
       }
       source = regex;
-      preference = RegexSyntax.preference(regex);
       flags = options;
+      parts = null;
+      pieces.clear();
     }
+    return matcher(pattern, text);
+  }
+
+  private static Matcher matcher(Pattern pattern, String text) {
     return pattern
         .matcher(new Cancelable(text))
         .useTransparentBounds(true)
         .useAnchoringBounds(false);
+  }
+
+  private RegexParts parts() {
+    if (parts == null) {
+      parts = new RegexParts(source);
+    }
+    return parts;
+  }
+
+  /** The whole of a match and then its groups. Where there is no choice, Java's are right. */
+  private List<@Nullable String> captured(MatchResult match, String text) {
+    if (match.groupCount() == 0 || parts().isStraight()) {
+      return IntStream.rangeClosed(0, match.groupCount()).mapToObj(match::group).toList();
+    }
+    int options =
+        pattern.flags()
+            | (source.startsWith(RegexParts.IGNORE_CASE) ? Pattern.CASE_INSENSITIVE : 0);
+    Function<String, Pattern> compile =
+        piece -> Pattern.compile(RegexSyntax.translate(piece), options);
+    return Arrays.asList(
+        new Captures(
+                parts(),
+                text,
+                (options & Pattern.CASE_INSENSITIVE) != 0,
+                piece -> matcher(pieces.computeIfAbsent(piece, compile), text))
+            .of(match.start(), match.end()));
   }
 
   /** Finds the next match, with the preferred length among those that start first. */
@@ -137,9 +175,10 @@ final class Regexes {
     if (!matcher.find(from)) {
       return false;
     }
-    if (preference == 0) {
+    if (parts().isStraight()) {
       return true;
     }
+    int preference = parts().whole().traits().preference() < 0 ? -1 : 1;
     int start = matcher.start();
     int end = preference > 0 ? length : start;
     while (!matcher.region(start, end).matches()) {
@@ -151,9 +190,15 @@ final class Regexes {
 
   private @Nullable String part(String text, String regex, int group) {
     Matcher matcher = matcher(text, regex, "");
-    return findBest(matcher, 0, text.length())
-        ? matcher.group(Math.min(group, matcher.groupCount()))
-        : null;
+    if (!findBest(matcher, 0, text.length())) {
+      return null;
+    }
+    return group == 0 ? matcher.group() : groupsOrWhole(matcher, text).getFirst();
+  }
+
+  private List<@Nullable String> groupsOrWhole(MatchResult match, String text) {
+    List<@Nullable String> all = captured(match, text);
+    return all.size() == 1 ? all : all.subList(1, all.size());
   }
 
   /**
@@ -192,22 +237,19 @@ final class Regexes {
       throw FunctionErrors.invalid("regexp_match() does not support the \"global\" option");
     }
     Iterator<MatchResult> found = matches(text, regex, options).iterator();
-    if (found.hasNext()) {
-      MatchResult match = found.next();
-      return ArrayFunctions.textOf(
-          Iterables.transform(
-              ContiguousSet.closed(Math.min(1, match.groupCount()), match.groupCount()),
-              match::group));
-    }
-    return null;
+    return found.hasNext() ? ArrayFunctions.textOf(groupsOrWhole(found.next(), text)) : null;
   }
 
   private String replace(String text, String regex, String with, String options) {
     StringBuilder out = new StringBuilder();
+    boolean readsGroups = GROUP_NUMBER.matcher(with).find();
     int done = 0;
     for (MatchResult match : matches(text, regex, options)) {
       Row.checkTextLength((long) out.length() + match.start() - done + with.length());
-      expand(with, match, out.append(text, done, match.start()));
+      expand(
+          with,
+          readsGroups ? captured(match, text) : List.of(match.group()),
+          out.append(text, done, match.start()));
       done = match.end();
     }
     return out.append(text, done, text.length()).toString();
@@ -229,13 +271,12 @@ final class Regexes {
         });
   }
 
-  private static void expand(String with, MatchResult matcher, StringBuilder out) {
+  private static void expand(String with, List<@Nullable String> groups, StringBuilder out) {
     for (int at = 0; at < with.length(); at++) {
       char next = at + 1 < with.length() && with.charAt(at) == '\\' ? with.charAt(at + 1) : ' ';
       if (next == '&' || (next >= '1' && next <= '9')) {
         int group = next == '&' ? 0 : next - '0';
-        String part =
-            group <= matcher.groupCount() ? Objects.toString(matcher.group(group), "") : "";
+        String part = group < groups.size() ? Objects.toString(groups.get(group), "") : "";
         Row.checkTextLength((long) out.length() + part.length());
         out.append(part);
         at++;

@@ -1,0 +1,141 @@
+package winnow.query.exec.function;
+
+import static winnow.query.exec.function.RegexPart.UNBOUNDED;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.regex.Matcher;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Effort;
+
+/**
+ * What the groups of a match capture. Java gives each the first text that lets the rest match.
+ * PostgreSQL gives each piece, from left to right, the longest that does, or the shortest if the
+ * piece is lazy. So Java is only asked whether a piece matches a given stretch of the text.
+ */
+final class Captures {
+  private final RegexParts regex;
+  private final String text;
+  private final boolean ignoreCase;
+  private final Function<String, Matcher> compile;
+  private final Map<String, Matcher> matchers = new HashMap<>();
+  private @Nullable String[] groups = {};
+
+  /** {@code compile} gives the matcher of a piece over the text. */
+  Captures(RegexParts regex, String text, boolean ignoreCase, Function<String, Matcher> compile) {
+    this.regex = regex;
+    this.text = text;
+    this.ignoreCase = ignoreCase;
+    this.compile = compile;
+  }
+
+  /** The whole match, and then each group. */
+  @Nullable String[] of(int start, int end) {
+    groups = new String[regex.groups() + 1];
+    if (!capture(regex.whole(), start, end)) {
+      throw FunctionErrors.unsupported("this use of a back reference in a regular expression");
+    }
+    groups[0] = text.substring(start, end);
+    return groups;
+  }
+
+  /** The piece's source matches here, so only a back reference can make it fail. */
+  private boolean capture(RegexPart part, int from, int to) {
+    @Nullable String[] before = saved();
+    boolean done =
+        switch (part.shape()) {
+          case RegexPart.Plain() -> true;
+          case RegexPart.Group(int number, RegexPart content) -> {
+            groups[number] = text.substring(from, to);
+            yield capture(content, from, to);
+          }
+          case RegexPart.BackReference(int number) -> {
+            String known = number < groups.length ? groups[number] : null;
+            yield known != null
+                && known.length() == to - from
+                && text.regionMatches(ignoreCase, from, known, 0, to - from);
+          }
+          case RegexPart.Sequence(RegexPart first, RegexPart rest) ->
+              cut(first, from, to, at -> captureBoth(first, rest, from, at, to)) >= 0;
+          case RegexPart.Choice(var branches) ->
+              branches.stream()
+                  .anyMatch(
+                      branch -> matches(branch.source(), from, to) && capture(branch, from, to));
+          case RegexPart.Repeat repeat -> repeat(repeat, from, to);
+        };
+    groups = done ? groups : before;
+    return done;
+  }
+
+  private boolean captureBoth(RegexPart first, RegexPart rest, int from, int at, int to) {
+    if (!matches(first.source(), from, at) || !matches(rest.source(), at, to)) {
+      return false;
+    }
+    @Nullable String[] before = saved();
+    boolean done = capture(first, from, at) && capture(rest, at, to);
+    groups = done ? groups : before;
+    return done;
+  }
+
+  private @Nullable String[] saved() {
+    return regex.whole().traits().refersBack() ? groups.clone() : groups;
+  }
+
+  /** Only the last round's groups are kept. A round is empty only if it has to be. */
+  private boolean repeat(RegexPart.Repeat repeat, int from, int to) {
+    RegexPart each = repeat.each();
+    if (from == to) {
+      boolean none = repeat.least() == 0;
+      return (none && each.traits().preference() < 0)
+          || (matches(each.source(), from, to) && capture(each, from, to))
+          || none;
+    }
+    @Nullable String[] before = groups;
+    int round = 0;
+    for (int at = from; at < to; ) {
+      round++;
+      int start = at;
+      String rest =
+          each.repeated(
+              Math.max(0, repeat.least() - round),
+              repeat.most() == UNBOUNDED ? UNBOUNDED : repeat.most() - round);
+      at =
+          cut(
+              each,
+              start,
+              to,
+              end -> {
+                if (end == start
+                    || !matches(each.source(), start, end)
+                    || !matches(rest, end, to)) {
+                  return false;
+                }
+                groups = before.clone();
+                return capture(each, start, end);
+              });
+      if (at < 0) {
+        return false;
+      }
+    }
+    return round >= repeat.least() || (matches(each.source(), to, to) && capture(each, to, to));
+  }
+
+  /** The end for a piece that fits, and that it prefers; -1 if there is none. */
+  private int cut(RegexPart part, int from, int to, IntPredicate fits) {
+    for (int step = 0; step <= to - from; step++) {
+      int at = part.traits().preference() < 0 ? from + step : to - step;
+      boolean splitsPair = at < text.length() && Character.isLowSurrogate(text.charAt(at));
+      if (!splitsPair && fits.test(at)) {
+        return at;
+      }
+    }
+    return -1;
+  }
+
+  private boolean matches(String source, int from, int to) {
+    Effort.tick();
+    return matchers.computeIfAbsent(source, compile).region(from, to).matches();
+  }
+}

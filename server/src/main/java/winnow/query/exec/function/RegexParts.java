@@ -1,0 +1,187 @@
+package winnow.query.exec.function;
+
+import static java.util.stream.Collectors.joining;
+import static winnow.query.exec.function.RegexPart.UNBOUNDED;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import winnow.query.exec.function.RegexPart.Traits;
+
+/** Divides a well-formed regular expression into the pieces that PostgreSQL matches one by one. */
+final class RegexParts {
+  /** Each piece is compiled apart, and together they may have the square of the whole's length. */
+  private static final int MAX_CHARACTERS = 512 << 10;
+
+  static final String IGNORE_CASE = "(?i)";
+
+  private static final Pattern OPENING = Pattern.compile("\\((\\?(:|<?[=!]))?");
+  private static final Pattern BACK_REFERENCE = Pattern.compile("\\\\([1-9])");
+  private static final Pattern ONE_CHARACTER =
+      Pattern.compile("(?s)\\\\(x\\p{XDigit}+|u\\p{XDigit}{4}|0[0-7]{0,2}|.)|.");
+  private static final Pattern QUANTIFIER =
+      Pattern.compile("(?:([*+?])|\\{(\\d+)(,(\\d*))?})(\\?)?");
+
+  private final String regex;
+  private int at;
+  private int groups;
+  private int lookingAround;
+  private long characters;
+  private boolean straight = true;
+  private final RegexPart whole;
+
+  RegexParts(String regex) {
+    this.regex = regex;
+    this.whole = choice();
+  }
+
+  RegexPart whole() {
+    return whole;
+  }
+
+  /**
+   * Whether it is a row of characters, each perhaps repeated greedily. The first match that Java
+   * finds is then the longest, in each of its groups too.
+   */
+  boolean isStraight() {
+    return straight;
+  }
+
+  int groups() {
+    return groups;
+  }
+
+  private RegexPart choice() {
+    List<RegexPart> branches = new ArrayList<>(List.of(branch()));
+    while (regex.startsWith("|", at)) {
+      at++;
+      branches.add(branch());
+    }
+    if (branches.size() == 1) {
+      return branches.getFirst();
+    }
+    straight = false;
+    Traits traits =
+        branches.stream().map(RegexPart::traits).reduce(Traits.preferring(1), Traits::and);
+    String source = branches.stream().map(RegexPart::source).collect(joining("|", "(?:", ")"));
+    return counted(new RegexPart(source, traits, new RegexPart.Choice(branches)));
+  }
+
+  /** A run of atoms that capture nothing and agree in their preference is one piece. */
+  private RegexPart branch() {
+    StringBuilder run = new StringBuilder();
+    Traits traits = Traits.NONE;
+    while (at < regex.length() && "|)".indexOf(regex.charAt(at)) < 0) {
+      RegexPart atom = quantified(atom());
+      if (!traits.and(atom.traits()).isPlain()) {
+        count(regex.length() - at);
+        return RegexPart.plain(run.toString(), traits).then(atom.then(branch()));
+      }
+      run.append(atom.source());
+      traits = traits.and(atom.traits());
+    }
+    return RegexPart.plain(run.toString(), traits);
+  }
+
+  private RegexPart atom() {
+    int start = at;
+    if (regex.startsWith(IGNORE_CASE, at)) {
+      at += IGNORE_CASE.length();
+      return RegexPart.plain("", Traits.NONE);
+    }
+    Matcher token = next(OPENING);
+    if (token.lookingAt()) {
+      at = token.end();
+      return parenthesized(token.group());
+    }
+    if (token.usePattern(BACK_REFERENCE).lookingAt()) {
+      at = token.end();
+      straight = false;
+      return new RegexPart(
+          "(?:.*)",
+          new Traits(0, false, false, true),
+          new RegexPart.BackReference(Integer.parseInt(token.group(1))));
+    }
+    if (regex.charAt(at) == '[') {
+      at = RegexSyntax.bracket(regex, at, new StringBuilder()) + 1;
+    } else if (token.usePattern(ONE_CHARACTER).lookingAt()) {
+      at = token.end();
+    }
+    // Without its parentheses, a code such as \x4 could run on into the next atom.
+    String source = regex.substring(start, at);
+    return RegexPart.plain(
+        source.startsWith("\\x") || source.equals("{") ? "(?:" + source + ")" : source,
+        Traits.NONE);
+  }
+
+  /** Parentheses inside a look ahead or behind capture nothing. */
+  private RegexPart parenthesized(String opening) {
+    boolean looks = opening.endsWith("=") || opening.endsWith("!");
+    int number = opening.equals("(") && lookingAround == 0 ? ++groups : 0;
+    straight &= !looks;
+    lookingAround += looks ? 1 : 0;
+    RegexPart content = choice();
+    lookingAround -= looks ? 1 : 0;
+    at++;
+    if (looks) {
+      return RegexPart.plain(opening + content.source() + ")", Traits.NONE);
+    }
+    String source = "(?:" + content.source() + ")";
+    return counted(
+        number == 0
+            ? new RegexPart(source, content.traits(), content.shape())
+            : new RegexPart(
+                source,
+                content.traits().and(new Traits(0, false, true, false)),
+                new RegexPart.Group(number, content)));
+  }
+
+  private RegexPart quantified(RegexPart atom) {
+    Matcher quantifier = next(QUANTIFIER);
+    if (!quantifier.lookingAt()) {
+      return atom;
+    }
+    at = quantifier.end();
+    straight &= quantifier.group(5) == null && regex.charAt(quantifier.start() - 1) != ')';
+    String sign = quantifier.group(1);
+    boolean fixed = sign == null && quantifier.group(3) == null;
+    int least = sign == null ? Integer.parseInt(quantifier.group(2)) : sign.equals("+") ? 1 : 0;
+    String bound = sign == null ? quantifier.group(fixed ? 2 : 4) : sign.equals("?") ? "1" : "";
+    int most = bound.isEmpty() ? UNBOUNDED : Integer.parseInt(bound);
+    if (most == 0) {
+      return RegexPart.plain("", Traits.NONE);
+    }
+    Traits own = atom.traits();
+    Traits traits = Traits.preferring(fixed ? 0 : quantifier.group(5) == null ? 1 : -1).and(own);
+    String source = atom.source() + quantifier.group();
+    if (!own.captures() && !own.refersBack()) {
+      return RegexPart.plain(source, traits);
+    }
+    if (least == 0 || own.refersBack()) {
+      return counted(new RegexPart(source, traits, new RegexPart.Repeat(atom, least, most)));
+    }
+    // Only the last round captures.
+    RegexPart before =
+        RegexPart.plain(
+            atom.repeated(least - 1, most == UNBOUNDED ? most : most - 1),
+            Traits.preferring(traits.preference()));
+    return counted(new RegexPart(source, traits, new RegexPart.Sequence(before, atom)));
+  }
+
+  private Matcher next(Pattern token) {
+    return token.matcher(regex).region(at, regex.length());
+  }
+
+  private RegexPart counted(RegexPart part) {
+    count(part.traits().isPlain() ? 0 : part.source().length());
+    return part;
+  }
+
+  private void count(int more) {
+    characters += more;
+    if (characters > MAX_CHARACTERS) {
+      throw RegexSyntax.invalid("regular expression is too complex");
+    }
+  }
+}
