@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.roaringbitmap.RoaringBitmap;
+import winnow.KnownBug;
 import winnow.base.host.Loop;
 import winnow.base.host.Settings;
 import winnow.base.row.Batch;
@@ -28,8 +29,7 @@ import winnow.sim.World;
 
 /** One node whose key shard is as slow as one that reads every key from a cold disk. */
 class BacklogTest {
-  private static final int COLD_KEYS_PER_MILLI = 16;
-
+  private int keysPerMilli = 16;
   private Ingest ingest;
   private long nextRound;
   private long busyUntilMillis;
@@ -41,19 +41,45 @@ class BacklogTest {
     Table table = createTable(world, ledger);
     List<CompletableFuture<Long>> delays = new ArrayList<>();
     for (int feed = 0; feed < 15; feed++) {
-      delays.add(
-          ingest
-              .write(feed, table, Batch.of(LongColumn.of(new long[10_000])))
-              .thenCompose(
-                  seq -> {
-                    long acknowledged = world.nowMillis();
-                    return ledger
-                        .await(state -> state.watermark() >= seq, 60_000)
-                        .thenApply(_ -> world.nowMillis() - acknowledged);
-                  }));
+      delays.add(millisToReadable(world, table, feed, 10_000));
     }
     world.runFor(20_000);
     assertThat(delays.stream().map(CompletableFuture::resultNow)).allMatch(millis -> millis < 5000);
+  }
+
+  @Test
+  void aStatementThatTakesMinutesToJudgeIsNotAcknowledgedEarly() {
+    assertThat(millisToReadable(1_900_000)).isLessThan(5000);
+  }
+
+  @Test
+  void shardsThatAreSlowerThanAColdDiskDelayOnlyTheAcknowledgement() {
+    keysPerMilli = 2;
+    long millis = millisToReadable(30_000);
+    KnownBug.shows(
+        "from acknowledged to readable",
+        () -> assertThat(millis).as("from acknowledged to readable").isLessThan(5000));
+  }
+
+  private long millisToReadable(int rows) {
+    World world = new World(1, new Settings(Map.of()), this::start);
+    Table table = createTable(world, world.addNodes(1).getFirst().ledger());
+    CompletableFuture<Long> delay = millisToReadable(world, table, 0, rows);
+    world.runUntil(delay::isDone, 300_000);
+    return delay.resultNow();
+  }
+
+  private CompletableFuture<Long> millisToReadable(World world, Table table, int feed, int rows) {
+    Ledger ledger = world.nodes().getFirst().ledger();
+    return ingest
+        .write(feed, table, Batch.of(LongColumn.of(new long[rows])))
+        .thenCompose(
+            seq -> {
+              long acknowledged = world.nowMillis();
+              return ledger
+                  .await(state -> state.watermark() >= seq, 120_000)
+                  .thenApply(_ -> world.nowMillis() - acknowledged);
+            });
   }
 
   @Test
@@ -99,7 +125,7 @@ class BacklogTest {
     for (Round round : state.order().uncovered()) {
       if (round.number() == nextRound) {
         nextRound++;
-        busyUntilMillis = Math.max(now, busyUntilMillis) + round.rows() / COLD_KEYS_PER_MILLI;
+        busyUntilMillis = Math.max(now, busyUntilMillis) + round.rows() / keysPerMilli;
         Report verdict =
             new Report.Verdict(
                 1, round.number(), 0, KeyMap.HASH_SPACE, round.rows(), new RoaringBitmap());

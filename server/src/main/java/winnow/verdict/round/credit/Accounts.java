@@ -26,7 +26,10 @@ public final class Accounts {
   private static final int ROWS_PER_LOSER = 4;
 
   private static final long LEAST_PATIENCE_MILLIS = 10_000;
-  private static final long MOST_PATIENCE_MILLIS = 60_000;
+
+  /** After this long a feed's next statements go on, whatever it owes. */
+  private static final long MOST_OWING_MILLIS = 60_000;
+
   private static final long FORGET_MILLIS = 600_000;
   private static final int MOST_IDLE_ACCOUNTS = 10_000;
   private static final long SWEEP_MILLIS = 1_000;
@@ -152,7 +155,8 @@ public final class Accounts {
     long now = host.nowMillis();
     follow(ledger.state());
     while (!unjudged.isEmpty()
-        && now - unjudged.element().atMillis > patienceMillis(unjudged.element().endSeq)) {
+        && now - unjudged.element().atMillis
+            > Math.min(MOST_OWING_MILLIS, patienceMillis(unjudged.element().endSeq))) {
       Numbered overdue = unjudged.remove();
       forgive(overdue.account, overdue.rows);
     }
@@ -164,7 +168,7 @@ public final class Accounts {
   private long patienceMillis(long watermark) {
     long rows = watermark - ledger.state().watermark();
     long coldMillis = Terms.COLD_MILLIS * rows / terms().coldRows();
-    return Math.clamp(coldMillis, LEAST_PATIENCE_MILLIS, MOST_PATIENCE_MILLIS);
+    return Math.max(coldMillis, LEAST_PATIENCE_MILLIS);
   }
 
   private Terms terms() {
