@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import winnow.KnownBug;
 import winnow.base.row.Batch;
 import winnow.base.row.LongColumn;
 import winnow.cluster.ledger.Seats;
@@ -92,6 +93,12 @@ class LargeClusterTest {
     run.world.wires().setMischief(0.02);
     run.world.runFor(30_000);
     assertThat(run.standstillMillis).isLessThan(12_000);
+    KnownBug.shows(
+        "the standstill after lost keys",
+        () ->
+            assertThat(run.standstillMillis)
+                .as("the standstill after lost keys")
+                .isLessThan(5_000));
     run.world.wires().setMischief(0);
     run.world.runFor(10_000);
     run.standstillMillis = 0;
