@@ -16,8 +16,8 @@ import winnow.lab.larchmere.Shape;
     description = {
       "Offers many cold nodes far more than they can take, with readers, and then finds the best"
           + " rate that they hold.",
-      "Exits with 1 after an election, a node marked down, a watermark still for 5 s, or under 80%%"
-          + " of that best rate."
+      "Exits with 1 after an election, a node marked down, a watermark still for 5 s, an"
+          + " acknowledged row unreadable for 5 s, or under 80%% of that best rate."
     })
 final class Overload implements Callable<Integer> {
   private static final double LEAST_SHARE = 0.8;
@@ -73,6 +73,10 @@ final class Overload implements Callable<Integer> {
     gate(
         counts.standstillMillis() < Waits.PROMISE_MILLIS,
         "the watermark was still for at most " + counts.standstillMillis() + " ms");
+    double readableMillis = overload.whole().acknowledgedToReadable.millisAt(100);
+    gate(
+        readableMillis < Waits.PROMISE_MILLIS,
+        "an acknowledged row was readable after at most %.0f ms".formatted(readableMillis));
     gate(
         traffic.rate >= LEAST_FACTOR * Math.max(best, overload.rowsPerSecond()),
         "%,d rows/s were offered, which must be ten times what the nodes took"

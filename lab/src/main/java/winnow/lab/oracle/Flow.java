@@ -6,7 +6,9 @@ import java.sql.SQLException;
 import java.time.LocalDateTime;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import winnow.lab.cluster.Sql;
 
@@ -53,6 +55,7 @@ final class Flow {
   private final long seed;
   private final long firstSeq;
   private final Set<Long> keys = new HashSet<>();
+  private final NavigableSet<Long> watermarks = new TreeSet<>();
   private boolean widened;
   private int rows;
 
@@ -66,6 +69,12 @@ final class Flow {
     Sql.execute(winnow, "CREATE TABLE flow (" + FIRST_COLUMNS + ", PRIMARY KEY (id))");
     Sql.execute(postgres, REFERENCE);
     firstSeq = Sql.number(winnow, "SELECT watermark()");
+    watermarks.add(firstSeq);
+  }
+
+  /** What {@code winnow.as_of} must stand for, since each statement was awaited alone. */
+  long watermarkAt(long seq) {
+    return watermarks.headSet(seq, true).last();
   }
 
   long firstSeq() {
@@ -91,6 +100,9 @@ final class Flow {
         numbered.append(line).append(widened ? "\n" : ",,\n");
       }
       Sql.copy(winnow, "flow", sent.toString());
+      watermarks.add(firstSeq + rows);
+      // A connection's read waits for its own rows, so the next statement is in a later round.
+      Sql.number(winnow, "SELECT watermark()");
       Sql.copy(postgres, "sent", numbered.toString());
     }
     Sql.execute(postgres, "ANALYZE sent");

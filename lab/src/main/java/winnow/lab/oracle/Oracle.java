@@ -113,9 +113,9 @@ final class Oracle {
       compareWritten(queries);
     }
     for (String sql : queries) {
-      // A number inside a statement stands for a lower one.
-      Sql.execute(winnow, "SET winnow.as_of = " + source.anySeq());
-      setBoth("winnow.as_of = " + Sql.number(winnow, "SELECT watermark()"));
+      long seq = source.anySeq();
+      Sql.execute(winnow, "SET winnow.as_of = " + seq);
+      Sql.execute(postgres, "SET winnow.as_of = " + flow.watermarkAt(seq));
       compareWritten(List.of(sql));
     }
     setBoth("winnow.as_of = ''");

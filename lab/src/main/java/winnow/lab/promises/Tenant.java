@@ -43,6 +43,7 @@ final class Tenant {
   private final Map<Integer, Integer> winners = new TreeMap<>();
 
   private boolean exists;
+  private boolean nameIsUsed;
   private boolean mayWrite = true;
   private String newestColumn = "";
   private int writes;
@@ -111,7 +112,8 @@ final class Tenant {
     Set<String> before = outcomes();
     String change = nextChange();
     // A table that takes a used name may spend a number, so that no watermark means both tables.
-    history.otherRowsInDoubt.addAndGet(change.contains("CREATE") ? 1 : 0);
+    history.otherRowsInDoubt.addAndGet(nameIsUsed && change.contains("CREATE") ? 1 : 0);
+    nameIsUsed |= change.contains("CREATE");
     boolean drops = change.startsWith("DROP");
     List<String> allowed = new ArrayList<>(before);
     allowed.addAll(outcomes());

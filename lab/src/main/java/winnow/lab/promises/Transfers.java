@@ -138,8 +138,6 @@ final class Transfers {
       statements.addAll(List.of(create(extra), insert(extra, id, TABLE_ROWS)));
     }
     statements.add(random.nextBoolean() ? 0 : statements.size(), insert(log, id, 1));
-    // It may spend a number, so that no watermark means both the old table and the new.
-    history.otherRowsInDoubt.incrementAndGet();
     commit(link, "replacement " + id, statements, 1 + (withExtra ? 2 : 1) * TABLE_ROWS, random);
     Pause.millis(random.nextInt(400));
   }

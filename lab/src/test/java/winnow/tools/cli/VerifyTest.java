@@ -66,6 +66,22 @@ class VerifyTest {
   }
 
   @Test
+  void anAuditThatSpillsCountsEveryKeyOnce(@TempDir Path data) throws Exception {
+    try (ProcessCluster small = ProcessCluster.start(data, 1, "exec.spillBytes=50000");
+        Connection own = small.connect(0)) {
+      execute(own, "CREATE TABLE t (k text PRIMARY KEY)");
+      execute(own, "INSERT INTO t SELECT md5((g % 40000)::text) FROM generate_series(1, 60000) g");
+      number(own, "SELECT watermark()");
+
+      assertThat(verify(small))
+          .endsWith("60,000 rows, 40,000 winners, 20,000 excluded: all verdicts agree\n");
+      assertThat(
+              number(own, "SELECT value FROM sys.meters WHERE name = 'winnow.exec.spilled.bytes'"))
+          .isPositive();
+    }
+  }
+
+  @Test
   void aDuplicateALostRowAndTheWrongWinnerAreEachFound() throws SQLException {
     String raw =
         """
@@ -109,7 +125,11 @@ class VerifyTest {
   }
 
   private static String verify(String... options) {
-    List<String> words = new ArrayList<>(List.of("verify", "--url=" + cluster.endpoints().url()));
+    return verify(cluster, options);
+  }
+
+  private static String verify(ProcessCluster target, String... options) {
+    List<String> words = new ArrayList<>(List.of("verify", "--url=" + target.endpoints().url()));
     words.addAll(List.of(options));
     StringWriter said = new StringWriter();
     PrintWriter out = new PrintWriter(said, true);

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.base.host.Settings;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.raft.Clusters;
@@ -22,6 +24,18 @@ class CreditTest {
   @Test
   void itStaysNarrowWhileTheShardsAreSlow() {
     assertThat(rowsAfterTenSeconds(2000)).isEqualTo(leastRows / 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {100, 1_000, 5_000})
+  void itIsWhatShardsOfASteadySpeedJudgeInASecondAndAHalf(long rowsPerMilli) {
+    Credit credit = new Credit();
+    Terms terms = termsOn(256 << 20);
+    long rows = 0;
+    for (long now = 0; now < 10_000; now += 10) {
+      rows = credit.keys(now * rowsPerMilli, now, terms.leastRows(), terms);
+    }
+    assertThat(rows / rowsPerMilli).isBetween(1_490L, 1_500L);
   }
 
   @Test
