@@ -19,11 +19,19 @@ import winnow.cluster.ledger.Seating;
  */
 record VoterPlan(Cluster cluster, int leader, Set<Integer> away, Set<Integer> silent) {
   /**
-   * Adds or drops one voter, and adds first. A leader that Ratis elects in the middle of a change
-   * goes by the new voters at once, so every majority of those must meet every majority of the old.
+   * Adds or drops one voter, and as a rule adds first. A leader that Ratis elects in the middle of
+   * a change goes by the new voters at once, so every majority of those must meet every majority of
+   * the old.
    */
   List<Integer> step(List<Integer> voters) {
     List<Integer> aim = next(voters);
+    // With both an emptied voter and its heir, a majority would take one more of the same machines.
+    // Without either, it still takes F + 1.
+    Optional<Integer> emptied =
+        voters.stream().filter(id -> !aim.contains(id) && isEmptied(id)).findFirst();
+    if (emptied.isPresent() && voters.size() == cluster.wantedVoters()) {
+      return voters.stream().filter(id -> id != emptied.get().intValue()).toList();
+    }
     return aim.stream()
         .filter(id -> !voters.contains(id))
         .findFirst()
@@ -82,6 +90,14 @@ record VoterPlan(Cluster cluster, int leader, Set<Integer> away, Set<Integer> si
                 .thenComparing(member -> member.id() != leader)
                 .thenComparingInt(Member::id))
         .orElseThrow();
+  }
+
+  /** Whether a later member has joined at its address, so that its log is lost already. */
+  private boolean isEmptied(int id) {
+    String link = member(id).place().link();
+    return cluster.isRetired(id)
+        && cluster.members().values().stream()
+            .anyMatch(later -> later.id() > id && later.place().link().equals(link));
   }
 
   private boolean answers(int id) {

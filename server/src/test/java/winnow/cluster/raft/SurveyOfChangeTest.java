@@ -27,6 +27,9 @@ class SurveyOfChangeTest {
   private Voters joint;
   private Voters settled;
 
+  /** A member that is emptied before the change, or 0. */
+  private int emptied;
+
   @ParameterizedTest
   @CsvSource({
     "1,12", "12,123", "123,1234", "1234,12345", "12345,123456",
@@ -42,6 +45,14 @@ class SurveyOfChangeTest {
     assertThat(check(from, to, false)).isPositive();
   }
 
+  /** The emptied voter is one of the F that the old voters outlive. */
+  @ParameterizedTest
+  @CsvSource({"123,12", "12345,1234"})
+  void droppingAnEmptiedVoterLeavesAFloorThatIsSoundAndCanBeReached(String from, String to) {
+    emptied = from.length();
+    assertThat(check(from, to, true)).isPositive();
+  }
+
   private int check(String from, String to, boolean reachable) {
     old = Voters.of(from.chars().mapToObj(id -> id - '0').toList());
     settled = Voters.of(to.chars().mapToObj(id -> id - '0').toList());
@@ -52,9 +63,14 @@ class SurveyOfChangeTest {
         new int[joint.all().size() + 1],
         1,
         ends -> {
+          if (ends[emptied] >= JOINT) {
+            return;
+          }
           int committed = committed(ends);
+          int[] kept = ends.clone();
+          kept[emptied] = emptied > 0 ? -1 : 0;
           eachLoss(
-              ends,
+              kept,
               1,
               tolerance,
               left -> {
@@ -83,7 +99,7 @@ class SurveyOfChangeTest {
     Optional<Long> floor = survey.floor(0, false).map(found -> found.end().index());
     boolean wrong =
         floor.isEmpty()
-            ? Arrays.stream(ends).allMatch(end -> end >= 0)
+            ? joint.all().stream().allMatch(id -> id == emptied || ends[id] >= 0)
             : floor.get() < committed
                 || (reachable && leaders.stream().noneMatch(end -> end >= floor.get()));
     if (wrong) {

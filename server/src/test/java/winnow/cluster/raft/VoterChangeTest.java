@@ -105,6 +105,29 @@ class VoterChangeTest {
     }
   }
 
+  @Test
+  void twoOfThreeServeIfTheThirdIsCutOffWhileItTakesBackItsVoteWithAnEmptyDisk() {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      TestNode leader = cluster.leader();
+      TestNode emptied = followers(cluster, leader).getFirst();
+      int old = emptied.id();
+      long version = write(leader, 1);
+      Predicate<Voters> last =
+          voters -> voters.current().contains(4) && !voters.current().contains(old);
+      cluster.mute(appends((_, voters) -> last.test(voters)));
+      emptied.stop();
+      emptied.wipe();
+      emptied.start(cluster.links(), null);
+      await(
+          "the change", () -> cluster.others(emptied).stream().anyMatch(node -> votes(node, last)));
+
+      emptied.stop();
+      cluster.heal();
+
+      assertThat(write(leader, 1)).isGreaterThan(version);
+    }
+  }
+
   /** Releases up to 0.4.0 moved it in one change, under which neither node can lead. */
   @Test
   void aStopInAnEarlierReleasesMoveOfTheOnlyVoteIsUndone() {

@@ -73,6 +73,18 @@ class VoterPlanTest {
         .isEqualTo("[1, 2, 3, 4, 5, 6][1, 2, 4, 5, 6][1, 2, 4, 5, 6, 7][1, 4, 5, 6, 7]");
   }
 
+  @Test
+  void anEmptiedVoterIsDroppedFirstButAMajorityStaysMoreThanF() {
+    Cluster cluster = after(inZones("aaaaa"), emptied(2), emptied(3));
+
+    assertThat(steps(cluster, 1, 2, 3, 4, 5))
+        .isEqualTo("[1, 3, 4, 5][1, 3, 4, 5, 6][1, 4, 5, 6][1, 4, 5, 6, 7]");
+  }
+
+  private static MemberCommand emptied(int member) {
+    return new MemberCommand.Join(100 + member, TestNode.place("link-" + (member - 1), "a"));
+  }
+
   private static String steps(Cluster cluster, Integer... from) {
     List<Integer> next = new VoterPlan(cluster, 1, Set.of(), Set.of()).step(List.of(from));
     return next.equals(List.of(from)) ? "" : next + steps(cluster, next.toArray(Integer[]::new));
