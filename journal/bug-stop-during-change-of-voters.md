@@ -11,7 +11,7 @@ and shown by a test: a leader elected during a change committed entries while a 
 - A leader that Ratis 3.3.0 elects under a joint configuration writes the *new* voters as its first entry, whether or not the joint one is
   committed. That is safe only if every majority of the new voters meets every majority of the old.
 
-**Fix.** `VoterPlan.step` adds or drops one voter at a time, and adds first. Then majorities always meet, and F + 1 of the voters that stay have
+**Fix.** `VoterPlan.step` adds or drops one voter at a time, and adds first, [unless the old one was emptied](bug-emptied-voter-stalls-majority.md). Then majorities always meet, and F + 1 of the voters that stay have
 each committed entry, so the survey's rule is sound. If a log of an earlier release ends in a larger change, every voter's log counts for the floor.
 If that change moves the only vote, and the survey shows that the heir does not vote alone yet, the old voter takes it back with one more entry.
 
