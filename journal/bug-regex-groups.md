@@ -7,7 +7,8 @@
 **Cause.** The JDK's engine backtracks, and keeps the first way that works. And the preference of the whole was guessed from the text, without parsing it.
 
 **Fix.** `RegexParts` divides an expression into pieces, each with its preference. `Captures` gives each piece its stretch of the match, and asks the JDK
-only whether a piece matches a stretch. A row of greedy single characters needs none of this.
+only whether a piece matches a stretch. A row of greedy single characters needs none of this. An octal escape such as `\141`, which the JDK took for
+a back reference, is now refused (`RegexEscapesTest`).
 
 **Test.** Two queries in the oracle's `queries.sql`. Of 4,000 random expressions, each on eight texts, 283 differed before and 11 after.
 

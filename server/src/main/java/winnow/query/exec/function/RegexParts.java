@@ -17,7 +17,7 @@ final class RegexParts {
   static final String IGNORE_CASE = "(?i)";
 
   private static final Pattern OPENING = Pattern.compile("\\((\\?(:|<?[=!]))?");
-  private static final Pattern BACK_REFERENCE = Pattern.compile("\\\\([1-9])");
+  private static final Pattern BACK_REFERENCE = Pattern.compile("\\\\([1-9]\\d?)");
   private static final Pattern ONE_CHARACTER =
       Pattern.compile("(?s)\\\\(x\\p{XDigit}+|u\\p{XDigit}{4}|0[0-7]{0,2}|.)|.");
   private static final Pattern QUANTIFIER =

@@ -24,8 +24,16 @@ final class RegexSyntax {
   private static final Pattern NO_OPERAND =
       Pattern.compile("^|(?<=(?<!\\\\)(?:[(|*+?]|\\(\\?[:=!]|[\\d,]}))");
   private static final Pattern HEX_CODE = Pattern.compile("\\\\x(\\p{XDigit}+)");
+  private static final Pattern LONG_NUMBER = Pattern.compile("\\\\([1-9]\\d+)");
+  private static final Pattern GROUP = Pattern.compile("(?<!\\\\)\\((?!\\?)");
 
   private RegexSyntax() {}
+
+  /** If not, PostgreSQL reads it as octal, and Java as a back reference and then digits. */
+  private static boolean namesGroup(String number, String regex, int end) {
+    return number.length() == 2
+        && Integer.parseInt(number) <= GROUP.matcher(regex).region(0, end).results().count();
+  }
 
   static String translate(String regex) {
     StringBuilder out = new StringBuilder();
@@ -35,6 +43,9 @@ final class RegexSyntax {
       if (code.lookingAt()) {
         out.append("\\x{").append(code.group(1)).append('}');
         at = code.end() - 1;
+      } else if (code.usePattern(LONG_NUMBER).lookingAt()
+          && !namesGroup(code.group(1), regex, at)) {
+        throw FunctionErrors.unsupported("an octal escape without a leading zero");
       } else if (unit == '\\' && at + 1 < regex.length()) {
         char escaped = regex.charAt(++at);
         boolean mayBeEmpty = "AZyYmM".indexOf(escaped) >= 0 || Character.isDigit(escaped);
