@@ -19,8 +19,8 @@ The probe of the old address has a timeout, but only decides which of the two en
 
 **Test.** `TwoCopiesTest`.
 
-**Not covered.** A sole voter [needs more](bug-copy-of-a-sole-voter.md). Two processes that give the *same* address, on machines that
-cannot reach each other, are not told apart. The place is kept in memory until the ledger has the move, and a restarted voter takes it over from those it asks.
+**Not covered.** A sole voter [needs more](bug-copy-of-a-sole-voter.md). So do two processes that
+[give the *same* address](bug-copy-gives-the-same-address.md). The place is kept in memory until the ledger has the move, and a restarted voter takes it over from those it asks.
 
 **Cost.** Some 20 bytes in each of Raft's calls. A move waits up to 1 s for an old address that is silent, and may delay reads by one heartbeat.
 Several messages between nodes changed.

@@ -55,7 +55,7 @@ final class FoundingRecord {
   }
 
   List<String> others() {
-    return isOwn() ? lines.subList(1, lines.size()) : List.of();
+    return lines.stream().skip(1).toList();
   }
 
   /** Call it from one loop. */

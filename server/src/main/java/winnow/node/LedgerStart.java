@@ -28,11 +28,17 @@ final class LedgerStart {
   static RaftLedger of(NodeConfig config, Host host, NettyNetwork network) throws IOException {
     FoundingRecord record = new FoundingRecord(config);
     boolean blank = RaftLedger.isBlank(host.disk());
+    // The founder may have moved since it wrote the record.
+    boolean recorded = record.isOwn() || RaftLedger.memberOn(host.disk()) == FOUNDER;
     List<String> seeds =
-        blank
+        blank || !recorded
             ? config.seedLinks()
             : Stream.concat(config.seedLinks().stream(), record.others().stream()).toList();
-    VoterRecord voters = new VoterRecord(voterRecord(config));
+    Secrets secrets = config.secrets();
+    VoterRecord voters =
+        secrets == null
+            ? new VoterRecord(voterRecord(config))
+            : new VoterRecord(voterRecord(config), secrets.voterRecords(), secrets::voterRecord);
     RaftLedger ledger =
         RaftLedger.start(
             host,
@@ -42,8 +48,8 @@ final class LedgerStart {
             seeds,
             blank ? founding(config, record, voters, network) : null);
     voters.follow(host, ledger);
-    if (config.secrets() != null) {
-      config.secrets().dropFoundingToken();
+    if (secrets != null) {
+      secrets.dropFoundingToken();
     }
     if (ledger.self() == FOUNDER || record.isOwn()) {
       ledger.subscribe(host.loop("founding-record"), state -> record.note(state.cluster()));

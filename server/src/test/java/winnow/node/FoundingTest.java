@@ -15,6 +15,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -131,17 +134,57 @@ class FoundingTest {
     run(second, ledger -> assertThat(ledger.self()).isEqualTo(1));
   }
 
+  /** Either record alone must hold it back. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFounderThatIsRestoredAtANewAddressStillHeedsItsRecords(boolean byVoters) throws Exception {
+    NodeConfig first = founder("first", secrets);
+    Path voterRecord = voterRecord(first);
+    run(first, _ -> {});
+    try (Stream<Path> paths = Files.walk(first.folder())) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, folder.resolve("old").resolve(first.folder().relativize(path)));
+      }
+    }
+    takeAnotherPort();
+    NodeConfig second = joining(founder("second", null), first);
+    takeAnotherPort();
+    NodeConfig third = joining(founder("third", null), first);
+    run(first, ledger -> run(second, _ -> run(third, _ -> growToThreeVoters(first, ledger))));
+    Files.delete(byVoters ? secrets.foundingRecord() : voterRecord);
+    takeAnotherPort();
+
+    FutureTask<?> restored = task(founder("old", secrets));
+    Thread thread = Thread.ofPlatform().start(restored);
+
+    assertThatThrownBy(() -> restored.get(4, TimeUnit.SECONDS))
+        .isInstanceOf(TimeoutException.class);
+    thread.interrupt();
+    thread.join();
+  }
+
+  private static void growToThreeVoters(NodeConfig founder, RaftLedger ledger) throws Exception {
+    ledger.propose(new MemberCommand.SetTolerance(1)).join();
+    ledger.await(state -> state.cluster().voters().size() == 3, 30_000).join();
+    while (!new FoundingRecord(founder).hasOthers()) {
+      Thread.sleep(10);
+    }
+  }
+
+  private static FutureTask<?> task(NodeConfig config) {
+    return new FutureTask<>(
+        () -> {
+          run(config, _ -> {});
+          return true;
+        });
+  }
+
   @Test
   void aFolderThatOnlyTriedToJoinCanFound() throws Exception {
     NodeConfig absent = founder("absent", null);
     takeAnotherPort();
     NodeConfig config = founder("data", null);
-    FutureTask<?> trying =
-        new FutureTask<>(
-            () -> {
-              run(joining(config, absent), _ -> {});
-              return true;
-            });
+    FutureTask<?> trying = task(joining(config, absent));
     Thread thread = Thread.ofPlatform().start(trying);
     while (!Files.exists(config.folder().resolve("ledger/papers"))
         || thread.getState() != Thread.State.WAITING) {

@@ -2,6 +2,7 @@ package winnow.base.net;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.io.InputStream;
@@ -27,6 +28,7 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.Date;
+import java.util.List;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.Extension;
@@ -83,10 +85,8 @@ public record Secrets(Path folder) {
   public void renewFoundingToken() throws IOException {
     privateFile("ca.key");
     Files.deleteIfExists(foundingRecord());
-    try (DirectoryStream<Path> records = Files.newDirectoryStream(folder, VOTER_RECORD + "*")) {
-      for (Path record : records) {
-        Files.delete(record);
-      }
+    for (Path record : voterRecords()) {
+      Files.delete(record);
     }
     if (!hasFoundingToken()) {
       write(TOKEN, "While this file exists, 'winnow node --found' may found one cluster.\n");
@@ -125,6 +125,12 @@ public record Secrets(Path folder) {
   /** That of the node with this link address. Several nodes may share the folder. */
   public Path voterRecord(String link) {
     return folder.resolve(VOTER_RECORD + link.replaceAll("\\W", "-"));
+  }
+
+  public List<Path> voterRecords() throws IOException {
+    try (DirectoryStream<Path> records = Files.newDirectoryStream(folder, VOTER_RECORD + "*")) {
+      return ImmutableList.copyOf(records);
+    }
   }
 
   public String firstPassword() throws IOException {

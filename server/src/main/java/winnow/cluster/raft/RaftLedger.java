@@ -116,7 +116,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     NodeIdentity papers =
         saved != null ? record.remind(saved) : NodeIdentity.blank(host.random().nextLong());
     CompletableFuture<Roster> joined = new CompletableFuture<>();
-    Occupant.serve(host.network(), papers, place.link(), joined);
+    Occupant.serve(host, papers, place.link(), joined);
     if (saved == null && founding != null) {
       RaftLedger ledger = found(host, nodeFolder, record, place, papers, founding);
       joined.complete(ledger.roster);
@@ -138,8 +138,12 @@ public final class RaftLedger implements Ledger, AutoCloseable {
 
   /** Whether the disk has never been a member's, as far as it knows. */
   public static boolean isBlank(Disk disk) {
+    return memberOn(disk) == Network.NOBODY;
+  }
+
+  public static int memberOn(Disk disk) {
     NodeIdentity papers = NodeIdentity.load(disk);
-    return papers == null || !papers.hasJoined();
+    return papers == null ? Network.NOBODY : papers.member();
   }
 
   /** The papers are written last, so a founding that is cut short leaves no cluster behind. */
@@ -196,12 +200,17 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     }
     core.replica().subscribe(loop, state -> watchForMove(state.cluster().member(self())));
     chores.every(SAVE_MILLIS, this::savePapers);
-    core.replica().subscribe(chores, state -> saveIfOutgrown(state.cluster()));
+    loop.every(SAVE_MILLIS, this::lookForCopies);
+    core.replica().subscribe(chores, state -> saveIfMembersChanged(state.cluster()));
     return this;
   }
 
   private void resume(List<String> seeds) {
     long identity = papers.identity();
+    WinnowException.await(Tenancy.requireOwnAddress(host, roster));
+    KnownSeeds known = new KnownSeeds(host.disk(), roster, seeds);
+    warnIfUnsaved(known::save);
+    chores.every(SAVE_MILLIS, () -> warnIfUnsaved(known::save));
     Optional<Predecessor> predecessor = WinnowException.await(core.voter().findPredecessor(place));
     core.voter().expect(seeds);
     core.start(false);
@@ -222,10 +231,31 @@ public final class RaftLedger implements Ledger, AutoCloseable {
 
   private void greetUntilLed(long identity, List<String> seeds) {
     if (!stopped.isDone() && (leader() == Network.NOBODY || hasMoved())) {
+      checkOwnAddress();
       var hello = new MemberAdmission.Hello(true, server() != null, identity, place);
       MemberAdmission.greet(host, roster, hello, seeds);
       loop.after(GREET_MILLIS, () -> greetUntilLed(identity, seeds));
     }
+  }
+
+  /** The leader sends nothing to a process whose place another has, so that one must ask. */
+  private void lookForCopies() {
+    if (leader() == Network.NOBODY) {
+      checkOwnAddress();
+      Tenancy.askAVoter(host, roster)
+          .thenAccept(
+              voter -> {
+                if (voter.cluster().id() == roster.cluster().id()
+                    && voter.index() > roster.index()) {
+                  watchForMove(voter.cluster().member(self()));
+                }
+              });
+    }
+  }
+
+  private void checkOwnAddress() {
+    Tenancy.requireOwnAddress(host, roster)
+        .whenComplete((_, failure) -> roster.evictIfTaken(failure));
   }
 
   private void admitOthers() {
@@ -300,10 +330,14 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     papers.saveWithSpare(host.disk());
   }
 
-  /** A restarted voter can wait only for nodes that its papers know. */
-  private void saveIfOutgrown(Cluster cluster) {
-    if (cluster.members().size() > papers.cluster().members().size()
-        && papers.cluster().voters().equals(List.of(self()))) {
+  /** A restarted sole voter waits for just the members that its papers know. */
+  private void saveIfMembersChanged(Cluster cluster) {
+    Cluster saved = papers.cluster();
+    List<Integer> alone = List.of(self());
+    if ((saved.voters().equals(alone) || cluster.voters().equals(alone))
+        && cluster.members().keySet().stream()
+            .anyMatch(
+                id -> saved.member(id) == null || saved.isRetired(id) != cluster.isRetired(id))) {
       savePapers();
     }
   }

@@ -29,6 +29,7 @@ final class Roster implements Network.Directory {
   private final Map<Integer, String> announced = new ConcurrentHashMap<>();
 
   private final Set<Integer> replaced = ConcurrentHashMap.newKeySet();
+  private final Set<String> knownLinks = ConcurrentHashMap.newKeySet();
   private volatile Cluster cluster;
   private final AtomicLong moves = new AtomicLong();
   private long index;
@@ -39,6 +40,7 @@ final class Roster implements Network.Directory {
     ownLink = link;
     cluster = papers.cluster();
     index = papers.index();
+    noteLinks();
     announce(self, link);
   }
 
@@ -71,6 +73,7 @@ final class Roster implements Network.Directory {
         Map<Integer, Optional<String>> known =
             Maps.toMap(before.members().keySet(), this::addressOf);
         cluster = seen;
+        noteLinks();
         announced.keySet().removeIf(id -> id != self && !link(before, id).equals(link(seen, id)));
         if (!known.equals(Maps.toMap(known.keySet(), this::addressOf))) {
           moves.incrementAndGet();
@@ -90,6 +93,19 @@ final class Roster implements Network.Directory {
                 announce(member, link);
               }
             });
+  }
+
+  private void noteLinks() {
+    cluster.members().values().forEach(member -> noteKnown(member.place().link()));
+  }
+
+  void noteKnown(String link) {
+    knownLinks.add(link);
+  }
+
+  /** Whether this node has ever seen the ledger show a member at that address. */
+  boolean hasKnown(String link) {
+    return knownLinks.contains(link);
   }
 
   /** False if the member's address is no longer the one that was looked at. */

@@ -208,9 +208,9 @@ final class Surveyor {
   private List<String> strangers() {
     Set<String> strangers = new TreeSet<>(unheardSeeds);
     strangers.removeAll(givenUp);
-    for (Member member : roster.cluster().members().values()) {
-      strangers.remove(member.place().link());
-      roster.addressOf(member.id()).ifPresent(strangers::remove);
+    strangers.removeIf(roster::hasKnown);
+    for (int member : roster.cluster().members().keySet()) {
+      roster.addressOf(member).ifPresent(strangers::remove);
     }
     return List.copyOf(strangers);
   }

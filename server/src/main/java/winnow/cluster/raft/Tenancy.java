@@ -1,5 +1,6 @@
 package winnow.cluster.raft;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -50,8 +51,7 @@ final class Tenancy {
     if (member == null || last.equals(link)) {
       return CompletableFuture.completedFuture(true);
     }
-    return host.network()
-        .call(last, new Occupant.Ask(), host.patience().millis(PROBE_MILLIS))
+    return ask(host, last)
         .handle(
             (there, _) -> {
               if (there != null
@@ -61,6 +61,38 @@ final class Tenancy {
               }
               return there != null;
             });
+  }
+
+  /**
+   * Fails if the address that this process gives for its own leads to another that runs the same
+   * folder. Nobody else could tell the two apart.
+   */
+  static CompletableFuture<?> requireOwnAddress(Host host, Roster roster) {
+    String link = roster.caller().link();
+    return host.network()
+        .call(roster.self(), new Occupant.Ask(), host.patience().millis(PROBE_MILLIS))
+        .thenCombine(
+            ask(host, link),
+            (here, there) ->
+                here.identity() == there.identity() && here.process() != there.process())
+        .exceptionally(_ -> false)
+        .thenAccept(
+            taken -> {
+              if (taken) {
+                throw taken(roster.self(), link);
+              }
+            });
+  }
+
+  /** What some voter knows of the members. Each call may ask another. */
+  static CompletableFuture<Occupant> askAVoter(Host host, Roster roster) {
+    List<Integer> voters = roster.cluster().voters();
+    int voter = voters.get(host.random().nextInt(voters.size()));
+    return ask(host, roster.addressOf(voter).orElseThrow());
+  }
+
+  private static CompletableFuture<Occupant> ask(Host host, String link) {
+    return host.network().call(link, new Occupant.Ask(), host.patience().millis(PROBE_MILLIS));
   }
 
   static WinnowException taken(int member, String link) {

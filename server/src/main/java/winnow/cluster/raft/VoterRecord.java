@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,6 +18,7 @@ import winnow.base.wire.Envelope;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Member;
 
 /**
  * The latest change of voters, which a voter keeps outside its data folder. Copies of folders from
@@ -39,6 +43,12 @@ public final class VoterRecord {
 
   private final Disk outside;
   private final String name;
+  private final List<Path> neighbours;
+  private final Function<String, Path> fileAt;
+
+  /** The names of the records that this member wrote at other addresses. */
+  private final List<String> leftBehind = new ArrayList<>();
+
   private @Nullable Noted noted;
   private @Nullable Cluster seen;
 
@@ -46,12 +56,33 @@ public final class VoterRecord {
   private long settled = -1;
 
   public VoterRecord(Path file) {
+    this(file, List.of(), _ -> file);
+  }
+
+  /**
+   * A record whose name depends on the node's address.
+   *
+   * @param neighbours all the records in its folder
+   * @param fileAt the record of a node with that link address
+   */
+  public VoterRecord(Path file, List<Path> neighbours, Function<String, Path> fileAt) {
     outside = new LocalDisk(requireNonNull(file.getParent()));
-    name = file.getFileName().toString();
+    name = nameOf(file);
+    this.neighbours = neighbours;
+    this.fileAt = fileAt;
+    noted = read(name);
+  }
+
+  private static String nameOf(Path file) {
+    return file.getFileName().toString();
+  }
+
+  private @Nullable Noted read(String record) {
     try {
-      noted = outside.exists(name) ? open(outside.readAll(name)) : null;
+      return outside.exists(record) ? open(outside.readAll(record)) : null;
     } catch (WinnowException | UncheckedIOException failure) {
-      LOG.warn("{} cannot be read, and will be written anew: {}", file, failure.getMessage());
+      LOG.warn("The voter record {} cannot be read: {}", record, failure.getMessage());
+      return null;
     }
   }
 
@@ -69,12 +100,30 @@ public final class VoterRecord {
    * committed entry that its log lacks, and says so to all who ask.
    */
   synchronized NodeIdentity remind(NodeIdentity papers) {
+    neighbours.stream().map(VoterRecord::nameOf).forEach(other -> inherit(other, papers));
     return noted != null
             && papers.cluster().id() == noted.cluster.id()
             && papers.index() < noted.index
         ? new NodeIdentity(
             papers.identity(), papers.member(), noted.index, noted.cluster, papers.tip())
         : papers;
+  }
+
+  /** Takes over a record if this member wrote it at another address. */
+  private void inherit(String other, NodeIdentity papers) {
+    Noted there = other.equals(name) ? null : read(other);
+    if (there == null || there.cluster.id() != papers.cluster().id()) {
+      return;
+    }
+    Member self = there.cluster.member(papers.member());
+    if (self != null
+        && self.phase() != Member.Phase.RETIRED
+        && nameOf(fileAt.apply(self.place().link())).equals(other)) {
+      leftBehind.add(other);
+      if (noted == null || noted.cluster.id() != there.cluster.id() || noted.index < there.index) {
+        noted = there;
+      }
+    }
   }
 
   /** Whether this node has been in a cluster with others. A damaged record may have said so. */
@@ -117,7 +166,7 @@ public final class VoterRecord {
                 || noted.index > state.index()
                 || noted.settled > Math.max(settled, state.index())
                 || !noted.cluster.voters().equals(cluster.voters());
-    if (due) {
+    if (due || !leftBehind.isEmpty()) {
       save(state.index(), cluster);
     }
   }
@@ -127,6 +176,9 @@ public final class VoterRecord {
       Noted now = new Noted(index, cluster, settled);
       outside.replace(name, FORMAT.seal(now));
       noted = now;
+      // Nothing would bring them back in line if an operator accepted a loss.
+      leftBehind.forEach(outside::delete);
+      leftBehind.clear();
     } catch (UncheckedIOException failure) {
       LOG.warn(
           "Could not keep the voter record. Name the newest nodes in --join: {}",

@@ -69,7 +69,7 @@ final class CutNetwork implements Network {
 
   @Override
   public <R> CompletableFuture<R> call(String address, Request<R> request, long timeoutMillis) {
-    return unplugged || cutOff
+    return unplugged || cutOff || cluster.silentAddresses.contains(address)
         ? silence(timeoutMillis)
         : real.call(address, request, timeoutMillis);
   }

@@ -30,6 +30,9 @@ final class TestCluster implements AutoCloseable {
   final List<Throwable> broken = new CopyOnWriteArrayList<>();
   volatile Settings settings;
 
+  /** Calls by address to these get no answer. Calls to a member still do. */
+  final List<String> silentAddresses = new CopyOnWriteArrayList<>();
+
   /**
    * Without them a restored node knows only its folder, as after a restore of its whole machine.
    */

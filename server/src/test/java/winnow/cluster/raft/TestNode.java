@@ -43,6 +43,7 @@ final class TestNode {
   private final TestCluster cluster;
   private final String zone;
   private String link = freeAddress();
+  private String advertised;
   private NettyNetwork network;
   private CutNetwork cuts;
   private Machine machine;
@@ -90,6 +91,11 @@ final class TestNode {
     link = freeAddress();
   }
 
+  /** From its next start it gives this address for its own. */
+  void advertise(String address) {
+    advertised = address;
+  }
+
   /** Returns at once, as the node may need others to start too. */
   void start(List<String> seeds, RaftLedger.Founding founding) {
     if (!cluster.keepsVoterRecords) {
@@ -106,7 +112,7 @@ final class TestNode {
             meters,
             cluster.broken::add);
     machine = host;
-    Member.Place place = place(link, zone);
+    Member.Place place = place(Objects.requireNonNullElse(advertised, link), zone);
     CompletableFuture<RaftLedger> started = new CompletableFuture<>();
     ledger = started;
     starter =
@@ -209,6 +215,15 @@ final class TestNode {
     stopping.thenAccept(RaftLedger::close).exceptionally(_ -> null).join();
     machine.close();
     network.close();
+  }
+
+  /** Stops it without the papers that {@link #stop} writes, well before its next routine save. */
+  void crashSoon() {
+    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
+    Disk disk = new LocalDisk(folder);
+    NodeIdentity papers = NodeIdentity.load(disk);
+    stop();
+    papers.saveWithSpare(disk);
   }
 
   Path backUp() {

@@ -61,6 +61,67 @@ class TwoCopiesTest {
     }
   }
 
+  @Test
+  void anOriginalWithoutAVoteEndsToo() {
+    try (TestCluster cluster = new TestCluster(folder, 2)) {
+      TestNode original = cluster.node(1);
+      original.setCutOff(true);
+      TestNode copy = startCopy(cluster, original);
+      write(copy, 1);
+
+      original.setCutOff(false);
+
+      await("the end of the original", () -> original.ledger().stopped().isDone());
+      assertThatThrownBy(() -> retry(original.ledger()::stopped)).hasMessageContaining(copy.link());
+      assertThat(copy.ledger().stopped()).isNotDone();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCopyThatGivesItsOriginalsAddressEndsOnceThatAnswers(boolean silentAtFirst) {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      TestNode original = cluster.others(cluster.leader()).getFirst();
+      cluster.nodes.forEach(node -> await("a whole log", node::hasWholeLog));
+      original.setCutOff(silentAtFirst);
+      TestNode copy = startCopy(cluster, original, original.link());
+      if (silentAtFirst) {
+        awaitSurvey(copy);
+        original.setCutOff(false);
+      }
+
+      assertThatThrownBy(() -> retry(copy.ledger()::stopped))
+          .hasMessageContaining("already runs at " + original.link());
+      assertThat(write(original, 1)).isPositive();
+      assertThat(original.ledger().stopped()).isNotDone();
+    }
+  }
+
+  /** A known issue: the check is expected to fail. */
+  @Test
+  void twoProcessesThatGiveOneAddressDoNotBothLead() {
+    try (TestCluster cluster =
+        new TestCluster(folder, 3, 1, Map.of("ledger.election_ms", "1500"))) {
+      TestNode left = cluster.leader();
+      TestNode original = cluster.others(left).getFirst();
+      TestNode right = cluster.others(left).getLast();
+      long before = write(original, 1);
+      cluster.nodes.forEach(node -> await("a whole log", node::hasWholeLog));
+      cluster.silentAddresses.add(original.link());
+      TestNode copy = startCopy(cluster, original, original.link());
+      awaitSurvey(copy);
+      List.of(left, original).forEach(node -> node.setCutOff(true));
+      long after = write(copy, 1);
+
+      List.of(right, copy).forEach(node -> node.setCutOff(true));
+      List.of(left, original).forEach(node -> node.setCutOff(false));
+      long seen = version(original);
+
+      assertThatThrownBy(() -> assertThat(seen).isEqualTo(after), "if mended, update the README")
+          .hasMessageContaining("but was: " + before);
+    }
+  }
+
   /** The ledger never learns of the copy, but the copy may have voted. */
   @Test
   void anOriginalWhoseCopyCameAndWentSurveysBeforeItVotesAgain() {
@@ -72,7 +133,7 @@ class TwoCopiesTest {
       cluster.muteAll(RaftCall.class);
       original.setCutOff(true);
       TestNode copy = startCopy(cluster, original);
-      await("the copy's survey", () -> copy.giveUp().waitedMillis() < 0 && copy.isCurrent());
+      awaitSurvey(copy);
       copy.stop();
 
       original.setCutOff(false);
@@ -126,7 +187,16 @@ class TwoCopiesTest {
   }
 
   private static TestNode startCopy(TestCluster cluster, TestNode original) {
+    return startCopy(cluster, original, null);
+  }
+
+  private static void awaitSurvey(TestNode copy) {
+    await("the copy's survey", () -> copy.giveUp().waitedMillis() < 0 && copy.isCurrent());
+  }
+
+  private static TestNode startCopy(TestCluster cluster, TestNode original, String advertised) {
     TestNode copy = new TestNode(cluster, original.backUp(), "");
+    copy.advertise(advertised);
     copy.start(cluster.links(), null);
     cluster.nodes.add(copy);
     return copy;

@@ -1,0 +1,84 @@
+package winnow.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.cluster.raft.TestCluster.await;
+import static winnow.cluster.raft.TestCluster.awaitState;
+import static winnow.cluster.raft.TestCluster.retry;
+import static winnow.cluster.raft.TestCluster.version;
+import static winnow.cluster.raft.TestCluster.write;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.MemberCommand;
+
+/** A restart waits for no node or address that has left the cluster. */
+class RestartTest {
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aSoleVoterThatCrashesJustAfterADrainServesAgain(int drained) {
+    try (TestCluster cluster = new TestCluster(folder, 2)) {
+      TestNode leaving = cluster.node(drained);
+      TestNode staying = cluster.node(1 - drained);
+      int id = leaving.id();
+      long version = write(staying, 1);
+      retry(() -> staying.ledger().propose(new MemberCommand.SetPhase(id, Member.Phase.DRAINING)));
+      awaitState(staying, state -> !state.cluster().voters().contains(id));
+      // Nothing here moves the founder's key range away.
+      staying.ledger().propose(new MemberCommand.SetPhase(id, Member.Phase.RETIRED));
+      awaitState(staying, state -> state.cluster().isRetired(id));
+      leaving.stop();
+
+      staying.crashSoon();
+      staying.start();
+
+      assertThat(version(staying)).isEqualTo(version);
+    }
+  }
+
+  @Test
+  void aMemberWithoutAVoteDoesNotHoldBackAVoterThatHasMoved() {
+    try (TestCluster cluster = new TestCluster(folder, 2)) {
+      TestNode voter = cluster.node(0);
+      long version = move(cluster, voter);
+
+      voter.stop();
+      voter.start();
+
+      assertThat(version(voter)).isEqualTo(version);
+    }
+  }
+
+  @Test
+  void allRestartWithTheirFirstOptionsAfterOneHasMoved() {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      List<String> first = cluster.links();
+      cluster.nodes.forEach(TestNode::stop);
+      cluster.nodes.forEach(node -> node.start(first, null));
+      cluster.nodes.forEach(
+          node -> await("a whole log", () -> node.serves() && node.hasWholeLog()));
+      long version = move(cluster, cluster.node(0));
+
+      cluster.nodes.forEach(TestNode::stop);
+      cluster.nodes.forEach(node -> node.start(first, null));
+
+      cluster.nodes.forEach(node -> assertThat(version(node)).isEqualTo(version));
+    }
+  }
+
+  /** Returns once all have applied the move. */
+  private static long move(TestCluster cluster, TestNode node) {
+    node.stop();
+    node.move();
+    node.start();
+    long version = write(node, 1);
+    cluster.nodes.forEach(each -> assertThat(version(each)).isEqualTo(version));
+    return version;
+  }
+}
