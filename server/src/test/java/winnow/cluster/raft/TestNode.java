@@ -268,7 +268,10 @@ final class TestNode {
         copy(from.resolve(name), to.resolve(name));
       }
     } catch (NoSuchFileException gone) {
-      assertThat(from).doesNotExist();
+      // Ratis writes each change of voters under one temporary name, which may be back already.
+      if (!from.toString().endsWith(".tmp")) {
+        assertThat(from).doesNotExist();
+      }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
