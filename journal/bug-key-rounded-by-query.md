@@ -11,6 +11,8 @@
 - **The first fix** followed only time keys, and only through a list of functions. `::timestamptz::text`, `md5` of that, `array_agg` and
   `to_timestamp` still merged keys. The list is now of what rounds on purpose, and all else is followed, for keys of any type.
   `ExactSeconds` checks the seconds given to `to_timestamp` and the `make_` functions, a numeric before it becomes a float.
+- **Two more ways**, found by the connectors tester (a model). A query's cast between `timestamp` and `timestamptz` merged two keys at a change of clocks,
+  and a recursive query that moved a time to another column still rounded it. Such a cast now goes through the exact reader, and a recursion is followed until no column is added.
 - **Left as it was.** Values that reach no key, and what a query asks for by name: `date_trunc`, `date_bin`, a cast with digits or to `date`, a coarse
   field or picture, and arithmetic. An interval's text is rounded, and a local time that a function puts into a zone's skipped hour is moved, as in PostgreSQL.
 - **Test.** `InsertCastTest.aTimeIsReadExactlyOnItsWayThroughAQueryIntoAKey` and those after it, such as `aKeyThatIsComputedFromATimeKeepsItsDigits`.

@@ -120,6 +120,9 @@ class InsertCastTest {
         "SELECT @::# UNION ALL SELECT '2020-01-01'",
         "SELECT v FROM (VALUES (1, @::#), (2, '2020-01-01')) x (n, v) ORDER BY n LIMIT 1",
         "SELECT v FROM generate_series(1, 2) g JOIN (VALUES (1, @::#), (3, NULL)) x (n, v) ON n = g",
+        """
+        WITH RECURSIVE a (t, u, n) AS (SELECT NULL::#, @::#, 1 UNION ALL SELECT u, t, n + 1 FROM a WHERE n < 2)
+        SELECT t FROM a WHERE t IS NOT NULL""",
         "WITH w AS MATERIALIZED (SELECT 1 n, @::# v) SELECT b.v FROM w a, w b WHERE a.n = b.n"
       })
   void aTimeIsReadExactlyOnItsWayThroughAQueryIntoAKey(String source) throws SQLException {
@@ -175,6 +178,23 @@ class InsertCastTest {
       refused("22000", db, "INSERT INTO t " + source.replace("@", "123456101"));
       execute(db, "INSERT INTO t " + source.replace("@", "123456"));
     }
+  }
+
+  /** The clocks of New York skip 02:30 in March, and show 01:30 twice in November. */
+  @ParameterizedTest
+  @CsvSource({
+    "timestamp,timestamptz,2026-03-08 02:30",
+    "timestamptz,timestamp,2026-11-01 01:30-04"
+  })
+  void aQuerysCastMergesNoKeysAtAChangeOfClocks(String from, String to, String time)
+      throws SQLException {
+    execute(db, "DROP TABLE IF EXISTS t; CREATE TABLE t (k " + to + " PRIMARY KEY)");
+    String insert =
+        "INSERT INTO t SELECT v::%s FROM (VALUES (%s '@'), ('infinity')) x (v)".formatted(to, from);
+    refused("22000", db, insert.replace("@", time));
+    execute(db, insert.replace("@", "2026-06-01 10:00:00.123456"));
+    assertThat(rows(db, "SELECT k::timestamp::text FROM t"))
+        .containsExactlyInAnyOrder("2026-06-01 10:00:00.123456", "infinity");
   }
 
   @Test

@@ -42,7 +42,10 @@ final class ExactKeys {
 
   private final Set<Integer> parameters = new HashSet<>();
 
-  /** Shared rows are computed once, so each use must ask for the columns that any use needs. */
+  /**
+   * Shared and recursive rows are computed once, so each use must ask for the columns that any use
+   * needs.
+   */
   private final Map<Integer, BitSet> shared = new HashMap<>();
 
   /** The plan whose outputs at these places are read exactly. */
@@ -112,14 +115,22 @@ final class ExactKeys {
             new ArrayDeque<>(List.of(keys, keys.get(left, Math.max(left, keys.length()))));
         yield join.mapChildren(side -> exact(side, within(side, sides.pop())));
       }
-      case Plan.Shared(int id, Plan input) -> {
-        BitSet all = shared.computeIfAbsent(id, _ -> new BitSet());
-        all.or(keys);
-        yield new Plan.Shared(id, exact(input, all));
+      case Plan.Shared(int id, Plan input) -> new Plan.Shared(id, exact(input, share(id, keys)));
+      case Plan.Recursion recursion ->
+          recursion.mapChildren(part -> exact(part, share(recursion.id(), keys)));
+      case Plan.Input earlierRows when earlierRows.id() < 0 -> {
+        share(earlierRows.id(), keys);
+        yield earlierRows;
       }
       // The others yield their inputs' columns first.
       default -> plan.mapChildren(input -> exact(input, within(input, keys)));
     };
+  }
+
+  private BitSet share(int id, BitSet keys) {
+    BitSet all = shared.computeIfAbsent(id, _ -> new BitSet());
+    all.or(keys);
+    return (BitSet) all.clone();
   }
 
   private static BitSet within(Plan input, BitSet keys) {
@@ -152,9 +163,17 @@ final class ExactKeys {
       case Expr.Cast cast when kind == Kind.DATE -> cast;
       case Expr.Cast cast when kind.isTime() && cast.operand().type().kind().isText() ->
           Typing.exactly(new Expr.Cast(exact(cast.operand(), below), cast.type()));
+      // The exact reader refuses a local time that the clocks show twice or never.
+      case Expr.Cast(Expr time, Type type) when changesZone(time.type().kind(), kind) ->
+          Typing.exactly(new Expr.Cast(new Expr.Cast(exact(time, below), Type.TEXT), type));
       case Expr.Call call -> roundsOnPurpose(call) ? call : exactly(call, below);
       default -> value.mapOperands(operand -> exact(operand, below));
     };
+  }
+
+  private static boolean changesZone(Kind from, Kind to) {
+    return (from == Kind.TIMESTAMP && to == Kind.TIMESTAMPTZ)
+        || (from == Kind.TIMESTAMPTZ && to == Kind.TIMESTAMP);
   }
 
   private Expr exactly(Expr.Call call, BitSet below) {
