@@ -36,19 +36,21 @@ final class Broker implements AutoCloseable {
 
   final String plain;
   final String secured;
-  private final KafkaRaftServer server;
+  private final Path logs;
+  private final Properties settings = new Properties();
   private final Admin admin;
   private final KafkaProducer<String, String> producer;
+  private KafkaRaftServer server;
 
   /** Uses three ports from the one given. */
   Broker(Path folder, int port, Credentials credentials) throws Exception {
     plain = "127.0.0.1:" + port;
     secured = "127.0.0.1:" + (port + 1);
     String controller = "127.0.0.1:" + (port + 2);
-    Properties settings = new Properties();
+    logs = folder.resolve("log");
     settings.put("process.roles", "broker,controller");
     settings.put("node.id", "1");
-    settings.put("log.dirs", folder.resolve("log").toString());
+    settings.put("log.dirs", logs.toString());
     settings.put(
         "listeners",
         "PLAINTEXT://%s,SASL_SSL://%s,CONTROLLER://%s".formatted(plain, secured, controller));
@@ -75,11 +77,43 @@ final class Broker implements AutoCloseable {
         "ssl.keystore.certificate.chain",
         pem("CERTIFICATE", credentials.certificate().getEncoded()));
     format(folder, settings);
-    server = new KafkaRaftServer(KafkaConfig.fromProps(settings), Time.SYSTEM);
-    server.startup();
+    server = start(settings);
     Map<String, Object> client = Map.of("bootstrap.servers", plain);
     admin = Admin.create(client);
     producer = new KafkaProducer<>(client, new StringSerializer(), new StringSerializer());
+  }
+
+  private static KafkaRaftServer start(Properties settings) {
+    KafkaRaftServer started = new KafkaRaftServer(KafkaConfig.fromProps(settings), Time.SYSTEM);
+    started.startup();
+    return started;
+  }
+
+  /** What a replica of the topic's first partition would hold now. */
+  byte[] replica(String topic) throws IOException {
+    return Files.readAllBytes(segment(topic));
+  }
+
+  /** Does what unclean elections would: these topics go on from these replicas, in a new epoch. */
+  void elect(Map<String, byte[]> replicas) throws IOException {
+    server.shutdown();
+    server.awaitShutdown();
+    for (Map.Entry<String, byte[]> replica : replicas.entrySet()) {
+      Path segment = segment(replica.getKey());
+      // Kafka makes its indexes and its list of epochs again from the messages.
+      try (var derived =
+          Files.newDirectoryStream(segment.getParent(), "*{index,snapshot,checkpoint}")) {
+        for (Path file : derived) {
+          Files.delete(file);
+        }
+      }
+      Files.write(segment, replica.getValue());
+    }
+    server = start(settings);
+  }
+
+  private Path segment(String topic) {
+    return logs.resolve(topic + "-0").resolve("0".repeat(20) + ".log");
   }
 
   static String pem(String kind, byte[] encoded) {

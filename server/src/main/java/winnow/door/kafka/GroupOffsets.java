@@ -27,10 +27,16 @@ final class GroupOffsets implements ConsumerRebalanceListener, AutoCloseable {
   /**
    * The next offset to read.
    *
-   * @param epoch of the leader that wrote the message before it
+   * @param epoch of a leader whose log has been read up to it, by which a broker tells whether its
+   *     own log differs before it
    * @param known false if it is only the subscription's start, since Kafka has no commit
    */
-  record Position(long offset, Optional<Integer> epoch, boolean known) {}
+  record Position(long offset, Optional<Integer> epoch, boolean known) {
+    /** From a broker's answer, where an unknown epoch is negative. */
+    static Position of(long offset, int epoch) {
+      return new Position(offset, epoch < 0 ? Optional.empty() : Optional.of(epoch), true);
+    }
+  }
 
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final KafkaTopic topic;

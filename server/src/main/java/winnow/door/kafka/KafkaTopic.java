@@ -30,6 +30,7 @@ import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.door.kafka.GroupOffsets.Position;
 import winnow.door.session.Subscription;
 
 /**
@@ -131,8 +132,8 @@ record KafkaTopic(
         .orElse(null);
   }
 
-  /** The offset of the oldest message that a partition still has, or would have. */
-  long firstOffset(BrokerLink link, int partition) throws IOException {
+  /** The position of the oldest message that a partition still has, or would have. */
+  Position first(BrokerLink link, int partition) throws IOException {
     Leader leader = leaders.get(partition);
     if (leader == null) {
       throw new IOException("partition " + partition + " of " + name + " has no leader");
@@ -154,6 +155,6 @@ record KafkaTopic(
     if (answer.errorCode() != Errors.NONE.code()) {
       throw new IOException(Errors.forCode(answer.errorCode()).message());
     }
-    return answer.offset();
+    return Position.of(answer.offset(), answer.leaderEpoch());
   }
 }

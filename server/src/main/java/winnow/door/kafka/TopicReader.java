@@ -153,22 +153,47 @@ final class TopicReader {
     Position from = position(partition);
     Errors error = Errors.forCode(answer.errorCode());
     if (error == Errors.OFFSET_OUT_OF_RANGE) {
-      skipTo(partition, from, topic.firstOffset(link, partition));
+      skipTo(partition, from, topic.first(link, partition));
       return;
     }
     error.maybeThrow();
     if (FetchResponse.isDivergingEpoch(answer)) {
-      skipTo(partition, from, Math.min(from.offset(), answer.divergingEpoch().endOffset()));
+      goBack(topic, partition, from, answer.divergingEpoch());
     } else if (FetchResponse.recordsSize(answer) > 0) {
       budget.reserve(0);
       flowing = true;
       FetchedMessages.read(answer, from.offset(), budget.maxMessageBytes(), sink(topic, partition));
     } else if (!from.known()) {
-      reached.put(partition, new Position(from.offset(), Optional.empty(), true));
+      Position first = topic.first(link, partition);
+      Optional<Integer> epoch = first.offset() == from.offset() ? first.epoch() : Optional.empty();
+      reached.put(partition, new Position(from.offset(), epoch, true));
     }
   }
 
-  private void skipTo(int partition, Position from, long offset) {
+  /**
+   * The leader's log is not the one that was read. If it has the epoch that was read last, the two
+   * part where that ends. If not, they may part anywhere: the answer says where the leader's copy
+   * of an earlier epoch ends, and the copy that was read may have ended sooner.
+   */
+  private void goBack(
+      KafkaTopic topic, int partition, Position from, FetchResponseData.EpochEndOffset shared)
+      throws IOException {
+    if (from.epoch().equals(Optional.of(shared.epoch())) && shared.endOffset() < from.offset()) {
+      skipTo(partition, from, Position.of(shared.endOffset(), shared.epoch()));
+      return;
+    }
+    Position first = topic.first(link, partition);
+    note(
+        partition,
+        from.offset(),
+        "the partition lost or replaced messages before this offset, so all that it has is read again, from offset "
+            + first.offset(),
+        backTo(first.offset(), from));
+    reached.put(partition, first);
+  }
+
+  private void skipTo(int partition, Position from, Position to) {
+    long offset = to.offset();
     if (offset > from.offset()) {
       note(
           partition,
@@ -183,11 +208,15 @@ final class TopicReader {
           "the partition lost its messages from offset "
               + offset
               + " on, so it is read again from there",
-          "back to offset "
-              + offset
-              + from.epoch().map(epoch -> " after leader epoch " + epoch).orElse(""));
+          backTo(offset, from));
     }
-    reached.put(partition, new Position(offset, Optional.empty(), true));
+    reached.put(partition, to);
+  }
+
+  private static String backTo(long offset, Position from) {
+    return "back to offset "
+        + offset
+        + from.epoch().map(epoch -> " after leader epoch " + epoch).orElse("");
   }
 
   private static String deleted(long from, long to) {
@@ -223,8 +252,7 @@ final class TopicReader {
 
       @Override
       public void reached(long offset, int leaderEpoch) {
-        Optional<Integer> epoch = leaderEpoch < 0 ? Optional.empty() : Optional.of(leaderEpoch);
-        reached.put(partition, new Position(offset, epoch, true));
+        reached.put(partition, Position.of(offset, leaderEpoch));
         if (bytesInHand >= budget.deliveryBytes()) {
           flush();
         }

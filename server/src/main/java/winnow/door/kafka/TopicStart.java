@@ -32,7 +32,7 @@ record TopicStart(String topicId, int generation, List<Long> offsets) {
   static TopicStart now(BrokerLink link, KafkaTopic topic) throws IOException {
     List<Long> offsets = new ArrayList<>();
     for (int partition = 0; partition < topic.partitions(); partition++) {
-      offsets.add(topic.firstOffset(link, partition));
+      offsets.add(topic.first(link, partition).offset());
     }
     return new TopicStart(offsets.isEmpty() ? "" : topic.id().toString(), 0, offsets);
   }
