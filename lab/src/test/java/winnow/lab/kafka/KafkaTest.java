@@ -169,6 +169,32 @@ class KafkaTest {
   }
 
   @Test
+  void aBlankMessageAmongOthersHasItsRow() throws Exception {
+    List<String> blanks = List.of(" ", "\n", "\r\n\t", "\u2003", "\n\uFEFF");
+    execute(db, "CREATE TABLE gaps (id int PRIMARY KEY, note text)");
+    broker.createTopic("gaps", 1);
+    // Messages are read 500 at a time, and each such part gets one blank.
+    for (int id = 0; id < 500 * blanks.size(); id++) {
+      broker.send("gaps", "", id % 500 == 250 ? blanks.get(id / 500) : id + ",x");
+    }
+    broker.flush();
+    execute(
+        db,
+        "CREATE SUBSCRIPTION gaps CONNECTION '%s' TOPIC 'gaps' INTO gaps WITH (format csv, consumers 1)"
+            .formatted(broker.plain));
+    String group =
+        rows(db, "SELECT consumer_group FROM sys.subscriptions WHERE name = 'gaps'").getFirst();
+    await(() -> broker.committed(group), 2500L);
+    await(db, "SELECT count(*) FROM gaps", "2495");
+    execute(db, "DROP SUBSCRIPTION gaps");
+    assertThat(
+            rows(
+                db,
+                "SELECT kafka_offset FROM gaps_rejected WHERE error LIKE '%holds no row' ORDER BY 1"))
+        .containsExactly("250", "750", "1250", "1750", "2250");
+  }
+
+  @Test
   void aMissingTopicShowsInTheStatusAndUnknownOptionsAreRefused() throws Exception {
     execute(db, "CREATE TABLE waiting (id int PRIMARY KEY)");
     String create =

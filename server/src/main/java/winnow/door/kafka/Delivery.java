@@ -1,5 +1,7 @@
 package winnow.door.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
 import java.io.ByteArrayInputStream;
@@ -72,7 +74,7 @@ final class Delivery {
     new Rejections(subscription, session).commit(rejections);
   }
 
-  /** Whether a message reads the same among others as it does alone. */
+  /** Whether a message reads the same among others as it does alone, and not as no row. */
   private boolean standsApart(byte @Nullable [] value) {
     if (value == null || value.length == 0) {
       return false;
@@ -81,12 +83,17 @@ final class Delivery {
       return value[0] == '{';
     }
     // A message may begin with a byte order mark.
-    if (value[0] == (byte) 0xef) {
+    if (value[0] == (byte) 0xef || mayHoldNoRow(value)) {
       return false;
     }
     return csv.quoting() == CopyOptions.Quoting.AROUND
         ? isWhole(value)
         : !Bytes.contains(value, csv.quote()) && !Bytes.contains(value, (byte) '\\');
+  }
+
+  /** Blank lines are passed over, and so is a byte order mark at the start of any line. */
+  private static boolean mayHoldNoRow(byte[] lines) {
+    return lines[0] <= ' ' && new String(lines, UTF_8).replace("\uFEFF", "").isBlank();
   }
 
   private boolean isWhole(byte[] lines) {
