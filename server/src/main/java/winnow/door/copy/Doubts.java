@@ -28,22 +28,6 @@ public final class Doubts {
     if (from == to || isNullMark(bytes, from, to) || beginsWithByteOrderMark(bytes, from, to)) {
       return true;
     }
-    boolean brief = to - from < MAX_WORD_BYTES;
-    int last = bytes[to - 1] | ' ';
-    boolean mayBeTotal =
-        brief
-            && ((bytes[from] | ' ') == 't'
-                || (bytes[from] | ' ') == 's'
-                || (bytes[from] | ' ') == 'g')
-            && (last == 'l' || last == 's' || last == 'm' || last == ':' || last == ' ');
-    boolean mayBeFloat =
-        to - from > 3
-            && (bytes[to - 3] == '+'
-                || (bytes[to - 3] == 'E' && bytes[from] <= '9')
-                || bytes[to - 2] == '.');
-    if (!mayBeTotal && !mayBeFloat && (bytes[from] > ' ' || bytes[to - 1] > ' ')) {
-      return false;
-    }
     String text = new String(bytes, from, to - from, UTF_8);
     return isBlank(text) || namesTotals(text) || isShortened(text) || isLargeDouble(text);
   }
@@ -55,7 +39,7 @@ public final class Doubts {
   public static boolean namesTotals(String value) {
     return value.length() < MAX_WORD_BYTES
         && !value.isEmpty()
-        && value.charAt(0) > ' '
+        && "tsgTSG".indexOf(value.charAt(0)) >= 0
         && TOTAL.matcher(value).matches();
   }
 
@@ -68,7 +52,9 @@ public final class Doubts {
 
   /** Programs print a long id that has been a double as 5.6012603e+18 or 9007199254740992.0. */
   public static boolean isLargeDouble(String value) {
-    return LARGE_DOUBLE.matcher(value).matches();
+    return value.length() > 3
+        && ("+E".indexOf(value.charAt(value.length() - 3)) >= 0 || value.endsWith(".0"))
+        && LARGE_DOUBLE.matcher(value).matches();
   }
 
   public static boolean beginsWithByteOrderMark(byte[] bytes, int from, int to) {

@@ -37,7 +37,8 @@ record Asking(Session session, Exchange exchange, ClientMemory memory, List<Noti
   private static final int UNCOUNTED_BYTES = 16 << 10;
   private static final String CSV = "text/csv; charset=utf-8";
   private static final CopyOptions CSV_OPTIONS =
-      CopyOptions.of(Map.of("format", List.of("csv"), "header", List.of()));
+      CopyOptions.of(
+          Map.of("format", List.of("csv"), "header", List.of(), "quoting", List.of("csv")));
 
   /** A JSON body. Numbers among the parameters keep their digits. */
   record Question(@Nullable String sql, @Nullable List<@Nullable String> parameters) {

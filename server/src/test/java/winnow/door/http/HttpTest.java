@@ -86,6 +86,13 @@ class HttpTest {
   }
 
   @Test
+  void aCsvAnswerQuotesAValueThatBeginsWithAByteOrderMark() throws Exception {
+    post("/query", "CREATE TABLE u (k text PRIMARY KEY, v text)");
+    post("/tables/u/rows", "k,v\n\"\uFEFFa\",b\n", TYPE, "text/csv");
+    assertThat(post("/query", "TABLE u", "Accept", "text/csv")).endsWith("k,v\n\"\uFEFFa\",b");
+  }
+
+  @Test
   void aParameterMustBeWellFormedUtf8() throws Exception {
     // The two bytes are an overlong form of A.
     String insert =

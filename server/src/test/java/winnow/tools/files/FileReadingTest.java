@@ -261,6 +261,24 @@ class FileReadingTest {
   }
 
   @Test
+  void anExportOfAWordForTotalsLoadsWhateverSpaceFollowsIt() throws IOException {
+    for (char space : new char[] {' ', '\t', '\f', 0x0b}) {
+      OpenRows row = new OpenRows(TEXTS);
+      row.columns[0].addString("Total" + space);
+      row.columns[1].addString("5");
+      row.endRow(0);
+      CopyWriter writer = exporter(TEXTS, ",");
+      ByteSink file = new ByteSink(0);
+      writer.writeStart(file);
+      writer.writeRow(row.batch(), 0, file);
+      Path saved = Files.write(folder.resolve("out.csv"), file.toBytes());
+      assertThat(read(TEXTS, saved, ""))
+          .as("%s", file)
+          .isEqualTo("Total" + (space == '\t' ? "\\t" : space) + "|5\n");
+    }
+  }
+
+  @Test
   void parquetBytesAreTextForATextColumnAndMustBeUtf8() throws IOException {
     Path bytes = parquet("required binary k;", row -> row.add("k", "é"));
     assertThat(read(TEXTS, bytes, "")).isEqualTo("é\n");
