@@ -35,7 +35,9 @@ final class Shim {
     DISK_DELAY_MILLIS,
     DISK_FULL,
     SYNC_FAILS,
-    CLOCK_SHIFT_SECONDS
+    CLOCK_SHIFT_SECONDS,
+    /** While it is set, writes to the files that queries spill to do not return. */
+    SPILLS_HANG
   }
 
   private final Path dir;

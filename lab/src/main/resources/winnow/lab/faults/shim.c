@@ -23,7 +23,7 @@
 enum { MAX_NODES = 128, FIRST_PEER_PORT = 1000, END_PEER_PORT = 4000, BLOCK_BYTES = 4096 };
 
 struct switches {
-  volatile int64_t disk_delay_millis, disk_full, sync_fails, clock_shift_seconds;
+  volatile int64_t disk_delay_millis, disk_full, sync_fails, clock_shift_seconds, spills_hang;
 };
 
 static struct switches all_off;
@@ -66,12 +66,17 @@ __attribute__((constructor)) static void start(void) {
   node = index;
 }
 
-static int is_data(int file) {
+/* Whether the file's name in the node's folder begins so. */
+static int is_under(int file, const char *prefix) {
   char link[32], path[PATH_MAX];
   snprintf(link, sizeof link, "/proc/self/fd/%d", file);
   ssize_t length = readlink(link, path, sizeof path);
-  return node >= 0 && length > (ssize_t)strlen(folder) && !strncmp(path, folder, strlen(folder));
+  size_t outer = strlen(folder), inner = strlen(prefix);
+  return node >= 0 && length > (ssize_t)(outer + inner) && !strncmp(path, folder, outer) &&
+         !strncmp(path + outer, prefix, inner);
 }
+
+static int is_data(int file) { return is_under(file, ""); }
 
 static int fail(int error) {
   errno = error;
@@ -101,6 +106,7 @@ ssize_t writev(int file, const struct iovec *parts, int count) {
 
 ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t position) {
   REAL(pwrite64);
+  while (faults->spills_hang && is_under(file, "spill/")) usleep(10000);
   return is_full(file, position, length) ? fail(ENOSPC) : real(file, bytes, length, position);
 }
 

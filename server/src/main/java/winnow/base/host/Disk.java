@@ -1,6 +1,7 @@
 package winnow.base.host;
 
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A node's data folder. Names are relative, with '/' between folders, which are made as needed.
@@ -29,6 +30,11 @@ public interface Disk {
   void syncFolder(String folder);
 
   long freeBytes();
+
+  /** Empty if its calls cannot hang, as in the simulator. */
+  default Optional<DiskCalls> calls() {
+    return Optional.empty();
+  }
 
   default byte[] readAll(String name) {
     try (DiskFile file = open(name)) {

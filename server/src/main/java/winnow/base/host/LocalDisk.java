@@ -10,6 +10,7 @@ import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** A folder of the real file system. */
@@ -44,7 +45,7 @@ public final class LocalDisk implements Disk {
     Path path = root.resolve(name);
     makeFolder(parent(path));
     delete(name);
-    return files.open(unchecked(() -> Files.createFile(path)));
+    return files.open(files.watched(() -> Files.createFile(path)));
   }
 
   @Override
@@ -54,7 +55,7 @@ public final class LocalDisk implements Disk {
 
   @Override
   public boolean exists(String name) {
-    return Files.exists(root.resolve(name));
+    return files.watched(() -> Files.exists(root.resolve(name)));
   }
 
   @Override
@@ -89,7 +90,12 @@ public final class LocalDisk implements Disk {
 
   @Override
   public long freeBytes() {
-    return root.toFile().getUsableSpace();
+    return files.watched(root.toFile()::getUsableSpace);
+  }
+
+  @Override
+  public Optional<DiskCalls> calls() {
+    return Optional.of(files.calls);
   }
 
   static <T> T unchecked(Io<T> action) {
@@ -102,9 +108,9 @@ public final class LocalDisk implements Disk {
 
   /** Synchronized so that nobody finds a folder before its own name is durable. */
   private synchronized void makeFolder(Path folder) {
-    if (!Files.isDirectory(folder)) {
+    if (!files.watched(() -> Files.isDirectory(folder))) {
       makeFolder(parent(folder));
-      unchecked(
+      files.watched(
           () ->
               root.startsWith(folder)
                   ? Files.createDirectories(folder)
@@ -113,12 +119,15 @@ public final class LocalDisk implements Disk {
     }
   }
 
-  private static void sync(Path folder) {
-    try (AsynchronousFileChannel channel = LocalFile.channel(folder, StandardOpenOption.READ)) {
-      channel.force(true);
-    } catch (IOException failure) {
-      throw Shortage.orFailure(failure);
-    }
+  private void sync(Path folder) {
+    files.watched(
+        () -> {
+          try (AsynchronousFileChannel channel =
+              LocalFile.channel(folder, StandardOpenOption.READ)) {
+            channel.force(true);
+            return folder;
+          }
+        });
   }
 
   private static Path parent(Path path) {

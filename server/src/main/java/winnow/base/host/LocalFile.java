@@ -63,7 +63,15 @@ final class LocalFile implements DiskFile {
     this.others = others;
     this.path = path;
     this.channel = channel(path, READ, WRITE);
-    this.behind = new WriteBehind((from, to) -> Advice.writeOut(this.path, from, to));
+    this.behind = new WriteBehind(this::writeOut);
+  }
+
+  private void writeOut(long from, long to) {
+    others.watched(
+        () -> {
+          Advice.writeOut(path, from, to);
+          return this;
+        });
   }
 
   static AsynchronousFileChannel channel(Path path, OpenOption... options) throws IOException {
@@ -221,9 +229,8 @@ final class LocalFile implements DiskFile {
         others.makeRoom();
         open = underName(this::wake);
       }
-      return action.of(open);
-    } catch (IOException failure) {
-      throw Shortage.orFailure(failure);
+      AsynchronousFileChannel awake = open;
+      return others.watched(() -> action.of(awake));
     } finally {
       synchronized (this) {
         users--;

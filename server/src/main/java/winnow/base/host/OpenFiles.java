@@ -23,6 +23,8 @@ import java.util.concurrent.locks.Lock;
 final class OpenFiles {
   private static final int NAME_LOCKS = 256;
 
+  final DiskCalls calls = new DiskCalls();
+
   private final int maxDescriptors;
   private final Striped<Lock> names = Striped.lock(NAME_LOCKS);
   private final Map<Path, List<LocalFile>> byName = new HashMap<>();
@@ -68,12 +70,17 @@ final class OpenFiles {
         });
   }
 
+  /** Runs an action that waits for nothing but the disk. */
+  <T> T watched(LocalDisk.Io<T> action) {
+    return LocalDisk.unchecked(() -> calls.during(action));
+  }
+
   /** Runs an action while these names stay as they are. */
   <T> T holding(List<Path> paths, LocalDisk.Io<T> action) {
     Iterable<Lock> locks = names.bulkGet(paths);
     locks.forEach(Lock::lock);
     try {
-      return LocalDisk.unchecked(action);
+      return watched(action);
     } finally {
       locks.forEach(Lock::unlock);
     }

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import winnow.base.host.Network;
 import winnow.base.row.Batches;
+import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.query.plan.Plan;
 import winnow.query.read.Fragment;
@@ -140,6 +141,9 @@ final class Job implements AutoCloseable {
         Step.Status status = WinnowException.await(requireNonNull(asked.remove(node)));
         if (status.done()) {
           done.put(node, status);
+        } else if (partners.hasBecomeUnfit(node)) {
+          throw new WinnowException(
+              SqlState.UNAVAILABLE, "node " + node + " cannot use its disk", "Try again.");
         } else {
           asked.put(
               node,

@@ -91,6 +91,14 @@ final class Partners {
     return member != null && member.writable();
   }
 
+  /**
+   * Whether a job should stop waiting for a node, whose disk may hang. It is never the coordinator,
+   * which gets work in that state only if no other node can take it.
+   */
+  boolean hasBecomeUnfit(int node) {
+    return node != ledger.self() && !canSpill(node);
+  }
+
   private boolean isAlone() {
     return unexplainedFailures >= MAX_UNEXPLAINED_FAILURES;
   }
@@ -115,7 +123,7 @@ final class Partners {
         (node, answer) -> {
           Optional<Step.Unheard> ready = WinnowException.await(answer);
           ready.ifPresent(unheard -> unheard.nodes().forEach(far -> cuts.add(List.of(node, far))));
-          if (node != ledger.self() && ready.isEmpty()) {
+          if ((node != ledger.self() && ready.isEmpty()) || hasBecomeUnfit(node)) {
             leftOut.add(node);
           }
         });

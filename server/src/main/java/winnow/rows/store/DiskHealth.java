@@ -5,6 +5,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Callbacks;
+import winnow.base.host.DiskCalls;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Setting;
@@ -23,6 +24,7 @@ public final class DiskHealth {
   private static final Logger LOG = LoggerFactory.getLogger(DiskHealth.class);
   private static final long CHECK_MILLIS = 1_000;
   private static final long PROBE_AFTER_MILLIS = 10_000;
+  private static final int CHECKS_UNTIL_HUNG = 10;
   private static final long LEAST_RESERVE = 16 << 20;
   private static final long MOST_RESERVE = 1 << 30;
   private static final int SPARE_RESERVES = 4;
@@ -33,20 +35,26 @@ public final class DiskHealth {
   private final Host host;
   private final Ledger ledger;
   private final Loop loop;
+
+  /** Never waits for a disk that can hang. */
+  private final Loop watcher;
+
   private final long reserveBytes;
   private final AtomicLong sinceMeasured = new AtomicLong();
   private volatile boolean full;
   private volatile boolean failing;
+  private volatile boolean hung;
   private volatile boolean restoring;
   private volatile long failedMillis;
   private volatile long usualAppendMillis;
   private volatile long lastAppendMillis;
-  private boolean proposing;
+  private volatile boolean proposing;
 
   private DiskHealth(Host host, Ledger ledger) {
     this.host = host;
     this.ledger = ledger;
     this.loop = host.loop("disk-health");
+    this.watcher = host.disk().calls().isPresent() ? host.loop("disk-watch") : loop;
     long share = Math.clamp(host.disk().freeBytes() / 8, LEAST_RESERVE, MOST_RESERVE);
     this.reserveBytes = host.settings().getLong(Setting.STORE_RESERVE_BYTES, share);
   }
@@ -55,6 +63,9 @@ public final class DiskHealth {
     DiskHealth health = new DiskHealth(host, ledger);
     health.measure();
     health.loop.every(CHECK_MILLIS, health::check);
+    host.disk()
+        .calls()
+        .ifPresent(calls -> health.watcher.every(CHECK_MILLIS, () -> health.watch(calls)));
     return health;
   }
 
@@ -137,16 +148,33 @@ public final class DiskHealth {
     publish();
   }
 
-  private void publish() {
+  /** A hung disk refuses nothing, since it may only be slow. Others are told to go round it. */
+  private void watch(DiskCalls calls) {
+    boolean nowHung = calls.look() > CHECKS_UNTIL_HUNG;
+    if (nowHung != hung) {
+      hung = nowHung;
+      // The log may be on that disk.
+      loop.execute(
+          nowHung
+              ? () ->
+                  LOG.error(
+                      "The disk has not answered a call for {} s",
+                      CHECKS_UNTIL_HUNG * CHECK_MILLIS / 1000)
+              : () -> LOG.info("The disk answers again"));
+    }
+    publish();
+  }
+
+  private synchronized void publish() {
     Member self = ledger.state().cluster().member(ledger.self());
-    boolean writable = !full && !failing && !restoring;
+    boolean writable = !full && !failing && !hung && !restoring;
     if (!proposing
         && self != null
         && self.phase() != Member.Phase.RETIRED
         && self.writable() != writable) {
       proposing = true;
       Callbacks.on(
-          loop,
+          watcher,
           ledger.propose(new MemberCommand.SetWritable(self.id(), writable)),
           _ -> proposing = false,
           _ -> proposing = false);
