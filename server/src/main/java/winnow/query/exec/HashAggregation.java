@@ -154,10 +154,9 @@ final class HashAggregation implements Aggregation {
   }
 
   private Batches inMemory(int count, boolean states) {
-    return Streams.ranges(
-        count,
-        Vectors.rowsPerBatch((table.valueBytes() + calculator.sizeBytes()) / Math.max(1, count)),
-        (from, to) -> groups(from, to, states));
+    int step =
+        Vectors.rowsPerBatch((table.valueBytes() + calculator.sizeBytes()) / Math.max(1, count));
+    return Streams.ranges(count, from -> from + step, (from, to) -> groups(from, to, states));
   }
 
   private Batch groups(int from, int to, boolean states) {

@@ -11,11 +11,15 @@ import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.Type;
 import winnow.query.exec.vector.RowOrder;
+import winnow.query.exec.vector.RowWidths;
 import winnow.query.exec.vector.VectorAppender;
 import winnow.query.exec.vector.Vectors;
 
 /** Merges sorted streams. */
 final class Merge implements Batches {
+  /** A batch grows from this, since nothing counts the room that its arrays have to spare. */
+  private static final int FIRST_ROWS = 16;
+
   private final List<Batches> inputs;
   private final List<Type> types;
   private final UnaryOperator<Batch> keysOf;
@@ -24,18 +28,18 @@ final class Merge implements Batches {
   /** Those whose next batch is due. It is read only once the last one has been let go of. */
   private final Queue<Batches> due;
 
-  private int step = Vectors.BATCH_ROWS;
-
   private static final class Cursor {
     final Batches source;
     final Batch batch;
     final Batch keys;
+    final RowWidths widths;
     int row;
 
     Cursor(Batches source, Batch batch, Batch keys) {
       this.source = source;
       this.batch = batch;
       this.keys = keys;
+      this.widths = new RowWidths(batch);
     }
   }
 
@@ -58,7 +62,6 @@ final class Merge implements Batches {
   private void advance(Batches source) {
     for (Batch batch; (batch = source.next()) != null; ) {
       if (batch.rows() > 0) {
-        step = Math.min(step, Vectors.rowsPerBatch(Vectors.rowBytes(batch)));
         cursors.add(new Cursor(source, batch, keysOf.apply(batch)));
         return;
       }
@@ -70,11 +73,17 @@ final class Merge implements Batches {
     refill();
     VectorAppender[] out =
         types.stream()
-            .map(type -> new VectorAppender(type, Vectors.BATCH_ROWS))
+            .map(type -> new VectorAppender(type, FIRST_ROWS))
             .toArray(VectorAppender[]::new);
     int rows = 0;
-    for (; rows < step && refill(); rows++) {
-      Cursor least = cursors.remove();
+    long roomBytes = Vectors.BATCH_BYTES;
+    for (; rows < Vectors.BATCH_ROWS && roomBytes > 0 && refill(); rows++) {
+      Cursor least = cursors.element();
+      roomBytes -= least.widths.of(least.row);
+      if (roomBytes < 0 && rows > 0) {
+        break;
+      }
+      cursors.remove();
       for (int column = 0; column < out.length; column++) {
         out[column].add(least.batch.column(column), least.row);
       }

@@ -90,7 +90,7 @@ final class Sort {
         && (held.rows() > Vectors.BATCH_ROWS / 8 || held.sizeBytes() > Vectors.BATCH_BYTES)) {
       Batch all = held.take();
       int[] rows = Sorter.sort(keys, all.project(keyColumns));
-      held.add(all.gather(rows, (int) wanted));
+      Streams.drain(Streams.gather(all, Arrays.copyOf(rows, (int) wanted)), held::add);
       cutoff = all.project(keyColumns).gather(new int[] {rows[(int) wanted]}, 1);
     }
     if (!memory.tryResize(2 * held.sizeBytes() + (long) SORTING_BYTES_PER_ROW * held.rows())) {
@@ -129,16 +129,10 @@ final class Sort {
   private List<SpillFile.Block> write(Batches sorted) {
     List<SpillFile.Block> run = new ArrayList<>();
     Streams.drain(
-        sorted,
-        batch -> {
-          int step =
-              Math.clamp(
-                  (long) batch.rows() * RUN_BLOCK_BYTES / (1 + batch.sizeBytes()), 1, batch.rows());
-          for (int from = 0; from < batch.rows(); from += step) {
-            Batch block = batch.slice(from, Math.min(batch.rows(), from + step));
-            largestBlockBytes = Math.max(largestBlockBytes, Vectors.heapBytes(block));
-            run.add(file().write(block));
-          }
+        Streams.flatMap(sorted, batch -> Streams.slices(batch, RUN_BLOCK_BYTES)),
+        block -> {
+          largestBlockBytes = Math.max(largestBlockBytes, Vectors.heapBytes(block));
+          run.add(file().write(block));
         });
     return run;
   }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.Effort;
+import winnow.query.exec.vector.RowWidths;
 import winnow.query.exec.vector.Vectors;
 
 /** The plumbing between operators. */
@@ -130,16 +132,16 @@ public final class Streams {
     };
   }
 
-  /** Rows {@code [0, rows)}, a step at a time. */
-  static Batches ranges(int rows, int step, Range range) {
-    Iterator<Integer> starts =
-        IntStream.iterate(0, from -> from < rows, from -> from + step).iterator();
+  /** Rows {@code [0, rows)}, in batches whose ends follow from their starts. */
+  static Batches ranges(int rows, IntUnaryOperator endOf, Range range) {
+    int[] next = {0};
     return () -> {
-      if (!starts.hasNext()) {
+      int from = next[0];
+      if (from == rows) {
         return null;
       }
-      int from = starts.next();
-      return range.rows(from, Math.min(rows, from + step));
+      next[0] = Math.min(rows, endOf.applyAsInt(from));
+      return range.rows(from, next[0]);
     };
   }
 
@@ -147,18 +149,27 @@ public final class Streams {
   public static Batches gather(Batch batch, int[] rows) {
     return ranges(
         rows.length,
-        Vectors.rowsPerBatch(Vectors.rowBytes(batch)),
+        ends(batch, rows, rows.length, Vectors.BATCH_BYTES),
         (from, to) -> batch.gather(Arrays.copyOfRange(rows, from, to), to - from));
   }
 
   public static Batches of(Batch batch) {
-    return ranges(
-        batch.rows(),
-        Vectors.rowsPerBatch(Vectors.rowBytes(batch)),
-        (from, to) -> {
-          Batch rows = batch.slice(from, to);
+    return map(
+        slices(batch, Vectors.BATCH_BYTES),
+        rows -> {
           rows.columns().forEach(Vectors::bounded);
           return rows;
         });
+  }
+
+  /** A batch in pieces of at most so many bytes, or of one row. */
+  static Batches slices(Batch batch, int bytes) {
+    int rows = batch.rows();
+    return ranges(rows, ends(batch, Vectors.ascending(rows), rows, bytes), batch::slice);
+  }
+
+  private static IntUnaryOperator ends(Batch batch, int[] rows, int count, int bytes) {
+    RowWidths widths = new RowWidths(batch);
+    return from -> widths.endWithin(bytes, rows, from, Math.min(count, from + Vectors.BATCH_ROWS));
   }
 }

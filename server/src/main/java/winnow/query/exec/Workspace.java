@@ -72,6 +72,11 @@ public final class Workspace {
     return shareBytes;
   }
 
+  /** See {@link Commons#roomForScans}. */
+  public long roomForScans() {
+    return commons.roomForScans();
+  }
+
   /** Starts one query's work on this node. It never blocks. */
   public Execution open(Bindings bindings) {
     return new Execution(new CallContext(bindings, stamps), scratch(), winners);

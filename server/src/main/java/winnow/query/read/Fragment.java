@@ -5,9 +5,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
+import winnow.base.row.Effort;
 import winnow.query.exec.Execution;
 import winnow.query.exec.PlanWeight;
-import winnow.query.exec.Streams;
+import winnow.query.exec.memory.Reservation;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Bindings;
 import winnow.query.plan.Plan;
@@ -57,7 +58,10 @@ public record Fragment(
     return aggregates() || plan instanceof Plan.Limit;
   }
 
-  /** What it would have made of several subsets together, from what it made of each. */
+  /**
+   * What it would have made of several subsets together, from what it made of each. That stays
+   * reserved until the execution ends. If it finds no room, the merge is left to the coordinator.
+   */
   public List<Batch> merge(Execution execution, List<Batch> made) {
     if (sketch != null && sketch.wanted() == null) {
       return made.size() < 2 ? made : List.of(Sketch.toBatch(sketch.sum(Batches.of(made))));
@@ -75,7 +79,19 @@ public record Fragment(
       return made;
     }
     List<Batch> merged = new ArrayList<>();
-    Streams.drain(execution.run(merge, _ -> Batches.of(made)), merged::add);
+    Reservation memory = execution.scratch().reserve();
+    long bytes = 0;
+    try (Batches rows = execution.run(merge, _ -> Batches.of(made))) {
+      for (Batch batch; (batch = rows.next()) != null; ) {
+        Effort.check();
+        merged.add(batch);
+        bytes += Vectors.heapBytes(batch);
+        if (!memory.tryRequire(Math.max(0, bytes - Sinks.SMALL_PAGE_BYTES))) {
+          memory.close();
+          return made;
+        }
+      }
+    }
     return merged;
   }
 

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
@@ -16,6 +17,7 @@ import winnow.query.exec.Stride;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
+import winnow.rows.segment.Rows;
 import winnow.rows.segment.Segment;
 import winnow.rows.segment.Selection;
 import winnow.rows.segment.Supply;
@@ -46,6 +48,10 @@ final class Morsel implements Batches {
   private final boolean mayReorder;
   private final Losers losers;
   private final int[] tested;
+
+  /** The stored columns of bytes that it may decode. */
+  private final int[] texts;
+
   private BooleanSupplier pageIsFull = () -> false;
   private Cutoff.@Nullable Best best;
   private Supply supply = Supply.FRESH;
@@ -86,6 +92,7 @@ final class Morsel implements Batches {
         pipeline.aggregates() && (source.copy().rows() instanceof Segment || yieldsOnlyLongs());
     this.losers = new Losers(source.copy().losers());
     this.tested = pipeline.pushdown().residual().columns().stream().toArray();
+    this.texts = storedTexts();
     if (mayBeWide() || pipeline.yielded().length > MANY_COLUMNS) {
       batchRows = FIRST_WIDE_ROWS;
     }
@@ -154,11 +161,28 @@ final class Morsel implements Batches {
     return null;
   }
 
+  /** The last batch does not show how wide the next rows are, so their blocks have a say too. */
   private int nextRows() {
-    int rows = Math.min(batchRows, pending.count());
+    int most = Math.min(batchRows, pending.count());
+    Rows stored = source.copy().rows();
+    int rows =
+        most == 1 || texts.length == 0
+            ? most
+            : extent.guarded(() -> stored.fitting(texts, pending, most, BATCH_BYTES));
     return pace == null
         ? rows
         : pace.begin(residual == null ? rows : Math.min(rows, stride.rows()));
+  }
+
+  private int[] storedTexts() {
+    Plan.Scan scan = pipeline.scan();
+    List<Type> types = scan.types();
+    return IntStream.concat(Arrays.stream(pipeline.yielded()), Arrays.stream(tested))
+        .filter(place -> types.get(place).form() == Type.Form.BYTES)
+        .map(scan.columns()::get)
+        .filter(column -> column >= 0 && column < source.copy().rows().columnCount())
+        .distinct()
+        .toArray();
   }
 
   private boolean yieldsOnlyLongs() {

@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
+import winnow.base.row.Type;
 import winnow.query.exec.Execution;
 import winnow.query.exec.Streams;
 import winnow.query.exec.Stride;
@@ -21,6 +22,9 @@ final class Pipeline {
   private static final int ROWS_PER_COMMON_GROUP = 8;
   private static final int MAX_COMBINED_ROWS = 1 << 19;
 
+  /** The first rows that a turn is still sorting stay within this part of the pool. */
+  private static final int POOL_PER_FIRST_ROWS = 32;
+
   private final Fragment fragment;
   private final Execution execution;
   private final Plan.Scan scan;
@@ -29,6 +33,7 @@ final class Pipeline {
   private final @Nullable Totaling totaling;
   private final boolean costly;
   private final @Nullable Cutoff cutoff;
+  private final @Nullable FirstRows firstRows;
 
   /** Where the key's first column is among the scan's, and what the filter allows of it. */
   private final int keyPlace;
@@ -37,7 +42,7 @@ final class Pipeline {
 
   private int[] yielded = {};
 
-  Pipeline(Fragment fragment, Execution execution) {
+  Pipeline(Fragment fragment, Execution execution, long poolBytes) {
     this.fragment = fragment;
     this.execution = execution;
     scan = fragment.scan();
@@ -45,6 +50,10 @@ final class Pipeline {
     plan = narrow(fragment.plan());
     totaling = Totaling.of(fragment, pushdown, execution);
     cutoff = fragment.sketch() == null ? Cutoff.of(fragment.plan()) : null;
+    firstRows =
+        plan instanceof Plan.Limit(Plan.Sort sort, Expr.Literal(Datum.Word(long wanted), _), _)
+            ? new FirstRows(execution, plan, sort, wanted, poolBytes / POOL_PER_FIRST_ROWS)
+            : null;
     keyPlace = scan.columns().indexOf(scan.table().key().getFirst());
     allowedKeys = TextRange.implied(pushdown.residual(), keyPlace);
     costly = Stride.isNeededFor(List.of(pushdown.residual())) || isCostly(plan);
@@ -92,6 +101,11 @@ final class Pipeline {
 
   long bytesPerWorker() {
     return fragment.sketch() == null ? 0 : fragment.sketch().heapBytes();
+  }
+
+  /** Whether each worker may add a large batch to the page, which stays until the turn ends. */
+  boolean collectsText() {
+    return !aggregates() && plan.types().stream().anyMatch(type -> type.form() == Type.Form.BYTES);
   }
 
   Plan.Scan scan() {
@@ -142,9 +156,18 @@ final class Pipeline {
 
   /** Takes scanned rows through the operators below the sink. */
   void feed(Batches scanned, Sink sink) {
+    if (firstRows != null) {
+      firstRows.find(run(firstRows.input(), scanned), sink::add);
+      return;
+    }
     Streams.drain(
         run(plan instanceof Plan.Aggregate aggregate ? aggregate.input() : plan, scanned),
         sink::add);
+  }
+
+  /** Whether the morsels under way have to end, so that what they hold back fits a page. */
+  boolean isFull() {
+    return firstRows != null && firstRows.areTooLarge();
   }
 
   /** Merges the workers' groups when they are few, and so likely to be the same ones. */

@@ -19,7 +19,7 @@ final class Sinks {
   private Sinks() {}
 
   /** A page up to this size is not counted, so that a look-up never waits. */
-  private static final long SMALL_PAGE_BYTES = 32 << 10;
+  static final long SMALL_PAGE_BYTES = 32 << 10;
 
   /** Keeps rows. Their memory stays reserved until the turn ends. */
   static final class Collected implements Sink {

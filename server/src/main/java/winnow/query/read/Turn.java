@@ -86,7 +86,11 @@ final class Turn {
     boolean mustStop() {
       long now = shared.host().nowMillis();
       watch.noteProgress(now);
-      return cancelled || fillsPage() || watch.isAside() || now - stepMillis >= STEP_MILLIS;
+      return cancelled
+          || fillsPage()
+          || pipeline.isFull()
+          || watch.isAside()
+          || now - stepMillis >= STEP_MILLIS;
     }
   }
 
@@ -123,7 +127,7 @@ final class Turn {
     this.request = request;
     ReadPlan.requireReadable(state, request.watermark(), request.fragment().scan().table().id());
     execution = shared.workspace().open(request.fragment().bindings());
-    pipeline = new Pipeline(request.fragment(), execution);
+    pipeline = new Pipeline(request.fragment(), execution, shared.workspace().memoryBytes());
     pieces =
         pipeline.cutoff() == null ? request.pieces() : pipeline.cutoff().arrange(request.pieces());
     long requestBytes = request.fragment().sizeBytes();
@@ -298,6 +302,7 @@ final class Turn {
         && !request.isLookup()
         && (enlisted + 1) * pipeline.bytesPerWorker()
             <= shared.workspace().memoryBytes() / POOL_PER_TURN
+        && (!pipeline.collectsText() || enlisted < shared.workspace().roomForScans())
         && pageBytes.get() < request.pageBytes() / 2) {
       workers++;
       enlisted++;

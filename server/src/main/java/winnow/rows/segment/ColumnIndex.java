@@ -3,6 +3,7 @@ package winnow.rows.segment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a column's parts are, and the summary of each block.
@@ -86,6 +87,22 @@ record ColumnIndex(
       }
     }
     return low;
+  }
+
+  /** The first block with any of rows {@code [from, to)} that shares its window with another. */
+  @Nullable Block firstShortBlock(int from, int to) {
+    int rows = blocks.getLast().end;
+    if (blocks.size() == Math.ceilDiv(rows, Segment.WINDOW_ROWS)) {
+      return null;
+    }
+    for (int at = blockAt(from); at < blocks.size() && blocks.get(at).first < to; at++) {
+      Block block = blocks.get(at);
+      int window = block.first - block.first % Segment.WINDOW_ROWS;
+      if (block.rows() < Math.min(Segment.WINDOW_ROWS, rows - window)) {
+        return block;
+      }
+    }
+    return null;
   }
 
   /** About what it takes on the heap, with its reader. */

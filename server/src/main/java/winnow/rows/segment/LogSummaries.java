@@ -150,8 +150,11 @@ public final class LogSummaries {
     if (!filters && !(condition instanceof Condition.OnLongs)) {
       return null;
     } else if (summary == null && end <= summarisedRows && 2 * rows.count() > Segment.WINDOW_ROWS) {
-      Column values = log.read(new int[] {condition.column()}, window, end).column(0);
-      summary = filters ? printsOf(values, window) : rangeOf((LongColumn) values, window);
+      int[] column = {condition.column()};
+      summary =
+          filters
+              ? printsOf(log, column, window)
+              : rangeOf((LongColumn) log.read(column, window, end).column(0), window);
       if (summaries.putIfAbsent(key, summary) == null) {
         sizeBytes.addAndGet(summary.sizeBytes());
       }
@@ -159,11 +162,16 @@ public final class LogSummaries {
     return summary;
   }
 
-  private static Summary printsOf(Column values, int window) {
-    Column plain = values instanceof DictColumn ? DictColumn.plain(values) : values;
-    short[] prints = new short[plain.size()];
-    for (int row = 0; row < plain.size(); row++) {
-      prints[row] = (short) ValueFilter.hash(plain, row);
+  private static Summary printsOf(Rows log, int[] column, int window) {
+    short[] prints = new short[Segment.WINDOW_ROWS];
+    for (int done = 0; done < prints.length; ) {
+      Column values =
+          log.readWithin(column, window + done, window + prints.length, ColumnWriter.BLOCK_BYTES)
+              .column(0);
+      Column plain = values instanceof DictColumn ? DictColumn.plain(values) : values;
+      for (int row = 0; row < plain.size(); row++) {
+        prints[done++] = (short) ValueFilter.hash(plain, row);
+      }
     }
     return new Prints(window, prints);
   }

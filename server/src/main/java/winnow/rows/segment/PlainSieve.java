@@ -6,6 +6,8 @@ import winnow.base.row.Batch;
 
 /** Sifts rows that have no summaries, one column after another. */
 record PlainSieve(Rows source, List<Condition> conditions) implements Sieve {
+  private static final int TESTED_BYTES = 1 << 20;
+
   @Override
   public boolean mayPass(int window) {
     return true;
@@ -16,11 +18,28 @@ record PlainSieve(Rows source, List<Condition> conditions) implements Sieve {
     Selection passing = rows;
     for (Condition condition : conditions) {
       if (passing.count() > 0) {
-        Batch values = read(new int[] {condition.column()}, passing, Supply.FRESH);
-        passing = passing.passing(condition, values.column(0));
+        passing = select(condition, passing);
       }
     }
     return passing;
+  }
+
+  /** A window of wide values is tested in parts. */
+  private Selection select(Condition condition, Selection rows) {
+    int[] column = {condition.column()};
+    int count =
+        condition instanceof Condition.OnLongs
+            ? rows.count()
+            : source.fitting(column, rows, rows.count(), TESTED_BYTES);
+    if (count == rows.count()) {
+      return rows.passing(condition, read(column, rows, Supply.FRESH).column(0));
+    }
+    int half = Math.max(count, rows.count() / 2);
+    Selection head = select(condition, rows.slice(0, half));
+    Selection tail = select(condition, rows.slice(half, rows.count()));
+    int[] offsets = Arrays.copyOf(head.offsets(), head.count() + tail.count());
+    System.arraycopy(tail.offsets(), 0, offsets, head.count(), tail.count());
+    return Selection.of(offsets, offsets.length);
   }
 
   @Override

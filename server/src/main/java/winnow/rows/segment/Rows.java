@@ -27,6 +27,14 @@ public interface Rows {
     return read(columns, from, to);
   }
 
+  /**
+   * How many of the first {@code most} selected rows to read at once, so that these columns take
+   * about so many bytes at worst. It is one at least. Logs and segments tell from their blocks.
+   */
+  default int fitting(int[] columns, Selection rows, int most, long bytes) {
+    return most;
+  }
+
   /** Rows up to {@code end}, as {@link winnow.base.row.ColumnEncoder#tight} packed them. */
   record Packed(int end, byte[] bytes) {}
 

@@ -123,6 +123,23 @@ public final class Segment implements Rows, AutoCloseable {
         wanted, from, rowBytes == 0 ? to : from + Math.clamp(bytes / rowBytes, 1, end - from));
   }
 
+  /** A block that is less than a window may hold wide values, so it is read apart from others. */
+  @Override
+  public int fitting(int[] wanted, Selection rows, int most, long bytes) {
+    int end = rows.end();
+    long rowBytes = 1;
+    for (int column : wanted) {
+      ColumnIndex.Block block = column(column).index().firstShortBlock(rows.first(), end);
+      if (block != null && block.first() > rows.first()) {
+        end = block.first();
+      } else if (block != null) {
+        end = Math.min(end, block.end());
+        rowBytes += ColumnWriter.BLOCK_BYTES / block.rows();
+      }
+    }
+    return Math.clamp(bytes / rowBytes, 1, Math.min(most, rows.countBelow(end)));
+  }
+
   @Override
   public Batch fetch(int[] wanted, int[] offsets, int count) {
     return read(wanted, Selection.of(offsets, count), Supply.FRESH);

@@ -80,6 +80,11 @@ public final class Selection {
     return bounds != null ? bounds[bounds.length - 1] : offsets()[count - 1] + 1;
   }
 
+  /** How many of the offsets are less than this one. */
+  public int countBelow(int offset) {
+    return offset >= end() ? count : lowerBound(offsets(), 0, count, offset);
+  }
+
   /** The offsets, in the first {@link #count} places of an array that must not be changed. */
   public int[] offsets() {
     if (offsets == null) {

@@ -8,6 +8,7 @@ import winnow.base.row.Batch;
 import winnow.base.row.Column;
 import winnow.base.row.ColumnSink;
 import winnow.rows.segment.Rows;
+import winnow.rows.segment.Selection;
 
 /** One user's view of a log. Each read goes on from where the last one left its cursor. */
 public final class LogReader implements Rows {
@@ -67,6 +68,27 @@ public final class LogReader implements Rows {
     } while (row < end && taken < bytes);
     idle.set(cursor);
     return batch(sinks, row - start);
+  }
+
+  /** Each block counts whole, with all its columns. */
+  @Override
+  public int fitting(int[] columns, Selection rows, int most, long bytes) {
+    LogCursor cursor = take(rows.end());
+    // Where most rows are selected, those between them are read as well.
+    boolean dense = rows.end() - rows.first() <= 2 * rows.count();
+    long left = bytes;
+    int count = 0;
+    for (int row = rows.first(); count < most; ) {
+      LogBlock block = cursor.seek(row);
+      left -= block.plainBytes();
+      if (left < 0 && count > 0) {
+        break;
+      }
+      count = rows.countBelow(block.endRow());
+      row = dense || count >= most ? block.endRow() : rows.offsets()[count];
+    }
+    idle.set(cursor);
+    return Math.min(count, most);
   }
 
   @Override

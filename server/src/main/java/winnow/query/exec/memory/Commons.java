@@ -91,6 +91,11 @@ public final class Commons {
     return seats.waiting();
   }
 
+  /** How many more scans of ordinary rows would find room now. */
+  public long roomForScans() {
+    return (part(13, 16) - pool.usedBytes()) / USUAL_SCAN_BYTES;
+  }
+
   /** The most that the pool's use may come to through the favoured query. */
   long favouredCeiling() {
     return pool.capacityBytes() - part(1, 16);
