@@ -17,3 +17,7 @@ Seats are stored as they were proposed, so old entries replay unchanged.
 
 **Cost.** A cluster with uneven groups swaps some seats after the upgrade, and moves those nodes' data. A zone that is too small for a seat in
 every group holds an extra copy of the other groups' new rows, so its disks fill sooner. Rows that already lie on such a group get no extra copy.
+
+**A bug of this fix**, found by the tester of the storage fixes (a model). With 20 nodes and 2 in another zone, an idle cluster copied the same segments back and forth for ever.
+`Balance` took the extra copy for a sign that its holder's group had begun to take them over. A copy in a zone that the home group lacks is now no such sign. So a set
+with an extra copy is not moved for balance. Test: `RepairPlannerTest.theExtraCopyInASmallZoneDrawsNoOtherCopiesAfterIt`.

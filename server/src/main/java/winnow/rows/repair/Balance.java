@@ -16,6 +16,7 @@ import winnow.cluster.ledger.Holding;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.Seats;
+import winnow.rows.store.HolderPlacement;
 import winnow.rows.store.Loads;
 
 /**
@@ -35,6 +36,7 @@ final class Balance {
 
   private final LedgerState state;
   private final Loads loads;
+  private final HolderPlacement placement;
   private final long meanRows;
   private final long enoughRows;
   private final Seats seats;
@@ -47,6 +49,7 @@ final class Balance {
     meanRows = loads.meanRows();
     enoughRows = meanRows - Math.max(leastRows, meanRows / SLACK);
     Cluster cluster = state.cluster();
+    placement = new HolderPlacement(cluster);
     seats = cluster.seats();
     int size = seats.groups().isEmpty() ? 1 : cluster.copies();
     List<List<Integer>> takers =
@@ -80,7 +83,12 @@ final class Balance {
             counts.keySet(),
             Comparator.comparingInt((Integer group) -> -counts.getOrDefault(group, 0))
                 .thenComparing(byRows));
-    int lightest = Collections.min(counts.keySet(), byRows);
+    // A copy in a zone that the group lacks is kept beside it for good, and begins nothing.
+    List<Integer> inItsZones =
+        holders.stream()
+            .filter(holder -> placement.inZoneOf(holder, seats.groups().get(most)) > 0)
+            .toList();
+    int lightest = Collections.min(seats.countByGroup(inItsZones).keySet(), byRows);
     boolean takenOver =
         counts.getOrDefault(most, 0) == state.cluster().copies()
             && seats.groups().get(lightest).size() == state.cluster().copies()

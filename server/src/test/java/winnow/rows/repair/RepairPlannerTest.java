@@ -59,15 +59,8 @@ class RepairPlannerTest {
   void gatheringOnAGroupThatLacksAZoneKeepsACopyThere() {
     state = Clusters.inZones("a".repeat(23) + "bb");
     reseat();
-    List<Integer> home =
-        state.cluster().seats().groups().stream()
-            .filter(group -> group.getLast() < 24)
-            .findFirst()
-            .orElseThrow();
-    List<Integer> written = List.of(home.get(0), home.get(1), home.get(2), 24, 25);
-    Frozen segment = new Frozen(0, written, 1000, 0, 0, 1000, 0);
-    state =
-        state.with(new Extents(TreePMap.empty(), Map.of(1L, new TreeMap<>(Map.of(0L, segment)))));
+    List<Integer> home = groupOfOneZone();
+    holdOneSegment(List.of(home.get(0), home.get(1), home.get(2), 24, 25));
 
     step(RepairPlanner.Kind.SHIFT);
     step(RepairPlanner.Kind.SHIFT);
@@ -80,14 +73,40 @@ class RepairPlannerTest {
     assertThat(Redundancy.of(state).repairing()).isZero();
   }
 
+  @Test
+  void theExtraCopyInASmallZoneDrawsNoOtherCopiesAfterIt() {
+    state = Clusters.inZones("a".repeat(23) + "bb");
+    reseat();
+    List<Integer> holders = Balance.with(groupOfOneZone(), 24);
+    holdOneSegment(holders);
+
+    assertThat(planner(0).next(holders)).isEmpty();
+  }
+
+  private List<Integer> groupOfOneZone() {
+    return state.cluster().seats().groups().stream()
+        .filter(group -> group.getLast() < 24)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void holdOneSegment(List<Integer> holders) {
+    Frozen segment = new Frozen(0, holders, 1000, 0, 0, 1000, 0);
+    state =
+        state.with(new Extents(TreePMap.empty(), Map.of(1L, new TreeMap<>(Map.of(0L, segment)))));
+  }
+
+  private RepairPlanner planner(long leastRows) {
+    return new RepairPlanner(
+        state.cluster(),
+        new HolderPlacement(state.cluster()),
+        RepairPlanner.Overdue.NOBODY,
+        new Balance(state, leastRows));
+  }
+
   /** Takes all steps that are due, which must be of one kind, and returns their actors. */
   private Multiset<Integer> step(RepairPlanner.Kind kind) {
-    RepairPlanner planner =
-        new RepairPlanner(
-            state.cluster(),
-            new HolderPlacement(state.cluster()),
-            RepairPlanner.Overdue.NOBODY,
-            new Balance(state, 8 << 20));
+    RepairPlanner planner = planner(8 << 20);
     Multiset<Integer> actors = HashMultiset.create();
     Holding.forEach(
         state,
