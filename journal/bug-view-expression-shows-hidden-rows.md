@@ -9,6 +9,13 @@
 
 **Fix.** `Discreet.fallible` finds the columns that a view computes in a way that could fail, through groups, unions and shared inputs. A condition on one stays above the view.
 
-**Test.** `HiddenRowsTest.aViewsOwnExpressionIsNotComputedForAHiddenRow`.
+**The first fix missed** casts in a view's join keys and subqueries, as the tester of the transaction fixes (a model) found. A comparison on a plain column changed the order of
+the joins, so that hidden rows reached the cast. No condition now enters a view that has both a join and a condition that may fail.
 
-**Cost.** Such a condition no longer narrows the view's scans. Conditions on plain columns still do.
+**Tests.** `HiddenRowsTest.aViewsOwnExpressionIsNotComputedForAHiddenRow` and `aComparisonDoesNotBringAHiddenRowToAViewsOwnCondition`.
+
+**Cost.** Such conditions no longer narrow the view's scans, so a look-up in a view of the second kind reads all of it.
+
+**Open.** A view's own condition may run before the join that hides a row, whatever the reader asks, and its error then shows that row's value.
+`aViewsOwnConditionShowsNoValueOfARowThatItHides` is expected to fail. A view that only hides, read by one that casts, is safe. Left to try: errors without values for
+expressions that come from a view, which needs a mark on each that survives planning.

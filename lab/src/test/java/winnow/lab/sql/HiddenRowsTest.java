@@ -1,6 +1,7 @@
 package winnow.lab.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.rows;
 
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.KnownBug;
 import winnow.lab.cluster.ProcessCluster;
 
 /** A view that leaves rows out only after the scan, which a query's comparisons do reach. */
@@ -33,7 +35,11 @@ class HiddenRowsTest {
         CREATE TABLE claims (id int PRIMARY KEY);
         CREATE VIEW unclaimed AS SELECT * FROM trades t WHERE NOT EXISTS (SELECT FROM claims c WHERE c.id = t.id);
         INSERT INTO trades VALUES (1, 'secret', 5), (2, 'open', 6);
-        INSERT INTO claims VALUES (1)""");
+        INSERT INTO claims VALUES (1);
+        CREATE TABLE deals (k int PRIMARY KEY, member text, ref text);
+        CREATE TABLE allowed (member text PRIMARY KEY); CREATE TABLE books (book int PRIMARY KEY);
+        INSERT INTO deals VALUES (1, 'me', '1'), (2, 'me', '2'), (3, 'other', 'secret'), (4, 'other', '4');
+        INSERT INTO allowed VALUES ('me'); INSERT INTO books VALUES (1), (2), (3), (4)""");
   }
 
   @AfterAll
@@ -69,6 +75,29 @@ class HiddenRowsTest {
     String hiding = "NOT EXISTS (SELECT FROM claims c WHERE c.id = t.id)";
     execute(db, "DROP VIEW IF EXISTS computed; CREATE VIEW computed AS " + query.formatted(hiding));
     assertThat(outcome("SELECT id FROM computed WHERE n = 1")).isEqualTo("[2]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT k, book FROM (SELECT k, ref FROM deals JOIN allowed USING (member)) q JOIN books ON book = ref::int",
+        "SELECT k, k AS book, EXISTS (SELECT FROM deals n WHERE n.k = d.k AND n.ref::int > 0) FROM deals d WHERE member = 'me'"
+      })
+  void aComparisonDoesNotBringAHiddenRowToAViewsOwnCondition(String query) throws SQLException {
+    execute(db, "DROP VIEW IF EXISTS joined; CREATE VIEW joined AS " + query);
+    assertThat(rows(db, "SELECT * FROM joined")).hasSize(2);
+    assertThat(rows(db, "SELECT * FROM joined WHERE book = 1")).hasSize(1);
+    assertThat(rows(db, "SELECT * FROM joined WHERE book = 3")).isEmpty();
+  }
+
+  @Test
+  void aViewsOwnConditionShowsNoValueOfARowThatItHides() throws SQLException {
+    execute(
+        db,
+        "CREATE VIEW mine AS SELECT k FROM deals JOIN allowed USING (member) WHERE ref::int > 0");
+    String message = String.valueOf(catchThrowable(() -> rows(db, "TABLE mine")));
+
+    KnownBug.shows("\"secret\"", () -> assertThat(message).doesNotContain("secret"));
   }
 
   @Test
