@@ -11,6 +11,9 @@ statement, where nothing may be committed.
 
 **Fix.** Those checks come first, and a read of the past commits nothing. An INSERT with subqueries looks at them before its first row.
 
+The tester of the transaction fixes (a model) then found that a look-up in the catalog, and a plain `EXPLAIN`, committed too. A query without tables now commits only if it shows
+the watermark or a row's time.
+
 **Tests.** `QueryStringsTest`.
 
 **Cost.** An `INSERT ... VALUES` behind other rows of its query string is scanned once more for subqueries.

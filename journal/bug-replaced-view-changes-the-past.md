@@ -9,6 +9,9 @@ to ask a new query of the past. But a view with a new name does that too, and ch
 
 **Fix.** A replacement with another query, other sources or another zone counts as a name that is given again. One that changes nothing leaves no mark, so a migration can be repeated.
 
+**The first fix missed** views that read the replaced one, as the tester of the transaction fixes (a model) found: only the names in the statement were checked, and a
+renamed view lost its mark. Now all that a query reaches is checked, and the mark goes along.
+
 **Not chosen.** Keeping each old query would answer and not refuse. But a view is often replaced to hide rows, and `winnow.as_of` would then show them again.
 
 **Test.** `ReusedNamesTest`, in the case that replaces a view and in `allElseKeepsItsPast`.

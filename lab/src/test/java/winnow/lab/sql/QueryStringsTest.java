@@ -79,6 +79,8 @@ class QueryStringsTest {
       delimiter = '|',
       value = {
         "INSERT INTO missing TABLE t | does not exist",
+        "SELECT count(*) FROM pg_tables; SELECT 1/0 | division by zero",
+        "EXPLAIN TABLE t; SELECT 1/0 | division by zero",
         "INSERT INTO t SELECT k, k FROM t | more expressions",
         "INSERT INTO t VALUES ((SELECT 2)), (watermark() + 3); SELECT 1/0 | division by zero"
       })

@@ -67,6 +67,8 @@ class ReusedNamesTest {
           v@ |    | DROP VIEW v@ / CREATE TABLE v@ (id int PRIMARY KEY, net int)
           v@ | 2  | DROP VIEW v@; CREATE VIEW v@ AS SELECT fee AS net FROM t@
           v@ | 2  | CREATE OR REPLACE VIEW v@ AS SELECT id, fee AS net FROM t@
+          o@ | 2  | CREATE VIEW o@ AS TABLE v@ / CREATE OR REPLACE VIEW v@ AS SELECT id, fee AS net FROM t@
+          o@ | 2  | CREATE VIEW o@ AS TABLE v@ / CREATE OR REPLACE VIEW v@ AS SELECT id, fee AS net FROM t@ / ALTER VIEW v@ RENAME TO w@
           v@ | 7  | ALTER VIEW v@ RENAME TO w@ / ALTER TABLE t@ RENAME TO v@
           t@ | 14 | ALTER TABLE t@ RENAME TO u@ / CREATE VIEW t@ AS TABLE v@
           t@ | 14 | ALTER TABLE t@ RENAME TO u@; ALTER VIEW v@ RENAME TO t@

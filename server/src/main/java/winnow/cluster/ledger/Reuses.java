@@ -17,6 +17,7 @@ final class Reuses {
 
   private final Set<String> reused = new HashSet<>();
   private final Set<String> renamedTables = new HashSet<>();
+  private final Set<String> replacedViews = new HashSet<>();
   private final Set<Long> dropped = new HashSet<>();
 
   /** Notes a step that was taken in this catalog. */
@@ -43,8 +44,13 @@ final class Reuses {
     if (old == null) {
       give(Remakes.property(view.name()), before);
     } else if (!old.equals(view)) {
-      reused.add(Remakes.property(view.name()));
+      replace(Remakes.property(view.name()));
     }
+  }
+
+  private void replace(String property) {
+    reused.add(property);
+    replacedViews.add(property);
   }
 
   private void drop(long id, Catalog before) {
@@ -55,17 +61,23 @@ final class Reuses {
     }
   }
 
-  /** A table takes its mark along, so that it is never seen without the rows it was made with. */
+  /**
+   * A mark goes along, so that a table is never seen without the rows it was made with, and a
+   * replaced view not through the views that follow it.
+   */
   private void rename(String from, String to, Catalog before) {
     String old = Remakes.property(from);
     String property = Remakes.property(to);
     give(property, before);
     if (before.tables().containsKey(from)) {
       renamedTables.add(property);
-      long first = marks.getOrDefault(old, Remakes.firstWatermark(before, from));
-      if (first > 0) {
-        marks.put(property, first);
-      }
+    }
+    if (replacedViews.remove(old)) {
+      replace(property);
+    }
+    long first = marks.getOrDefault(old, Remakes.firstWatermark(before, from));
+    if (first > 0) {
+      marks.put(property, first);
     }
     free(old);
   }
@@ -80,6 +92,7 @@ final class Reuses {
     marks.put(property, 0L);
     reused.remove(property);
     renamedTables.remove(property);
+    replacedViews.remove(property);
   }
 
   /** Whether a name is given again, which only a commit that numbers rows may do. */

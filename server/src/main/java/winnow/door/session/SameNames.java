@@ -18,7 +18,7 @@ record SameNames(ReadPoint point) {
         require("table", table.name(), Remakes.firstWatermark(catalog, table.name()));
       }
     }
-    plan.relations()
+    plan.reached()
         .forEach(name -> require("relation", name, Remakes.firstWatermark(catalog, name)));
     plan.remadeColumns().forEach((name, first) -> require("column", name, first));
   }

@@ -78,8 +78,7 @@ public final class SessionQuery {
   boolean storeRowsThatItReads() {
     boolean must =
         session.transaction().hasImplicitRows()
-            && plan.needsWatermark()
-            && (plan.tables().isEmpty() || readsOwnRows())
+            && (plan.tables().isEmpty() ? plan.showsWatermark() : readsOwnRows())
             && session.variables().asOf() == null;
     if (must) {
       requireRights(session.transaction().changes().over(node.ledger().state()));

@@ -33,6 +33,7 @@ import winnow.query.exec.memory.QueryTask;
 import winnow.query.exec.memory.Scratch;
 import winnow.query.plan.Plan;
 import winnow.query.read.Reads;
+import winnow.query.sql.Explain;
 import winnow.query.sql.Planned;
 import winnow.query.sql.Planner;
 import winnow.query.sql.Schemas;
@@ -77,9 +78,11 @@ public final class Queries implements QueryEngine {
       Set<Integer> exactParameters,
       List<Field> fields,
       boolean needsWatermark,
+      boolean showsWatermark,
       Set<Long> tables,
       Map<String, Long> remadeColumns,
       Set<String> relations,
+      Set<String> reached,
       WeakReference<Weighed> plan)
       implements Prepared {
     @Override
@@ -161,6 +164,8 @@ public final class Queries implements QueryEngine {
     Planned planned = Planner.plan(schemas, text.sql, text.parameters, text.keys);
     Plan plan = planned.plan();
     Weighed weighed = new Weighed(planned, PLAN_BYTES + text.sql.length() + PlanWeight.of(plan));
+    boolean runs = planned.explain() != Explain.PLAN;
+    boolean showsWatermark = Plans.calls(plan, "watermark") || Plans.calls(plan, "arrival_time");
     return new Entry(
         new Statement(
             text,
@@ -169,11 +174,12 @@ public final class Queries implements QueryEngine {
             planned.fields().stream().map(fields::intern).toList(),
             !planned.relations().isEmpty()
                 || Plans.has(plan, Queries::readsLedger)
-                || Plans.calls(plan, "watermark")
-                || Plans.calls(plan, "arrival_time"),
-            Plans.tables(plan),
+                || showsWatermark,
+            runs && showsWatermark,
+            runs ? Plans.tables(plan) : Set.of(),
             Plans.remadeColumns(plan, catalog),
             planned.relations(),
+            planned.reached(),
             new WeakReference<>(weighed)),
         weighed);
   }

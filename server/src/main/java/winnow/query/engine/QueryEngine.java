@@ -36,6 +36,11 @@ public interface QueryEngine {
     /** False when it needs no linearizable read first, as for {@code SELECT 1} or sys.nodes. */
     boolean needsWatermark();
 
+    /** Whether it shows the watermark, or the time of a row, whatever tables it reads. */
+    default boolean showsWatermark() {
+      return needsWatermark();
+    }
+
     /** The ids of the tables that it scans. */
     Set<Long> tables();
 
@@ -47,6 +52,11 @@ public interface QueryEngine {
     /** The tables and views that its user must have the right to read. */
     default Set<String> relations() {
       return Set.of();
+    }
+
+    /** Those, and all that its views read. */
+    default Set<String> reached() {
+      return relations();
     }
   }
 

@@ -13,6 +13,7 @@ import winnow.query.plan.Plan;
  * @param parameters the types of $1, $2 and so on
  * @param exactParameters the indexes of those that reach a key
  * @param relations the tables and views that its user must have the right to read
+ * @param reached those, and all that its views read
  */
 public record Planned(
     Plan plan,
@@ -20,4 +21,5 @@ public record Planned(
     List<Type> parameters,
     Set<Integer> exactParameters,
     Explain explain,
-    Set<String> relations) {}
+    Set<String> relations,
+    Set<String> reached) {}

@@ -71,7 +71,8 @@ public final class Planner {
         exact.parameters(),
         explain,
         // The counts and keys of a run tell of rows that a view leaves out.
-        statement.relations(explain == Explain.ANALYZE));
+        statement.relations(explain == Explain.ANALYZE),
+        statement.relations(true));
   }
 
   private static Explain explain(Tokens in) {
