@@ -5,7 +5,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
-import winnow.base.row.WinnowException;
 import winnow.query.exec.memory.QueryTask;
 import winnow.query.exec.memory.Reservation;
 import winnow.query.exec.memory.Scratch;
@@ -47,7 +46,7 @@ final class PagedRows implements Batches {
   private boolean fetch() {
     memory.shrinkTo(0);
     QueryTask.awaitsRows();
-    boolean found = WinnowException.await(read.next()).map(page::addAll).isPresent();
+    boolean found = QueryTask.awaitScan(read.next()).map(page::addAll).isPresent();
     long bytes = page.stream().mapToLong(Vectors::heapBytes).sum();
     if (pages++ == 0 && bytes > SMALL_PAGE_BYTES && !QueryTask.tryNoteLarge()) {
       // A few rows turned out large. It must not hold them while it waits, so it reads them again.

@@ -12,6 +12,7 @@ import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.Type;
 import winnow.query.exec.function.Compiler;
+import winnow.query.exec.memory.QueryTask;
 import winnow.query.exec.memory.Reservation;
 import winnow.query.exec.memory.Scratch;
 import winnow.query.exec.memory.SpillFile;
@@ -68,7 +69,8 @@ final class Sort {
   }
 
   Batches consume(Batches input) {
-    Streams.drain(Stride.map(input, SortKey.values(keys), withKeys), this::add);
+    Batches keyed = Stride.map(input, SortKey.values(keys), withKeys);
+    QueryTask.spillingOnDemand(this::spill, () -> Streams.drain(keyed, this::add));
     Batches sorted = file == null ? sortHeld() : mergeRuns();
     return Streams.closing(
         Streams.map(sorted, batch -> Vectors.columns(batch, 0, width)),
@@ -94,7 +96,17 @@ final class Sort {
       cutoff = all.project(keyColumns).gather(new int[] {rows[(int) wanted]}, 1);
     }
     if (!memory.tryResize(2 * held.sizeBytes() + (long) SORTING_BYTES_PER_ROW * held.rows())) {
-      runs.add(write(sortHeld()));
+      spill();
+    }
+  }
+
+  private void spill() {
+    if (held.rows() > 0) {
+      long bytes = held.sizeBytes() + (long) Integer.BYTES * held.rows();
+      Batches sorted = sortHeld();
+      // The rows are now held once, and writing them needs room.
+      memory.shrinkTo(bytes);
+      runs.add(write(sorted));
       memory.tryResize(0);
     }
   }

@@ -1,12 +1,16 @@
 package winnow.query.read;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.query.exec.Execution;
 import winnow.query.exec.Streams;
+import winnow.query.exec.memory.Reservation;
 import winnow.query.exec.vector.RowWidths;
+import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Plan;
 
 /**
@@ -60,13 +64,35 @@ final class FirstRows {
     return sort.input();
   }
 
+  /** Rows that are all wanted go on as they came, since the coordinator sorts them anyway. */
   void find(Batches rows, Consumer<Batch> sink) {
     Candidates candidates = new Candidates();
-    try {
-      Streams.drain(execution.run(plan, _ -> Streams.map(rows, candidates::note)), sink);
+    try (Batches noted = Streams.map(rows, candidates::note)) {
+      Queue<Batch> head = new ArrayDeque<>();
+      boolean few = takeIfFew(noted, head);
+      Batches all = Streams.concat(2, part -> part == 0 ? head::poll : noted);
+      Streams.drain(few ? all : execution.run(plan, _ -> all), sink);
     } finally {
       dueBytes.addAndGet(-candidates.mostBytes());
     }
+  }
+
+  /** Takes batches until they have more rows than are wanted, and says whether they ended first. */
+  private boolean takeIfFew(Batches rows, Queue<Batch> taken) {
+    long count = 0;
+    long bytes = 0;
+    try (Reservation memory = execution.scratch().reserve()) {
+      for (Batch batch; (batch = rows.next()) != null; ) {
+        taken.add(batch);
+        count += batch.rows();
+        if (count > wantedRows) {
+          return false;
+        }
+        bytes += Vectors.heapBytes(batch);
+        memory.require(Math.max(0, bytes - Sinks.SMALL_PAGE_BYTES), "a page of rows");
+      }
+    }
+    return true;
   }
 
   boolean areTooLarge() {

@@ -56,6 +56,7 @@ public final class Commons {
   final AtomicInteger shortSteps = new AtomicInteger();
 
   private final AtomicInteger starved = new AtomicInteger();
+  private final AtomicInteger waiters = new AtomicInteger();
   private volatile long freedNanos = System.nanoTime();
 
   /**
@@ -91,9 +92,9 @@ public final class Commons {
     return seats.waiting();
   }
 
-  /** How many more scans of ordinary rows would find room now. */
+  /** How many more scans would find room now, if each met a row of the largest size. */
   public long roomForScans() {
-    return (part(13, 16) - pool.usedBytes()) / USUAL_SCAN_BYTES;
+    return (part(13, 16) - pool.usedBytes()) / WIDEST_SCAN_BYTES;
   }
 
   /** The most that the pool's use may come to through the favoured query. */
@@ -142,9 +143,15 @@ public final class Commons {
         && now - startNanos < LONGEST_WAIT_NANOS;
   }
 
+  /** Whether anyone is waiting for memory. */
+  boolean isShort() {
+    return waiters.get() > 0;
+  }
+
   /** Tries again and again to take memory, while others free some. A cancel ends the wait. */
   boolean await(BooleanSupplier take, boolean little) {
     starved.addAndGet(little ? 1 : 0);
+    waiters.incrementAndGet();
     try {
       long start = System.nanoTime();
       for (long rest = MILLI_NANOS; mayWait(start); rest = Math.min(2 * rest, LONGEST_REST_NANOS)) {
@@ -157,6 +164,7 @@ public final class Commons {
       return false;
     } finally {
       starved.addAndGet(little ? -1 : 0);
+      waiters.decrementAndGet();
     }
   }
 }

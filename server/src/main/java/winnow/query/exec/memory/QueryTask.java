@@ -1,5 +1,9 @@
 package winnow.query.exec.memory;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.HeapRoom;
@@ -38,6 +42,9 @@ public final class QueryTask extends Effort implements AutoCloseable {
   /** By this age a query has shown how much memory it needs. */
   private static final long SETTLED_MILLIS = 2000;
 
+  /** Rows that take this long may be waiting for memory that their own query holds. */
+  private static final long OVERDUE_MILLIS = 1000;
+
   private static final long RUNNING = Long.MAX_VALUE;
 
   /** Look-ups stay below this, so they work also when the pool is empty. */
@@ -57,6 +64,7 @@ public final class QueryTask extends Effort implements AutoCloseable {
   private final Turnstile.Place core;
   private final Turnstile.Place seat;
   private final Footprint footprint = new Footprint(this::reserve);
+  private final List<Runnable> spills = new ArrayList<>();
   private final long startMillis;
   private @Nullable Reservation memory;
   private @Nullable WinnowException failure;
@@ -102,6 +110,36 @@ public final class QueryTask extends Effort implements AutoCloseable {
     if (current() instanceof QueryTask task) {
       task.footprint.settle();
     }
+  }
+
+  /** Does an operator's work. Whenever that is in {@link #awaitScan}, it may be told to spill. */
+  public static void spillingOnDemand(Runnable spill, Runnable work) {
+    List<Runnable> spills = current() instanceof QueryTask task ? task.spills : new ArrayList<>();
+    spills.add(spill);
+    try {
+      work.run();
+    } finally {
+      spills.removeLast();
+    }
+  }
+
+  /**
+   * Waits for a scan's rows. An operator would otherwise spill only once it has them, and on this
+   * node the scan may be waiting for the operator's memory.
+   */
+  public static <T> T awaitScan(CompletableFuture<T> rows) {
+    while (current() instanceof QueryTask task && !task.spills.isEmpty() && !rows.isDone()) {
+      boolean overdue =
+          WinnowException.await(
+              rows.thenApply(_ -> false)
+                  .completeOnTimeout(true, OVERDUE_MILLIS, TimeUnit.MILLISECONDS));
+      if (overdue && task.commons.isShort()) {
+        task.spills.forEach(Runnable::run);
+        task.footprint.settle();
+        break;
+      }
+    }
+    return WinnowException.await(rows);
   }
 
   /** Makes this thread's query wait for a seat, if it is a coordinator's and has none. */
