@@ -10,6 +10,12 @@ once without a third of the rows, and a key got a second winner. The two sides n
 **Fix.** `VoterRecord` reads the other records there too, and takes over the newest that this member wrote at any address. It deletes those once it has written its own:
 after an accepted loss, a record that nobody rewrites would stay ahead for good. Member 1 heeds the founding record wherever it runs.
 
+**A bug of this fix**, found by the tester of the ledger fixes (a model). When two nodes that share the folder swapped addresses, one deleted the record that the other had just written, and a
+restore then forked. A record is now deleted only if it is unchanged, and a missing one is written again at the next change of members. Test: `VoterRecordTest`.
+
+The same tester found that `--found` on an *empty* folder at a new address still passed over both records. Any record in the secrets folder that tells of others now refuses it.
+Test: `FoundingTest.anEmptiedFounderWithATokenFoundsNothingAtANewAddress`.
+
 **Not chosen.** Heeding every record of the cluster, since a retired member's is never rewritten either.
 
 **Test.** `FoundingTest.aFounderThatIsRestoredAtANewAddressStillHeedsItsRecords`, with each record alone.

@@ -83,7 +83,7 @@ final class LedgerStart {
       throw secondCluster(
           "the token in " + secrets.folder() + " has been spent on a cluster", remedy);
     }
-    if (record.hasOthers() && (secrets == null || record.isOwn())) {
+    if (record.hasOthers()) {
       throw secondCluster("this node has founded a cluster before", remedy);
     }
     if (voters.tellsOfOthers()) {

@@ -134,25 +134,29 @@ class FoundingTest {
     run(second, ledger -> assertThat(ledger.self()).isEqualTo(1));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anEmptiedFounderWithATokenFoundsNothingAtANewAddress(boolean byVoters) throws Exception {
+    NodeConfig first = founder("first", secrets);
+    growToThreeVoters(first, byVoters);
+    Files.writeString(secrets.folder().resolve("founding-token"), "copied back");
+
+    assertThatThrownBy(() -> run(founder("emptied", secrets), _ -> {}))
+        .hasMessageContaining("would begin a second one");
+  }
+
   /** Either record alone must hold it back. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aFounderThatIsRestoredAtANewAddressStillHeedsItsRecords(boolean byVoters) throws Exception {
     NodeConfig first = founder("first", secrets);
-    Path voterRecord = voterRecord(first);
     run(first, _ -> {});
     try (Stream<Path> paths = Files.walk(first.folder())) {
       for (Path path : paths.toList()) {
         Files.copy(path, folder.resolve("old").resolve(first.folder().relativize(path)));
       }
     }
-    takeAnotherPort();
-    NodeConfig second = joining(founder("second", null), first);
-    takeAnotherPort();
-    NodeConfig third = joining(founder("third", null), first);
-    run(first, ledger -> run(second, _ -> run(third, _ -> growToThreeVoters(first, ledger))));
-    Files.delete(byVoters ? secrets.foundingRecord() : voterRecord);
-    takeAnotherPort();
+    growToThreeVoters(first, byVoters);
 
     FutureTask<?> restored = task(founder("old", secrets));
     Thread thread = Thread.ofPlatform().start(restored);
@@ -163,7 +167,19 @@ class FoundingTest {
     thread.join();
   }
 
-  private static void growToThreeVoters(NodeConfig founder, RaftLedger ledger) throws Exception {
+  /** Leaves one of the founder's two records, and takes a port that it never had. */
+  private void growToThreeVoters(NodeConfig first, boolean byVoters) throws IOException {
+    Path voterRecord = voterRecord(first);
+    takeAnotherPort();
+    NodeConfig second = joining(founder("second", null), first);
+    takeAnotherPort();
+    NodeConfig third = joining(founder("third", null), first);
+    run(first, ledger -> run(second, _ -> run(third, _ -> giveAllAVote(first, ledger))));
+    Files.delete(byVoters ? secrets.foundingRecord() : voterRecord);
+    takeAnotherPort();
+  }
+
+  private static void giveAllAVote(NodeConfig founder, RaftLedger ledger) throws Exception {
     ledger.propose(new MemberCommand.SetTolerance(1)).join();
     ledger.await(state -> state.cluster().voters().size() == 3, 30_000).join();
     while (!new FoundingRecord(founder).hasOthers()) {

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,8 +48,8 @@ public final class VoterRecord {
   private final List<Path> neighbours;
   private final Function<String, Path> fileAt;
 
-  /** The names of the records that this member wrote at other addresses. */
-  private final List<String> leftBehind = new ArrayList<>();
+  /** The records that this member wrote at other addresses, by their names. */
+  private final Map<String, Noted> leftBehind = new HashMap<>();
 
   private @Nullable Noted noted;
   private @Nullable Cluster seen;
@@ -119,16 +121,22 @@ public final class VoterRecord {
     if (self != null
         && self.phase() != Member.Phase.RETIRED
         && nameOf(fileAt.apply(self.place().link())).equals(other)) {
-      leftBehind.add(other);
+      leftBehind.put(other, there);
       if (noted == null || noted.cluster.id() != there.cluster.id() || noted.index < there.index) {
         noted = there;
       }
     }
   }
 
-  /** Whether this node has been in a cluster with others. A damaged record may have said so. */
+  /**
+   * Whether this node, at any address, may have been in a cluster with others. A damaged record may
+   * have said so.
+   */
   public synchronized boolean tellsOfOthers() {
-    return noted == null ? outside.exists(name) : noted.cluster.members().size() > 1;
+    return Stream.concat(Stream.of(name), neighbours.stream().map(VoterRecord::nameOf))
+        .filter(outside::exists)
+        .map(this::read)
+        .anyMatch(record -> record == null || record.cluster.members().size() > 1);
   }
 
   /** An index that is committed in that cluster, though no papers may have it, or else -1. */
@@ -166,7 +174,7 @@ public final class VoterRecord {
                 || noted.index > state.index()
                 || noted.settled > Math.max(settled, state.index())
                 || !noted.cluster.voters().equals(cluster.voters());
-    if (due || !leftBehind.isEmpty()) {
+    if (due || !leftBehind.isEmpty() || (noted != null && !outside.exists(name))) {
       save(state.index(), cluster);
     }
   }
@@ -177,7 +185,13 @@ public final class VoterRecord {
       outside.replace(name, FORMAT.seal(now));
       noted = now;
       // Nothing would bring them back in line if an operator accepted a loss.
-      leftBehind.forEach(outside::delete);
+      // Another member may have taken such an address since.
+      leftBehind.forEach(
+          (other, was) -> {
+            if (was.equals(read(other))) {
+              outside.delete(other);
+            }
+          });
       leftBehind.clear();
     } catch (UncheckedIOException failure) {
       LOG.warn(
