@@ -28,6 +28,9 @@ final class Roster implements Network.Directory {
   /** Addresses that members gave themselves, and that the ledger does not show yet. */
   private final Map<Integer, String> announced = new ConcurrentHashMap<>();
 
+  /** The members that have themselves told this process where they are, since the ledger did. */
+  private final Set<Integer> introduced = new HashSet<>();
+
   private final Set<Integer> replaced = ConcurrentHashMap.newKeySet();
   private final Set<String> knownLinks = ConcurrentHashMap.newKeySet();
   private volatile Cluster cluster;
@@ -75,6 +78,7 @@ final class Roster implements Network.Directory {
         cluster = seen;
         noteLinks();
         announced.keySet().removeIf(id -> id != self && !link(before, id).equals(link(seen, id)));
+        introduced.removeIf(id -> !link(before, id).equals(link(seen, id)));
         if (!known.equals(Maps.toMap(known.keySet(), this::addressOf))) {
           moves.incrementAndGet();
         }
@@ -82,14 +86,19 @@ final class Roster implements Network.Directory {
     }
   }
 
-  /** Takes over what another node knows, except moves from where a member no longer is. */
+  /**
+   * Takes over what another node knows, except moves from where a member no longer is. Nor does its
+   * word undo a member's own, or an earlier process could get back the place that it has lost.
+   */
   synchronized void learn(MemberAdmission.Welcome other) {
     learn(other.index(), other.cluster());
     other
         .announced()
         .forEach(
             (member, link) -> {
-              if (member != self && link(other.cluster(), member).equals(link(cluster, member))) {
+              if (member != self
+                  && !introduced.contains(member)
+                  && link(other.cluster(), member).equals(link(cluster, member))) {
                 announce(member, link);
               }
             });
@@ -112,6 +121,7 @@ final class Roster implements Network.Directory {
   synchronized boolean move(int member, Optional<String> from, String link) {
     if (member != self && addressOf(member).equals(from)) {
       announce(member, link);
+      introduced.add(member);
     }
     return addressOf(member).equals(Optional.of(link));
   }
