@@ -221,12 +221,24 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     persist(core::read);
     core.history().require(papers.tip());
     persist(this::read);
+    requireMembership(identity);
     if (hasMoved()) {
       Member last = requireNonNull(roster.cluster().member(self()));
       WinnowException.await(Tenancy.requireVacant(host, last, last.place().link(), place.link()));
       persist(() -> propose(new MemberCommand.Move(self(), place)));
     }
     warnIfUnsaved(this::savePapersWithSpare);
+  }
+
+  /** A ledger that has lost this node's join may have given its number to another. */
+  private void requireMembership(long identity) {
+    Member member = state().cluster().member(self());
+    if (member == null || member.identity() != identity) {
+      throw new WinnowException(
+          SqlState.WRONG_STATE,
+          "the ledger has no record of this node, which joined as member " + self(),
+          "That entry was lost. Empty the folder to join as a new member.");
+    }
   }
 
   private void greetUntilLed(long identity, List<String> seeds) {

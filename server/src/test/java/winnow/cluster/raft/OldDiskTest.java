@@ -260,6 +260,30 @@ class OldDiskTest {
   }
 
   @Test
+  void aNodeWhoseJoinWasGivenUpCannotPassForTheMemberThatGotItsNumber() {
+    try (TestCluster cluster = new TestCluster(folder, 1, 0, Map.of())) {
+      TestNode voter = cluster.node(0);
+      Path old = voter.backUp();
+      TestNode second = cluster.add("");
+      int number = second.ledger().self();
+      cluster.nodes.forEach(TestNode::stop);
+      Path forgotten = second.backUp();
+      second.wipe();
+      voter.restore(old);
+      cluster.settings = new Settings(Map.of("ledger.accept_damage", "1"));
+      voter.start();
+      second.start(cluster.links(), null);
+      assertThat(second.ledger().self()).isEqualTo(number);
+      second.stop();
+      second.restore(forgotten);
+
+      second.start();
+
+      assertThatThrownBy(second::ledger).hasMessageContaining("no record of this node");
+    }
+  }
+
+  @Test
   void aNodeThatAppliedALostEntryStopsAllServiceUntilItIsRetired() {
     try (TestCluster cluster = new TestCluster(folder, 3, 0, Map.of())) {
       TestNode voter = cluster.node(0);
