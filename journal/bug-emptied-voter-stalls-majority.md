@@ -13,7 +13,7 @@ That lasts under a second, but begins just as the heir starts to serve, and neve
 still F + 1, so nothing is committed on fewer disks, and its log was lost before the change.
 
 **Not chosen.** Dropping first for any voter that is silent. It may have a sound log, which the survey leaves out once it is leaving. And
-with a spare machine to take its vote, F machines down still leave a majority of 2F + 2.
+with a spare machine to take its vote, F machines down still leave a majority of 2F + 2. One that is also retired [is now dropped first](bug-lost-voter-among-even-number.md).
 
 **Tests.** `VoterChangeTest.twoOfThreeServe…`, on real servers, and a case of `VoterPlanTest` failed before. `SurveyOfChangeTest` stops the drop at every
 point with the leaver emptied and F − 1 others set back. Both seeds then passed, with nine faults aimed at that moment.

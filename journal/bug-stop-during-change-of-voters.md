@@ -26,4 +26,4 @@ configuration: it has no hook for that.
 back. `RaftCallsTest` has the leaving voter's vote.
 
 **Cost.** A replacement is two changes, and growing from one voter to nine is eight, one after another. While one voter becomes three, or the only
-vote moves, there are two voters for a moment, and both are needed.
+vote moves, there are two voters for a moment, and both are needed until [one is given up](bug-lost-voter-among-even-number.md).

@@ -110,7 +110,7 @@ final class Lookout {
               ask(voter, new Absentees.GiveUp(List.of()), Absentees.NONE),
               (before, waits) ->
                   before.isEmpty() && waits.isNotable()
-                      ? ". Node " + voter + " has restarted, and says: " + waits.describe()
+                      ? ". Node " + voter + " says: " + waits.describe()
                       : before);
     }
     return said;

@@ -6,9 +6,11 @@ import java.util.List;
 import winnow.base.host.Request;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.Member;
 
 /**
- * Whom a restarted voter waits for, as it tells its operator.
+ * Whom a voter waits for, as it tells its operator.
  *
  * @param at the waiting node's SQL address
  * @param waitedMillis negative if it does not wait
@@ -19,12 +21,26 @@ public record Absentees(String at, long waitedMillis, List<Absentee> absent, boo
    * One of them.
    *
    * @param name a member's id, or the link address of a node that the voter's folder does not know
-   * @param predecessor whether it is this voter's {@link Predecessor}, named by its link address
    */
-  public record Absentee(String name, String description, boolean predecessor) {
+  public record Absentee(String name, String description, Role role) {
     Absentee(String name, String description) {
-      this(name, description, false);
+      this(name, description, Role.SURVEYED);
     }
+
+    static Absentee member(Cluster cluster, int id, Role role) {
+      String description = "node " + id + " (" + sqlAddress(cluster, id) + ")";
+      return new Absentee(Integer.toString(id), description, role);
+    }
+  }
+
+  /** Why a node is awaited. */
+  public enum Role {
+    /** A restarted voter needs its answer. */
+    SURVEYED,
+    /** It is this voter's {@link Predecessor}, and is named by its link address. */
+    PREDECESSOR,
+    /** It is one of two voters. See {@link PairWatch}. */
+    PARTNER
   }
 
   /** With no names it only asks. Otherwise the answer tells who is still awaited afterwards. */
@@ -36,6 +52,11 @@ public record Absentees(String at, long waitedMillis, List<Absentee> absent, boo
   static final long COMPLAINT_MILLIS = 15_000;
 
   public static final Absentees NONE = new Absentees("", -1, List.of(), true);
+
+  static String sqlAddress(Cluster cluster, int id) {
+    Member member = cluster.member(id);
+    return member == null ? "address unknown" : member.place().sql();
+  }
 
   public boolean isNotable() {
     return waitedMillis >= NOTABLE_MILLIS;
@@ -64,7 +85,15 @@ public record Absentees(String at, long waitedMillis, List<Absentee> absent, boo
           + " committed. Put the newest disks back."
           + acceptDamage;
     }
-    if (absent.getFirst().predecessor) {
+    if (absent.getFirst().role == Role.PARTNER) {
+      return "Waiting for "
+          + absent.getFirst().description
+          + ", since there are two voters just now, and both are needed. Start it. If it is gone for"
+          + " good, start an empty node at its address, or run "
+          + giveUpCommand()
+          + ".";
+    }
+    if (absent.getFirst().role == Role.PREDECESSOR) {
       return "Waiting for the end of "
           + absent.getFirst().description
           + ", which may only be paused or cut off, and would serve beside this one. If it has"

@@ -45,6 +45,7 @@ final class LinkRpc implements RaftServerRpc, ServerFactory {
   private final Map<Integer, Long> answeredAtMillis = new ConcurrentHashMap<>();
   private final Map<Integer, Long> reachedAtMillis = new ConcurrentHashMap<>();
   private volatile boolean displaced;
+  private volatile Supplier<@Nullable StandIn> standIn = () -> null;
 
   LinkRpc(Network network, Supplier<Tenancy.Caller> caller, Ballots ballots, LogMachine machine) {
     this.network = network;
@@ -56,8 +57,27 @@ final class LinkRpc implements RaftServerRpc, ServerFactory {
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     ballots.beforeAsking(request);
-    byte[] reply = await(send(RaftCall.Kind.VOTE, request.getServerRequest(), request));
-    return ballots.count(request, RequestVoteReplyProto.parseFrom(reply));
+    StandIn other = standIn.get();
+    if (other == null) {
+      return ballots.count(request, RequestVoteReplyProto.parseFrom(await(askForVote(request))));
+    }
+    RequestVoteRequestProto sent = other.readdress(request);
+    RequestVoteReplyProto reply =
+        ballots.count(
+            sent, RequestVoteReplyProto.parseFrom(await(other.ask(sent, this::askForVote))));
+    return reply.toBuilder()
+        .setServerReply(
+            reply.getServerReply().toBuilder().setReplyId(request.getServerRequest().getReplyId()))
+        .build();
+  }
+
+  private CompletableFuture<byte[]> askForVote(RequestVoteRequestProto request) {
+    return send(RaftCall.Kind.VOTE, request.getServerRequest(), request);
+  }
+
+  /** Sends every request for a vote to a stand-in, while there is one. */
+  void useStandIn(Supplier<@Nullable StandIn> current) {
+    standIn = current;
   }
 
   @Override

@@ -72,7 +72,7 @@ final class Predecessor {
     return new Absentees(
         here.sql(),
         host.nowMillis() - begunAtMillis,
-        List.of(new Absentee(member.place().link(), description, true)),
+        List.of(new Absentee(member.place().link(), description, Absentees.Role.PREDECESSOR)),
         true);
   }
 }

@@ -12,6 +12,7 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
@@ -53,6 +54,11 @@ final class RaftCalls {
         };
     ballots.makeDurable(division.getInfo().getCurrentTerm());
     return reply.toByteArray();
+  }
+
+  /** Lets a voter stand that is being added, though no leader has called it since its start. */
+  void wake(RaftPeerId formerLeader) throws IOException {
+    votes.wake(formerLeader);
   }
 
   private AppendEntriesReplyProto append(AppendEntriesRequestProto sent) throws IOException {

@@ -158,7 +158,23 @@ final class RatisServer {
     answer(RaftCall.Kind.APPEND, request.toByteArray());
   }
 
-  private static RaftRpcRequestProto.Builder from(RaftPeerId leader) {
+  /**
+   * If two voters are adding a third, lets this one stand without the lost one of the two. On the
+   * voter's loop only.
+   */
+  void standWithout(int lost) throws IOException {
+    RaftConfiguration now = division.getRaftConf();
+    Voters voters = Peers.voters(now);
+    List<Integer> others =
+        voters.current().stream().filter(id -> id != self && id != lost).toList();
+    if (voters.pair().contains(lost) && voters.current().size() == 3 && others.size() == 1) {
+      StandIn standIn = new StandIn(others.getFirst());
+      rpc.useStandIn(() -> division.getRaftConf() == now ? standIn : null);
+      calls.wake(Peers.id(lost));
+    }
+  }
+
+  static RaftRpcRequestProto.Builder from(RaftPeerId leader) {
     return RaftRpcRequestProto.newBuilder()
         .setRequestorId(leader.toByteString())
         .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(GROUP));

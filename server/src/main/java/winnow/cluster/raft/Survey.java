@@ -3,8 +3,10 @@ package winnow.cluster.raft;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -25,6 +27,7 @@ final class Survey {
   private final SortedMap<Integer, Standing> answers = new TreeMap<>();
   private final NavigableSet<Integer> asked = new TreeSet<>();
   private final Set<Integer> awaited = new HashSet<>();
+  private final Set<Integer> lost = new HashSet<>();
   private long ledTerm = -1;
 
   Survey(int self, Standing own) {
@@ -43,11 +46,14 @@ final class Survey {
   }
 
   void giveUpOn(int member) {
-    answers.putIfAbsent(member, Standing.EMPTY);
+    if (answers.putIfAbsent(member, Standing.EMPTY) == null) {
+      lost.add(member);
+    }
   }
 
   void add(int member, Standing standing) {
     answers.put(member, standing);
+    lost.remove(member);
     ask(standing.voters().all());
   }
 
@@ -98,10 +104,49 @@ final class Survey {
    * @param strangers whether nodes that no answer knows of may have become voters since
    */
   Optional<Floor> floor(long committed, boolean strangers) {
-    long term = answers.values().stream().mapToLong(Standing::term).max().orElseThrow();
     return isVouchedFor() || (!strangers && absent().isEmpty() && hasEnoughLogs(committed))
-        ? Optional.of(new Floor(term, end()))
+        ? Optional.of(new Floor(term(), end()))
         : Optional.empty();
+  }
+
+  /** The one of two voters that was emptied or given up, and without which nobody is elected. */
+  Optional<Integer> lostOfPair() {
+    return voters().pair().stream().filter(lost::contains).findFirst();
+  }
+
+  /**
+   * Whether the lost one of two voters may be in a majority with a third. It may have won an
+   * election of which no log at hand tells, and added one. Or it may have missed that one was
+   * dropped.
+   *
+   * @param recorded the voters as the ledger is last known to have committed them
+   */
+  boolean mayBeOutvoted(List<Integer> recorded) {
+    Voters voters = voters();
+    return lostOfPair().isPresent()
+        && !voters.isChanging()
+        && (term() > end().term() || !voters.current().containsAll(recorded));
+  }
+
+  /**
+   * Whether nobody can lead, and this voter has every committed entry and is needed for every
+   * election. It may then make itself the only voter.
+   */
+  boolean leavesOnlyVoteToSelf() {
+    Standing own = Objects.requireNonNull(answers.get(self));
+    Voters voters = voters();
+    boolean outlives =
+        lostOfPair().isPresent()
+            && voters.all().size() == 2
+            && voters.current().contains(self)
+            && (!voters.isChanging() || voters.previous().contains(self));
+    return own.voters().equals(voters)
+        && own.end().reaches(end())
+        && (outlives || voters.isTakingOnlyVoteFrom(self));
+  }
+
+  private long term() {
+    return answers.values().stream().mapToLong(Standing::term).max().orElseThrow();
   }
 
   /**

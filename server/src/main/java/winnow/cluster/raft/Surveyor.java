@@ -16,7 +16,6 @@ import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Message;
 import winnow.base.host.Request;
-import winnow.cluster.ledger.Member;
 import winnow.cluster.raft.Absentees.Absentee;
 
 /**
@@ -46,7 +45,7 @@ final class Surveyor {
   private final Loop loop;
   private final Roster roster;
   private final boolean acceptsDamage;
-  private final BiConsumer<Floor, Voters> onFloor;
+  private final BiConsumer<Floor, Survey> onFloor;
   private final Set<String> unheardSeeds = new TreeSet<>();
   private final Set<String> givenUp = new HashSet<>();
   private final Set<Integer> asking = new HashSet<>();
@@ -57,7 +56,7 @@ final class Surveyor {
   private long begunAtMillis;
   private long complainAtMillis;
 
-  Surveyor(Host host, Loop loop, Roster roster, BiConsumer<Floor, Voters> onFloor) {
+  Surveyor(Host host, Loop loop, Roster roster, BiConsumer<Floor, Survey> onFloor) {
     this.host = host;
     this.loop = loop;
     this.roster = roster;
@@ -73,7 +72,6 @@ final class Surveyor {
             (from, caller) ->
                 Tenancy.moveIn(host, roster, from, caller.link())
                     .thenApplyAsync(_ -> new Known(roster.welcome(from), strangers()), loop));
-    host.network().listen(GivenUp.class, loop, (_, word) -> giveUp(word.names()));
   }
 
   /**
@@ -162,7 +160,7 @@ final class Surveyor {
   }
 
   /** Whoever is there may know newer members, or have the empty disk that ends a wait. */
-  private void probe(String link) {
+  void probe(String link) {
     if (probing.add(link)) {
       host.network()
           .call(link, new Occupant.Ask(), host.patience().millis(ASK_MILLIS))
@@ -186,19 +184,29 @@ final class Surveyor {
       return;
     }
     polled.ask(roster.cluster().voters());
-    if (alone) {
-      polled.await(roster.others());
-    }
     roster.replaced().forEach(polled::giveUpOn);
     silent(polled).stream().filter(id -> givenUp.contains(id.toString())).forEach(polled::giveUpOn);
+    if (alone || polled.lostOfPair().isPresent()) {
+      polled.await(roster.others());
+    } else if (!polled.voters().pair().isEmpty()) {
+      polled.ask(roster.others());
+    }
     Optional<Floor> floor = polled.floor(knownCommitted(), !strangers().isEmpty());
-    if (floor.isPresent()) {
+    if (floor.isPresent() && !fearsLoss(polled)) {
       survey = null;
-      onFloor.accept(floor.get(), polled.voters());
+      onFloor.accept(floor.get(), polled);
     } else if (host.nowMillis() >= complainAtMillis) {
       complainAtMillis = host.nowMillis() + Absentees.COMPLAINT_MILLIS;
       LOG.warn("{}", absentees().describe());
     }
+  }
+
+  private boolean hasEnoughLogs(Survey polled) {
+    return polled.hasEnoughLogs(knownCommitted()) && !fearsLoss(polled);
+  }
+
+  private boolean fearsLoss(Survey polled) {
+    return !acceptsDamage && polled.mayBeOutvoted(roster.cluster().voters());
   }
 
   private long knownCommitted() {
@@ -220,17 +228,17 @@ final class Surveyor {
       return Absentees.NONE;
     }
     List<Absentee> absent = new ArrayList<>();
-    for (int id : survey.hasEnoughLogs(knownCommitted()) ? survey.absent() : silent(survey)) {
-      absent.add(new Absentee(Integer.toString(id), "node " + id + " (" + sqlAddress(id) + ")"));
+    for (int id : hasEnoughLogs(survey) ? survey.absent() : silent(survey)) {
+      absent.add(Absentee.member(roster.cluster(), id, Absentees.Role.SURVEYED));
     }
     for (String link : strangers()) {
       absent.add(new Absentee(link, "the node with the link address " + link));
     }
     return new Absentees(
-        sqlAddress(roster.self()),
+        Absentees.sqlAddress(roster.cluster(), roster.self()),
         host.nowMillis() - begunAtMillis,
         absent,
-        survey.hasEnoughLogs(knownCommitted()));
+        hasEnoughLogs(survey));
   }
 
   /** Logs that are too old may not know the voters that have the newer ones. */
@@ -238,11 +246,6 @@ final class Surveyor {
     Set<Integer> silent = polled.absent();
     roster.cluster().voters().stream().filter(id -> !polled.hasAnswered(id)).forEach(silent::add);
     return silent;
-  }
-
-  private String sqlAddress(int id) {
-    Member member = roster.cluster().member(id);
-    return member == null ? "address unknown" : member.place().sql();
   }
 
   /** Takes an operator's {@link Absentees.GiveUp}. */
@@ -259,7 +262,7 @@ final class Surveyor {
     return absentees();
   }
 
-  private void giveUp(List<String> names) {
+  void giveUp(List<String> names) {
     if (survey != null) {
       LOG.warn("On an operator's word, this voter no longer waits for {}", names);
       givenUp.addAll(names);

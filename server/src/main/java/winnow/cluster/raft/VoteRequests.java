@@ -49,7 +49,7 @@ final class VoteRequests {
     boolean stranger = !isKnown(candidate) && !ownEnd.get().reaches(Ballots.logEnd(request));
     // Once awake, a server outside its own configuration shuts down unless a leader soon calls.
     if (!request.getPreVote() || isKnown(division.getId())) {
-      wake(request, candidate);
+      wake(candidate);
     }
     if (request.getPreVote()) {
       boolean asleep = division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING;
@@ -93,12 +93,12 @@ final class VoteRequests {
   }
 
   /** An empty heartbeat ends Ratis's wait for a leader's call, and commits nothing. */
-  private void wake(RequestVoteRequestProto request, RaftPeerId candidate) throws IOException {
+  void wake(RaftPeerId candidate) throws IOException {
     if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING) {
       RaftPeerId leader = Objects.requireNonNullElse(division.getInfo().getLeaderId(), candidate);
       ratis.appendEntries(
           AppendEntriesRequestProto.newBuilder()
-              .setServerRequest(from(leader, request))
+              .setServerRequest(RatisServer.from(leader))
               .setLeaderTerm(division.getInfo().getCurrentTerm())
               .setLeaderCommit(-1)
               .build());

@@ -59,6 +59,7 @@ final class Voter {
   private final RaftFolder folder;
   private final Sink sink;
   private final Surveyor surveyor;
+  private final PairWatch pairWatch;
   private final boolean acceptsDamage;
   private volatile @Nullable RatisServer server;
   private volatile Floor floor = new Floor(0, LogEnd.EMPTY);
@@ -78,7 +79,11 @@ final class Voter {
   /** Of the running server. */
   private volatile Trust trust = Trust.INCOMPLETE;
 
+  /** Where the log ended when a survey last found one of two voters lost. */
+  private LogEnd bereftAt = LogEnd.EMPTY;
+
   private long calledAtMillis;
+  private long ledAtMillis;
   private long surveyedAtMillis;
   private long restUntilMillis;
   private boolean closed;
@@ -92,6 +97,7 @@ final class Voter {
     this.sink = sink;
     loop = host.loop("ledger-voter");
     surveyor = new Surveyor(host, loop, roster, this::surveyed);
+    pairWatch = new PairWatch(host, loop, roster, surveyor::probe);
     acceptsDamage = acceptsDamage(host);
     Gauge.builder("winnow.ledger.current", () -> isCurrentOrNoVoter() ? 1 : 0)
         .register(host.meters());
@@ -129,10 +135,39 @@ final class Voter {
     loop.execute(this::wake);
   }
 
-  private Absentees obey(List<String> names) {
-    return predecessor == null || predecessor.isGone()
-        ? surveyor.obey(names)
-        : predecessor.obey(names);
+  private CompletableFuture<Absentees> obey(List<String> names) {
+    if (predecessor != null && !predecessor.isGone()) {
+      return CompletableFuture.completedFuture(predecessor.obey(names));
+    }
+    if (!pairWatch.isBusy()) {
+      return CompletableFuture.completedFuture(surveyor.obey(names));
+    }
+    if (names.isEmpty()) {
+      return CompletableFuture.completedFuture(pairWatch.absentees());
+    }
+    pairWatch.absentees().requireAwaited(names);
+    surveyAfresh();
+    surveyor.obey(names);
+    CompletableFuture<Absentees> left = new CompletableFuture<>();
+    tellWhoIsLeft(left);
+    return left;
+  }
+
+  /** Not before the others have had time to answer, or the operator might give them up too. */
+  private void tellWhoIsLeft(CompletableFuture<Absentees> left) {
+    Absentees awaited = surveyor.obey(List.of());
+    if (surveyor.isBusy() && !awaited.isNotable()) {
+      loop.after(CHECK_MILLIS, () -> tellWhoIsLeft(left));
+    } else {
+      left.complete(awaited);
+    }
+  }
+
+  private void heed(Surveyor.GivenUp word) {
+    if (pairWatch.missesAnyOf(word.names())) {
+      surveyAfresh();
+    }
+    surveyor.giveUp(word.names());
   }
 
   void start(boolean founder) {
@@ -148,11 +183,8 @@ final class Voter {
                   Ballots.AskRun.class,
                   Runnable::run,
                   (_, _) -> CompletableFuture.completedFuture(run));
-          host.network()
-              .serve(
-                  Absentees.GiveUp.class,
-                  loop,
-                  (_, order) -> CompletableFuture.completedFuture(obey(order.names())));
+          host.network().serve(Absentees.GiveUp.class, loop, (_, order) -> obey(order.names()));
+          host.network().listen(Surveyor.GivenUp.class, loop, (_, word) -> heed(word));
           surveyor.serve();
           Reachability.serve(host);
           calledAtMillis = host.nowMillis();
@@ -304,7 +336,7 @@ final class Voter {
     }
   }
 
-  private void surveyed(Floor found, Voters newest) {
+  private void surveyed(Floor found, Survey survey) {
     floor = found;
     surveyedAtMillis = host.nowMillis();
     Standing own = standing();
@@ -316,20 +348,32 @@ final class Voter {
       LOG.info("This voter's log ends at {}, below its floor at {}", own.end(), floor.end());
     }
     // The others can elect a leader without it, and it may have led a while on its own.
-    boolean outgrown = behind && own.voters().isOnly(self) && newest.hasMajority(id -> id != self);
+    boolean outgrown =
+        behind && own.voters().isOnly(self) && survey.voters().hasMajority(id -> id != self);
     run(outgrown ? Standing.EMPTY : own, false);
-    if (!behind && own.voters().equals(newest) && newest.isTakingOnlyVoteFrom(self)) {
+    if (survey.leavesOnlyVoteToSelf()) {
       takeBackOnlyVote();
+    } else {
+      survey.lostOfPair().ifPresent(this::standWithout);
     }
   }
 
-  /**
-   * Nobody can lead under that change. The survey has shown that the heir does not vote alone yet,
-   * so it cannot be elected without this node, which has every committed entry.
-   */
+  private void standWithout(int lost) {
+    RatisServer running = server;
+    if (running != null) {
+      bereftAt = running.end();
+      try {
+        running.standWithout(lost);
+      } catch (IOException failure) {
+        rest(failure.toString());
+      }
+    }
+  }
+
   private void takeBackOnlyVote() {
     try {
       if (server != null) {
+        LOG.warn("No leader can be elected, so this node makes itself the only voter");
         server.takeBackOnlyVote();
       }
     } catch (IOException failure) {
@@ -374,6 +418,7 @@ final class Voter {
       running.checkTermIsRecorded();
     }
     restIfTroubled();
+    watchPair();
     boolean votes = votes(roster.cluster().member(self));
     if (server == null && votes) {
       wake();
@@ -390,6 +435,33 @@ final class Voter {
     if (expunger != null && running != null && server == running && trust == Trust.CURRENT) {
       expunger.advance(running, (applied, image) -> startOverFrom(running, applied, image));
     }
+  }
+
+  private void watchPair() {
+    RatisServer running = server;
+    // Ratis may elect the founder of a pair alone, though it can commit nothing.
+    if (running == null || (running.leads() ? running.leadsIn(running.term()) : trustsLeader())) {
+      ledAtMillis = host.nowMillis();
+    }
+    long silentMillis = host.nowMillis() - ledAtMillis;
+    if (running == null
+        || trust != Trust.CURRENT
+        || silentMillis <= STRANDED_MILLIS
+        || !running.voters().current().contains(self)
+        || running.end().equals(bereftAt)) {
+      pairWatch.cancel();
+    } else if (pairWatch.hasFoundEmptyNode()) {
+      surveyAfresh();
+    } else {
+      pairWatch.look(running.voters().pair(), silentMillis);
+    }
+  }
+
+  /** As after a restart, so that the log stands still while the others are asked for theirs. */
+  private void surveyAfresh() {
+    stop();
+    promised = null;
+    wake();
   }
 
   /** Ratis keeps thousands of entries before a snapshot, and only a start drops them all. */
@@ -458,7 +530,9 @@ final class Voter {
     watch = null;
     files = null;
     run = 0;
+    bereftAt = LogEnd.EMPTY;
     surveyor.cancel();
+    pairWatch.cancel();
     if (running != null) {
       if (trust == Trust.CURRENT) {
         running.syncedEnd().ifPresent(end -> promised = end);

@@ -25,12 +25,12 @@ record VoterPlan(Cluster cluster, int leader, Set<Integer> away, Set<Integer> si
    */
   List<Integer> step(List<Integer> voters) {
     List<Integer> aim = next(voters);
-    // With both an emptied voter and its heir, a majority would take one more of the same machines.
+    // With both a lost voter and its heir, a majority would take one more of the same machines.
     // Without either, it still takes F + 1.
-    Optional<Integer> emptied =
-        voters.stream().filter(id -> !aim.contains(id) && isEmptied(id)).findFirst();
-    if (emptied.isPresent() && voters.size() == cluster.wantedVoters()) {
-      return voters.stream().filter(id -> id != emptied.get().intValue()).toList();
+    Optional<Integer> lost =
+        voters.stream().filter(id -> !aim.contains(id) && isLost(id)).findFirst();
+    if (lost.isPresent() && voters.size() == cluster.wantedVoters()) {
+      return voters.stream().filter(id -> id != lost.get().intValue()).toList();
     }
     return aim.stream()
         .filter(id -> !voters.contains(id))
@@ -92,12 +92,16 @@ record VoterPlan(Cluster cluster, int leader, Set<Integer> away, Set<Integer> si
         .orElseThrow();
   }
 
-  /** Whether a later member has joined at its address, so that its log is lost already. */
-  private boolean isEmptied(int id) {
+  /**
+   * Whether its log counts as lost already: an operator has given it up and it has not come back,
+   * or a later member has joined at its address.
+   */
+  private boolean isLost(int id) {
     String link = member(id).place().link();
     return cluster.isRetired(id)
-        && cluster.members().values().stream()
-            .anyMatch(later -> later.id() > id && later.place().link().equals(link));
+        && (silent.contains(id)
+            || cluster.members().values().stream()
+                .anyMatch(later -> later.id() > id && later.place().link().equals(link)));
   }
 
   private boolean answers(int id) {

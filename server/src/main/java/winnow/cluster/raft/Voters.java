@@ -40,6 +40,14 @@ record Voters(List<Integer> current, List<Integer> previous) {
     return previous.equals(List.of(member)) && !current.contains(member);
   }
 
+  /** The two voters that are both needed, also while one joins or leaves them. Mostly empty. */
+  List<Integer> pair() {
+    if (isLeaping() || previous.size() > 2) {
+      return List.of();
+    }
+    return previous.size() == 2 ? previous : current.size() == 2 ? current : List.of();
+  }
+
   boolean hasMajority(IntPredicate agrees) {
     return 2 * count(current, agrees) > current.size()
         && (!isChanging() || 2 * count(previous, agrees) > previous.size());

@@ -25,7 +25,7 @@ import winnow.node.NodeConfig;
 @Command(
     name = "give-up",
     description = {
-      "Tells restarted voters to stop waiting for absent nodes.",
+      "Tells voters to stop waiting for absent nodes.",
       "Entries that only the absent have are lost. With no NODE, shows whom they wait for."
     },
     footer = {

@@ -53,10 +53,62 @@ class SurveyOfChangeTest {
     assertThat(check(from, to, true)).isPositive();
   }
 
-  private int check(String from, String to, boolean reachable) {
-    old = Voters.of(from.chars().mapToObj(id -> id - '0').toList());
-    settled = Voters.of(to.chars().mapToObj(id -> id - '0').toList());
+  @ParameterizedTest
+  @CsvSource({"1,12", "12,123", "12,1", "123,12"})
+  void oneOfTwoVotersTakesTheOnlyVoteOnlyWithEveryCommittedEntry(String from, String to) {
+    change(from, to);
+    int[] cases = {0};
+    eachStop(
+        new int[joint.all().size() + 1],
+        1,
+        ends -> {
+          for (int self : joint.all()) {
+            for (int lost : joint.all()) {
+              Survey survey = new Survey(self, standing(ends[self]));
+              joint.all().stream()
+                  .filter(id -> id != lost)
+                  .forEach(id -> survey.add(id, standing(ends[id])));
+              survey.giveUpOn(lost);
+              if (survey.floor(0, false).isPresent() && survey.leavesOnlyVoteToSelf()) {
+                cases[0]++;
+                assertThat(ends[self])
+                    .as("%d without %d at %s", self, lost, Arrays.toString(ends))
+                    .isGreaterThanOrEqualTo(committed(ends));
+              }
+            }
+          }
+        });
+    assertThat(cases[0]).isPositive();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,1,false", "1,12,false", "2,12,true", "1,123,true"})
+  void theLostOneOfTwoVotersMayStillHaveAThirdBesideIt(long term, String recorded, boolean feared) {
+    Voters pair = Voters.of(List.of(1, 2));
+    Survey survey = new Survey(1, new Standing(term, new LogEnd(1, 9), pair, Trust.UNCHECKED));
+
+    survey.giveUpOn(2);
+
+    assertThat(survey.mayBeOutvoted(ids(recorded))).isEqualTo(feared);
+  }
+
+  private static List<Integer> ids(String digits) {
+    return digits.chars().mapToObj(id -> id - '0').toList();
+  }
+
+  private void change(String from, String to) {
+    old = Voters.of(ids(from));
+    settled = Voters.of(ids(to));
     joint = new Voters(settled.current(), old.current());
+  }
+
+  private Standing standing(int end) {
+    Voters known = end < JOINT ? old : end < SETTLED ? joint : settled;
+    return end < 0 ? Standing.EMPTY : new Standing(1, new LogEnd(1, end), known, Trust.UNCHECKED);
+  }
+
+  private int check(String from, String to, boolean reachable) {
+    change(from, to);
     int tolerance = (Math.min(from.length(), to.length()) - 1) / 2;
     int[] cases = {0};
     eachStop(
@@ -85,14 +137,9 @@ class SurveyOfChangeTest {
     Survey survey = new Survey(1, Standing.EMPTY);
     List<Integer> leaders = new ArrayList<>();
     for (int id : joint.all()) {
-      Voters known = ends[id] < JOINT ? old : ends[id] < SETTLED ? joint : settled;
-      boolean empty = ends[id] < 0;
-      survey.add(
-          id,
-          empty
-              ? Standing.EMPTY
-              : new Standing(1, new LogEnd(1, ends[id]), known, Trust.UNCHECKED));
-      if (!empty && known.current().contains(id)) {
+      Standing standing = standing(ends[id]);
+      survey.add(id, standing);
+      if (standing.voters().current().contains(id)) {
         leaders.add(ends[id]);
       }
     }

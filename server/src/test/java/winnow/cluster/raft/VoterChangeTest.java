@@ -22,6 +22,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferExce
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.base.host.Message;
 import winnow.cluster.ledger.Member;
@@ -126,6 +127,124 @@ class VoterChangeTest {
 
       assertThat(write(leader, 1)).isGreaterThan(version);
     }
+  }
+
+  @Test
+  void twoOfThreeServeIfTheHeirOfARetiredVoterDiesAsItGetsItsVote() {
+    Map<String, String> patient = Map.of("ledger.voter_away_ms", "600000");
+    try (TestCluster cluster = new TestCluster(folder, 4, 1, patient)) {
+      TestNode leader = cluster.leader();
+      List<TestNode> followers = followers(cluster, leader);
+      TestNode heir = cluster.others(leader, followers.get(0), followers.get(1)).getFirst();
+      int old = followers.getFirst().id();
+      int added = heir.id();
+      followers.getFirst().stop();
+      await("silence", () -> leader.ledger().server().silentFor(1000).contains(old));
+      Predicate<Voters> last =
+          voters -> voters.current().contains(added) && !voters.current().contains(old);
+      cluster.mute(appends((_, voters) -> last.test(voters)));
+      leader.ledger().propose(new MemberCommand.SetPhase(old, Member.Phase.RETIRED));
+      await("the change", () -> votes(leader, last) || votes(followers.get(1), last));
+
+      heir.stop();
+      cluster.heal();
+
+      assertThat(write(leader, 1)).isPositive();
+    }
+  }
+
+  /** While the founder adds it, while the two vote, and while they add a third. */
+  @ParameterizedTest
+  @CsvSource({"1, true", "2, false", "3, true", "3, false"})
+  void theFounderOutlivesTheOtherOfTwoVoters(int stage, boolean emptied) {
+    try (TestCluster cluster = new TestCluster(folder, 2)) {
+      TestNode founder = cluster.node(0);
+      TestNode second = cluster.node(1);
+      long version = write(founder, 3);
+      growUntil(cluster, stage);
+
+      second.stop();
+      cluster.heal();
+      second.wipe();
+      if (emptied) {
+        second.start(cluster.links(), null);
+      } else {
+        giveUp(founder, "2");
+      }
+
+      assertThat(version(founder)).isEqualTo(version);
+      assertThat(write(cluster.node(2), 1)).isGreaterThan(version);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void theOtherOfTwoVotersMayComeBackAfterItWasGivenUp(int stage) {
+    try (TestCluster cluster = new TestCluster(folder, 2)) {
+      TestNode founder = cluster.node(0);
+      growUntil(cluster, stage);
+      cluster.isolate(cluster.node(1));
+      cluster.silentAddresses.add(cluster.node(1).link());
+      cluster.mute((_, _) -> false);
+      giveUp(founder, "2");
+      long version = write(founder, 3);
+
+      cluster.heal();
+
+      cluster.nodes.forEach(node -> assertThat(version(node)).isEqualTo(version));
+      awaitState(founder, state -> state.cluster().voters().size() == 3);
+    }
+  }
+
+  /** The second voter leads, and only the third hears that it is being added. */
+  @Test
+  void aThirdVoterWithTheLongestLogSucceedsALostLeaderOfTwo() {
+    try (TestCluster cluster = new TestCluster(folder, 2)) {
+      TestNode founder = cluster.node(0);
+      TestNode second = cluster.node(1);
+      long version = write(founder, 3);
+      TestNode third = growUntil(cluster, 2);
+      await(
+          "the handover",
+          () -> {
+            founder.ledger().server().handOver(2).exceptionally(_ -> null).join();
+            return second.ledger().leads();
+          });
+      cluster.mute(appends((to, voters) -> to == 1 && voters.all().size() == 3));
+      awaitVoters(third, voters -> voters.all().size() == 3);
+
+      second.stop();
+      cluster.heal();
+      second.wipe();
+      second.start(cluster.links(), null);
+
+      cluster.nodes.forEach(node -> assertThat(version(node)).isEqualTo(version));
+    }
+  }
+
+  /** Adds a third node, and holds the voters at [1] to [1, 2], at [1, 2], or at that to all. */
+  private static TestNode growUntil(TestCluster cluster, int stage) {
+    Predicate<Voters> held =
+        voters ->
+            stage == 2
+                ? voters.equals(Voters.of(List.of(1, 2)))
+                : voters.isChanging() && voters.previous().size() == (stage == 1 ? 1 : 2);
+    // An election would end the change.
+    cluster.mute(
+        appends((to, voters) -> stage == 2 ? to == 3 : held.test(voters))
+            .or(
+                (_, message) ->
+                    stage == 3
+                        && isCall(message, RaftCall.Kind.VOTE)
+                        && votes(cluster.node(0), held)));
+    TestNode third = cluster.add("");
+    awaitVoters(cluster.node(0), held);
+    return third;
+  }
+
+  private static void giveUp(TestNode waiting, String name) {
+    await("the wait", () -> waiting.awaited().contains(name));
+    waiting.giveUp(name);
   }
 
   /** Releases up to 0.4.0 moved it in one change, under which neither node can lead. */

@@ -81,6 +81,15 @@ class VoterPlanTest {
         .isEqualTo("[1, 3, 4, 5][1, 3, 4, 5, 6][1, 4, 5, 6][1, 4, 5, 6, 7]");
   }
 
+  @Test
+  void aRetiredVoterIsDroppedFirstUnlessItAnswers() {
+    Cluster cluster = after(inZones("aaaa"), new SetPhase(3, Phase.RETIRED));
+    List<Integer> voters = List.of(1, 2, 3);
+
+    assertThat(new VoterPlan(cluster, 1, Set.of(), Set.of(3)).step(voters)).containsExactly(1, 2);
+    assertThat(steps(cluster, 1, 2, 3)).isEqualTo("[1, 2, 3, 4][1, 2, 4]");
+  }
+
   private static MemberCommand emptied(int member) {
     return new MemberCommand.Join(100 + member, TestNode.place("link-" + (member - 1), "a"));
   }

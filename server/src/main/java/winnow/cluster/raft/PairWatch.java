@@ -1,0 +1,92 @@
+package winnow.cluster.raft;
+
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.base.host.Host;
+import winnow.base.host.Loop;
+import winnow.cluster.raft.Absentees.Absentee;
+
+/**
+ * Looks for the missing one of two voters, on behalf of a running voter that has no leader. Only a
+ * {@link Survey} can let that go on without it. Runs on the voter's loop.
+ */
+final class PairWatch {
+  private static final Logger LOG = LoggerFactory.getLogger(PairWatch.class);
+  private static final long ASK_MILLIS = 1000;
+
+  private final Host host;
+  private final Loop loop;
+  private final Roster roster;
+  private final Consumer<String> probe;
+  private final Set<Integer> missing = new TreeSet<>();
+  private List<Integer> watched = List.of();
+  private long leaderlessMillis;
+  private long complainAtMillis;
+
+  /**
+   * @param probe tells the roster of an empty node at a link address
+   */
+  PairWatch(Host host, Loop loop, Roster roster, Consumer<String> probe) {
+    this.host = host;
+    this.loop = loop;
+    this.roster = roster;
+    this.probe = probe;
+  }
+
+  void look(List<Integer> pair, long silentMillis) {
+    watched = pair;
+    leaderlessMillis = silentMillis;
+    missing.retainAll(pair);
+    pair.stream().filter(id -> id != roster.self()).forEach(this::ask);
+    missing.forEach(id -> roster.addressOf(id).ifPresent(probe));
+    if (!missing.isEmpty() && host.nowMillis() >= complainAtMillis) {
+      complainAtMillis = host.nowMillis() + Absentees.COMPLAINT_MILLIS;
+      LOG.warn("{}", absentees().describe());
+    }
+  }
+
+  void cancel() {
+    watched = List.of();
+    missing.clear();
+  }
+
+  private void ask(int member) {
+    host.network()
+        .call(member, new Occupant.Ask(), host.patience().millis(ASK_MILLIS))
+        .whenComplete((_, failure) -> loop.execute(() -> asked(member, failure == null)));
+  }
+
+  private void asked(int member, boolean answered) {
+    if (answered) {
+      missing.remove(member);
+    } else if (watched.contains(member)) {
+      missing.add(member);
+    }
+  }
+
+  boolean isBusy() {
+    return !missing.isEmpty();
+  }
+
+  boolean hasFoundEmptyNode() {
+    return isBusy() && roster.replaced().stream().anyMatch(missing::contains);
+  }
+
+  boolean missesAnyOf(List<String> names) {
+    return missing.stream().map(Object::toString).anyMatch(names::contains);
+  }
+
+  Absentees absentees() {
+    return new Absentees(
+        Absentees.sqlAddress(roster.cluster(), roster.self()),
+        leaderlessMillis,
+        missing.stream()
+            .map(id -> Absentee.member(roster.cluster(), id, Absentees.Role.PARTNER))
+            .toList(),
+        true);
+  }
+}
