@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.base.host.Settings;
 import winnow.base.row.Batch;
 import winnow.base.row.Field;
@@ -24,11 +27,7 @@ class SmallStatementsTest {
   private static final int SECONDS = 4;
 
   private final Map<SimHost, Ingest> writers = new HashMap<>();
-  private final World world =
-      new World(
-          1,
-          new Settings(Map.of()),
-          (host, ledger) -> writers.put(host, DataPath.start(host, ledger).ingest()));
+  private World world = world(1, Map.of());
   private Table table;
   private long nextId;
 
@@ -60,20 +59,31 @@ class SmallStatementsTest {
     assertThat(eager.meanMillis()).isLessThan(10);
   }
 
-  @Test
-  void aSingleRowDoesNotLingerBehindBatches() {
+  /** Cuts are rare here, so a statement that lingers misses the batch's by far. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void aSingleRowDoesNotLingerBehindBatches(long seed) {
+    world = world(seed, Map.of("order.cutMillis", "200", "ingest.lingerMillis", "1000"));
     start(0, 0, 0);
-    for (int feed = 0; feed < 5; feed++) {
-      send(feed, 2_000, 0, new Answers());
-    }
-    Answers single = start(5, 5, 100);
-    Answers dozens = new Answers();
-    for (int feed = 10; feed < 15; feed++) {
-      send(feed, 50, 100, dozens);
-    }
-    measure(single);
 
-    assertThat(single.meanMillis()).isLessThan(dozens.meanMillis() - 2);
+    assertThat(millisBehindABatch(5, 1)).isLessThan(2);
+    assertThat(millisBehindABatch(10, 50)).isGreaterThan(100);
+  }
+
+  private long millisBehindABatch(int feed, int rows) {
+    world.await(write(0, 2_000));
+    CompletableFuture<Long> batch = write(0, 2_000).thenApply(_ -> world.nowMillis());
+    world.runFor(50);
+    assertThat(batch).isNotDone();
+    CompletableFuture<Long> small = write(feed, rows).thenApply(_ -> world.nowMillis());
+    return world.await(small) - world.await(batch);
+  }
+
+  private World world(long seed, Map<String, String> settings) {
+    return new World(
+        seed,
+        new Settings(settings),
+        (host, ledger) -> writers.put(host, DataPath.start(host, ledger).ingest()));
   }
 
   /** Returns the rounds in a second. */
@@ -96,29 +106,30 @@ class SmallStatementsTest {
     }
     Answers answers = new Answers();
     for (int feed = firstFeed; feed < firstFeed + feeds; feed++) {
-      send(feed, 1, longestPauseMillis, answers);
+      send(feed, longestPauseMillis, answers);
     }
     return answers;
   }
 
-  private void send(int feed, int rows, int longestPauseMillis, Answers answers) {
+  private void send(int feed, int longestPauseMillis, Answers answers) {
     world.after(
         world.random().nextInt(longestPauseMillis + 1),
         () -> {
           long sentMillis = world.nowMillis();
-          writers
-              .get(world.nodes().get(feed % 5).host())
-              .write(
-                  feed,
-                  table,
-                  Batch.of(
-                      LongColumn.of(LongStream.generate(() -> nextId++).limit(rows).toArray())))
+          write(feed, 1)
               .thenRun(
                   () -> {
                     answers.count++;
                     answers.millis += world.nowMillis() - sentMillis;
-                    send(feed, rows, longestPauseMillis, answers);
+                    send(feed, longestPauseMillis, answers);
                   });
         });
+  }
+
+  private CompletableFuture<Long> write(int feed, int rows) {
+    long[] ids = LongStream.generate(() -> nextId++).limit(rows).toArray();
+    return writers
+        .get(world.nodes().get(feed % 5).host())
+        .write(feed, table, Batch.of(LongColumn.of(ids)));
   }
 }
