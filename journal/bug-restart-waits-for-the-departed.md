@@ -9,13 +9,13 @@
 | A node whose drain had ended under 5 s before | A sole voter asks the members that its papers know. Those were saved at once when one joined, but not when one retired. | They are saved at once for both. |
 | The former address of a member that had moved, even its own | A `--join` address was excused only while it was some member's. A node without a vote also passed its own on to every restarted voter, for life. | A node excuses every address at which it has seen a member. `KnownSeeds` keeps those of its options in its folder. |
 
-The list lies *inside* the folder on purpose. A folder from before a node joined must still wait for that node's address.
+The first fix kept no list in the founder's first process, as the tester of the ledger fixes (a model) found. The list lies *inside* the folder on purpose. A folder from before a node joined must still wait for that node's address.
 
 **Not chosen.** Keeping former addresses in the ledger: old `Move` entries would then replay to another state than old snapshots have.
 
 **Tests.** `RestartTest`.
 
 **Left.** A crash in the milliseconds between applying a retirement and saving the papers still needs `give-up`, which then loses nothing. So does an address
-that had moved before the upgrade.
+that had moved before the upgrade, or before the node joined.
 
 **Cost.** One small file, `ledger/seeds`.

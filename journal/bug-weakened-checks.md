@@ -29,3 +29,9 @@ Each test failed with its fix taken out.
 | The rehearsal's end | `RehearsalTest.aTaskThatRunsWhenTheRehearsalEnds…` |
 | Sending keys again when a zone is marked down | `LargeClusterTest.keysThatWereLostWithAZone…`: 3.8 s without it. That one slow round does not lengthen the wait has no test. |
 | A cancel that overtakes its stage | `WorkerTest` |
+
+## A test that passed by its seed
+
+`SmallStatementsTest.aSingleRowDoesNotLingerBehindBatches` wanted single rows to be acknowledged 2 ms sooner, on average, than statements of 50. After the fixes of 0.5.0 it failed. Over
+eight seeds the gap was 1.5 ms on 0.4.0 and 1.7 ms afterwards, and on 0.4.0 only three of them passed. So nothing had become slower. The test now makes cuts rare, and asks that the single row
+makes the batch's cut while the larger statement misses it. It passes at eight seeds, and fails at all eight when a few rows no longer count as impatient.

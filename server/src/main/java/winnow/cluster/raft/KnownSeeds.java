@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import winnow.base.host.Disk;
+import winnow.cluster.ledger.Cluster;
 
 /**
  * The seeds that this folder has known as members' addresses. The ledger forgets an address when
@@ -17,6 +19,7 @@ final class KnownSeeds {
   private final Roster roster;
   private final List<String> seeds;
   private List<String> saved = List.of();
+  private @Nullable Cluster seen;
 
   KnownSeeds(Disk disk, Roster roster, List<String> seeds) {
     this.disk = disk;
@@ -28,7 +31,12 @@ final class KnownSeeds {
     }
   }
 
+  /** Does nothing unless the members have changed. */
   void save() {
+    if (roster.cluster() == seen) {
+      return;
+    }
+    seen = roster.cluster();
     List<String> known = seeds.stream().filter(roster::hasKnown).toList();
     if (!saved.containsAll(known)) {
       List<String> all = Stream.concat(saved.stream(), known.stream()).distinct().toList();

@@ -119,6 +119,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     Occupant.serve(host, papers, place.link(), joined);
     if (saved == null && founding != null) {
       RaftLedger ledger = found(host, nodeFolder, record, place, papers, founding);
+      ledger.remember(seeds);
       joined.complete(ledger.roster);
       return ledger;
     }
@@ -208,9 +209,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
   private void resume(List<String> seeds) {
     long identity = papers.identity();
     WinnowException.await(Tenancy.requireOwnAddress(host, roster));
-    KnownSeeds known = new KnownSeeds(host.disk(), roster, seeds);
-    warnIfUnsaved(known::save);
-    chores.every(SAVE_MILLIS, () -> warnIfUnsaved(known::save));
+    remember(seeds);
     Optional<Predecessor> predecessor = WinnowException.await(core.voter().findPredecessor(place));
     core.voter().expect(seeds);
     core.start(false);
@@ -239,6 +238,12 @@ public final class RaftLedger implements Ledger, AutoCloseable {
           "the ledger has no record of this node, which joined as member " + self(),
           "That entry was lost. Empty the folder to join as a new member.");
     }
+  }
+
+  private void remember(List<String> seeds) {
+    KnownSeeds known = new KnownSeeds(host.disk(), roster, seeds);
+    warnIfUnsaved(known::save);
+    core.replica().subscribe(chores, _ -> warnIfUnsaved(known::save));
   }
 
   private void greetUntilLed(long identity, List<String> seeds) {

@@ -43,7 +43,7 @@ final class Roster implements Network.Directory {
     ownLink = link;
     cluster = papers.cluster();
     index = papers.index();
-    noteLinks();
+    noteLinks(cluster);
     announce(self, link);
   }
 
@@ -75,8 +75,8 @@ final class Roster implements Network.Directory {
         Cluster before = cluster;
         Map<Integer, Optional<String>> known =
             Maps.toMap(before.members().keySet(), this::addressOf);
+        noteLinks(seen);
         cluster = seen;
-        noteLinks();
         announced.keySet().removeIf(id -> id != self && !link(before, id).equals(link(seen, id)));
         introduced.removeIf(id -> !link(before, id).equals(link(seen, id)));
         if (!known.equals(Maps.toMap(known.keySet(), this::addressOf))) {
@@ -104,8 +104,8 @@ final class Roster implements Network.Directory {
             });
   }
 
-  private void noteLinks() {
-    cluster.members().values().forEach(member -> noteKnown(member.place().link()));
+  private void noteLinks(Cluster shown) {
+    shown.members().values().forEach(member -> noteKnown(member.place().link()));
   }
 
   void noteKnown(String link) {

@@ -9,6 +9,7 @@ import static winnow.cluster.raft.TestCluster.write;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +70,25 @@ class RestartTest {
       cluster.nodes.forEach(node -> node.start(first, null));
 
       cluster.nodes.forEach(node -> assertThat(version(node)).isEqualTo(version));
+    }
+  }
+
+  @Test
+  void aFounderRestartsWithItsFirstOptionsAfterAnotherHasMoved() {
+    try (TestCluster cluster = new TestCluster(folder, Map.of())) {
+      TestNode founder = cluster.node(0);
+      TestNode second = new TestNode(cluster, folder.resolve("second"), "");
+      cluster.nodes.add(second);
+      List<String> first = cluster.links();
+      founder.start(first, new RaftLedger.Founding(0));
+      second.start(first, null);
+      write(second, 1);
+      long version = move(cluster, second);
+
+      founder.stop();
+      founder.start(first, null);
+
+      assertThat(version(founder)).isEqualTo(version);
     }
   }
 
