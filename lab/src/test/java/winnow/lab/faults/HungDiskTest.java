@@ -2,6 +2,7 @@ package winnow.lab.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.List;
@@ -10,7 +11,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.cluster.Sql;
 
@@ -21,7 +21,7 @@ class HungDiskTest {
   private static final String UNWRITABLE = "SELECT \"sql\" FROM sys.nodes WHERE NOT writable";
 
   @Test
-  void aShuffleGoesOnWithoutANodeWhoseDiskHangsAndTheOperatorSeesWhich(@TempDir Path dir)
+  void aShuffleGoesOnWithoutANodeWhoseDiskHangsAndThatNodeStillTakesRows(@TempDir Path dir)
       throws Exception {
     List<String> settings = List.of("exchange.minRows=1000", "exec.memoryBytes=24000000");
     try (Rig rig = new Rig(dir, 3, ProcessCluster.freePort(3), "512m", settings);
@@ -43,12 +43,11 @@ class HungDiskTest {
       rig.shim.set(2, Shim.Switch.SPILLS_HANG, 1);
       try {
         assertThat(Sql.number(connection, GROUPS)).isEqualTo(300_000);
-        assertThat(Sql.rows(connection, UNWRITABLE)).contains(rig.endpoints().hosts().get(2));
+        assertThat(Files.readString(rig.cluster.dir().resolve("node-2.log")))
+            .contains("The disk has not answered");
+        assertThat(Sql.rows(connection, UNWRITABLE)).isEmpty();
       } finally {
         rig.shim.set(2, Shim.Switch.SPILLS_HANG, 0);
-      }
-      while (!Sql.rows(connection, UNWRITABLE).isEmpty()) {
-        Pause.millis(200);
       }
     }
   }

@@ -9,11 +9,14 @@ import java.util.concurrent.ConcurrentHashMap;
  * so that a pause of the whole process does not make a disk seem hung.
  */
 public final class DiskCalls {
+  public static final int LOOKS_UNTIL_HUNG = 10;
+
   private static final class Call {
     int looks;
   }
 
   private final Set<Call> open = ConcurrentHashMap.newKeySet();
+  private volatile boolean hung;
 
   <T> T during(LocalDisk.Io<T> action) throws IOException {
     Call call = new Call();
@@ -25,12 +28,17 @@ public final class DiskCalls {
     }
   }
 
-  /** How many looks, with this one, have found the oldest call open. For one thread only. */
-  public int look() {
+  /** Ages the open calls by one look. For one thread only. */
+  public void look() {
     int most = 0;
     for (Call call : open) {
       most = Math.max(most, ++call.looks);
     }
-    return most;
+    hung = most > LOOKS_UNTIL_HUNG;
+  }
+
+  /** Whether the last look found a call that has long been open. The disk may only be slow. */
+  public boolean seemHung() {
+    return hung;
   }
 }

@@ -92,8 +92,8 @@ final class Partners {
   }
 
   /**
-   * Whether a job should stop waiting for a node, whose disk may hang. It is never the coordinator,
-   * which gets work in that state only if no other node can take it.
+   * Whether a job should stop waiting for a node, whose disk has failed. It is never the
+   * coordinator, which gets work in that state only if no other node can take it.
    */
   boolean hasBecomeUnfit(int node) {
     return node != ledger.self() && !canSpill(node);

@@ -15,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
+import winnow.base.host.DiskCalls;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Network;
@@ -97,11 +98,31 @@ final class Worker {
     network.serve(
         Step.Ready.class,
         loop,
-        (_, ready) -> caughtUp(ready.ledgerIndex()).thenApply(_ -> unheard(ready.partners())));
-    network.serve(Step.Poll.class, loop, (_, poll) -> statusSoon(share(poll.job(), poll.stage())));
+        (from, ready) -> {
+          requireDisk(from);
+          return caughtUp(ready.ledgerIndex()).thenApply(_ -> unheard(ready.partners()));
+        });
+    network.serve(
+        Step.Poll.class,
+        loop,
+        (from, poll) -> {
+          requireDisk(from);
+          return statusSoon(share(poll.job(), poll.stage()));
+        });
     network.serve(Step.Fetch.class, loop, (_, fetch) -> fetch(fetch));
     network.listen(Step.Keep.class, loop, (_, keep) -> heardOf(keep.job()));
     network.listen(Step.Drop.class, loop, (_, drop) -> drop(drop.job()));
+  }
+
+  /** Lets another node's job start again without this one, whose spills may never return. */
+  private void requireDisk(int coordinator) {
+    if (coordinator != ledger.self()
+        && host.disk().calls().filter(DiskCalls::seemHung).isPresent()) {
+      throw new WinnowException(
+          SqlState.UNAVAILABLE,
+          "the disk of node " + ledger.self() + " does not answer",
+          "Try again.");
+    }
   }
 
   /** With an older state, a node would take a new table for a dropped one. */

@@ -24,7 +24,6 @@ public final class DiskHealth {
   private static final Logger LOG = LoggerFactory.getLogger(DiskHealth.class);
   private static final long CHECK_MILLIS = 1_000;
   private static final long PROBE_AFTER_MILLIS = 10_000;
-  private static final int CHECKS_UNTIL_HUNG = 10;
   private static final long LEAST_RESERVE = 16 << 20;
   private static final long MOST_RESERVE = 1 << 30;
   private static final int SPARE_RESERVES = 4;
@@ -35,26 +34,20 @@ public final class DiskHealth {
   private final Host host;
   private final Ledger ledger;
   private final Loop loop;
-
-  /** Never waits for a disk that can hang. */
-  private final Loop watcher;
-
   private final long reserveBytes;
   private final AtomicLong sinceMeasured = new AtomicLong();
   private volatile boolean full;
   private volatile boolean failing;
-  private volatile boolean hung;
   private volatile boolean restoring;
   private volatile long failedMillis;
   private volatile long usualAppendMillis;
   private volatile long lastAppendMillis;
-  private volatile boolean proposing;
+  private boolean proposing;
 
   private DiskHealth(Host host, Ledger ledger) {
     this.host = host;
     this.ledger = ledger;
     this.loop = host.loop("disk-health");
-    this.watcher = host.disk().calls().isPresent() ? host.loop("disk-watch") : loop;
     long share = Math.clamp(host.disk().freeBytes() / 8, LEAST_RESERVE, MOST_RESERVE);
     this.reserveBytes = host.settings().getLong(Setting.STORE_RESERVE_BYTES, share);
   }
@@ -65,7 +58,7 @@ public final class DiskHealth {
     health.loop.every(CHECK_MILLIS, health::check);
     host.disk()
         .calls()
-        .ifPresent(calls -> health.watcher.every(CHECK_MILLIS, () -> health.watch(calls)));
+        .ifPresent(calls -> host.loop("disk-watch").every(CHECK_MILLIS, () -> health.watch(calls)));
     return health;
   }
 
@@ -148,33 +141,33 @@ public final class DiskHealth {
     publish();
   }
 
-  /** A hung disk refuses nothing, since it may only be slow. Others are told to go round it. */
+  /** On a loop that never waits for the disk. One that seems hung still takes rows. */
   private void watch(DiskCalls calls) {
-    boolean nowHung = calls.look() > CHECKS_UNTIL_HUNG;
-    if (nowHung != hung) {
-      hung = nowHung;
+    boolean wasHung = calls.seemHung();
+    calls.look();
+    boolean nowHung = calls.seemHung();
+    if (nowHung != wasHung) {
       // The log may be on that disk.
       loop.execute(
           nowHung
               ? () ->
                   LOG.error(
                       "The disk has not answered a call for {} s",
-                      CHECKS_UNTIL_HUNG * CHECK_MILLIS / 1000)
+                      DiskCalls.LOOKS_UNTIL_HUNG * CHECK_MILLIS / 1000)
               : () -> LOG.info("The disk answers again"));
     }
-    publish();
   }
 
-  private synchronized void publish() {
+  private void publish() {
     Member self = ledger.state().cluster().member(ledger.self());
-    boolean writable = !full && !failing && !hung && !restoring;
+    boolean writable = !full && !failing && !restoring;
     if (!proposing
         && self != null
         && self.phase() != Member.Phase.RETIRED
         && self.writable() != writable) {
       proposing = true;
       Callbacks.on(
-          watcher,
+          loop,
           ledger.propose(new MemberCommand.SetWritable(self.id(), writable)),
           _ -> proposing = false,
           _ -> proposing = false);
