@@ -9,13 +9,17 @@
 
 **Fix.** `Discreet.fallible` finds the columns that a view computes in a way that could fail, through groups, unions and shared inputs. A condition on one stays above the view.
 
-**The first fix missed** casts in a view's join keys and subqueries, as the tester of the transaction fixes (a model) found. A comparison on a plain column changed the order of
-the joins, so that hidden rows reached the cast. No condition now enters a view that has both a join and a condition that may fail.
+**Test.** `HiddenRowsTest.aViewsOwnExpressionIsNotComputedForAHiddenRow`.
 
-**Tests.** `HiddenRowsTest.aViewsOwnExpressionIsNotComputedForAHiddenRow` and `aComparisonDoesNotBringAHiddenRowToAViewsOwnCondition`.
+**Cost.** Such a condition no longer narrows the view's scans. Conditions on plain columns still do.
 
-**Cost.** Such conditions no longer narrow the view's scans, so a look-up in a view of the second kind reads all of it.
+## Open: a view's own conditions
 
-**Open.** A view's own condition may run before the join that hides a row, whatever the reader asks, and its error then shows that row's value.
-`aViewsOwnConditionShowsNoValueOfARowThatItHides` is expected to fail. A view that only hides, read by one that casts, is safe. Left to try: errors without values for
-expressions that come from a view, which needs a mark on each that survives planning.
+The tester of the transaction fixes (a model) found that a cast in a view's own `WHERE`, join key or subquery may run before the join that hides a row. Its error then shows that row's value.
+That happens with some views whatever the reader asks, and with others once a comparison changes the order of the joins. Two tests in `HiddenRowsTest` are expected to fail.
+A view that only hides, read by one that casts, is safe.
+
+**An attempt that was undone.** No condition entered a view that had both a join and a condition that may fail. That ended the second case only. The tester of the disk fixes (a model) then
+found that a look-up in such a view took 22 s for 0.04, and that one bad row made the look-ups of all others fail, for good.
+
+Left to try: errors without values for expressions that come from a view, which needs a mark on each that survives planning.

@@ -4,7 +4,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import winnow.base.row.Kind;
 import winnow.base.row.Type;
 import winnow.query.exec.Typing;
@@ -78,23 +77,6 @@ final class Discreet {
           });
     }
     return variables;
-  }
-
-  /**
-   * Whether a tree joins rows, and has a condition that may fail. Even a harmless condition from
-   * above would change the order of its joins, and so which rows reach that one.
-   */
-  static boolean isSensitive(Rel rel) {
-    return has(rel, part -> part instanceof Rel.Join)
-        && has(
-            rel,
-            part ->
-                (part instanceof Rel.Join || part instanceof Rel.Filter)
-                    && part.exprs().stream().anyMatch(Guards::mayFail));
-  }
-
-  private static boolean has(Rel rel, Predicate<Rel> test) {
-    return test.test(rel) || rel.inputs().stream().anyMatch(input -> has(input, test));
   }
 
   /** A constant that fails would otherwise tell whether some row got as far as needing it. */

@@ -65,7 +65,6 @@ public final class PushDown {
           }
           case Rel.Limit limit -> limit(limit);
           case Rel.Sort sort -> into(sort, remove(rest, _ -> true));
-          case Rel.Fence fence when Discreet.isSensitive(fence) -> into(fence, List.of());
           case Rel.Fence fence -> {
             BitSet fallible = rest.isEmpty() ? new BitSet() : Discreet.fallible(fence);
             List<Expr> safe =
