@@ -28,3 +28,7 @@ These still fail on rows that nobody asked for. None gives a wrong row. `caseGua
 | A subquery in which a value that can fail is a join's key | Guarding a key pairs all rows with all |
 
 Errors as values would mend them all, but every kernel and accumulator would have to carry them.
+
+**A bug of this fix**, found by the tester of the SQL fixes (a model). An as-of look-up under `COALESCE` compared all pairs: 35 s for 0.16. A subquery that is tied to its outer row by
+a range alone is now left as it was, and so is not guarded. Test: `aGuardDoesNotMakeAnAsOfLookUpCompareAllPairs`. The same tester found that a derived table in a *nested* subquery is not
+guarded either, which is open.

@@ -34,6 +34,7 @@ class GuardedSubqueriesTest {
         INSERT INTO texts VALUES (1, '5'), (2, 'no number');
         CREATE VIEW numbers AS SELECT k, s::int AS n FROM texts WHERE k > 0;
         CREATE VIEW paired AS SELECT k, n FROM numbers JOIN texts USING (k) ORDER BY k;
+        CREATE VIEW positive AS SELECT k, 5 AS n FROM texts WHERE s::int > 0;
         CREATE VIEW sums AS SELECT k, sum(s::int) AS n FROM texts GROUP BY k""");
   }
 
@@ -64,12 +65,23 @@ class GuardedSubqueriesTest {
   @ValueSource(
       strings = {
         "sums",
+        "positive",
+        "(SELECT k, (SELECT m FROM (SELECT k, s::int m FROM texts) e WHERE e.k = a.k) n FROM texts a)",
         "(SELECT k, n FROM texts LEFT JOIN (SELECT k, s::int AS n FROM texts) x USING (k))"
       })
   void caseGuardsAViewsAggregateAndTheFarSideOfAnOuterJoin(String rows) {
     KnownBug.shows(
         "invalid input syntax for type integer",
         () -> assertThat(rows(db, askedFor(1, rows))).containsExactly("5", ""));
+  }
+
+  @Test
+  void aGuardDoesNotMakeAnAsOfLookUpCompareAllPairs() throws SQLException {
+    String plan =
+        """
+        EXPLAIN SELECT coalesce(nullif(k, 1), (SELECT n FROM numbers d WHERE d.k <= t.k ORDER BY k DESC LIMIT 1))
+        FROM texts t""";
+    assertThat(String.join("\n", rows(db, plan))).doesNotContainIgnoringCase("row_number");
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.query.exec.Typing;
 import winnow.query.plan.AggregateCall;
@@ -27,7 +28,20 @@ record LateFailures(RelVariables variables, BitSet outer) {
    */
   Rel apply(Rel rel, Expr condition) {
     Rel joined = new Rel.Filter(rel, condition);
-    return Guards.mayFail(rel) && !hasFailingKey(joined, new BitSet()) ? rewrite(rel) : rel;
+    List<Expr> ties = ties(joined).toList();
+    // Tied by a range alone, it would be computed for all pairs too.
+    boolean keyed = ties.isEmpty() || ties.stream().anyMatch(Guards::mayBeKey);
+    return keyed && Guards.mayFail(rel) && !hasFailingKey(joined, new BitSet())
+        ? rewrite(rel)
+        : rel;
+  }
+
+  private Stream<Expr> ties(Rel rel) {
+    Stream<Expr> own =
+        rel instanceof Rel.Filter filter
+            ? filter.condition().conjuncts().stream().filter(term -> Exprs.readsAny(term, outer))
+            : Stream.empty();
+    return Stream.concat(own, rel.inputs().stream().flatMap(this::ties));
   }
 
   /** Adds to {@code failing} the variables that are computed from something that may fail. */
