@@ -308,5 +308,3 @@ with t as (select n as id, n % 4 as g from generate_series(1, 24) n) select id, 
 select regexp_replace('abc', '(a|ab)(bc|c)', '\1-\2'), substring('abcd' from '(a|ab)(?:c|bcd)d?'), regexp_match('ABC', '(?i)(a|ab)(bc|c)')::text, regexp_match('😀😀x', '(😀|😀😀)(😀x|x)')::text
 select r, regexp_match(t, r)::text, regexp_replace(t, r, '<\&|\1|\2>', 'g') from (values ('bbbba', '(b+)+?b'), ('abbabb', 'a(b{1,1}?)*'), ('aa', '.(?:a??|cb*^)'), ('abab', '((a)|(b))*'), ('aaa', '(a*)+'), ('xaay', '(a*)*y'), ('weeknights', '(wee|week)(knights|nights)'), ('ab', '(?=(a))(ab|a)'), ('aaaab', '(a+)\1{2,}'), ('abcabc', '(a|ab|abc)c?\1'), ('a]|b', '([]|a]|a])([|]b|.*)')) v (t, r)
 
--- A date beyond all timestamps can be compared with them.
-select t::text, t < date '5000000-01-01', t = date '5000000-01-01', date '5000000-01-01' <= t::timestamptz from (values (timestamp '2026-01-01'), ('infinity'), ('-infinity')) v (t)

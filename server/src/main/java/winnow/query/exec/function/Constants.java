@@ -62,10 +62,7 @@ public final class Constants {
             || expr instanceof Expr.Case
             || (expr instanceof Expr.Call call
                 && List.of("and", "or", "coalesce").contains(call.function()));
-    boolean compares =
-        expr instanceof Expr.Call call && Comparisons.OPERATORS.contains(call.function());
-    Expr folded =
-        expr.mapOperands(operand -> compares ? foldSide(operand, guards) : fold(operand, guards));
+    Expr folded = expr.mapOperands(operand -> fold(operand, guards));
     if (folded instanceof Expr.Call call
         && call.function().equals("= any")
         && call.arguments().get(1) instanceof Expr.Literal) {
@@ -95,25 +92,6 @@ public final class Constants {
       case Expr.In in -> in(in);
       default -> folded;
     };
-  }
-
-  /** A date beyond all timestamps cannot be cast to one, but lies between them and infinity. */
-  private Expr foldSide(Expr side, boolean guarded) {
-    if (!(side instanceof Expr.Cast(Expr operand, Type type))
-        || operand.type().kind() != Kind.DATE) {
-      return fold(side, guarded);
-    }
-    Expr date = fold(operand, guarded);
-    if (!(date instanceof Expr.Literal literal)) {
-      return new Expr.Cast(date, type);
-    }
-    return type.kind().isTime()
-            && type.kind() != Kind.DATE
-            && literal.value() instanceof Datum.Word(long day)
-            && !Times.isInfinite(day)
-            && day >= Times.MAX_MICROS / Times.MICROS_PER_DAY
-        ? Expr.Literal.of(Times.MAX_MICROS + Times.MICROS_PER_DAY, type)
-        : fold(new Expr.Cast(date, type), guarded);
   }
 
   private static Expr junction(Expr.Call call, Expr decisive, Expr neutral) {
