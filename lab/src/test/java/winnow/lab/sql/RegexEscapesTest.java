@@ -12,6 +12,15 @@ import winnow.lab.cluster.ProcessCluster;
 
 class RegexEscapesTest {
   @Test
+  void aLazyMatchEndsBetweenCharacters(@TempDir Path folder) throws Exception {
+    try (ProcessCluster node = ProcessCluster.start(folder, 1);
+        Connection db = node.connect(0)) {
+      assertThat(rows(db, "SELECT (regexp_match('note: 😀 ok', '^(.*?): (.+)'))[2]"))
+          .containsExactly("😀");
+    }
+  }
+
+  @Test
   void aLongNumberIsABackReferenceOrIsRefused(@TempDir Path folder) throws Exception {
     try (ProcessCluster node = ProcessCluster.start(folder, 1);
         Connection db = node.connect(0)) {

@@ -126,12 +126,15 @@ final class Captures {
   private int cut(RegexPart part, int from, int to, IntPredicate fits) {
     for (int step = 0; step <= to - from; step++) {
       int at = part.traits().preference() < 0 ? from + step : to - step;
-      boolean splitsPair = at < text.length() && Character.isLowSurrogate(text.charAt(at));
-      if (!splitsPair && fits.test(at)) {
+      if (!splitsPair(text, at) && fits.test(at)) {
         return at;
       }
     }
     return -1;
+  }
+
+  static boolean splitsPair(String text, int at) {
+    return at < text.length() && Character.isLowSurrogate(text.charAt(at));
   }
 
   private boolean matches(String source, int from, int to) {

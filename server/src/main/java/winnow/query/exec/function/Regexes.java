@@ -170,7 +170,7 @@ final class Regexes {
   }
 
   /** Finds the next match, with the preferred length among those that start first. */
-  private boolean findBest(Matcher matcher, int from, int length) {
+  private boolean findBest(Matcher matcher, int from, String text) {
     Effort.tick();
     if (!matcher.find(from)) {
       return false;
@@ -180,8 +180,8 @@ final class Regexes {
     }
     int preference = parts().whole().traits().preference() < 0 ? -1 : 1;
     int start = matcher.start();
-    int end = preference > 0 ? length : start;
-    while (!matcher.region(start, end).matches()) {
+    int end = preference > 0 ? text.length() : start;
+    while (Captures.splitsPair(text, end) || !matcher.region(start, end).matches()) {
       Effort.tick();
       end -= preference;
     }
@@ -190,7 +190,7 @@ final class Regexes {
 
   private @Nullable String part(String text, String regex, int group) {
     Matcher matcher = matcher(text, regex, "");
-    if (!findBest(matcher, 0, text.length())) {
+    if (!findBest(matcher, 0, text)) {
       return null;
     }
     return group == 0 ? matcher.group() : groupsOrWhole(matcher, text).getFirst();
@@ -213,7 +213,7 @@ final class Regexes {
 
           @Override
           protected @Nullable MatchResult computeNext() {
-            if (from > text.length() || !findBest(matcher, from, text.length())) {
+            if (from > text.length() || !findBest(matcher, from, text)) {
               return endOfData();
             }
             int end = matcher.end();
