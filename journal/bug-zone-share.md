@@ -19,5 +19,8 @@ Seats are stored as they were proposed, so old entries replay unchanged.
 every group holds an extra copy of the other groups' new rows, so its disks fill sooner. Rows that already lie on such a group get no extra copy.
 
 **A bug of this fix**, found by the tester of the storage fixes (a model). With 20 nodes and 2 in another zone, an idle cluster copied the same segments back and forth for ever.
-`Balance` took the extra copy for a sign that its holder's group had begun to take them over. A copy in a zone that the home group lacks is now no such sign. So a set
-with an extra copy is not moved for balance. Test: `RepairPlannerTest.theExtraCopyInASmallZoneDrawsNoOtherCopiesAfterIt`.
+`Balance` took the extra copy for a sign that its holder's group had begun to take them over. A copy in a zone that the home group lacks is now no such sign.
+Test: `RepairPlannerTest.theExtraCopyInASmallZoneDrawsNoOtherCopiesAfterIt`.
+
+**And another**, found by the tester of the disk fixes (a model). Only sets of exactly F + 1 holders were moved for balance, so with a small zone new nodes got nothing.
+A set with an extra copy now moves too, and keeps that copy. Test: `segmentsWithAnExtraCopyAreBalancedToo`.

@@ -150,7 +150,8 @@ final class Balance {
   /** None unless this node is the one that takes from this set. */
   private Optional<Integer> giverTo(int self, List<Integer> set, RepairPlanner planner) {
     Cluster cluster = state.cluster();
-    if (set.size() != cluster.copies()
+    if (set.size() < cluster.copies()
+        || (set.size() > cluster.copies() && seats.groups().isEmpty())
         || !set.stream().allMatch(cluster::isUp)
         || planner.next(set).isPresent()) {
       return Optional.empty();
@@ -166,8 +167,14 @@ final class Balance {
   /** The holder that the newcomer would replace, if it has more than its share. */
   private Optional<Integer> displacedBy(int newcomer, List<Integer> set, RepairPlanner planner) {
     if (!seats.groups().isEmpty()) {
-      return Optional.of(set.getFirst())
-          .filter(_ -> seats.countByGroup(set).size() == 1 && loads.leastHeld(set) > meanRows);
+      List<Integer> home = seats.groups().get(homeOf(set, 0));
+      // From another zone, the newcomer's copy would only vie with the extra one.
+      boolean gives =
+          home.size() == state.cluster().copies()
+              && set.containsAll(home)
+              && (set.size() == home.size() || placement.inZoneOf(newcomer, home) > 0)
+              && loads.leastHeld(home) > meanRows;
+      return set.stream().filter(holder -> gives && home.contains(holder)).findFirst();
     }
     return planner
         .next(with(set, newcomer))

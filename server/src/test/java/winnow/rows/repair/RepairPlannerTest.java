@@ -83,6 +83,21 @@ class RepairPlannerTest {
     assertThat(planner(0).next(holders)).isEmpty();
   }
 
+  @Test
+  void segmentsWithAnExtraCopyAreBalancedToo() {
+    state = Clusters.inZones("a".repeat(23) + "bb");
+    reseat();
+    List<Integer> holders = Balance.with(groupOfOneZone(), 24);
+    TreeMap<Long, Frozen> segments = new TreeMap<>();
+    for (long id = 0; id < 100; id++) {
+      segments.put(id, new Frozen(id, holders, 1000, 0, id * 1000, id * 1000 + 1000, 0));
+    }
+    state = state.with(new Extents(TreePMap.empty(), Map.of(1L, segments)));
+
+    assertThat(state.cluster().members().keySet())
+        .anyMatch(node -> !new Balance(state, 0).wantedBy(node, planner(0)).isEmpty());
+  }
+
   private List<Integer> groupOfOneZone() {
     return state.cluster().seats().groups().stream()
         .filter(group -> group.getLast() < 24)
