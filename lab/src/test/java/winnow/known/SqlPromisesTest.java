@@ -2,6 +2,7 @@ package winnow.known;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.number;
 import static winnow.lab.cluster.Sql.rows;
@@ -17,6 +18,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.KnownBug;
 import winnow.lab.cluster.Endpoints;
 import winnow.lab.cluster.ProcessCluster;
@@ -72,5 +76,39 @@ class SqlPromisesTest {
             assertThat(number(db, "SELECT count(*) FROM large"))
                 .as("the rows of one transaction that show")
                 .isIn(0L, 60_000L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "to_timestamp('1767225600.12345600@')",
+        "to_timestamp(176722560012345600@ / 1e9)",
+        "timestamptz 'epoch' + interval '1767225600.12345600@ seconds'"
+      })
+  void secondsThatBecomeAFloatOrAnIntervalStayDifferentKeys(String key) throws SQLException {
+    execute(db, "DROP TABLE IF EXISTS times; CREATE TABLE times (k timestamptz PRIMARY KEY)");
+    String insert =
+        "INSERT INTO times VALUES (%s), (%s)"
+            .formatted(key.replace("@", "1"), key.replace("@", "2"));
+    var _ = catchThrowable(() -> execute(db, insert));
+
+    KnownBug.shows(
+        "Expecting empty but was", () -> assertThat(rows(db, "TABLE excluded.times")).isEmpty());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          out of range  | SELECT now()::timestamp < date '5000000-01-01'
+          reading twice | SELECT (SELECT max(c) FROM (SELECT count(*) c FROM (SELECT DISTINCT g, f FROM q) a WHERE a.g = o.g GROUP BY ROLLUP (g)) b) FROM q o
+          key           | INSERT INTO q (id) SELECT string_agg(id, ',' ORDER BY s::timestamptz) FROM (VALUES ('b', '2026-01-01 10:00:00.123456789'), ('c', '2026-01-02')) e (id, s)
+          """)
+  void whatPostgreSqlTakesIsNotRefused(String symptom, String statement) throws SQLException {
+    execute(db, "CREATE TABLE IF NOT EXISTS q (id text PRIMARY KEY, g int, f float8)");
+
+    KnownBug.shows(symptom, () -> execute(db, statement));
   }
 }

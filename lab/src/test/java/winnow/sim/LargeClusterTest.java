@@ -87,6 +87,18 @@ class LargeClusterTest {
   }
 
   @Test
+  void nodesThatAreFarShortOfProcessorTimeKeepTheWatermarkMoving() {
+    ScaleRun run = new ScaleRun(5, 120, Map.of());
+    run.limitCores(25);
+    run.warmUp();
+    run.world.runFor(30_000);
+    KnownBug.shows(
+        "the standstill on slow cores",
+        () ->
+            assertThat(run.standstillMillis).as("the standstill on slow cores").isLessThan(5_000));
+  }
+
+  @Test
   void oneLossAfterAnotherDoesNotLengthenTheWaitForTheNext() {
     ScaleRun run = new ScaleRun(6, NODES, Map.of());
     run.warmUp();

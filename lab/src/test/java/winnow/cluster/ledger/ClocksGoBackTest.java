@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import winnow.KnownBug;
 import winnow.base.host.Host;
 import winnow.base.host.Settings;
 import winnow.base.row.Batch;
@@ -100,6 +101,24 @@ class ClocksGoBackTest {
 
     assertThat(watermarkAt(earlyMillis)).isEqualTo(early).isPositive();
     assertThat(watermarkAt(visitMillis)).isNegative();
+  }
+
+  @Test
+  void aTimeThatAnIdleClustersClocksRepeatShowsNoLaterRows() {
+    feed(1_000);
+    world.runFor(18_000);
+    long repeatedMillis = world.nowMillis();
+    long then = world.consensus().state().watermark();
+    world.runFor(2_000);
+
+    clocksOffMillis = -15_000;
+    world.runFor(5_000);
+    feed(20_000);
+
+    long found = watermarkAt(repeatedMillis);
+    KnownBug.shows(
+        "the watermark of a repeated time",
+        () -> assertThat(found).as("the watermark of a repeated time").isIn(-1L, then));
   }
 
   @Test
