@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.roaringbitmap.RoaringBitmap;
+import winnow.KnownBug;
 import winnow.base.host.Settings;
 import winnow.base.row.Field;
 import winnow.base.row.Type;
@@ -127,6 +128,24 @@ class PlacementTest {
     }
     assertThat(state.cluster().seats().groups()).hasSize(18).containsAll(copySets());
     assertSpread(3, 1.4);
+  }
+
+  /** Each range has buffers of a fixed size, which no share of the heap counts. */
+  @Test
+  void aNodeOfASmallZoneJudgesNoMoreRangesThanItsHeapIsMeantFor() {
+    found();
+    for (int node = 1; node < 22; node++) {
+      Member.Place at = place(node, 1);
+      String zone = node < 20 ? at.zone() : "small";
+      apply(new MemberCommand.Join(node, new Member.Place(at.sql(), at.link(), at.http(), zone)));
+    }
+    replan();
+    long all = state.keyMap().ranges().stream().mapToLong(range -> range.copies().size()).sum();
+    long own = state.keyMap().ranges().stream().filter(r -> r.copies().contains(22)).count();
+
+    KnownBug.shows(
+        "the ranges of a small zone's node",
+        () -> assertThat(own).as("the ranges of a small zone's node").isLessThan(2 * all / 22));
   }
 
   @Test
