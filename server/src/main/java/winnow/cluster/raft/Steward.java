@@ -1,11 +1,13 @@
 package winnow.cluster.raft;
 
+import com.google.common.base.Throwables;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Host;
@@ -97,10 +99,7 @@ final class Steward {
     if (server.hasLostMajority(
         host.patience().millis(2 * RatisOptions.silenceMillis(host.settings())))) {
       LOG.warn("Most voters are out of reach, so this node steps down");
-      List<Integer> told = server.voters().all();
-      server
-          .stepDown()
-          .thenRun(() -> told.forEach(id -> host.network().send(id, new LeaderWatch.Resigned())));
+      resign();
       return;
     }
     Cluster cluster = state.cluster();
@@ -129,6 +128,13 @@ final class Steward {
     }
   }
 
+  private void resign() {
+    List<Integer> told = server.voters().all();
+    server
+        .stepDown()
+        .thenRun(() -> told.forEach(id -> host.network().send(id, new LeaderWatch.Resigned())));
+  }
+
   private void ping(int member) {
     host.network()
         .call(member, new Ping(caller.get()), host.patience().millis(Liveness.PING_MILLIS))
@@ -153,8 +159,7 @@ final class Steward {
     LOG.info("Changing the voters from {} to {}", voters, next);
     server
         .reconfigure(next)
-        .whenComplete(
-            (_, failure) -> loop.execute(() -> reconfigured(voters, next, failure == null)));
+        .whenComplete((_, failure) -> loop.execute(() -> reconfigured(voters, next, failure)));
     return true;
   }
 
@@ -186,13 +191,21 @@ final class Steward {
     return true;
   }
 
-  private void reconfigured(List<Integer> before, List<Integer> tried, boolean done) {
+  private void reconfigured(
+      List<Integer> before, List<Integer> tried, @Nullable Throwable failure) {
     reconfiguring = false;
-    if (done) {
+    if (failure == null) {
       decree(new MemberCommand.SetVoters(tried));
       return;
     }
-    LOG.warn("Could not change the voters to {}", tried);
+    Throwable cause = Throwables.getRootCause(failure);
+    LOG.warn("Could not change the voters to {}: {}", tried, cause.toString());
+    // Elected while a voter left, Ratis keeps sending to that one. Adding it again then fails
+    // halfway, and so does every later change of this reign.
+    if (cause instanceof IllegalStateException && isInOffice()) {
+      resign();
+      return;
+    }
     tried.stream()
         .filter(id -> !before.contains(id))
         .forEach(id -> failedAtMillis.put(id, host.nowMillis()));

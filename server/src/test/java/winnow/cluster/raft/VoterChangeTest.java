@@ -247,6 +247,27 @@ class VoterChangeTest {
     waiting.giveUp(name);
   }
 
+  @Test
+  void aVoterThatWasStoppedWhileItBecameTheOnlyOneCanAddOthersAgain() {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      TestNode leader = cluster.leader();
+      followers(cluster, leader);
+      Predicate<Voters> last = voters -> voters.isChanging() && voters.current().size() == 1;
+      cluster.mute(appends((_, voters) -> last.test(voters)));
+      leader.ledger().propose(new MemberCommand.SetTolerance(0));
+      awaitVoters(leader, last);
+      cluster.nodes.forEach(TestNode::stop);
+      cluster.heal();
+      cluster.nodes.forEach(TestNode::start);
+      awaitState(leader, state -> state.cluster().voters().size() == 1);
+
+      retry(() -> leader.ledger().propose(new MemberCommand.SetTolerance(1)));
+
+      awaitState(leader, state -> state.cluster().voters().size() == 3);
+      assertThat(write(leader, 1)).isPositive();
+    }
+  }
+
   /** Releases up to 0.4.0 moved it in one change, under which neither node can lead. */
   @Test
   void aStopInAnEarlierReleasesMoveOfTheOnlyVoteIsUndone() {
