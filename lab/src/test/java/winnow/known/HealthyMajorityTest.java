@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,6 +16,7 @@ import winnow.lab.cluster.Sql;
 
 /** Most nodes run, with whole disks, and so the cluster should serve. */
 @Timeout(360)
+@Tag("alone")
 class HealthyMajorityTest {
   @TempDir Path dir;
 

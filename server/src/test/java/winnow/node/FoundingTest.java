@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -26,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.TestPorts;
 import winnow.base.host.LocalDisk;
 import winnow.base.host.Machine;
 import winnow.base.host.Message;
@@ -52,12 +51,8 @@ class FoundingTest {
     takeAnotherPort();
   }
 
-  private void takeAnotherPort() throws IOException {
-    for (int last = linkPort; linkPort == last; ) {
-      try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-        linkPort = free.getLocalPort();
-      }
-    }
+  private void takeAnotherPort() {
+    linkPort = TestPorts.freePort();
   }
 
   private NodeConfig founder(String data, Secrets given) {

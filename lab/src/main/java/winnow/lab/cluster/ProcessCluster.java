@@ -3,7 +3,6 @@ package winnow.lab.cluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -14,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /** Node processes on loopback, driven only through the documented command line and pid files. */
@@ -22,8 +20,7 @@ public final class ProcessCluster implements AutoCloseable {
   /** The ports of one node lie this far apart. */
   public static final int PORT_STRIDE = 1000;
 
-  private static final int PORTS_PER_NODE = 4;
-  private static final int ROOM_TO_GROW = 4;
+  private static final FreePorts FREE_PORTS = new FreePorts(System.getenv("WINNOW_TEST_FORK"));
 
   private final Path dir;
   private final int port;
@@ -47,21 +44,7 @@ public final class ProcessCluster implements AutoCloseable {
 
   /** A base port below the ephemeral range, with every port that the nodes need free. */
   public static int freePort(int nodes) {
-    while (true) {
-      int base = ThreadLocalRandom.current().nextInt(15_000, 28_000);
-      if (IntStream.range(0, PORTS_PER_NODE * (nodes + ROOM_TO_GROW))
-          .allMatch(i -> isFree(base + i % PORTS_PER_NODE * PORT_STRIDE + i / PORTS_PER_NODE))) {
-        return base;
-      }
-    }
-  }
-
-  private static boolean isFree(int port) {
-    try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return socket.isBound();
-    } catch (IOException taken) {
-      return false;
-    }
+    return FREE_PORTS.take(nodes);
   }
 
   /** Founds the cluster, or resumes it, and returns when it serves. */

@@ -18,6 +18,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +35,7 @@ import winnow.lab.larchmere.Shape;
 import winnow.lab.larchmere.Way;
 
 @Timeout(180)
+@Tag("alone")
 class BenchTest {
   private static ProcessCluster cluster;
 

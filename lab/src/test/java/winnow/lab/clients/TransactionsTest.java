@@ -19,11 +19,13 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.lab.cluster.ProcessCluster;
 
 /** What one node's transactions and the past look like through another node. */
+@Tag("alone")
 class TransactionsTest {
   private static ProcessCluster cluster;
   private static Connection writer;

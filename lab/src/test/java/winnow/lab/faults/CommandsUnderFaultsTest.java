@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,6 +33,7 @@ import winnow.tools.files.Progress;
 
 /** The commands leave the one node of three that cannot do their work, even if they began there. */
 @Timeout(180)
+@Tag("alone")
 class CommandsUnderFaultsTest {
   private static Rig rig;
   private static String firstNode;

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -16,6 +17,7 @@ import winnow.lab.cluster.Sql;
 
 @EnabledOnOs(OS.LINUX)
 @Timeout(180)
+@Tag("alone")
 class HungDiskTest {
   private static final String GROUPS = "SELECT count(*) FROM (SELECT v FROM t GROUP BY v) g";
   private static final String UNWRITABLE = "SELECT \"sql\" FROM sys.nodes WHERE NOT writable";

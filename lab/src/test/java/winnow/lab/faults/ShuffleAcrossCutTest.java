@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -15,6 +16,7 @@ import winnow.lab.cluster.Sql;
 
 @EnabledOnOs(OS.LINUX)
 @Timeout(120)
+@Tag("alone")
 class ShuffleAcrossCutTest {
   private static final String JOIN = "SELECT count(*) FROM t a FULL JOIN t b ON a.id = b.id + 1";
 

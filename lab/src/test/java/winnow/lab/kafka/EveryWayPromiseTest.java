@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -15,6 +16,7 @@ import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.promises.Promises;
 
 @EnabledOnOs(OS.LINUX)
+@Tag("alone")
 class EveryWayPromiseTest {
   @Test
   void noPromiseBreaksForKafkaFilesAndChangingTables(

@@ -3,6 +3,7 @@ package winnow.lab.promises;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
 @EnabledOnOs(OS.LINUX)
+@Tag("alone")
 class ShortPromiseCheckTest {
   @Test
   void noPromiseBreaksUnderOneFaultOfEachFamily(

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
@@ -21,6 +22,7 @@ import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.cluster.Sql;
 import winnow.tools.files.Commands;
 
+@Tag("alone")
 class FullHeapTest {
   @Test
   void manyReadersOfHugeRowsAreAllAnsweredByTheSmallestNode(@TempDir Path folder) throws Exception {

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,6 +23,7 @@ import winnow.lab.cluster.Sql;
 
 /** Seeing and stopping a client's query from another node. */
 @Timeout(60)
+@Tag("alone")
 class StoppingTest {
   private static final String ENDLESS =
       "SELECT count(*) FROM notes WHERE note ~ '^([a-z0-9]+ ?){1,30}!$'";

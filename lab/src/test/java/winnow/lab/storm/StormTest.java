@@ -3,10 +3,12 @@ package winnow.lab.storm;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.lab.cluster.ProcessCluster;
 
+@Tag("alone")
 class StormTest {
   @Test
   void heavyQueriesKillNoNodeAndBreakNoPromise(@TempDir Path folder) throws Exception {

@@ -15,14 +15,17 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.TestPorts;
 import winnow.base.host.Message;
 import winnow.base.host.Request;
 
 /** Many peers send to one small process, which is paused meanwhile or slow to work. */
 @Timeout(120)
+@Tag("alone")
 class FloodTest {
   private static final int PEERS = 40;
   private static final int EACH = 4;
@@ -93,7 +96,7 @@ class FloodTest {
   }
 
   private void start() throws IOException {
-    String address = NettyNetworkTest.freeAddress();
+    String address = TestPorts.freeAddress();
     receiver =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -113,7 +116,7 @@ class FloodTest {
             .start();
     receiver.inputReader().readLine();
     for (int i = 0; i < PEERS; i++) {
-      peers.add(new NettyNetwork(NettyNetworkTest.freeAddress(), null, new SimpleMeterRegistry()));
+      peers.add(new NettyNetwork(TestPorts.freeAddress(), null, new SimpleMeterRegistry()));
       peers.getLast().identify(9, 2 + i, _ -> Optional.of(address));
     }
     assertThat(count()).isZero();

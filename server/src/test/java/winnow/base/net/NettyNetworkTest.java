@@ -6,8 +6,6 @@ import static winnow.base.row.WinnowException.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,6 +18,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.TestPorts;
 import winnow.base.host.Request;
 import winnow.base.net.WideCallsTest.Rows;
 import winnow.base.row.SqlState;
@@ -95,7 +94,7 @@ class NettyNetworkTest {
   @Test
   void anAbsentNodeIsSuspectedUntilItReturns() throws Exception {
     NettyNetwork caller = node(1, null);
-    addresses.put(2, freeAddress());
+    addresses.put(2, TestPorts.freeAddress());
     assertThatThrownBy(() -> await(caller.call(2, SMALL, PATIENCE_MILLIS)))
         .hasMessageContaining("cannot be reached");
     assertThat(caller.suspects(2)).isTrue();
@@ -113,7 +112,7 @@ class NettyNetworkTest {
   }
 
   private NettyNetwork node(int id, Credentials credentials) throws IOException {
-    addresses.putIfAbsent(id, freeAddress());
+    addresses.putIfAbsent(id, TestPorts.freeAddress());
     NettyNetwork network =
         new NettyNetwork(addresses.get(id), credentials, new SimpleMeterRegistry());
     networks.add(network);
@@ -128,11 +127,5 @@ class NettyNetworkTest {
           return CompletableFuture.completedFuture(request.bytes.length);
         });
     return network;
-  }
-
-  static String freeAddress() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return "127.0.0.1:" + socket.getLocalPort();
-    }
   }
 }

@@ -14,6 +14,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import winnow.TestPorts;
 import winnow.base.host.Message;
 import winnow.base.host.Request;
 
@@ -99,7 +100,7 @@ class WideCallsTest {
                 Sender.class.getName(),
                 "127.0.0.1:0"));
     for (int id = 1; id <= PEERS; id++) {
-      command.add(NettyNetworkTest.freeAddress());
+      command.add(TestPorts.freeAddress());
       NettyNetwork peer = new NettyNetwork(command.getLast(), null, new SimpleMeterRegistry());
       peers.add(peer);
       peer.identify(9, id, _ -> Optional.empty());

@@ -6,9 +6,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -16,12 +13,12 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import winnow.TestPorts;
 import winnow.base.host.Disk;
 import winnow.base.host.LocalDisk;
 import winnow.base.host.Machine;
@@ -35,14 +32,10 @@ import winnow.cluster.ledger.Member;
 final class TestNode {
   record Stall() implements Request<Boolean> {}
 
-  /** Below the ephemeral range, so that no connection takes a stopped node's port. */
-  private static final AtomicInteger PORTS =
-      new AtomicInteger(ThreadLocalRandom.current().nextInt(20_000, 31_000));
-
   final Path folder;
   private final TestCluster cluster;
   private final String zone;
-  private String link = freeAddress();
+  private String link = TestPorts.freeAddress();
   private String advertised;
   private NettyNetwork network;
   private CutNetwork cuts;
@@ -88,7 +81,7 @@ final class TestNode {
   }
 
   void move() {
-    link = freeAddress();
+    link = TestPorts.freeAddress();
   }
 
   /** From its next start it gives this address for its own. */
@@ -227,7 +220,7 @@ final class TestNode {
   }
 
   Path backUp() {
-    Path copy = folder.resolveSibling(folder.getFileName() + "-copy-" + PORTS.incrementAndGet());
+    Path copy = folder.resolveSibling(folder.getFileName() + "-copy-" + UUID.randomUUID());
     copy(folder, copy);
     return copy;
   }
@@ -274,19 +267,6 @@ final class TestNode {
       }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
-    }
-  }
-
-  private static String freeAddress() {
-    while (true) {
-      int port = PORTS.incrementAndGet();
-      try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-        return "127.0.0.1:" + port;
-      } catch (BindException taken) {
-        // Try the next port.
-      } catch (IOException failure) {
-        throw new UncheckedIOException(failure);
-      }
     }
   }
 }

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,6 +19,7 @@ import winnow.door.session.LoneNode;
 
 /** A client that sends its next statement before the last is acknowledged. */
 @Timeout(60)
+@Tag("alone")
 class PipeliningTest {
   private final CompletableFuture<Void> answers = new CompletableFuture<>();
   private LoneNode node;

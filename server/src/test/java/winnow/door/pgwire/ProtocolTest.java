@@ -19,11 +19,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.base.value.ByteSink;
 import winnow.door.session.LoneNode;
 
+@Tag("alone")
 class ProtocolTest {
   private static final short NONE = 0;
   private static final short ONE = 1;

@@ -8,10 +8,12 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.door.session.backup.BackupCut;
 
+@Tag("alone")
 class BackupCutTest {
   private static final String CUT = "CALL sys.backup_cut()";
 

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +23,7 @@ import winnow.door.session.syntax.Script;
 import winnow.query.sql.syntax.Sql;
 
 /** What a session commits under an advisory lock. Its node counts as down, being no member. */
+@Tag("alone")
 class LockedWritesTest {
   private LoneNode node;
   private Session session;

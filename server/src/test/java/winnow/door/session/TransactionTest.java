@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.base.row.SqlState;
@@ -22,6 +23,7 @@ import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 
 /** Where a transaction cannot behave as PostgreSQL's does, it says so. */
+@Tag("alone")
 class TransactionTest {
   private LoneNode node;
   private Connection db;

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,6 +28,7 @@ import winnow.cluster.ledger.Stamp;
 import winnow.cluster.ledger.Timeline;
 
 @Timeout(30)
+@Tag("alone")
 class LagTest {
   private record Following(int self, int leader, Replica replica) implements Ledger {
     @Override

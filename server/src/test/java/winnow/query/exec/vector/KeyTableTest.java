@@ -3,12 +3,14 @@ package winnow.query.exec.vector;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import winnow.base.row.Batch;
 import winnow.base.row.LongColumn;
 import winnow.base.row.Type;
 
+@Tag("alone")
 class KeyTableTest {
   @Test
   @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
