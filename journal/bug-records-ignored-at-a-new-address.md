@@ -7,17 +7,19 @@ once without a third of the rows, and a key got a second winner. The two sides n
 
 **Cause.** Both records in the secrets folder were found by the node's address, since several nodes may share that folder.
 
-**Fix.** `VoterRecord` reads the other records there too, and takes over the newest that this member wrote at any address. It deletes those once it has written its own:
-after an accepted loss, a record that nobody rewrites would stay ahead for good. Member 1 heeds the founding record wherever it runs.
+**Fix.** A voter record is named by the node's identity, which its folder keeps wherever it runs. A node without one takes over the newest record of its cluster, which covers those of 0.4.0.
+Member 1 heeds the founding record wherever it runs.
 
-**A bug of this fix**, found by the tester of the ledger fixes (a model). When two nodes that share the folder swapped addresses, one deleted the record that the other had just written, and a
-restore then forked. A record is now deleted only if it is unchanged, and a missing one is written again at the next change of members. Test: `VoterRecordTest`.
+**Two failed attempts.** The first kept the names by address, took over the member's record from its old address, and deleted it. The tester of the ledger fixes (a model) swapped the addresses
+of two nodes that shared the folder: one deleted the record that the other had just written, and a restore then forked. The second deleted a record only if it was unchanged. Its test wrote the two
+records in turn, and passed. Real nodes wait for the same election and write together, and the tester of the two-voter fixes (a model) lost a record in 7 of 8 swaps. Now no node touches another's file.
+Test: `VoterRecordTest`.
 
-The same tester found that `--found` on an *empty* folder at a new address still passed over both records. Any record in the secrets folder that tells of others now refuses it.
+The tester of the ledger fixes also found that `--found` on an *empty* folder at a new address still passed over both records. Any record in the secrets folder that tells of others now refuses it.
 Test: `FoundingTest.anEmptiedFounderWithATokenFoundsNothingAtANewAddress`.
 
-**Not chosen.** Heeding every record of the cluster, since a retired member's is never rewritten either.
+**Not chosen.** Always heeding every record of the cluster: a retired member's is never rewritten, and would stay ahead for good after an accepted loss.
 
 **Test.** `FoundingTest.aFounderThatIsRestoredAtANewAddressStillHeedsItsRecords`, with each record alone.
 
-**Cost.** A start reads every voter record in the secrets folder.
+**Cost.** A small file stays in the secrets folder for each member that has ever used it.

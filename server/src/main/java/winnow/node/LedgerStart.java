@@ -38,7 +38,7 @@ final class LedgerStart {
     VoterRecord voters =
         secrets == null
             ? new VoterRecord(voterRecord(config))
-            : new VoterRecord(voterRecord(config), secrets.voterRecords(), secrets::voterRecord);
+            : new VoterRecord(secrets.voterRecords(), secrets::voterRecord);
     RaftLedger ledger =
         RaftLedger.start(
             host,
@@ -57,12 +57,10 @@ final class LedgerStart {
     return ledger;
   }
 
+  /** Of a node without secrets. */
   private static Path voterRecord(NodeConfig config) {
     Path folder = config.folder().toAbsolutePath().normalize();
-    Secrets secrets = config.secrets();
-    return secrets == null
-        ? folder.resolveSibling(folder.getFileName() + ".voters")
-        : secrets.voterRecord(config.place().link()).toAbsolutePath();
+    return folder.resolveSibling(folder.getFileName() + ".voters");
   }
 
   private static RaftLedger.@Nullable Founding founding(

@@ -3,6 +3,7 @@ package winnow.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -164,13 +165,12 @@ class FoundingTest {
 
   /** Leaves one of the founder's two records, and takes a port that it never had. */
   private void growToThreeVoters(NodeConfig first, boolean byVoters) throws IOException {
-    Path voterRecord = voterRecord(first);
     takeAnotherPort();
     NodeConfig second = joining(founder("second", null), first);
     takeAnotherPort();
     NodeConfig third = joining(founder("third", null), first);
     run(first, ledger -> run(second, _ -> run(third, _ -> giveAllAVote(first, ledger))));
-    Files.delete(byVoters ? secrets.foundingRecord() : voterRecord);
+    Files.delete(byVoters ? secrets.foundingRecord() : voterRecord(first));
     takeAnotherPort();
   }
 
@@ -219,14 +219,19 @@ class FoundingTest {
         node.settings());
   }
 
-  private Path voterRecord(NodeConfig config) {
+  /** Only one node of a test has the secrets. */
+  private List<Path> voterRecords(NodeConfig config) throws IOException {
     return config.secrets() == null
-        ? Path.of(config.folder() + ".voters")
-        : secrets.folder().resolve("voters-127-0-0-1-" + linkPort);
+        ? Stream.of(Path.of(config.folder() + ".voters")).filter(Files::exists).toList()
+        : secrets.voterRecords().stream().filter(f -> !f.toString().contains(".tmp")).toList();
   }
 
-  private void awaitVoterRecord(NodeConfig config) throws InterruptedException {
-    while (!Files.exists(voterRecord(config))) {
+  private Path voterRecord(NodeConfig config) throws IOException {
+    return Iterables.getOnlyElement(voterRecords(config));
+  }
+
+  private void awaitVoterRecord(NodeConfig config) throws IOException, InterruptedException {
+    while (voterRecords(config).isEmpty()) {
       Thread.sleep(10);
     }
   }

@@ -122,9 +122,9 @@ public record Secrets(Path folder) {
     return folder.resolve("founded");
   }
 
-  /** That of the node with this link address. Several nodes may share the folder. */
-  public Path voterRecord(String link) {
-    return folder.resolve(VOTER_RECORD + link.replaceAll("\\W", "-"));
+  /** That of the node with this identity. Several nodes may share the folder. */
+  public Path voterRecord(long identity) {
+    return folder.resolve(VOTER_RECORD + Long.toHexString(identity));
   }
 
   public List<Path> voterRecords() throws IOException {

@@ -114,7 +114,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     NodeIdentity saved =
         founding != null && isBlank(host.disk()) ? null : NodeIdentity.load(host.disk());
     NodeIdentity papers =
-        saved != null ? record.remind(saved) : NodeIdentity.blank(host.random().nextLong());
+        record.remind(saved != null ? saved : NodeIdentity.blank(host.random().nextLong()));
     CompletableFuture<Roster> joined = new CompletableFuture<>();
     Occupant.serve(host, papers, place.link(), joined);
     if (saved == null && founding != null) {

@@ -4,10 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,7 +19,6 @@ import winnow.base.wire.Envelope;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.Member;
 
 /**
  * The latest change of voters, which a voter keeps outside its data folder. Copies of folders from
@@ -44,13 +42,9 @@ public final class VoterRecord {
       new Envelope<>("voter record", 1, NotedEarlier.class);
 
   private final Disk outside;
-  private final String name;
-  private final List<Path> neighbours;
-  private final Function<String, Path> fileAt;
-
-  /** The records that this member wrote at other addresses, by their names. */
-  private final Map<String, Noted> leftBehind = new HashMap<>();
-
+  private final List<String> found;
+  private final LongFunction<Path> fileOf;
+  private long identity;
   private @Nullable Noted noted;
   private @Nullable Cluster seen;
 
@@ -58,21 +52,23 @@ public final class VoterRecord {
   private long settled = -1;
 
   public VoterRecord(Path file) {
-    this(file, List.of(), _ -> file);
+    this(List.of(file), _ -> file);
   }
 
   /**
-   * A record whose name depends on the node's address.
+   * A record in a folder that several nodes may share. Each writes only its own, wherever it runs.
    *
-   * @param neighbours all the records in its folder
-   * @param fileAt the record of a node with that link address
+   * @param records all that are in that folder
+   * @param fileOf the record of the node with that identity
    */
-  public VoterRecord(Path file, List<Path> neighbours, Function<String, Path> fileAt) {
-    outside = new LocalDisk(requireNonNull(file.getParent()));
-    name = nameOf(file);
-    this.neighbours = neighbours;
-    this.fileAt = fileAt;
-    noted = read(name);
+  public VoterRecord(List<Path> records, LongFunction<Path> fileOf) {
+    outside = new LocalDisk(requireNonNull(fileOf.apply(0).toAbsolutePath().getParent()));
+    found = records.stream().map(VoterRecord::nameOf).toList();
+    this.fileOf = fileOf;
+  }
+
+  private String name() {
+    return nameOf(fileOf.apply(identity));
   }
 
   private static String nameOf(Path file) {
@@ -98,11 +94,23 @@ public final class VoterRecord {
   }
 
   /**
-   * Tells papers that are older than the record what they have missed. Their voter then knows of a
-   * committed entry that its log lacks, and says so to all who ask.
+   * Opens the record of the node with these papers, and tells them what they have missed if they
+   * are older. Their voter then knows of a committed entry that its log lacks, and says so to all
+   * who ask.
    */
   synchronized NodeIdentity remind(NodeIdentity papers) {
-    neighbours.stream().map(VoterRecord::nameOf).forEach(other -> inherit(other, papers));
+    identity = papers.identity();
+    noted = read(name());
+    if (noted == null) {
+      // Release 0.4.0 named records by address. Those of others count only until this node has its
+      // own, since a retired member's would stay ahead for good after an accepted loss.
+      noted =
+          found.stream()
+              .flatMap(other -> Stream.ofNullable(read(other)))
+              .filter(other -> other.cluster.id() == papers.cluster().id())
+              .max(Comparator.comparingLong(Noted::index))
+              .orElse(null);
+    }
     return noted != null
             && papers.cluster().id() == noted.cluster.id()
             && papers.index() < noted.index
@@ -111,29 +119,12 @@ public final class VoterRecord {
         : papers;
   }
 
-  /** Takes over a record if this member wrote it at another address. */
-  private void inherit(String other, NodeIdentity papers) {
-    Noted there = other.equals(name) ? null : read(other);
-    if (there == null || there.cluster.id() != papers.cluster().id()) {
-      return;
-    }
-    Member self = there.cluster.member(papers.member());
-    if (self != null
-        && self.phase() != Member.Phase.RETIRED
-        && nameOf(fileAt.apply(self.place().link())).equals(other)) {
-      leftBehind.put(other, there);
-      if (noted == null || noted.cluster.id() != there.cluster.id() || noted.index < there.index) {
-        noted = there;
-      }
-    }
-  }
-
   /**
    * Whether this node, at any address, may have been in a cluster with others. A damaged record may
    * have said so.
    */
   public synchronized boolean tellsOfOthers() {
-    return Stream.concat(Stream.of(name), neighbours.stream().map(VoterRecord::nameOf))
+    return found.stream()
         .filter(outside::exists)
         .map(this::read)
         .anyMatch(record -> record == null || record.cluster.members().size() > 1);
@@ -174,7 +165,7 @@ public final class VoterRecord {
                 || noted.index > state.index()
                 || noted.settled > Math.max(settled, state.index())
                 || !noted.cluster.voters().equals(cluster.voters());
-    if (due || !leftBehind.isEmpty() || (noted != null && !outside.exists(name))) {
+    if (due || (noted != null && !outside.exists(name()))) {
       save(state.index(), cluster);
     }
   }
@@ -182,17 +173,8 @@ public final class VoterRecord {
   private void save(long index, Cluster cluster) {
     try {
       Noted now = new Noted(index, cluster, settled);
-      outside.replace(name, FORMAT.seal(now));
+      outside.replace(name(), FORMAT.seal(now));
       noted = now;
-      // Nothing would bring them back in line if an operator accepted a loss.
-      // Another member may have taken such an address since.
-      leftBehind.forEach(
-          (other, was) -> {
-            if (was.equals(read(other))) {
-              outside.delete(other);
-            }
-          });
-      leftBehind.clear();
     } catch (UncheckedIOException failure) {
       LOG.warn(
           "Could not keep the voter record. Name the newest nodes in --join: {}",

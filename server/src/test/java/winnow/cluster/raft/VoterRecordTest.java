@@ -2,47 +2,62 @@ package winnow.cluster.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.base.wire.Envelope;
 import winnow.cluster.ledger.Cluster;
+import winnow.cluster.raft.VoterRecord.NotedEarlier;
 
-/** Records that are named by address, in a folder that several members share. */
+/** Records in a folder that several members share. */
 class VoterRecordTest {
   private static final Cluster CLUSTER = Clusters.inZones("aaa").cluster();
 
   @TempDir Path folder;
 
   @Test
-  void aMemberThatMovesTakesItsRecordAlong() {
-    write(start(1, "link-0"), 1, 5);
-
-    VoterRecord moved = start(1, "elsewhere");
-
-    assertThat(moved.remind(papers(1, 0)).index()).isEqualTo(5);
-    write(moved, 1, 6);
-    assertThat(records()).containsExactly(folder.resolve("elsewhere"));
-  }
-
-  @Test
-  void membersThatSwapAddressesKeepARecordEach() {
-    write(start(1, "link-0"), 1, 5);
-    write(start(2, "link-1"), 2, 5);
-    VoterRecord first = start(1, "link-1");
-    VoterRecord second = start(2, "link-0");
+  void eachMemberWritesOnlyItsOwnRecord() {
+    write(start(1), 1, 5);
+    write(start(2), 2, 5);
+    VoterRecord first = start(1);
+    VoterRecord second = start(2);
 
     write(first, 1, 6);
     write(second, 2, 7);
 
     assertThat(records()).hasSize(2);
+    assertThat(List.of(reminded(1), reminded(2))).containsExactly(6L, 7L);
   }
 
-  private VoterRecord start(int member, String link) {
-    VoterRecord record = new VoterRecord(folder.resolve(link), records(), folder::resolve);
+  @Test
+  void recordsThatAnEarlierReleaseNamedByAddressCountUntilAMemberHasItsOwn() throws IOException {
+    Envelope<NotedEarlier> earlier = new Envelope<>("voter record", 1, NotedEarlier.class);
+    Files.write(folder.resolve("db1-6433"), earlier.seal(new NotedEarlier(9, CLUSTER)));
+    Files.write(folder.resolve("db2-6433"), earlier.seal(new NotedEarlier(4, CLUSTER)));
+    assertThat(reminded(1)).isEqualTo(9);
+
+    // As after an accepted loss.
+    write(start(1), 1, 6);
+
+    assertThat(reminded(1)).isEqualTo(6);
+  }
+
+  private long reminded(int member) {
+    return open().remind(papers(member, 0)).index();
+  }
+
+  private VoterRecord start(int member) {
+    VoterRecord record = open();
     record.remind(papers(member, 0));
     return record;
+  }
+
+  private VoterRecord open() {
+    return new VoterRecord(records(), identity -> folder.resolve(Long.toString(identity)));
   }
 
   private static void write(VoterRecord record, int member, long index) {
