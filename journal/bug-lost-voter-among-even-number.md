@@ -10,7 +10,7 @@ destroyed while they were [1, 2, 3, 4]. Every statement then failed with 57P03. 
 **Fix.**
 
 - `VoterPlan` drops a retired voter first if it is silent. It was given up, and so is one of the F.
-- `PairWatch` lets a running voter of two notice an empty node at the other's address, or take the operator's word. It then surveys as after a restart, and
+- `PairWatch` lets a running voter of two take the operator's word that the other is gone. ([An empty node is not enough](bug-given-up-voter-goes-on-alone.md).) It then surveys as after a restart, and
   waits for every member. If its log is the newest, it makes itself the only voter. It waits on if its term is later than its last entry: the other may
   have been elected in a change, and gone on with the new voters. So it does if the ledger still shows a third voter, whose drop the other may have missed.
 - Mostly the survivor has already begun to add the third. It may not go on alone then, since the other could return and be a majority with the third.

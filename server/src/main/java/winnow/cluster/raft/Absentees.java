@@ -85,11 +85,16 @@ public record Absentees(String at, long waitedMillis, List<Absentee> absent, boo
           + " committed. Put the newest disks back."
           + acceptDamage;
     }
-    if (absent.getFirst().role == Role.PARTNER) {
+    String names = absent.stream().map(Absentee::description).collect(joining(", "));
+    String start = " Start " + (absent.size() == 1 ? "it" : "them");
+    if (absent.stream().anyMatch(one -> one.role == Role.PARTNER)) {
       return "Waiting for "
-          + absent.getFirst().description
-          + ", since there are two voters just now, and both are needed. Start it. If it is gone for"
-          + " good, start an empty node at its address, or run "
+          + names
+          + ", since this node's log shows two voters, and both are needed."
+          + start
+          + ". If the cluster has gone on without this node, as it does once this node is given"
+          + " up, start the cluster's newer nodes or empty this node's folder. Only if it has not,"
+          + " and the absent are gone for good or emptied, run "
           + giveUpCommand()
           + ".";
     }
@@ -102,9 +107,9 @@ public record Absentees(String at, long waitedMillis, List<Absentee> absent, boo
           + ".";
     }
     return "Waiting for "
-        + absent.stream().map(Absentee::description).collect(joining(", "))
-        + ", since this node cannot show that its log is current. Start "
-        + (absent.size() == 1 ? "it" : "them")
+        + names
+        + ", since this node cannot show that its log is current."
+        + start
         + (enoughLogs ? "." : ": the logs at hand are too few or too old to go on with.")
         + " If that will never be possible, run "
         + giveUpCommand()

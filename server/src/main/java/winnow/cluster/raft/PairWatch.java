@@ -3,7 +3,6 @@ package winnow.cluster.raft;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Host;
@@ -11,8 +10,8 @@ import winnow.base.host.Loop;
 import winnow.cluster.raft.Absentees.Absentee;
 
 /**
- * Looks for the missing one of two voters, on behalf of a running voter that has no leader. Only a
- * {@link Survey} can let that go on without it. Runs on the voter's loop.
+ * Looks for the missing one of two voters, on behalf of a running voter that has no leader. Only an
+ * operator's word and a {@link Survey} can let that go on without it. Runs on the voter's loop.
  */
 final class PairWatch {
   private static final Logger LOG = LoggerFactory.getLogger(PairWatch.class);
@@ -21,20 +20,15 @@ final class PairWatch {
   private final Host host;
   private final Loop loop;
   private final Roster roster;
-  private final Consumer<String> probe;
   private final Set<Integer> missing = new TreeSet<>();
   private List<Integer> watched = List.of();
   private long leaderlessMillis;
   private long complainAtMillis;
 
-  /**
-   * @param probe tells the roster of an empty node at a link address
-   */
-  PairWatch(Host host, Loop loop, Roster roster, Consumer<String> probe) {
+  PairWatch(Host host, Loop loop, Roster roster) {
     this.host = host;
     this.loop = loop;
     this.roster = roster;
-    this.probe = probe;
   }
 
   void look(List<Integer> pair, long silentMillis) {
@@ -42,7 +36,6 @@ final class PairWatch {
     leaderlessMillis = silentMillis;
     missing.retainAll(pair);
     pair.stream().filter(id -> id != roster.self()).forEach(this::ask);
-    missing.forEach(id -> roster.addressOf(id).ifPresent(probe));
     if (!missing.isEmpty() && host.nowMillis() >= complainAtMillis) {
       complainAtMillis = host.nowMillis() + Absentees.COMPLAINT_MILLIS;
       LOG.warn("{}", absentees().describe());
@@ -70,14 +63,6 @@ final class PairWatch {
 
   boolean isBusy() {
     return !missing.isEmpty();
-  }
-
-  boolean hasFoundEmptyNode() {
-    return isBusy() && roster.replaced().stream().anyMatch(missing::contains);
-  }
-
-  boolean missesAnyOf(List<String> names) {
-    return missing.stream().map(Object::toString).anyMatch(names::contains);
   }
 
   Absentees absentees() {

@@ -27,6 +27,7 @@ final class Survey {
   private final SortedMap<Integer, Standing> answers = new TreeMap<>();
   private final NavigableSet<Integer> asked = new TreeSet<>();
   private final Set<Integer> awaited = new HashSet<>();
+  private final Set<Integer> emptied = new HashSet<>();
   private final Set<Integer> lost = new HashSet<>();
   private long ledTerm = -1;
 
@@ -45,14 +46,23 @@ final class Survey {
     awaited.addAll(members);
   }
 
-  void giveUpOn(int member) {
+  /** An empty node is at the member's address, and answers for it. */
+  void noteEmptied(int member) {
     if (answers.putIfAbsent(member, Standing.EMPTY) == null) {
+      emptied.add(member);
+    }
+  }
+
+  /** On an operator's word. */
+  void giveUpOn(int member) {
+    if (answers.putIfAbsent(member, Standing.EMPTY) == null || emptied.remove(member)) {
       lost.add(member);
     }
   }
 
   void add(int member, Standing standing) {
     answers.put(member, standing);
+    emptied.remove(member);
     lost.remove(member);
     ask(standing.voters().all());
   }
@@ -78,7 +88,18 @@ final class Survey {
     NavigableSet<Integer> absent = new TreeSet<>(awaited);
     absent.addAll(voters().all());
     absent.removeAll(answers.keySet());
+    emptied.stream().filter(this::isPartner).forEach(absent::add);
     return absent;
+  }
+
+  /**
+   * Whether to go on without this voter is to go on without a majority. An empty node cannot allow
+   * that: the voter may have gone on alone first, and handed the cluster to others before it left.
+   */
+  boolean isPartner(int member) {
+    Voters voters = voters();
+    return voters.pair().contains(member)
+        || (voters.isTakingOnlyVoteFrom(self) && voters.current().contains(member));
   }
 
   /** The configuration of the most recent log. */
@@ -109,7 +130,7 @@ final class Survey {
         : Optional.empty();
   }
 
-  /** The one of two voters that was emptied or given up, and without which nobody is elected. */
+  /** The one of two voters that was given up, and without which nobody is elected. */
   Optional<Integer> lostOfPair() {
     return voters().pair().stream().filter(lost::contains).findFirst();
   }

@@ -17,6 +17,7 @@ import winnow.base.host.Loop;
 import winnow.base.host.Message;
 import winnow.base.host.Request;
 import winnow.cluster.raft.Absentees.Absentee;
+import winnow.cluster.raft.Absentees.Role;
 
 /**
  * Gathers the answers for a {@link Survey}, for as long as that takes, and says whom it waits for.
@@ -160,7 +161,7 @@ final class Surveyor {
   }
 
   /** Whoever is there may know newer members, or have the empty disk that ends a wait. */
-  void probe(String link) {
+  private void probe(String link) {
     if (probing.add(link)) {
       host.network()
           .call(link, new Occupant.Ask(), host.patience().millis(ASK_MILLIS))
@@ -184,7 +185,7 @@ final class Surveyor {
       return;
     }
     polled.ask(roster.cluster().voters());
-    roster.replaced().forEach(polled::giveUpOn);
+    roster.replaced().forEach(polled::noteEmptied);
     silent(polled).stream().filter(id -> givenUp.contains(id.toString())).forEach(polled::giveUpOn);
     if (alone || polled.lostOfPair().isPresent()) {
       polled.await(roster.others());
@@ -229,7 +230,8 @@ final class Surveyor {
     }
     List<Absentee> absent = new ArrayList<>();
     for (int id : hasEnoughLogs(survey) ? survey.absent() : silent(survey)) {
-      absent.add(Absentee.member(roster.cluster(), id, Absentees.Role.SURVEYED));
+      Role role = survey.isPartner(id) ? Role.PARTNER : Role.SURVEYED;
+      absent.add(Absentee.member(roster.cluster(), id, role));
     }
     for (String link : strangers()) {
       absent.add(new Absentee(link, "the node with the link address " + link));

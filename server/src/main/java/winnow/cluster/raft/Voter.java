@@ -97,7 +97,7 @@ final class Voter {
     this.sink = sink;
     loop = host.loop("ledger-voter");
     surveyor = new Surveyor(host, loop, roster, this::surveyed);
-    pairWatch = new PairWatch(host, loop, roster, surveyor::probe);
+    pairWatch = new PairWatch(host, loop, roster);
     acceptsDamage = acceptsDamage(host);
     Gauge.builder("winnow.ledger.current", () -> isCurrentOrNoVoter() ? 1 : 0)
         .register(host.meters());
@@ -164,7 +164,11 @@ final class Voter {
   }
 
   private void heed(Surveyor.GivenUp word) {
-    if (pairWatch.missesAnyOf(word.names())) {
+    RatisServer running = server;
+    if (running != null
+        && !isLed(running)
+        && running.voters().pair().stream()
+            .anyMatch(id -> id != self && word.names().contains(id.toString()))) {
       surveyAfresh();
     }
     surveyor.giveUp(word.names());
@@ -437,10 +441,14 @@ final class Voter {
     }
   }
 
+  /** Ratis may elect the founder of a pair alone, though it can commit nothing. */
+  private boolean isLed(RatisServer running) {
+    return running.leads() ? running.leadsIn(running.term()) : trustsLeader();
+  }
+
   private void watchPair() {
     RatisServer running = server;
-    // Ratis may elect the founder of a pair alone, though it can commit nothing.
-    if (running == null || (running.leads() ? running.leadsIn(running.term()) : trustsLeader())) {
+    if (running == null || isLed(running)) {
       ledAtMillis = host.nowMillis();
     }
     long silentMillis = host.nowMillis() - ledAtMillis;
@@ -450,8 +458,6 @@ final class Voter {
         || !running.voters().current().contains(self)
         || running.end().equals(bereftAt)) {
       pairWatch.cancel();
-    } else if (pairWatch.hasFoundEmptyNode()) {
-      surveyAfresh();
     } else {
       pairWatch.look(running.voters().pair(), silentMillis);
     }

@@ -22,6 +22,7 @@ import winnow.TestPorts;
 import winnow.base.host.Disk;
 import winnow.base.host.LocalDisk;
 import winnow.base.host.Machine;
+import winnow.base.host.Message;
 import winnow.base.host.Patience;
 import winnow.base.host.Request;
 import winnow.base.net.NettyNetwork;
@@ -151,6 +152,10 @@ final class TestNode {
   /** As an operator would, through this node. With no names it only asks. */
   Absentees giveUp(String... names) {
     return TestCluster.retry(() -> network.call(link, new Absentees.GiveUp(List.of(names)), 5000));
+  }
+
+  void send(TestNode to, Message message) {
+    network.send(to.id(), message);
   }
 
   /** The names of those whom this node waits for. */

@@ -168,9 +168,8 @@ class VoterChangeTest {
       second.wipe();
       if (emptied) {
         second.start(cluster.links(), null);
-      } else {
-        giveUp(founder, "2");
       }
+      giveUp(founder, "2");
 
       assertThat(version(founder)).isEqualTo(version);
       assertThat(write(cluster.node(2), 1)).isGreaterThan(version);
@@ -196,6 +195,55 @@ class VoterChangeTest {
     }
   }
 
+  /** Its partner has gone on without it, and that machine has since been drained and emptied. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aVoterThatWasGivenUpDoesNotGoOnBesideAnEmptyNode(boolean restarts) {
+    try (TestCluster cluster = new TestCluster(folder, 2)) {
+      TestNode founder = cluster.node(0);
+      TestNode second = cluster.node(1);
+      TestNode third = growUntil(cluster, 2);
+      awaitVoters(second, Voters.of(List.of(1, 2))::equals);
+      second.setCutOff(true);
+      cluster.mute((_, _) -> false);
+      giveUp(founder, "2");
+      write(founder, 3);
+      for (TestNode emptied : List.of(founder, third)) {
+        emptied.stop();
+        emptied.wipe();
+        emptied.start(cluster.links(), null);
+      }
+
+      if (restarts) {
+        second.stop();
+        second.start(cluster.links(), null);
+      }
+      second.setCutOff(false);
+
+      await(
+          "a long wait",
+          () ->
+              second.giveUp().waitedMillis() > 6000
+                  || (second.serves() && votes(second, voters -> voters.pair().isEmpty())));
+      assertThat(second.giveUp().describe()).contains("node 1", "gone on without this node");
+    }
+  }
+
+  @Test
+  void aGiveUpThatIsPassedOnCountsHoweverBrieflyTheLeaderHasBeenGone() {
+    try (TestCluster cluster = new TestCluster(folder, 2)) {
+      TestNode founder = cluster.node(0);
+      TestNode third = growUntil(cluster, 2);
+      cluster.node(1).stop();
+      cluster.heal();
+      await("no leader", () -> !founder.ledger().leads());
+
+      third.send(founder, new Surveyor.GivenUp(List.of("2")));
+
+      assertThat(write(founder, 1)).isPositive();
+    }
+  }
+
   /** The second voter leads, and only the third hears that it is being added. */
   @Test
   void aThirdVoterWithTheLongestLogSucceedsALostLeaderOfTwo() {
@@ -217,6 +265,7 @@ class VoterChangeTest {
       cluster.heal();
       second.wipe();
       second.start(cluster.links(), null);
+      giveUp(third, "2");
 
       cluster.nodes.forEach(node -> assertThat(version(node)).isEqualTo(version));
     }
