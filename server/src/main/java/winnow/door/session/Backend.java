@@ -119,6 +119,7 @@ public final class Backend implements Caller, AutoCloseable {
 
   /** Says that it waits for the client's next statement. */
   public synchronized void idle() {
+    session.cancellation().forgetRequest();
     idleStatus = session.status();
     application = session.variables().get("application_name");
     changeMillis = all.wallMillis();

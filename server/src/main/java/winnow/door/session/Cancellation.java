@@ -17,6 +17,9 @@ final class Cancellation {
   private boolean deferring;
   private @Nullable String deferred;
 
+  /** A request that came during a step. If the step outlives it, it stops the next statement. */
+  private @Nullable String requested;
+
   Cancellation(ScheduledExecutorService timers) {
     this.timers = timers;
   }
@@ -57,11 +60,30 @@ final class Cancellation {
       timeout.cancel(false);
       timeout = null;
     }
-    // A request that came too late must not hit the next statement.
+    // An interrupt that came too late must not break the next step, which may only answer.
     Thread.interrupted();
   }
 
   synchronized void cancel(String why) {
+    if (running != null) {
+      requested = why;
+    }
+    interrupt(why);
+  }
+
+  /** Fails a statement that was sent together with one that a request came too late for. */
+  synchronized void admitStatement() {
+    if (requested != null) {
+      throw canceled(requested);
+    }
+  }
+
+  /** Says that all which a request can have meant has been answered. */
+  synchronized void forgetRequest() {
+    requested = null;
+  }
+
+  private void interrupt(String why) {
     if (deferring) {
       deferred = why;
     } else if (running != null && reason == null) {
@@ -80,7 +102,7 @@ final class Cancellation {
   synchronized void resume() {
     deferring = false;
     if (deferred != null) {
-      cancel(deferred);
+      interrupt(deferred);
     }
   }
 
@@ -90,12 +112,16 @@ final class Cancellation {
   synchronized WinnowException explain(WinnowException error) {
     return reason == null || error.state().equals(SqlState.OUTCOME_UNKNOWN)
         ? error
-        : new WinnowException(SqlState.CANCELED, "canceling statement due to " + reason);
+        : canceled(reason);
+  }
+
+  private static WinnowException canceled(String why) {
+    return new WinnowException(SqlState.CANCELED, "canceling statement due to " + why);
   }
 
   private synchronized void expire(long begun) {
     if (statement == begun) {
-      cancel("statement timeout");
+      interrupt("statement timeout");
     }
   }
 }

@@ -129,6 +129,7 @@ public final class Session implements AutoCloseable {
             ? portals.get(((Statement.Fetch) prepared.statement()).name()).formats()
             : formats,
         () -> {
+          cancellation.admitStatement();
           transaction.start(prepared.statement());
           node.countStatement();
           return prepared.start().apply(arguments);
@@ -198,7 +199,10 @@ public final class Session implements AutoCloseable {
         .join();
   }
 
-  /** Cancels the running step, if there is one. Safe from any thread. */
+  /**
+   * Cancels the running step, if there is one, and further statements until the session is {@link
+   * Backend#idle}. Safe from any thread.
+   */
   public void cancel() {
     cancellation.cancel("user request");
   }
