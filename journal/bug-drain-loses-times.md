@@ -14,4 +14,16 @@ So a cluster that has lost pages already can still be drained. `settled` and `ma
 
 **Cost.** A drain takes as long as that fetch, and waits for a leaving node that is down and may have a page that voters lack. `RETIRE NODE` does not wait.
 
-**Open.** Pages that are gone cannot be made again, and a backup does not go on without them. `winnow export` works.
+## Clusters that had lost pages already
+
+Pages that are gone cannot be made again, and every backup failed at the first of them.
+
+**Fix.** If no voter gives a page, a backup asks every member that is not retired. Only if all say that they lack it does it save a placeholder. A member that is
+silent, behind or unable to read its file fails the backup. A restore turns the placeholders into a stamp that ends the loss, and the times and rows just before that stamp are refused.
+
+**Weighed and dropped.** Leaving the pages out unmarked: a watermark among their rows could then split a transaction, and `arrival_time` would be null.
+
+**Test.** `DrainedTimesTest.aClusterThatHasLostThem…`.
+
+**Left as it is.** The cluster that lost the pages still answers "try again" when a search of its times meets one. A backup folder whose last run lies in a lost page is refused,
+since nothing shows that it has this cluster's history.

@@ -1,21 +1,23 @@
 package winnow.lab.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.KnownBug;
 
 /** The pages of old times are on the voters' disks, and in no log or snapshot. */
 @Timeout(180)
 class DrainedTimesTest {
   private static final String FILE = "timeline/stamps";
   private static final String FIRST_PAGE = "CALL sys.backup_stamps(0, 1)";
+  private static final String NOT_SURE = "may be on a node that does not answer";
 
   @TempDir Path dir;
 
@@ -42,21 +44,50 @@ class DrainedTimesTest {
 
   /** A drain under 0.4.0 could leave a cluster so. */
   @Test
-  void aClusterThatHasLostThemCanStillBeDrainedButNotBackedUp() throws Exception {
+  void aClusterThatHasLostThemCanBeDrainedAndBackedUp(@TempDir Path backup, @TempDir Path fresh)
+      throws Exception {
+    int rows;
+    String lostTime;
     try (ProcessCluster cluster = ProcessCluster.start(dir, 1)) {
-      int rows = fillAPage(cluster);
+      rows = fillAPage(cluster);
+      try (Connection db = cluster.connect(0)) {
+        lostTime = Sql.rows(db, "SELECT arrival_time(500)").getFirst();
+      }
       cluster.kill(0);
       Files.delete(cluster.folder(0).resolve(FILE));
       cluster.start(0);
-      connectOnceUp(cluster, 0).close();
+      try (Connection db = connectOnceUp(cluster, 0)) {
+        cluster.start(1);
+        connectOnceUp(cluster, 1).close();
+        Path unreadable = Files.createDirectories(cluster.folder(1).resolve(FILE));
+        assertThatThrownBy(() -> Sql.rows(db, FIRST_PAGE)).hasMessageContaining(NOT_SURE);
+        cluster.kill(1);
+        Files.delete(unreadable);
+        assertThatThrownBy(() -> Sql.rows(db, FIRST_PAGE)).hasMessageContaining(NOT_SURE);
+      }
       cluster.start(1);
       try (Connection heir = connectOnceUp(cluster, 1)) {
         ProcessHandle old = cluster.process(0).orElseThrow();
         Sql.execute(heir, "ALTER CLUSTER DRAIN NODE 1");
         old.onExit().join();
         assertThat(Sql.number(heir, "SELECT count(*) FROM t")).isEqualTo(rows);
-        // Every backup takes this step.
-        KnownBug.shows("page 0 of the times", () -> Sql.rows(heir, FIRST_PAGE));
+        String url = "--url=" + heir.getMetaData().getURL().replaceFirst("^jdbc:", "");
+        assertThat(cluster.winnow("backup", backup.toString(), url))
+            .contains("times that no node has: 1.");
+      }
+    }
+    try (ProcessCluster restored = ProcessCluster.start(fresh, 1);
+        Connection db = restored.connect(0)) {
+      restored.winnow("restore", backup.toString(), "--url=" + restored.endpoints().url());
+      assertThat(Sql.number(db, "SELECT count(*) FROM t")).isEqualTo(rows);
+      assertThat(Sql.rows(db, "SELECT arrival_time(max(_seq)) IS NULL FROM t"))
+          .containsExactly("f");
+      for (String lost :
+          List.of(
+              "SELECT arrival_time(500)",
+              "SET winnow.as_of = 501; TABLE t",
+              "SET winnow.as_of = '" + lostTime + "'; TABLE t")) {
+        assertThatThrownBy(() -> Sql.execute(db, lost)).hasMessageContaining("were lost before");
       }
     }
   }

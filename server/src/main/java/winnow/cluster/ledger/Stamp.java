@@ -5,7 +5,7 @@ package winnow.cluster.ledger;
  * one stamp to the next, nothing that they know falls.
  *
  * @param firstSeq with {@code endSeq}, the rows that they numbered, which may be none
- * @param watermark as live reads had it at {@code lastMillis}, or {@link #BLIND}
+ * @param watermark as live reads had it at {@code lastMillis}, or {@link #BLIND} or {@link #LOST}
  * @param joint whether no read may end among the rows, since that could split a statement or a
  *     transaction. They are then of one round.
  */
@@ -17,8 +17,26 @@ public record Stamp(
    */
   static final long BLIND = -1;
 
+  /**
+   * In place of a watermark: stamps between the one before and this one are gone. Only a restore
+   * adds such a stamp, and never as the last.
+   */
+  private static final long LOST = -2;
+
+  /** What a backup holds in place of a page that no member has. */
+  public static final Stamp LOST_PAGE = new Stamp(0, 0, 0, 0, LOST, false);
+
   public boolean isBlind() {
-    return watermark == BLIND;
+    return watermark == BLIND || endsLoss();
+  }
+
+  boolean endsLoss() {
+    return watermark == LOST;
+  }
+
+  /** The stamp to put before this one, if those that led up to it are gone. */
+  public Stamp lossBefore() {
+    return new Stamp(firstMillis, firstMillis, firstSeq, firstSeq, LOST, false);
   }
 
   boolean follows(Stamp earlier) {

@@ -35,6 +35,9 @@ public final class StampKeeper {
 
   record FetchAny(long cluster, List<Long> pages) implements Request<Found> {}
 
+  /** Fails where the node cannot be sure that it lacks the page. */
+  record Search(long cluster, long page) implements Request<Found> {}
+
   /** Empty only if the node has none of them. */
   record Found(List<StampPage> some) {}
 
@@ -77,6 +80,8 @@ public final class StampKeeper {
         .serve(Fetch.class, Runnable::run, (_, ask) -> loop.submit(() -> keeper.give(ask)));
     host.network()
         .serve(FetchAny.class, Runnable::run, (_, ask) -> loop.submit(() -> keeper.find(ask)));
+    host.network()
+        .serve(Search.class, Runnable::run, (_, ask) -> loop.submit(() -> keeper.search(ask)));
     host.network().serve(CanSpare.class, loop, (_, ask) -> keeper.canSpare(ask));
     loop.after(PAUSE_MILLIS, keeper::shelve);
     loop.execute(keeper::check);
@@ -133,6 +138,52 @@ public final class StampKeeper {
       found = found.exceptionallyCompose(_ -> host.network().call(member.id(), fetch, CALL_MILLIS));
     }
     return found.exceptionallyCompose(_ -> CompletableFuture.failedFuture(missing(page)));
+  }
+
+  /**
+   * A page's stamps, or {@link Stamp#LOST_PAGE} if every member has said that it lacks the page.
+   * Any member may have voted once, so it fails while one is silent, even one that is marked down.
+   */
+  public static CompletableFuture<List<Stamp>> salvage(Host host, Cluster cluster, long page) {
+    return fetch(host, cluster, page)
+        .thenApply(StampPage::stamps)
+        .exceptionallyCompose(_ -> searchAll(host, cluster, page));
+  }
+
+  private static CompletableFuture<List<Stamp>> searchAll(Host host, Cluster cluster, long page) {
+    CompletableFuture<List<Stamp>> stamps = new CompletableFuture<>();
+    Search search = new Search(cluster.id(), page);
+    CompletableFuture<?>[] answers =
+        cluster.members().keySet().stream()
+            .filter(member -> !cluster.isRetired(member))
+            .map(member -> host.network().call(member, search, CALL_MILLIS))
+            .map(call -> call.thenAccept(its -> its.some.forEach(p -> stamps.complete(p.stamps()))))
+            .toArray(CompletableFuture<?>[]::new);
+    CompletableFuture.allOf(answers)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure == null) {
+                stamps.complete(List.of(Stamp.LOST_PAGE));
+              } else {
+                stamps.completeExceptionally(
+                    new WinnowException(
+                        SqlState.UNAVAILABLE,
+                        "page " + page + " of the times may be on a node that does not answer",
+                        "Try again once every node is retired, or is up and can read "
+                            + FILE
+                            + "."));
+              }
+            });
+    return stamps;
+  }
+
+  /** A node that is behind would disown a page from an entry that it has yet to apply. */
+  private Found search(Search ask) {
+    if (ledger.state().timeline().pages() <= ask.page) {
+      throw missing(ask.page);
+    }
+    StampPage page = readOrFail(ask.cluster, ask.page);
+    return new Found(page == null ? List.of() : List.of(page));
   }
 
   private static WinnowException missing(long page) {
@@ -242,15 +293,20 @@ public final class StampKeeper {
   }
 
   private @Nullable StampPage read(long cluster, long number) {
-    byte[] bytes = new byte[StampPage.BYTES];
     try {
-      if (file == null && !host.disk().exists(FILE)) {
-        return null;
-      }
-      open().read(number * StampPage.BYTES, bytes, 0, bytes.length);
+      return readOrFail(cluster, number);
     } catch (UncheckedIOException | WinnowException unreadable) {
       return null;
     }
+  }
+
+  private @Nullable StampPage readOrFail(long cluster, long number) {
+    if ((file == null && !host.disk().exists(FILE))
+        || open().size() < (number + 1) * StampPage.BYTES) {
+      return null;
+    }
+    byte[] bytes = new byte[StampPage.BYTES];
+    open().read(number * StampPage.BYTES, bytes, 0, bytes.length);
     StampPage page = StampPage.read(bytes, cluster, number);
     return page != null && ledger.includes(page.source()) ? page : null;
   }

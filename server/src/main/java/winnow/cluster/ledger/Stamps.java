@@ -70,6 +70,9 @@ public final class Stamps {
 
   private @Nullable Stamp ofRow(Timeline timeline, long seq) {
     Stamp stamp = find(timeline, one -> one.endSeq() > seq).after;
+    if (stamp != null && stamp.endsLoss()) {
+      throw lost("row " + seq, stamp);
+    }
     return stamp != null && stamp.firstSeq() <= seq ? stamp : null;
   }
 
@@ -103,6 +106,9 @@ public final class Stamps {
     if (turn.after == null) {
       throw new IllegalArgumentException("the timeline has not passed " + millis);
     }
+    if (turn.after.endsLoss()) {
+      throw lost(Instant.ofEpochMilli(millis).toString(), turn.after);
+    }
     if (turn.before == null
         || turn.before.isBlind()
         || turn.before.endSeq() != turn.after.firstSeq()) {
@@ -116,6 +122,14 @@ public final class Stamps {
                   : ", and up to " + Instant.ofEpochMilli(turn.before.lastMillis()) + "."));
     }
     return turn.before.watermark();
+  }
+
+  private static WinnowException lost(String place, Stamp end) {
+    return new WinnowException(
+        SqlState.INVALID_PARAMETER,
+        "the times around " + place + " were lost before this cluster's backup was made",
+        "That loss ends at row %s and at %s."
+            .formatted(end.firstSeq(), Instant.ofEpochMilli(end.firstMillis())));
   }
 
   private Turn find(Timeline timeline, Predicate<Stamp> reached) {

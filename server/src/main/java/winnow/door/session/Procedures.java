@@ -28,7 +28,6 @@ import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.RestorationCommand;
-import winnow.cluster.ledger.Timeline;
 import winnow.door.copy.ByteSource;
 import winnow.door.copy.CopyOptions;
 import winnow.door.copy.CopyReader;
@@ -112,8 +111,8 @@ final class Procedures {
   }
 
   private byte[] stamps(long from, long to) {
-    Timeline timeline = session.transaction().catchUp().timeline();
-    return SavedStamps.FORMAT.seal(SavedStamps.of(node.stamps(), timeline, from, to));
+    session.transaction().catchUp();
+    return SavedStamps.FORMAT.seal(SavedStamps.of(node.host(), node.ledger().state(), from, to));
   }
 
   private void begin(BackupCut cut) {

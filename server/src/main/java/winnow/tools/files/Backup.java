@@ -38,6 +38,7 @@ public final class Backup {
   private final PrintWriter out;
   private final Queue<Part> parts = new ConcurrentLinkedQueue<>();
   private final AtomicLong rows = new AtomicLong();
+  private long lostPages;
   private long savedNanos = System.nanoTime();
 
   public Backup(BackupCrew crew, Path folder, Progress progress, PrintWriter out) {
@@ -73,6 +74,11 @@ public final class Backup {
       out.printf(
           "%,d rows added, from watermark %s to %s%n",
           rows.get(), earlier.watermark(), cut.watermark());
+      if (lostPages > 0) {
+        out.printf(
+            "Pages of old times that no node has: %,d. A restored cluster refuses those times.%n",
+            lostPages);
+      }
       if (!cut.hasPasswords()) {
         out.println("Passwords are not saved, since only an admin may read them.");
       }
@@ -115,6 +121,7 @@ public final class Backup {
         from = all.getLast().to()) {
       long to = Math.min(cut.stampPages(), from + SavedStamps.MAX_PAGES);
       byte[] sealed = crew.control().bytes(BackupCalls.of("backup_stamps", from, to));
+      lostPages += SavedStamps.FORMAT.open(sealed).lostPages();
       all.add(new Times(from, to, Hashing.sha256().hashBytes(sealed).toString()));
       try (DraftFile draft = new DraftFile(folder.resolve(all.getLast().file()))) {
         Files.write(draft.path(), sealed);

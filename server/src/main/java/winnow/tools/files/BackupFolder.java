@@ -62,8 +62,8 @@ final class BackupFolder {
       throw Problems.of(
           "%s has a history up to watermark %s that this cluster does not have"
               .formatted(folder, saved.watermark()),
-          "The cluster went back to an earlier state. Keep this folder, which may have rows that"
-              + " the cluster lost, and use a new one.");
+          "The cluster went back to an earlier state, or has lost the times of that run. Keep this"
+              + " folder, which may have rows that the cluster lost, and use a new one.");
     }
   }
 

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import winnow.base.row.Table;
+import winnow.cluster.ledger.Stamp;
 import winnow.door.session.backup.BackupCut;
 import winnow.door.session.backup.SavedStamps;
 import winnow.tools.files.BackupManifest.Part;
@@ -95,14 +97,32 @@ final class RestoreOfCluster {
   }
 
   private void restoreTimes() throws SQLException, IOException {
+    boolean afterLoss = false;
     for (BackupManifest.Times pages : times) {
-      sendStamps(Files.readAllBytes(folder.resolve(pages.file())));
+      byte[] sealed = Files.readAllBytes(folder.resolve(pages.file()));
+      afterLoss = sendStamps(SavedStamps.FORMAT.open(sealed), afterLoss);
     }
-    sendStamps(SavedStamps.FORMAT.seal(cut.laterStamps()));
+    sendStamps(cut.laterStamps(), afterLoss);
   }
 
-  private void sendStamps(byte[] sealed) throws SQLException, IOException {
+  /**
+   * Lost pages have no place in time, so the next stamp gives them one. Returns whether some still
+   * wait for it.
+   */
+  private boolean sendStamps(SavedStamps saved, boolean afterLoss)
+      throws SQLException, IOException {
+    List<Stamp> placed = new ArrayList<>();
+    boolean waiting = afterLoss;
+    for (Stamp stamp : saved.stamps()) {
+      boolean lost = stamp.equals(Stamp.LOST_PAGE);
+      if (!lost) {
+        placed.addAll(waiting ? List.of(stamp.lossBefore(), stamp) : List.of(stamp));
+      }
+      waiting = lost;
+    }
+    byte[] sealed = SavedStamps.FORMAT.seal(new SavedStamps(placed));
     send(BackupCalls.of("restore_stamps", backup, sealed.length), sealed);
+    return waiting;
   }
 
   private void send(String call, byte[] data) throws SQLException, IOException {

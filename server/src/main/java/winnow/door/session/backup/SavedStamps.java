@@ -2,15 +2,17 @@ package winnow.door.session.backup;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import winnow.base.host.Host;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.wire.Envelope;
 import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.RestorationCommand;
 import winnow.cluster.ledger.Stamp;
-import winnow.cluster.ledger.Stamps;
-import winnow.cluster.ledger.Timeline;
+import winnow.cluster.ledger.StampKeeper;
 import winnow.cluster.ledger.TimelineCommand;
 
 /** A stretch of the timeline, by which a time gives the same watermark after a restore. */
@@ -24,15 +26,19 @@ public record SavedStamps(List<Stamp> stamps) {
   private static final long SHELVE_MILLIS = 20_000;
 
   /** The pages {@code [from, to)}, of those that have left the ledger's state. */
-  public static SavedStamps of(Stamps source, Timeline timeline, long from, long to) {
-    if (to > timeline.pages() || to - from > MAX_PAGES) {
+  public static SavedStamps of(Host host, LedgerState state, long from, long to) {
+    if (to > state.timeline().pages() || to - from > MAX_PAGES) {
       throw new WinnowException(SqlState.INVALID_PARAMETER, "these pages of stamps cannot be read");
     }
     List<Stamp> stamps = new ArrayList<>();
     for (long page = from; page < to; page++) {
-      stamps.addAll(source.page(timeline, page));
+      stamps.addAll(WinnowException.await(StampKeeper.salvage(host, state.cluster(), page)));
     }
     return new SavedStamps(stamps);
+  }
+
+  public int lostPages() {
+    return Collections.frequency(stamps, Stamp.LOST_PAGE);
   }
 
   /** Adds them after those that the cluster has, as fast as its leader moves them to disk. */
