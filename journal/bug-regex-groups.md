@@ -15,8 +15,24 @@ a back reference, is now refused (`RegexEscapesTest`).
 **Cost.** Where there is a choice and groups are read, the time can grow with the square of the match's length. An expression of several hundred groups is
 refused as too complex, where matched text is returned. A back reference inside a repeated group is refused with `0A000` if the rounds' first division fails.
 
-## Open
+## Empty rounds and back references
 
-The JDK ends a repetition at its first empty round. So `(^|a){2}` misses `a`, which needs an empty round and then a full one. This explains the differences
-that were read, all with a count of two or more over a group that is empty only at an anchor or a look ahead (`RegexRoundsTest`). Refusing such groups would also refuse
-`([^,]*(,|$)){3}`, which is common and comes out right. With back references, 19 of 3,805 differed, most inside counted groups; in several PostgreSQL finds no match where there is one.
+**How it showed.** `(^|a){2}` missed `a`. `(.)?a\1*` matched `a`, where PostgreSQL finds nothing.
+
+**Cause.** The JDK ends a repetition at its first empty round. The two engines also differ over a reference to a group that captured nothing, or only in an earlier round.
+
+**Fix.** If a counted group can be empty and holds an anchor or a look ahead, its required rounds are written out. Refusing those would also have refused `([^,]*(,|$)){3}`, which is common.
+A back reference gets `0A000` in these cases. `(\w)\1+`, `^(\w+)( \1)+$` and `^((\w)\2)+$` are none of them.
+
+- It or its group is inside a quantified group that can be empty.
+- Its group may have captured nothing, and either it has a quantifier or its group is inside a repeated one.
+- The expression has rounds that are written out.
+
+**Test.** `RegexRoundsTest`. Random expressions, each on ten texts, against PostgreSQL 15:
+
+| 6,000 expressions with | Wrong before | Wrong now | Refused before | Refused now |
+|---|---|---|---|---|
+| Counted groups | 81 | 0 | 0 | 0 |
+| Back references | 647 | 0 | 263 | 3,179 |
+
+**Cost.** Many of the expressions that are now refused had come out right on those texts. A back reference's agreement with PostgreSQL is measured, not proved.

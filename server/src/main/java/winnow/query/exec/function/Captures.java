@@ -35,7 +35,7 @@ final class Captures {
   @Nullable String[] of(int start, int end) {
     groups = new String[regex.groups() + 1];
     if (!capture(regex.whole(), start, end)) {
-      throw FunctionErrors.unsupported("this use of a back reference in a regular expression");
+      throw RegexParts.doubtfulReference();
     }
     groups[0] = text.substring(start, end);
     return groups;

@@ -4,9 +4,11 @@ import static java.util.stream.Collectors.joining;
 import static winnow.query.exec.function.RegexPart.UNBOUNDED;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import winnow.base.row.WinnowException;
 import winnow.query.exec.function.RegexPart.Traits;
 
 /** Divides a well-formed regular expression into the pieces that PostgreSQL matches one by one. */
@@ -23,7 +25,25 @@ final class RegexParts {
   private static final Pattern QUANTIFIER =
       Pattern.compile("(?:([*+?])|\\{(\\d+)(,(\\d*))?})(\\?)?");
 
+  private static final Pattern ANCHOR = Pattern.compile("[$^]|\\\\[AZyYmM]");
+
+  /** In {@link #certain}, that some text has been matched. Groups are numbered from 1. */
+  private static final int TEXT = 0;
+
   private final String regex;
+
+  /** The groups that have captured, whichever way leads here. */
+  private BitSet certain = new BitSet();
+
+  /** The groups that a later round may pass by. Java then keeps their old text. */
+  private final BitSet inLoops = new BitSet();
+
+  private final BitSet inEmptyRounds = new BitSet();
+  private final BitSet referredToUnsure = new BitSet();
+  private final BitSet referredTo = new BitSet();
+  private int references;
+  private int constraints;
+  private boolean unrolled;
   private int at;
   private int groups;
   private int lookingAround;
@@ -34,6 +54,23 @@ final class RegexParts {
   RegexParts(String regex) {
     this.regex = regex;
     this.whole = choice();
+    if (referredTo.intersects(inEmptyRounds)
+        || referredToUnsure.intersects(inLoops)
+        || (unrolled && references > 0)) {
+      throw doubtfulReference();
+    }
+  }
+
+  /** Java and PostgreSQL differ over empty rounds, and over groups that have captured nothing. */
+  static WinnowException doubtfulReference() {
+    return FunctionErrors.unsupported("this use of a back reference in a regular expression");
+  }
+
+  /**
+   * Whether only the source of {@link #whole} is right in Java, and the expression's own is not.
+   */
+  boolean isUnrolled() {
+    return unrolled;
   }
 
   RegexPart whole() {
@@ -53,10 +90,14 @@ final class RegexParts {
   }
 
   private RegexPart choice() {
+    BitSet before = (BitSet) certain.clone();
     List<RegexPart> branches = new ArrayList<>(List.of(branch()));
     while (regex.startsWith("|", at)) {
       at++;
+      BitSet inOthers = certain;
+      certain = (BitSet) before.clone();
       branches.add(branch());
+      certain.and(inOthers);
     }
     if (branches.size() == 1) {
       return branches.getFirst();
@@ -73,7 +114,7 @@ final class RegexParts {
     StringBuilder run = new StringBuilder();
     Traits traits = Traits.NONE;
     while (at < regex.length() && "|)".indexOf(regex.charAt(at)) < 0) {
-      RegexPart atom = quantified(atom());
+      RegexPart atom = piece();
       if (!traits.and(atom.traits()).isPlain()) {
         count(regex.length() - at);
         return RegexPart.plain(run.toString(), traits).then(atom.then(branch()));
@@ -97,11 +138,7 @@ final class RegexParts {
     }
     if (token.usePattern(BACK_REFERENCE).lookingAt()) {
       at = token.end();
-      straight = false;
-      return new RegexPart(
-          "(?:.*)",
-          new Traits(0, false, false, true),
-          new RegexPart.BackReference(Integer.parseInt(token.group(1))));
+      return backReference(Integer.parseInt(token.group(1)));
     }
     if (regex.charAt(at) == '[') {
       at = RegexSyntax.bracket(regex, at, new StringBuilder()) + 1;
@@ -110,9 +147,26 @@ final class RegexParts {
     }
     // Without its parentheses, a code such as \x4 could run on into the next atom.
     String source = regex.substring(start, at);
+    boolean anchor = ANCHOR.matcher(source).matches();
+    constraints += anchor ? 1 : 0;
+    certain.set(TEXT, !anchor);
     return RegexPart.plain(
         source.startsWith("\\x") || source.equals("{") ? "(?:" + source + ")" : source,
         Traits.NONE);
+  }
+
+  private RegexPart backReference(int number) {
+    straight = false;
+    references++;
+    referredTo.set(number);
+    if (!certain.get(number)) {
+      referredToUnsure.set(number);
+      if (next(QUANTIFIER).lookingAt()) {
+        throw doubtfulReference();
+      }
+    }
+    return new RegexPart(
+        "(?:.*)", new Traits(0, false, false, true), new RegexPart.BackReference(number));
   }
 
   /** Parentheses inside a look ahead or behind capture nothing. */
@@ -125,7 +179,12 @@ final class RegexParts {
     lookingAround -= looks ? 1 : 0;
     at++;
     if (looks) {
+      constraints++;
+      certain.clear(TEXT);
       return RegexPart.plain(opening + content.source() + ")", Traits.NONE);
+    }
+    if (number > 0) {
+      certain.set(number);
     }
     String source = "(?:" + content.source() + ")";
     return counted(
@@ -137,7 +196,16 @@ final class RegexParts {
                 new RegexPart.Group(number, content)));
   }
 
-  private RegexPart quantified(RegexPart atom) {
+  /** An atom, and its quantifier if it has one. */
+  private RegexPart piece() {
+    BitSet before = (BitSet) certain.clone();
+    int firstGroup = groups + 1;
+    int constraintsBefore = constraints;
+    boolean grouped = regex.charAt(at) == '(';
+    certain.clear(TEXT);
+    RegexPart atom = atom();
+    boolean emptyRounds = grouped && !certain.get(TEXT);
+    certain.or(before);
     Matcher quantifier = next(QUANTIFIER);
     if (!quantifier.lookingAt()) {
       return atom;
@@ -149,12 +217,23 @@ final class RegexParts {
     int least = sign == null ? Integer.parseInt(quantifier.group(2)) : sign.equals("+") ? 1 : 0;
     String bound = sign == null ? quantifier.group(fixed ? 2 : 4) : sign.equals("?") ? "1" : "";
     int most = bound.isEmpty() ? UNBOUNDED : Integer.parseInt(bound);
+    certain = least == 0 ? before : certain;
+    if (most > 1) {
+      inLoops.set(firstGroup + (atom.shape() instanceof RegexPart.Group ? 1 : 0), groups + 1);
+    }
+    if (emptyRounds) {
+      inEmptyRounds.set(firstGroup, groups + 1);
+      if (atom.traits().refersBack()) {
+        throw doubtfulReference();
+      }
+    }
     if (most == 0) {
       return RegexPart.plain("", Traits.NONE);
     }
     Traits own = atom.traits();
     Traits traits = Traits.preferring(fixed ? 0 : quantifier.group(5) == null ? 1 : -1).and(own);
-    String source = atom.source() + quantifier.group();
+    boolean unroll = emptyRounds && constraints > constraintsBefore && least > 1;
+    String source = unroll ? unrolled(atom, least, most) : atom.source() + quantifier.group();
     if (!own.captures() && !own.refersBack()) {
       return RegexPart.plain(source, traits);
     }
@@ -162,11 +241,22 @@ final class RegexParts {
       return counted(new RegexPart(source, traits, new RegexPart.Repeat(atom, least, most)));
     }
     // Only the last round captures.
-    RegexPart before =
+    int fewer = most == UNBOUNDED ? most : most - 1;
+    RegexPart earlier =
         RegexPart.plain(
-            atom.repeated(least - 1, most == UNBOUNDED ? most : most - 1),
+            unroll ? unrolled(atom, least - 1, fewer) : atom.repeated(least - 1, fewer),
             Traits.preferring(traits.preference()));
-    return counted(new RegexPart(source, traits, new RegexPart.Sequence(before, atom)));
+    return counted(new RegexPart(source, traits, new RegexPart.Sequence(earlier, atom)));
+  }
+
+  /**
+   * Writes out the rounds that must be. Java ends a repetition at its first empty round, which
+   * loses matches if a round can be empty only in some places.
+   */
+  private String unrolled(RegexPart atom, int least, int most) {
+    unrolled = true;
+    count(least * atom.source().length());
+    return atom.source().repeat(least) + atom.repeated(0, most == UNBOUNDED ? most : most - least);
   }
 
   private Matcher next(Pattern token) {

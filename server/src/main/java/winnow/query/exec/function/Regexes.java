@@ -29,6 +29,10 @@ final class Regexes {
 
   private static final int READS_PER_CHECK = 4096;
   private static final Pattern GROUP_NUMBER = Pattern.compile("\\\\[1-9]");
+
+  /** Only with a counted group or a back reference can Java be wrong about what matches. */
+  private static final Pattern NEEDS_PARSING = Pattern.compile("\\)\\{|" + GROUP_NUMBER.pattern());
+
   private String source = "";
   private String flags = "";
   private Pattern pattern = Pattern.compile("");
@@ -117,23 +121,32 @@ final class Regexes {
       if (regex.length() > MAX_LENGTH) {
         throw RegexSyntax.invalid("regular expression is too complex");
       }
-      try {
-        pattern =
-            Pattern.compile(
-                RegexSyntax.translate(regex),
-                Pattern.DOTALL
-                    | (options.lastIndexOf('i') > options.lastIndexOf('c')
-                        ? Pattern.CASE_INSENSITIVE
-                        : 0));
-      } catch (PatternSyntaxException malformed) {
-        throw RegexSyntax.invalid(malformed.getDescription());
-      }
+      int mode =
+          Pattern.DOTALL
+              | (options.lastIndexOf('i') > options.lastIndexOf('c')
+                      || regex.startsWith(RegexParts.IGNORE_CASE)
+                  ? Pattern.CASE_INSENSITIVE
+                  : 0);
+      Pattern asWritten = compile(regex, mode);
+      RegexParts parsed = NEEDS_PARSING.matcher(regex).find() ? new RegexParts(regex) : null;
+      pattern =
+          parsed != null && parsed.isUnrolled()
+              ? compile(parsed.whole().source(), mode)
+              : asWritten;
       source = regex;
       flags = options;
-      parts = null;
+      parts = parsed;
       pieces.clear();
     }
     return matcher(pattern, text);
+  }
+
+  private static Pattern compile(String regex, int mode) {
+    try {
+      return Pattern.compile(RegexSyntax.translate(regex), mode);
+    } catch (PatternSyntaxException malformed) {
+      throw RegexSyntax.invalid(malformed.getDescription());
+    }
   }
 
   private static Matcher matcher(Pattern pattern, String text) {
@@ -152,14 +165,11 @@ final class Regexes {
 
   /** The whole of a match and then its groups. Where there is no choice, Java's are right. */
   private List<@Nullable String> captured(MatchResult match, String text) {
-    if (match.groupCount() == 0 || parts().isStraight()) {
-      return IntStream.rangeClosed(0, match.groupCount()).mapToObj(match::group).toList();
+    if (parts().groups() == 0 || parts().isStraight()) {
+      return IntStream.rangeClosed(0, parts().groups()).mapToObj(match::group).toList();
     }
-    int options =
-        pattern.flags()
-            | (source.startsWith(RegexParts.IGNORE_CASE) ? Pattern.CASE_INSENSITIVE : 0);
-    Function<String, Pattern> compile =
-        piece -> Pattern.compile(RegexSyntax.translate(piece), options);
+    int options = pattern.flags();
+    Function<String, Pattern> compile = piece -> compile(piece, options);
     return Arrays.asList(
         new Captures(
                 parts(),
