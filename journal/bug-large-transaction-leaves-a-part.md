@@ -25,7 +25,7 @@ that read is canceled afterwards. A transaction that fills only new tables can s
 
 Readers see the pieces as they come. A crash of the node, a fault or overload that fails a write, a lost right or lock, or another
 connection's change to its tables still leaves the first rows, with `40003` or a broken connection. `SqlPromisesTest.aLargeTransactionShowsWholeOrNotAtAll`
-is expected to fail, and shows the former.
+is expected to fail, and shows the former. `LargeTransactionTest.aFaultDuringTheCommit…` and `aRightThatIsRevoked…` show the latter.
 
 **The attempt.** A build without the limit numbered each transaction by one entry. Three nodes of 2 GB shared a busy machine, keys had 32 characters, and another
 feed wrote single rows to another table through another node. Each case ran once.

@@ -7,8 +7,8 @@ queries tester (a model) did.
 |---|---|---|---|
 | `winnow.as_of` can split a statement from before 0.4.0 | Its bounds were not recorded | None seen: a refusal would also hit real watermarks of that time | `UpgradedRowsTest` |
 | Nanoseconds that become a float or an interval are rounded on their way into a key, so two keys become one | Text is a float before `ExactSeconds` looks at it, a division keeps 8 digits, and intervals have no exact reader | Not tried: check the text before its cast, and read intervals exactly | `SqlPromisesTest.secondsThatBecome…` |
-| A timestamp cannot be compared with a date beyond all timestamps (`22008`) | The date is cast | **Undone:** folding such a constant to one time past the last made two different far dates equal, which is worse than the refusal | `SqlPromisesTest.whatPostgreSqlTakes…` |
-| A correlated `ROLLUP` over distinct floats gets `0A000`. 0.4.0 answered it. | Grouping sets [read their input twice](bug-inputs-read-twice.md), and only joins can wait until it can be kept | Not tried: let them wait too. The fix stays, since it ended wrong answers. | The same |
+| A timestamp cannot be compared with a date beyond all timestamps (`22008`) | The date is cast | **Undone:** folding such a constant to one time past the last made two different far dates equal, which is worse than the refusal | `SqlPromisesTest.whatPostgreSqlTakes…`, and `aColumnOfFarDates…` |
+| A correlated `ROLLUP` over distinct floats gets `0A000`. 0.4.0 answered it. | Grouping sets [read their input twice](bug-inputs-read-twice.md), and only joins can wait until it can be kept | Not tried: let them wait too. The fix stays, since it ended wrong answers. | `SqlPromisesTest.whatPostgreSqlTakes…` |
 | An INSERT gets `22000` for a time with nanoseconds that only orders an aggregate. 0.4.0 took it. | `ExactKeys` follows all of an aggregate's expressions | Not tried: leave the order alone, except for `mode` and the percentiles | The same |
 
 More have entries of their own: [large transactions](bug-large-transaction-leaves-a-part.md), [query strings that read their rows](bug-read-commits-its-query-string.md),

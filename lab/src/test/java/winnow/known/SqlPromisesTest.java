@@ -96,6 +96,15 @@ class SqlPromisesTest {
         "Expecting empty but was", () -> assertThat(rows(db, "TABLE excluded.times")).isEmpty());
   }
 
+  @Test
+  void aColumnOfFarDatesCanBeComparedWithATimestamp() throws SQLException {
+    execute(db, "CREATE TABLE far (d date PRIMARY KEY); INSERT INTO far VALUES ('5000000-01-01')");
+
+    KnownBug.shows(
+        "out of range",
+        () -> assertThat(rows(db, "SELECT d > now()::timestamp FROM far")).containsExactly("t"));
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

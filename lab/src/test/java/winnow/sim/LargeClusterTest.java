@@ -91,7 +91,9 @@ class LargeClusterTest {
     ScaleRun run = new ScaleRun(5, 120, Map.of());
     run.limitCores(25);
     run.warmUp();
-    run.world.runFor(30_000);
+    for (int second = 0; second < 30 && run.standstillMillis < 5_000; second++) {
+      run.world.runFor(1_000);
+    }
     KnownBug.shows(
         "the standstill on slow cores",
         () ->

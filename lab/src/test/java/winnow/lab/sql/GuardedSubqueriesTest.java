@@ -76,6 +76,15 @@ class GuardedSubqueriesTest {
   }
 
   @Test
+  void caseGuardsAGroupingThatIsTiedOnlyThroughAJoin() {
+    String joined =
+        "(SELECT a.k, n FROM texts a JOIN (SELECT k, sum(s::int) n FROM texts GROUP BY k) x ON x.k = a.k)";
+    KnownBug.shows(
+        "invalid input syntax for type integer",
+        () -> assertThat(rows(db, askedFor(1, joined))).containsExactly("5", ""));
+  }
+
+  @Test
   void aGuardDoesNotMakeAnAsOfLookUpCompareAllPairs() throws SQLException {
     String plan =
         """

@@ -2,6 +2,7 @@ package winnow.door.session;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.door.session.Jdbc.copy;
 import static winnow.door.session.Jdbc.refused;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.KnownBug;
 import winnow.base.row.LongColumn;
 import winnow.door.session.syntax.Script;
 import winnow.query.sql.syntax.Sql;
@@ -82,6 +84,45 @@ class LargeTransactionTest {
     refused("40003", () -> copyRows("a", 20_000));
 
     assertThat(node.writes).hasSize(1);
+  }
+
+  @Test
+  void aFaultDuringTheCommitLeavesAllRowsOrNone() {
+    node.writesAllowed = 1;
+
+    refused("40003", () -> copyRows("a", 20_000));
+
+    showsAPartOf(20_000);
+  }
+
+  @Test
+  void aRightThatIsRevokedDuringTheCommitLeavesAllRowsOrNone() throws SQLException {
+    run(
+        db,
+        "CREATE ROLE loader LOGIN",
+        "GRANT INSERT ON a TO loader",
+        "GRANT INSERT ON b TO loader");
+    // The piece for b waits for the answers to those for a, and they wait for the revocation.
+    Runnable revoke =
+        () ->
+            assertThatCode(() -> run(db, "REVOKE INSERT ON b FROM loader"))
+                .doesNotThrowAnyException();
+    node.beforeWrite =
+        _ -> {
+          if (node.writes.isEmpty()) {
+            node.answers = CompletableFuture.runAsync(revoke).orTimeout(20_000, MILLISECONDS);
+          }
+        };
+
+    try (Session session =
+        node.sessions.open(new Session.Login("loader", false), Map.of(), _ -> {})) {
+      fill(session, "a");
+      step(session, insert("b", 1));
+      assertThatThrownBy(() -> session.run(session::sync))
+          .hasMessageContaining("permission denied");
+    }
+
+    showsAPartOf(20_001);
   }
 
   @Test
@@ -224,6 +265,12 @@ class LargeTransactionTest {
     refused("40001", db, "COMMIT");
 
     assertThat(writes).isEmpty();
+  }
+
+  private void showsAPartOf(int rows) {
+    int left = node.rows().size();
+    String symptom = "the rows that the transaction left";
+    KnownBug.shows(symptom, () -> assertThat(left).as(symptom).isIn(0, rows));
   }
 
   private Session cancelledAtEachWrite() {
