@@ -22,6 +22,7 @@ final class Captures {
   private final Function<String, Matcher> compile;
   private final Map<String, Matcher> matchers = new HashMap<>();
   private @Nullable String[] groups = {};
+  private boolean asksRest;
 
   /** {@code compile} gives the matcher of a piece over the text. */
   Captures(RegexParts regex, String text, boolean ignoreCase, Function<String, Matcher> compile) {
@@ -52,7 +53,7 @@ final class Captures {
             yield capture(content, from, to);
           }
           case RegexPart.BackReference(int number) -> {
-            String known = number < groups.length ? groups[number] : null;
+            String known = captured(number);
             yield known != null
                 && known.length() == to - from
                 && text.regionMatches(ignoreCase, from, known, 0, to - from);
@@ -70,13 +71,24 @@ final class Captures {
   }
 
   private boolean captureBoth(RegexPart first, RegexPart rest, int from, int at, int to) {
-    if (!matches(first.source(), from, at) || !matches(rest.source(), at, to)) {
+    if (!bothMatch(first, rest, from, at, to)) {
       return false;
     }
     @Nullable String[] before = saved();
     boolean done = capture(first, from, at) && capture(rest, at, to);
     groups = done ? groups : before;
     return done;
+  }
+
+  /** A match reads its whole stretch, and a failure seldom does. So the last to fail goes first. */
+  private boolean bothMatch(RegexPart first, RegexPart rest, int from, int at, int to) {
+    for (int side = 0; side < 2; side++) {
+      if (!(asksRest ? matches(rest.source(), at, to) : matches(first.source(), from, at))) {
+        return false;
+      }
+      asksRest = !asksRest;
+    }
+    return true;
   }
 
   private @Nullable String[] saved() {
@@ -93,9 +105,25 @@ final class Captures {
           || none;
     }
     @Nullable String[] before = groups;
+    if (rounds(repeat, from, to, false)) {
+      return true;
+    }
+    groups = before;
+    return rounds(repeat, from, to, true);
+  }
+
+  /**
+   * If each round takes what it prefers and the last ends in the right place, they are the right
+   * ones. Only otherwise need each look whether the rest can still match.
+   */
+  private boolean rounds(RegexPart.Repeat repeat, int from, int to, boolean looksAhead) {
+    RegexPart each = repeat.each();
+    @Nullable String[] before = groups;
     int round = 0;
     for (int at = from; at < to; ) {
-      round++;
+      if (++round > repeat.most()) {
+        return false;
+      }
       int start = at;
       String rest =
           each.repeated(
@@ -109,7 +137,7 @@ final class Captures {
               end -> {
                 if (end == start
                     || !matches(each.source(), start, end)
-                    || !matches(rest, end, to)) {
+                    || (looksAhead && !matches(rest, end, to))) {
                   return false;
                 }
                 groups = before.clone();
@@ -124,13 +152,40 @@ final class Captures {
 
   /** The end for a piece that fits, and that it prefers; -1 if there is none. */
   private int cut(RegexPart part, int from, int to, IntPredicate fits) {
-    for (int step = 0; step <= to - from; step++) {
-      int at = part.traits().preference() < 0 ? from + step : to - step;
+    if (part.shape() instanceof RegexPart.BackReference(int number)) {
+      String known = captured(number);
+      int end = known == null ? -1 : from + known.length();
+      return end >= 0 && end <= to && fits.test(end) ? end : -1;
+    }
+    boolean lazy = part.traits().preference() < 0;
+    int last = lazy ? to : reach(matcher(part.source()), text, from, from, to);
+    for (int step = 0; step <= last - from; step++) {
+      int at = lazy ? from + step : last - step;
       if (!splitsPair(text, at) && fits.test(at)) {
         return at;
       }
     }
     return -1;
+  }
+
+  private @Nullable String captured(int group) {
+    return group < groups.length ? groups[group] : null;
+  }
+
+  /**
+   * A place after {@code least}, or else {@code to}, beyond which no match from {@code from} ends.
+   * A search that failed without coming to the end of its stretch would fail on any longer one.
+   */
+  @SuppressWarnings("JdkObsolete") // Only hitEnd tells this of a search that failed.
+  static int reach(Matcher matcher, String text, int from, int least, int to) {
+    for (long more = 1; least + more < to; more *= 2) {
+      Effort.tick();
+      int end = (int) (least + more);
+      if (!splitsPair(text, end) && !matcher.region(from, end).matches() && !matcher.hitEnd()) {
+        return end;
+      }
+    }
+    return to;
   }
 
   static boolean splitsPair(String text, int at) {
@@ -139,6 +194,10 @@ final class Captures {
 
   private boolean matches(String source, int from, int to) {
     Effort.tick();
-    return matchers.computeIfAbsent(source, compile).region(from, to).matches();
+    return matcher(source).region(from, to).matches();
+  }
+
+  private Matcher matcher(String source) {
+    return matchers.computeIfAbsent(source, compile);
   }
 }

@@ -190,7 +190,8 @@ final class Regexes {
     }
     int preference = parts().whole().traits().preference() < 0 ? -1 : 1;
     int start = matcher.start();
-    int end = preference > 0 ? text.length() : start;
+    int end =
+        preference > 0 ? Captures.reach(matcher, text, start, matcher.end(), text.length()) : start;
     while (Captures.splitsPair(text, end) || !matcher.region(start, end).matches()) {
       Effort.tick();
       end -= preference;

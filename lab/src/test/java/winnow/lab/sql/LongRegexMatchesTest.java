@@ -1,0 +1,51 @@
+package winnow.lab.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.lab.cluster.Sql.execute;
+import static winnow.lab.cluster.Sql.rows;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import winnow.lab.cluster.ProcessCluster;
+
+/** The texts are so long that work in the square of their length would take many minutes. */
+class LongRegexMatchesTest {
+  private static ProcessCluster node;
+
+  @BeforeAll
+  static void start(@TempDir Path folder) throws Exception {
+    node = ProcessCluster.start(folder, 1);
+  }
+
+  @AfterAll
+  static void stop() {
+    node.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'INFO k=' || repeat('x', 1000000) ; ^(INFO|WARN) (.*)=(.*)$ ; \\1\\2 ; 'INFOk'
+          repeat('a', 1000000)              ; (.)\\1+                 ; \\1    ; 'a'
+          repeat('a', 1000000) || 'z'       ; ^([a-z])*$              ; \\1    ; 'z'
+          repeat('1.5 ', 250000)            ; (\\d+)(\\.\\d+)?        ; \\1    ; repeat('1 ', 250000)
+          """)
+  void anOrdinaryExpressionTakesALongText(String text, String regex, String with, String expected)
+      throws SQLException {
+    try (Connection db = node.connect(0)) {
+      execute(db, "SET statement_timeout = '30s'");
+      String test =
+          "SELECT regexp_replace(%s, '%s', '%s', 'g') = %s".formatted(text, regex, with, expected);
+      assertThat(rows(db, test)).containsExactly("t");
+    }
+  }
+}
