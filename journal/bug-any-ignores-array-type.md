@@ -20,5 +20,8 @@ alternatives one type, as a driver's `int2[]` beside an `int4[]`, or a quoted `'
 **Tests.** `ArrayParametersTest`, of which 11 of the first 18 cases failed before, and 13 more cases for the expressions. There are also four queries that the oracle compares with PostgreSQL.
 
 **Cost.** Where the comparison casts the column, as for `timestamp` against `timestamptz[]` in a zone with summer time, the query scans, just as `=` does.
-A function of text, `greatest` or an ordering of an array parameter is refused like that of any array. So is `=` of one that holds numerics or floats,
+A function of text other than `concat`, `concat_ws` and `format`, `greatest` or an ordering of an array parameter is refused like that of any array. So is `=` of one that holds numerics or floats,
 except with `'{}'`.
+
+**A bug of this fix**, found by the same tester. `concat`, `format` and `IN` refused an array parameter that 0.4.0 took. The first two now write any array's text, and `IN`
+becomes a row of `=`, with the limits of that. Five more cases in `ArrayParametersTest` failed before.

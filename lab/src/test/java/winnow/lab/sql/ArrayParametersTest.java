@@ -78,6 +78,11 @@ class ArrayParametersTest {
           id = ANY (coalesce(?, ARRAY[70000])) | int2      | 1                   | 1
           id = ANY (coalesce(?, '{}'))       | text        | 2                   | 2
           ? = '{1, 01}'                      | int4        | 1                   | 2
+          ? IN ('{}', '{1, 01}')             | int4        | 1                   | 2
+          ? NOT IN ('{}', '{1, 01}')         | int4        | 1                   |
+          concat('a', ?) = 'a{1,1}'          | int4        | 01                  | 2
+          concat_ws('-', id, ?) = '1-{t,t}'  | bool        | true                | 1
+          format('%s', ?) = '{1.50,1.50}'    | numeric     | 1.50                | 2
           """)
   void anyComparesAsTheElementsOperatorDoes(String test, String declared, String value, String id)
       throws SQLException {

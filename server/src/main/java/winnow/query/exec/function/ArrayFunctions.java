@@ -43,6 +43,9 @@ public final class ArrayFunctions {
           "last_value",
           "nth_value");
 
+  /** These write any value as for output, which an array's text is. */
+  private static final Set<String> WRITERS = Set.of("concat", "concat_ws", "format");
+
   private static final Set<String> EQUALITIES = Set.of("=", "<>", "is distinct from", "nullif");
 
   /** Equal values of these kinds can be written in several ways. */
@@ -244,7 +247,10 @@ public final class ArrayFunctions {
             .filter(Objects::nonNull)
             .findAny()
             .orElse(null);
-    if (element == null || NEUTRAL.contains(use) || use.startsWith(PREFIX)) {
+    if (element == null
+        || NEUTRAL.contains(use)
+        || WRITERS.contains(use)
+        || use.startsWith(PREFIX)) {
       return;
     }
     if (!EQUALITIES.contains(use)

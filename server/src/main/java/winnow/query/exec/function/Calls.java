@@ -163,7 +163,11 @@ public final class Calls {
                 .distinct()
                 .count()
             <= 1;
-    if (list.size() == 1 || !alike || list.stream().anyMatch(value -> !value.columns().isEmpty())) {
+    boolean arrays = all.stream().anyMatch(value -> value.type().element() != null);
+    if (list.size() == 1
+        || !alike
+        || arrays
+        || list.stream().anyMatch(value -> !value.columns().isEmpty())) {
       List<Expr> tests = Expr.map(list, value -> of("=", operand, value));
       return tests.size() == 1 ? tests.getFirst() : of("or", tests);
     }
