@@ -112,7 +112,7 @@ class SqlPromisesTest {
       textBlock =
           """
           out of range  | SELECT now()::timestamp < date '5000000-01-01'
-          reading twice | SELECT (SELECT max(c) FROM (SELECT count(*) c FROM (SELECT DISTINCT g, f FROM q) a WHERE a.g = o.g GROUP BY ROLLUP (g)) b) FROM q o
+          reading twice | SELECT (SELECT max(c) FROM (SELECT count(*) c FROM (SELECT DISTINCT g, f FROM q WHERE g = o.g) a GROUP BY ROLLUP (g)) b) FROM q o
           key           | INSERT INTO q (id) SELECT string_agg(id, ',' ORDER BY s::timestamptz) FROM (VALUES ('b', '2026-01-01 10:00:00.123456789'), ('c', '2026-01-02')) e (id, s)
           """)
   void whatPostgreSqlTakesIsNotRefused(String symptom, String statement) throws SQLException {

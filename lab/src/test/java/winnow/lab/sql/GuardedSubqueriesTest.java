@@ -75,6 +75,17 @@ class GuardedSubqueriesTest {
         () -> assertThat(rows(db, askedFor(1, rows))).containsExactly("5", ""));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT DISTINCT k, k::float8 f FROM texts", "TABLE texts LIMIT 2"})
+  void aCorrelatedRollupReadsRowsThatCouldDiffer(String rows) throws SQLException {
+    String query =
+        """
+        SELECT (SELECT sum(n) FROM (SELECT count(*) n FROM (%s) d WHERE d.k <= t.k GROUP BY ROLLUP (k)) r)
+        FROM texts t ORDER BY k"""
+            .formatted(rows);
+    assertThat(rows(db, query)).containsExactly("2", "4");
+  }
+
   @Test
   void caseGuardsAGroupingThatIsTiedOnlyThroughAJoin() {
     String joined =

@@ -49,7 +49,7 @@ final class Grouping {
         .forEach(
             (call, name) -> calls.add(new Def<>(name, before.takeFixed(inOrderOf(from, call)))));
     addDependentColumns(from, sets, calls);
-    Rel input = sets.size() == 1 ? before.rel() : variables.rereadable(before.rel());
+    Rel input = sets.size() == 1 ? before.rel() : variables.rereadableInParts(before.rel());
     List<Rel.Branch> branches = new ArrayList<>();
     List<Ref> results = Def.variables(calls);
     for (List<Expr> set : sets) {
