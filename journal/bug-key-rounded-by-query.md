@@ -13,7 +13,13 @@
   `ExactSeconds` checks the seconds given to `to_timestamp` and the `make_` functions, a numeric before it becomes a float.
 - **Two more ways**, found by the connectors tester (a model). A query's cast between `timestamp` and `timestamptz` merged two keys at a change of clocks,
   and a recursive query that moved a time to another column still rounded it. Such a cast now goes through the exact reader, and a recursion is followed until no column is added.
+- **Seconds and intervals**, found by the tester of the SQL fixes (a model). `to_timestamp` of a text or an untyped parameter saw only the float, `ns / 1e9` only eight decimals,
+  and an interval's text was rounded. Floats and intervals now have exact readers, and a division is checked before it rounds (`aParametersSecondsAreReadExactlyForAKey`).
+  A client that prints a float with more digits than it needs, as `%.17g` does, is refused there too.
+- **A bug of this fix**, found by the same tester. A time that only ordered an aggregate was refused. Only a mode's or a percentile's order is followed now
+  (`aTimeThatOnlyOrdersAnAggregateIsNoPartOfTheKey`). `floor(extract(epoch ...) / 60)` and `to_timestamp(ms * 0.001::float8)` stay refused when they hold
+  digits below a microsecond, since the planner cannot tell that those do not matter.
 - **Left as it was.** Values that reach no key, and what a query asks for by name: `date_trunc`, `date_bin`, a cast with digits or to `date`, a coarse
-  field or picture, and arithmetic. An interval's text is rounded, and a local time that a function puts into a zone's skipped hour is moved, as in PostgreSQL.
+  field or picture, and other arithmetic. A local time that a function puts into a zone's skipped hour is moved, as in PostgreSQL.
 - **Test.** `InsertCastTest.aTimeIsReadExactlyOnItsWayThroughAQueryIntoAKey` and those after it, such as `aKeyThatIsComputedFromATimeKeepsItsDigits`.
 - **Cost.** A query that fills a key is planned twice, behind the cache. Statements that relied on the rounding now fail with `22000`.

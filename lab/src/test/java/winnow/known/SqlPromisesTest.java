@@ -81,9 +81,8 @@ class SqlPromisesTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "to_timestamp('1767225600.12345600@')",
-        "to_timestamp(176722560012345600@ / 1e9)",
-        "timestamptz 'epoch' + interval '1767225600.12345600@ seconds'"
+        "to_timestamp(176722560012345600@::float8 / 1e9)",
+        "timestamptz 'epoch' + 1767225600.12345600@ * interval '1 second'"
       })
   void secondsThatBecomeAFloatOrAnIntervalStayDifferentKeys(String key) throws SQLException {
     execute(db, "DROP TABLE IF EXISTS times; CREATE TABLE times (k timestamptz PRIMARY KEY)");
@@ -113,7 +112,6 @@ class SqlPromisesTest {
           """
           out of range  | SELECT now()::timestamp < date '5000000-01-01'
           reading twice | SELECT (SELECT max(c) FROM (SELECT count(*) c FROM (SELECT DISTINCT g, f FROM q WHERE g = o.g) a GROUP BY ROLLUP (g)) b) FROM q o
-          key           | INSERT INTO q (id) SELECT string_agg(id, ',' ORDER BY s::timestamptz) FROM (VALUES ('b', '2026-01-01 10:00:00.123456789'), ('c', '2026-01-02')) e (id, s)
           """)
   void whatPostgreSqlTakesIsNotRefused(String symptom, String statement) throws SQLException {
     execute(db, "CREATE TABLE IF NOT EXISTS q (id text PRIMARY KEY, g int, f float8)");

@@ -169,6 +169,10 @@ class InsertCastTest {
       numeric(20,6) | extract(epoch FROM '2026-01-01 10:00:00.@'::timestamptz)
       timestamptz   | to_timestamp(1767225600.@)
       timestamptz   | to_timestamp(1.@::float8)
+      timestamptz   | to_timestamp('1767225600.@')
+      timestamptz   | to_timestamp(concat('1767225600.', '@')::float8)
+      timestamptz   | timestamptz 'epoch' + interval '1767225600.@ seconds'
+      timestamptz   | timestamptz 'epoch' + concat('00:00:00.', '@')::interval
       timestamp     | make_timestamp(2026, 1, 1, 10, 0, 0.@)
       timestamp     | timestamp '2026-01-01' + make_interval(0, 0, 0, 0, 0, 0, 0.@)
       """)
@@ -178,6 +182,37 @@ class InsertCastTest {
       refused("22000", db, "INSERT INTO t " + source.replace("@", "123456101"));
       execute(db, "INSERT INTO t " + source.replace("@", "123456"));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "to_timestamp(?), 1767225600.123456001, 1767225600.123456",
+    "to_timestamp(?::bigint / 1e9), 1767225600123456001, 1767225600123456000",
+    "timestamptz 'epoch' + ?::interval, 1767225600.123456001 s, 1767225600.123456 s"
+  })
+  void aParametersSecondsAreReadExactlyForAKey(String key, String lossy, String exact)
+      throws SQLException {
+    execute(db, "DROP TABLE IF EXISTS t; CREATE TABLE t (k timestamptz PRIMARY KEY)");
+    try (PreparedStatement insert = db.prepareStatement("INSERT INTO t VALUES (" + key + ")")) {
+      insert.setObject(1, lossy, Types.OTHER);
+      refused("22000", insert::execute);
+      insert.setObject(1, exact, Types.OTHER);
+      insert.execute();
+    }
+    assertThat(rows(db, "SELECT extract(epoch FROM k) FROM t"))
+        .containsExactly("1767225600.123456");
+  }
+
+  @Test
+  void aTimeThatOnlyOrdersAnAggregateIsNoPartOfTheKey() throws SQLException {
+    execute(db, "DROP TABLE IF EXISTS t; CREATE TABLE t (k text PRIMARY KEY)");
+    String insert =
+        "INSERT INTO t SELECT @ FROM (VALUES ('a', '%s'), ('b', '2020-01-01')) e (id, s)"
+            .formatted(NANOSECONDS);
+    execute(db, insert.replace("@", "string_agg(id, ',' ORDER BY s::timestamptz)"));
+    execute(db, insert.replace("@", "(array_agg(id ORDER BY s::timestamptz))[1]"));
+    refused("22000", db, insert.replace("@", "(array_agg(DISTINCT s::timestamptz))[1]"));
+    assertThat(rows(db, "TABLE t")).containsExactlyInAnyOrder("b,a", "b");
   }
 
   /** The clocks of New York skip 02:30 in March, and show 01:30 twice in November. */

@@ -3,8 +3,10 @@ package winnow.base.value;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.core.io.NumberInput;
+import java.math.BigDecimal;
 import java.util.Locale;
 import winnow.base.row.Kind;
+import winnow.base.row.Type;
 
 /** Reals and doubles from text. */
 final class FloatReader extends LongReader {
@@ -16,10 +18,17 @@ final class FloatReader extends LongReader {
   /** So many digits neither overflow a real nor vanish in it. */
   private static final int IN_RANGE_DIGITS = 30;
 
+  /** No double needs more characters, even without an exponent. */
+  private static final int MAX_EXACT_LENGTH = 400;
+
   private final Kind kind;
 
-  FloatReader(Kind kind) {
+  /** A double reaches a key only as a time's seconds, of which no digit may then be lost. */
+  private final boolean exact;
+
+  FloatReader(Kind kind, boolean key) {
     this.kind = kind;
+    this.exact = key && kind == Kind.FLOAT8;
   }
 
   @Override
@@ -31,13 +40,28 @@ final class FloatReader extends LongReader {
 
   @Override
   long usual(byte[] bytes, int from, int to) {
+    if (exact && to - from > EXACT_DIGITS) {
+      return UNUSUAL;
+    }
     double value = from < to ? plain(kind == Kind.FLOAT4, bytes, from, to) : Double.NaN;
     return Double.isNaN(value) ? UNUSUAL : Double.doubleToRawLongBits(value);
   }
 
   @Override
   long anyForm(byte[] bytes, int from, int to) {
-    return Double.doubleToLongBits(parse(kind, bytes, from, to));
+    double value = parse(kind, bytes, from, to);
+    if (exact && dropsDigits(value, Bytes.trimmed(bytes, from, to))) {
+      throw ValueErrors.keyLoss(
+          Type.TIMESTAMPTZ, "the last digits of " + Bytes.quoted(bytes, from, to) + " seconds");
+    }
+    return Double.doubleToLongBits(value);
+  }
+
+  private static boolean dropsDigits(double value, String text) {
+    return Double.isFinite(value)
+        && value != 0
+        && (text.length() > MAX_EXACT_LENGTH
+            || new BigDecimal(text).compareTo(BigDecimal.valueOf(value)) != 0);
   }
 
   /** The value of digits with no exponent, else NaN. */

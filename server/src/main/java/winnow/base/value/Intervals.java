@@ -7,6 +7,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import winnow.base.row.Interval;
 import winnow.base.row.Kind;
+import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 
 /** Intervals from PostgreSQL's and ISO 8601's text, and to PostgreSQL's. */
@@ -30,10 +31,12 @@ final class Intervals {
   private int months;
   private int days;
   private long micros;
+  private boolean rounded;
 
   private Intervals() {}
 
-  static Interval parse(byte[] bytes, int from, int to) {
+  /** If {@code exact}, it is on its way into a key, and nothing under a microsecond may be lost. */
+  static Interval parse(byte[] bytes, int from, int to, boolean exact) {
     String text =
         to - from > MAX_LENGTH ? "" : Bytes.trimmed(bytes, from, to).toLowerCase(Locale.ROOT);
     boolean ago = text.endsWith(" ago");
@@ -46,6 +49,10 @@ final class Intervals {
     } catch (ArithmeticException overflow) {
       throw new WinnowException(
           ValueErrors.DATETIME_OVERFLOW, "interval out of range: " + Bytes.quoted(bytes, from, to));
+    }
+    if (exact && sum.rounded) {
+      throw ValueErrors.keyLoss(
+          Type.TIMESTAMPTZ, "the last digits of the interval " + Bytes.quoted(bytes, from, to));
     }
     int sign = ago ? -1 : 1;
     return new Interval(sign * sum.months, sign * sum.days, sign * sum.micros);
@@ -128,7 +135,9 @@ final class Intervals {
   }
 
   private void addMicros(BigDecimal amount, long microsEach) {
-    micros = Math.addExact(micros, rounded(times(amount, microsEach)));
+    BigDecimal more = times(amount, microsEach);
+    rounded |= more.stripTrailingZeros().scale() > 0;
+    micros = Math.addExact(micros, rounded(more));
   }
 
   private static BigDecimal times(BigDecimal amount, long factor) {

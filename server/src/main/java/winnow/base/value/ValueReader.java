@@ -54,12 +54,13 @@ public interface ValueReader {
       case BOOL -> new BooleanReader();
       case INT2, INT4, INT8 -> new IntegerReader(type.kind());
       case NUMERIC -> NumericReader.of(type, exact);
-      case FLOAT4, FLOAT8 -> new FloatReader(type.kind());
+      case FLOAT4, FLOAT8 -> new FloatReader(type.kind(), exact);
       case TEXT, VARCHAR, CHAR -> Texts.reader(type, exact);
       case UUID -> Blobs.uuidReader();
       case BYTEA -> Blobs.byteaReader();
       case DATE, TIMESTAMP, TIMESTAMPTZ -> new TimeReader(type, zone, exact);
-      case INTERVAL -> (bytes, from, to, into) -> into.addObject(Intervals.parse(bytes, from, to));
+      case INTERVAL ->
+          (bytes, from, to, into) -> into.addObject(Intervals.parse(bytes, from, to, exact));
     };
   }
 

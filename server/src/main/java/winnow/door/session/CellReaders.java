@@ -52,7 +52,9 @@ record CellReaders(Type target, boolean key, ZoneId zone) {
   }
 
   private ValueReader plain(Type type, boolean binary) {
-    return reader(type, binary, key && (type.equals(target) || isImplied(type)), zone);
+    // A float is what the client asked for. The cast to the key checks it.
+    boolean exact = key && !type.kind().isFloat() && (type.equals(target) || isImplied(type));
+    return reader(type, binary, exact, zone);
   }
 
   static ValueReader reader(Type type, boolean binary, boolean exact, ZoneId zone) {

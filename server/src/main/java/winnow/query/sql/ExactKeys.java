@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import winnow.base.row.Kind;
 import winnow.base.row.Type;
 import winnow.query.exec.Typing;
+import winnow.query.exec.aggregate.Aggregates;
 import winnow.query.exec.function.ArrayCasts;
 import winnow.query.exec.function.ExactSeconds;
 import winnow.query.plan.AggregateCall;
@@ -85,7 +86,7 @@ final class ExactKeys {
                 .mapToObj(
                     i ->
                         keys.get(groups.size() + i) && !ROUNDING.contains(calls.get(i).function())
-                            ? calls.get(i).mapExprs(value -> exact(value, below))
+                            ? exact(calls.get(i), below)
                             : calls.get(i))
                 .toList();
         yield new Plan.Aggregate(exact(input, below), read, carried, phase);
@@ -127,6 +128,13 @@ final class ExactKeys {
     };
   }
 
+  /** Only a mode or a percentile takes its value from its order. */
+  private AggregateCall exact(AggregateCall call, BitSet below) {
+    boolean ofOrder = Aggregates.isOrderedSet(call.function());
+    return call.mapExprs(
+        value -> ofOrder || call.arguments().contains(value) ? exact(value, below) : value);
+  }
+
   private BitSet share(int id, BitSet keys) {
     BitSet all = shared.computeIfAbsent(id, _ -> new BitSet());
     all.or(keys);
@@ -155,13 +163,13 @@ final class ExactKeys {
         yield ref;
       }
       case Expr.Parameter parameter -> {
-        if (kind.isTime()) {
+        if (hasSeconds(kind)) {
           parameters.add(parameter.index());
         }
         yield parameter;
       }
       case Expr.Cast cast when kind == Kind.DATE -> cast;
-      case Expr.Cast cast when kind.isTime() && cast.operand().type().kind().isText() ->
+      case Expr.Cast cast when hasSeconds(kind) && cast.operand().type().kind().isText() ->
           Typing.exactly(new Expr.Cast(exact(cast.operand(), below), cast.type()));
       // The exact reader refuses a local time that the clocks show twice or never.
       case Expr.Cast(Expr time, Type type) when changesZone(time.type().kind(), kind) ->
@@ -169,6 +177,10 @@ final class ExactKeys {
       case Expr.Call call -> roundsOnPurpose(call) ? call : exactly(call, below);
       default -> value.mapOperands(operand -> exact(operand, below));
     };
+  }
+
+  private static boolean hasSeconds(Kind kind) {
+    return kind.isTime() || kind == Kind.INTERVAL;
   }
 
   private static boolean changesZone(Kind from, Kind to) {
@@ -184,13 +196,23 @@ final class ExactKeys {
     if (function.equals(ArrayCasts.CAST)
         && arguments.getFirst().type().element() == null
         && element != null
-        && element.kind().isTime()) {
+        && hasSeconds(element.kind())) {
       function = ArrayCasts.EXACT;
     } else if (OF_SECONDS.contains(function)) {
       arguments.replaceAll(
-          value -> value.type().kind() == Kind.FLOAT8 ? ExactSeconds.of(value) : value);
+          value -> value.type().kind() == Kind.FLOAT8 ? ExactSeconds.of(exactFloat(value)) : value);
     }
     return new Expr.Call(function, List.copyOf(arguments), call.type());
+  }
+
+  /** Text is checked as it is read, since the float no longer shows what it has dropped. */
+  private Expr exactFloat(Expr seconds) {
+    if (seconds instanceof Expr.Parameter parameter) {
+      parameters.add(parameter.index());
+    }
+    return seconds instanceof Expr.Cast cast && cast.operand().type().kind().isText()
+        ? Typing.exactly(cast)
+        : seconds;
   }
 
   private static boolean roundsOnPurpose(Expr.Call call) {

@@ -83,8 +83,8 @@ public final class Coercions {
       // Its meaning depends on the session's zone, and plans are shared between sessions.
       case TIMESTAMPTZ -> new Expr.Cast(Expr.Literal.of(text), type);
       // It may be on its way into a key, which must see what reading it drops.
-      case TIMESTAMP ->
-          isWholeTimestamp(text)
+      case TIMESTAMP, INTERVAL, FLOAT8 ->
+          isWhole(type, text)
               ? Expr.Literal.of(value, 0, type)
               : new Expr.Cast(Expr.Literal.of(text), type);
       default -> Expr.Literal.of(value, 0, type);
@@ -92,11 +92,10 @@ public final class Coercions {
   }
 
   /** Whether a key would take it in any session. No offset is that of two fixed zones. */
-  private static boolean isWholeTimestamp(String text) {
+  private static boolean isWhole(Type type, String text) {
     try {
       for (ZoneOffset zone : List.of(ZoneOffset.UTC, ZoneOffset.MAX)) {
-        ValueReader.exactText(Type.TIMESTAMP, zone)
-            .read(text, new ColumnBuilder(Type.TIMESTAMP.form(), 1));
+        ValueReader.exactText(type, zone).read(text, new ColumnBuilder(type.form(), 1));
       }
       return true;
     } catch (WinnowException losesPart) {

@@ -1,6 +1,7 @@
 package winnow.query.exec.function;
 
 import java.math.BigDecimal;
+import java.math.MathContext;
 import winnow.base.row.Kind;
 import winnow.base.row.Type;
 import winnow.base.value.ValueErrors;
@@ -18,15 +19,28 @@ public final class ExactSeconds {
         NAME + "(float8) float8",
         row -> Double.isFinite(row.real(0)) ? whole(BigDecimal.valueOf(row.real(0))) : row.real(0));
     library.strict(NAME + "(numeric) float8", row -> whole(row.decimal(0)));
+    library.strict(
+        NAME + "(numeric,numeric) float8", row -> whole(quotient(row.decimal(0), row.decimal(1))));
   }
 
-  /** The same float. A numeric is checked before its cast, which would drop the last digits. */
+  /**
+   * The same float. A numeric is checked before its cast, and before a division just under that,
+   * either of which would drop the last digits.
+   */
   public static Expr of(Expr seconds) {
-    return Calls.of(
-        NAME,
-        seconds instanceof Expr.Cast(Expr number, _) && number.type().kind() == Kind.NUMERIC
-            ? number
-            : seconds);
+    if (!(seconds instanceof Expr.Cast(Expr number, _)) || number.type().kind() != Kind.NUMERIC) {
+      return Calls.of(NAME, seconds);
+    }
+    return number instanceof Expr.Call division && division.function().equals("/")
+        ? Calls.of(NAME, division.arguments())
+        : Calls.of(NAME, number);
+  }
+
+  private static BigDecimal quotient(BigDecimal dividend, BigDecimal divisor) {
+    if (divisor.signum() == 0) {
+      throw FunctionErrors.divisionByZero();
+    }
+    return dividend.divide(divisor, MathContext.DECIMAL128);
   }
 
   private static double whole(BigDecimal seconds) {
