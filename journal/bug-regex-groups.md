@@ -28,7 +28,9 @@ A back reference gets `0A000` in these cases. `(\w)\1+`, `^(\w+)( \1)+$` and `^(
 - Its group may have captured nothing, and either it has a quantifier or its group is inside a repeated one.
 - The expression has rounds that are written out.
 
-**Test.** `RegexRoundsTest`. Random expressions, each on ten texts, against PostgreSQL 15:
+A reference to a group that always has text is never empty. The first form of the fix missed that, and refused `(.)(\1)+`, which 0.4.0 matched rightly.
+
+**Test.** `RegexRoundsTest`. Random expressions, each on ten texts, against PostgreSQL 15, with that first form:
 
 | 6,000 expressions with | Wrong before | Wrong now | Refused before | Refused now |
 |---|---|---|---|---|

@@ -47,6 +47,8 @@ class RegexRoundsTest {
           ab       ; (?=(a))ab           ; {ab}
           xaaa     ; (a)\\1+             ; {a}
           ab ab ab ; ^(\\w+)(?: \\1)+$   ; {ab}
+          xaaa     ; (.)(\\1){2,}       ; {a,a}
+          ab abab  ; (\\w+)(?:\\s*\\1)+ ; {ab}
           aabb     ; ^((\\w)\\2)+$       ; {bb,b}
           """)
   void roundsMatchAsInPostgreSql(String text, String regex, String groups) throws SQLException {

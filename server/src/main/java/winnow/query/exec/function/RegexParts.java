@@ -38,6 +38,7 @@ final class RegexParts {
   /** The groups that a later round may pass by. Java then keeps their old text. */
   private final BitSet inLoops = new BitSet();
 
+  private final BitSet neverEmpty = new BitSet();
   private final BitSet inEmptyRounds = new BitSet();
   private final BitSet referredToUnsure = new BitSet();
   private final BitSet referredTo = new BitSet();
@@ -159,6 +160,7 @@ final class RegexParts {
     straight = false;
     references++;
     referredTo.set(number);
+    certain.set(TEXT, certain.get(number) && neverEmpty.get(number));
     if (!certain.get(number)) {
       referredToUnsure.set(number);
       if (next(QUANTIFIER).lookingAt()) {
@@ -185,6 +187,7 @@ final class RegexParts {
     }
     if (number > 0) {
       certain.set(number);
+      neverEmpty.set(number, certain.get(TEXT));
     }
     String source = "(?:" + content.source() + ")";
     return counted(
