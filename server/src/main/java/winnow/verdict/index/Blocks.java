@@ -61,8 +61,8 @@ final class Blocks {
    * A cursor that reads {@code [from, to)} in order, and perhaps a few more. It reads ahead itself:
    * the kernel would take megabytes, which a paced merge does not reach before they are evicted.
    */
-  Cursor scan(long from, long to) {
-    return new Cursor(Math.clamp(to - from, 1, BUFFERED), true, to);
+  Cursor scan(long from, long to, int buffered) {
+    return new Cursor(Math.clamp(to - from, 1, buffered), true, to);
   }
 
   /**
@@ -162,11 +162,11 @@ final class Blocks {
     private final CRC32C crc = new CRC32C();
     private long writtenWords;
 
-    Writer(Output file, long salt, long first, long expectedBlocks) {
+    Writer(Output file, long salt, long first, long expectedBlocks, int buffered) {
       this.file = file;
       this.salt = salt;
       this.first = first;
-      int blocks = Math.clamp(expectedBlocks, 1, BUFFERED);
+      int blocks = Math.clamp(expectedBlocks, 1, buffered);
       words = new long[blocks * WORDS];
       buffer = new byte[blocks * BYTES];
     }

@@ -6,6 +6,7 @@ import java.util.List;
 record Budget(long bytes) {
 
   private static final int MAX_MEMTABLE_BYTES = 4 << 20;
+  private static final int MIN_MERGE_BLOCKS = 128;
   private static final long MAX_MAXIMA_BYTES = 1 << 20;
   private static final long MIN_FILTER_BYTES = 64 << 10;
 
@@ -85,6 +86,15 @@ record Budget(long bytes) {
   boolean isWorthWriting(List<Run> young) {
     long entries = young.stream().mapToLong(Run::count).sum();
     return entries >= memtableSlots() * LEAST_YOUNG_MEMTABLES * patience(young.getFirst());
+  }
+
+  /**
+   * How many blocks a merge buffers of each file. It keeps them between its steps, and all the
+   * shards of a node may be merging.
+   */
+  int mergeBlocks() {
+    return Integer.highestOneBit(
+        Math.clamp(bytes / 64 / Blocks.BYTES, MIN_MERGE_BLOCKS, Blocks.BUFFERED));
   }
 
   /** How many entries a merge writes in a step, even if no keys arrive. */

@@ -72,8 +72,7 @@ final class KeyLog implements AutoCloseable {
   private int blockStart;
   private int end = HEADER_BYTES;
 
-  private byte[] lastKeys = new byte[0];
-  private int lastKeyFrom;
+  private byte[] lastKey = new byte[0];
   private int lastKeyLength;
   private long lastExtent = -1;
   private long lastSeqBase;
@@ -260,8 +259,8 @@ final class KeyLog implements AutoCloseable {
   private int fill(KeyBatch batch, HeldKeys piece, int[] rows, int from, int to) {
     byte[] keys = batch.keys.data();
     int[] starts = batch.keys.offsets();
-    byte[] before = lastKeys;
-    int beforeFrom = lastKeyFrom;
+    byte[] before = lastKey;
+    int beforeFrom = 0;
     int beforeLength = lastKeyLength;
     int beforeOffset = lastOffset;
     boolean continues = piece.extent() == lastExtent && piece.seqBase() == lastSeqBase;
@@ -296,8 +295,8 @@ final class KeyLog implements AutoCloseable {
     }
     if (i > from) {
       end = filled;
-      lastKeys = before;
-      lastKeyFrom = beforeFrom;
+      // A copy, or every shard would keep its last batch's keys.
+      lastKey = Arrays.copyOfRange(before, beforeFrom, beforeFrom + beforeLength);
       lastKeyLength = beforeLength;
       lastOffset = beforeOffset;
       lastExtent = piece.extent();

@@ -39,11 +39,11 @@ final class Merges implements AutoCloseable {
   void step(Budget budget, long keys, Consumer<List<Run>> replaced) {
     Runs.Ages ages = guard.get(runs::ages);
     for (List<Run> old : idleStretches(ages.old())) {
-      start(old, budget.firstToMerge(old, keys, false), false);
+      start(old, budget.firstToMerge(old, keys, false), false, budget);
     }
     for (List<Run> young : idleStretches(ages.young())) {
       boolean grown = budget.isWorthWriting(young);
-      start(young, grown ? 0 : budget.firstToMerge(young, keys, true), !grown);
+      start(young, grown ? 0 : budget.firstToMerge(young, keys, true), !grown, budget);
     }
     long entries = Math.max(budget.leastMergeStep(), (keys - keysAtLastStep) * PACE);
     keysAtLastStep = keys;
@@ -78,10 +78,11 @@ final class Merges implements AutoCloseable {
     return stretches;
   }
 
-  private void start(List<Run> stretch, int first, boolean young) {
+  private void start(List<Run> stretch, int first, boolean young, Budget budget) {
     if (first >= 0) {
       List<Run> inputs = List.copyOf(stretch.subList(first, stretch.size()));
-      underWay.add(new Merge(inputs, runs.merge(guard.get(runs::takeId), inputs, young), young));
+      RunDraft output = runs.merge(guard.get(runs::takeId), inputs, young, budget.mergeBlocks());
+      underWay.add(new Merge(inputs, output, young));
     }
   }
 }

@@ -139,7 +139,11 @@ final class Run implements AutoCloseable {
 
   /** The entries of fingerprints {@code [from, to)}, checked as they are read, for any thread. */
   Entries entries(long from, long to) {
-    return new Reader(from, to);
+    return entries(from, to, Blocks.BUFFERED);
+  }
+
+  Entries entries(long from, long to, int bufferedBlocks) {
+    return new Reader(from, to, bufferedBlocks);
   }
 
   /** Checks every block that a search for the fingerprints {@code [from, to)} may read. */
@@ -150,7 +154,7 @@ final class Run implements AutoCloseable {
     }
     long first = sieveBlock(from);
     long end = Math.min(sieve.count(), sieveBlock(to - 1) + 1);
-    Blocks.Cursor cursor = sieve.scan(first, end);
+    Blocks.Cursor cursor = sieve.scan(first, end, Blocks.BUFFERED);
     for (long block = first; block < end; block++) {
       cursor.enter(block);
     }
@@ -259,12 +263,12 @@ final class Run implements AutoCloseable {
     private long block;
     private boolean ended;
 
-    Reader(long from, long to) {
+    Reader(long from, long to, int bufferedBlocks) {
       lowest = RunEntry.of(from, KeyLog.FIRST_PAGE);
       highest = RunEntry.of(to - 1, RunEntry.MAX_PAGE);
       block = homeBlock(from);
       lastHomeBlock = homeBlock(to - 1);
-      cursor = slots.scan(block, lastHomeBlock + PROBED_BLOCKS);
+      cursor = slots.scan(block, lastHomeBlock + PROBED_BLOCKS, bufferedBlocks);
     }
 
     @Override

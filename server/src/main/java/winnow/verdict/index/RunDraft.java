@@ -22,6 +22,7 @@ final class RunDraft implements AutoCloseable {
   private final int id;
   private final long salt;
   private final Content content;
+  private final int bufferedBlocks;
   private final long homes;
   private final long sieveBlocks;
   private final DiskFile file;
@@ -33,11 +34,19 @@ final class RunDraft implements AutoCloseable {
    * @param young whether it is likely to be merged away before it is synced. It then has no sieve,
    *     and is not sent to the disk early.
    */
-  RunDraft(Disk disk, String name, int id, long salt, Content content, boolean young) {
+  RunDraft(
+      Disk disk,
+      String name,
+      int id,
+      long salt,
+      Content content,
+      boolean young,
+      int bufferedBlocks) {
     this.name = name;
     this.id = id;
     this.salt = salt;
     this.content = content;
+    this.bufferedBlocks = bufferedBlocks;
     homes = (long) (content.count / LOAD) + 1;
     sieveBlocks = young ? 0 : RunSieve.blocksFor(content.count);
     file = disk.create(name);
@@ -92,13 +101,15 @@ final class RunDraft implements AutoCloseable {
     final SlotFormat format;
     final Entries entries = content.entries.get();
     final long[] chunk = new long[Entries.CHUNK];
-    final Blocks.Writer sieve = new Blocks.Writer(output, salt, 0, sieveBlocks);
+    final Blocks.Writer sieve = new Blocks.Writer(output, salt, 0, sieveBlocks, bufferedBlocks);
     final Blocks.Writer slots;
     long free;
 
     Attempt(int perBlock) {
       format = new SlotFormat(perBlock, homes, content.pages);
-      slots = new Blocks.Writer(output, salt, sieveBlocks, Math.ceilDiv(homes, perBlock));
+      slots =
+          new Blocks.Writer(
+              output, salt, sieveBlocks, Math.ceilDiv(homes, perBlock), bufferedBlocks);
     }
 
     /** Writes the first entries of the chunk. Returns whether they all fit their slots. */

@@ -88,7 +88,11 @@ final class Runs implements AutoCloseable {
   Run writeMemtable(int id) {
     var pages = new SlotFormat.Pages(indexedPage, lastPage);
     try (RunDraft draft =
-        draft(id, new RunDraft.Content(memtable::sorted, memtable.count(), pages), true)) {
+        draft(
+            id,
+            new RunDraft.Content(memtable::sorted, memtable.count(), pages),
+            true,
+            Blocks.BUFFERED)) {
       return draft.finish();
     }
   }
@@ -118,16 +122,18 @@ final class Runs implements AutoCloseable {
   }
 
   /** Begins the run that stands for these. Needs no lock. */
-  RunDraft merge(int id, List<Run> inputs, boolean young) {
+  RunDraft merge(int id, List<Run> inputs, boolean young, int bufferedBlocks) {
     Supplier<Entries> merged =
         () ->
             Entries.merge(
-                inputs.stream().map(run -> run.entries(0, RunEntry.FINGERPRINTS)).toList());
+                inputs.stream()
+                    .map(run -> run.entries(0, RunEntry.FINGERPRINTS, bufferedBlocks))
+                    .toList());
     long count = inputs.stream().mapToLong(Run::count).sum();
     var pages =
         new SlotFormat.Pages(
             inputs.getFirst().shape().pages().first(), inputs.getLast().shape().pages().last());
-    return draft(id, new RunDraft.Content(merged, count, pages), young);
+    return draft(id, new RunDraft.Content(merged, count, pages), young, bufferedBlocks);
   }
 
   /** Puts a run in the place of some neighbours. Once it is not young, no earlier one is. */
@@ -164,7 +170,8 @@ final class Runs implements AutoCloseable {
     runs = List.copyOf(changed);
   }
 
-  private RunDraft draft(int id, RunDraft.Content content, boolean young) {
-    return new RunDraft(files.disk(), files.run(id), id, salt + id + 1, content, young);
+  private RunDraft draft(int id, RunDraft.Content content, boolean young, int bufferedBlocks) {
+    return new RunDraft(
+        files.disk(), files.run(id), id, salt + id + 1, content, young, bufferedBlocks);
   }
 }

@@ -2,11 +2,16 @@ package winnow.verdict.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.LongBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +43,53 @@ class MergesTest {
     long largestRun = sizes.values().stream().max(Long::compare).orElseThrow();
     assertThat(largestRun).isGreaterThan(1 << 20);
     assertThat(largestStep).isLessThan(largestRun / 3);
+  }
+
+  @Test
+  void aMergeBuffersLittleBesideItsShardsMemory() {
+    Budget budget = new Budget(1 << 20);
+    Runs runs = new Runs(new IndexFiles(new LocalDisk(folder), "a"), 1, budget);
+    SplittableRandom random = new SplittableRandom(1);
+    List<Run> inputs = new ArrayList<>();
+    for (int i = 0; i < 6; i++) {
+      inputs.add(randomRun(random, runs.takeId()));
+    }
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    // The first also loads classes.
+    runs.merge(runs.takeId(), inputs, false, budget.mergeBlocks()).close();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    try (RunDraft merge = runs.merge(runs.takeId(), inputs, false, budget.mergeBlocks())) {
+      assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(budget.bytes() / 3);
+      try (Run merged = merge.finish()) {
+        merged.verify(0, RunEntry.FINGERPRINTS);
+        assertThat(merged.count()).isEqualTo(inputs.stream().mapToLong(Run::count).sum());
+      }
+    }
+    inputs.forEach(Run::close);
+  }
+
+  private Run randomRun(SplittableRandom random, int id) {
+    long[] sorted =
+        random
+            .longs(50_000, 0, RunEntry.FINGERPRINTS)
+            .map(fingerprint -> RunEntry.of(fingerprint, KeyLog.FIRST_PAGE))
+            .sorted()
+            .toArray();
+    Supplier<Entries> entries =
+        () -> {
+          LongBuffer left = LongBuffer.wrap(sorted);
+          return into -> {
+            int count = Math.min(Entries.CHUNK, left.remaining());
+            left.get(into, 0, count);
+            return count;
+          };
+        };
+    var pages = new SlotFormat.Pages(KeyLog.FIRST_PAGE, KeyLog.FIRST_PAGE);
+    var content = new RunDraft.Content(entries, sorted.length, pages);
+    try (RunDraft draft =
+        new RunDraft(new LocalDisk(folder), "in" + id, id, id, content, false, Blocks.BUFFERED)) {
+      return draft.finish();
+    }
   }
 
   @Test

@@ -30,7 +30,7 @@ class SieveTest {
     long[] held = random.longs(KEYS, 0, RunEntry.FINGERPRINTS).sorted().toArray();
     long blocks = RunSieve.blocksFor(KEYS);
     try (DiskFile file = new LocalDisk(folder).create("sieve")) {
-      Blocks.Writer writer = new Blocks.Writer(file::write, 7, 0, blocks);
+      Blocks.Writer writer = new Blocks.Writer(file::write, 7, 0, blocks, Blocks.BUFFERED);
       RunSieve.add(
           writer, blocks, Arrays.stream(held).map(one -> RunEntry.of(one, 1)).toArray(), KEYS);
       writer.finish(blocks);
