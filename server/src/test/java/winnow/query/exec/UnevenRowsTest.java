@@ -66,6 +66,20 @@ class UnevenRowsTest {
         .isEqualTo("int8,int4,int8 (30000|70001|21150001)");
   }
 
+  @Test
+  void lagOfTextWithSomeLongValuesIsAnswered(@TempDir Path folder) {
+    assertThat(
+            new Sandbox(folder, Map.of())
+                .answerAsTask(
+                    """
+                    SELECT count(l), sum(length(l || k)) FROM (
+                      SELECT k, lag(v) OVER (PARTITION BY k / 2 ORDER BY k) l FROM (
+                        SELECT k, repeat('x', CASE k WHEN 0 THEN 90000 ELSE 1 END) v
+                        FROM generate_series(0, 3999) k) y) z
+                    """))
+        .isEqualTo("int8,int8 (2000|99444)");
+  }
+
   private static Batch rows(int from, int to, int width) {
     return Batch.of(
         LongColumn.of(LongStream.range(from, to).toArray()),

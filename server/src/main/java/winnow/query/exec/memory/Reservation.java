@@ -42,12 +42,21 @@ public final class Reservation implements AutoCloseable {
    * its own query holds the pool.
    */
   public boolean tryHold(long bytes) {
-    boolean little = bytes <= littleBytes();
     boolean othersCanFree = commons.pool.usedBytes() - owner.heldBytes.get() >= bytes - held.get();
+    return hold(bytes, othersCanFree);
+  }
+
+  /** As {@link #tryResize} without the wait, for an operator that asks anew for every few rows. */
+  public boolean tryResizeAtOnce(long bytes) {
+    return bytes <= commons.spillBytes && hold(bytes, false);
+  }
+
+  private boolean hold(long bytes, boolean mayWait) {
+    boolean little = bytes <= littleBytes();
     return resize(
         bytes,
         () -> takeSpillable(bytes, little ? ceiling(bytes) : commons.part(3, 4)),
-        little && othersCanFree);
+        little && mayWait);
   }
 
   /** As {@link #tryResize}, for rows that are only waiting. It never blocks. */

@@ -85,7 +85,7 @@ final class Pages implements AutoCloseable {
     long first = rows - filling.rows();
     long firstPeer = peers - starts.length;
     WindowPage page = new WindowPage(filling.take(), first, firstPeer, starts);
-    boolean fits = file == null && (memory.tryResize(memoryBytes) || entries.isEmpty());
+    boolean fits = file == null && (memory.tryResizeAtOnce(memoryBytes) || entries.isEmpty());
     entries.add(new Entry(first, firstPeer, fits ? () -> page : spill(page)));
   }
 
