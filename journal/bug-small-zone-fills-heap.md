@@ -1,14 +1,20 @@
-# Open: plain loading ends a small node of a small zone
+# Loading filled the heap of a node in a small zone
 
-**Found by** the tester of the storage fixes (a model), in 0.4.0 too.
+**Found by** the tester of the storage fixes (a model). 0.4.0 has it too.
 
-**How it shows.** With 20 nodes of one zone and 2 of another, all of 256m, a node of the small zone ends with a full heap after about 60 million rows. It does not without zones.
+**How it showed.** 20 nodes in one zone and 2 in another, all of `256m`. After about 62 million rows a node of the small zone ended with a
+full heap. The first guess was its many extents. A heap dump showed the key index: such a node has copies of over 20 shards, and two
+things that each shard keeps were outside its budget.
 
-**Cause.** Key ranges are spread over zones first, so those two nodes judge far more of them than the others. Each key index has buffers of a fixed size, which no share of the heap counts.
-In a dump of 84 MB, the writers and cursors of about 60 merges had 37 MB, and the logs of 40 indexes had 9 MB.
+| Cause | Of 88 MB in use | Fix |
+|---|---|---|
+| A paced merge keeps its buffers between steps: 128 KB for each input and 500 KB for the output. About 30 were under way. | About 38 MB | The buffers follow the shard's budget, from 16 to 128 KB each. |
+| `KeyLog` remembered its last key by keeping all keys of that batch. | Over 6 MB | It copies the one key. |
 
-**Wrong guess.** That the extra copies of rows did it.
+**Test.** `MergesTest.aMergeBuffersLittleBesideItsShardsMemory` (1.4 MB without the fix). No test measures what `KeyLog` keeps. The
+first case then loaded all 92 million rows in 2 of 2 runs. In the one that was sampled the live heap stayed under 44 MB, against 80 before.
 
-**No fix was tried.** Either a node's merges should draw their buffers from the index's share, or a node should take at most so many ranges, whatever its zone.
+**What remains.** A merge of six runs still keeps about 0.25 MB, and a key log 80 KB, beside the budget. So the overhead is a fifth of what it
+was, but still grows with a node's shards. A zone that is outnumbered by much more than ten to one was not tried.
 
-**Test.** `PlacementTest.aNodeOfASmallZoneJudgesNoMoreRangesThanItsHeapIsMeantFor` is expected to fail. It shows the uneven spread, and not the crash, which takes 22 processes.
+**Cost.** A shard with under 8 MB of index memory merges with smaller reads and writes. Not measured. The files are the same.
