@@ -1,12 +1,21 @@
-# Open: repeated times that nobody notes
+# After an idle cluster's clocks went back, a repeated time showed later rows
 
 **Found by** the tester of the ledger fixes (a model).
 
-**How it shows.** After 18 s without rows, all clocks go back 15 s, and rows come again. `as_of` a time from before the jump then shows those later rows, for good. Repeated times also escape
-refusal if all nodes restart just after a jump, or if a jump of under a second falls beside a pause of the leader.
+**How it showed.** After 18 s without rows, all clocks went back 15 s, and rows came again. `as_of` a time from before the jump then showed those later rows, for good.
 
-**Cause.** `RepeatedTimes` knows a repeat by the last stamp, and an idle cluster makes none. In the other two cases no leader looks in time.
+**Cause.** `RepeatedTimes` knew a repeat by the last stamp, and an idle cluster makes none.
 
-**No fix was tried.** The leader sees its agreed offset fall, and could note the span from that. A stamp every few seconds while idle would narrow the first case too.
+**Fix.** When the agreed time jumps, each voter remembers the stretch that it saw the clocks show until then (`ShownTimes`). The leader notes a time in such a stretch
+as it does one before the last stamp. A jump is judged by the bounds of two successive answers, so one wrong clock or a slow answer makes none. No format changes.
 
-**Test.** `ClocksGoBackTest.aTimeThatAnIdleClustersClocksRepeatShowsNoLaterRows` is expected to fail. It shows the first case only.
+| Not chosen | Why |
+|---|---|
+| A stamp at the time before the jump, or one every few seconds | Clocks that show next year for a moment would leave an idle cluster without times until then. |
+| Refuse all from the jump's target to the time before it, in one entry | A clock that shows 1970 for a second would take the whole idle stretch away. |
+
+**Test.** `ClocksGoBackTest.aTimeThatAnIdleClustersClocksRepeatShowsNoLaterRows` and `theNextLeaderGoesOnRefusing…` failed without the fix.
+`anIdleClusterKeepsItsTimes…` shows what must not be refused. Also on three processes with the tester's script.
+
+**Cost.** An idle cluster now loses the repeated times as a busy one does, with up to 3 s before them. Rows that come in them have an `arrival_time` by the
+clocks as they then are. What no leader sees is [still open](bug-repeated-times-unseen.md).

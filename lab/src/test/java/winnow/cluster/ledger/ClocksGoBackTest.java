@@ -10,6 +10,9 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.KnownBug;
 import winnow.base.host.Host;
 import winnow.base.host.Settings;
@@ -103,22 +106,103 @@ class ClocksGoBackTest {
     assertThat(watermarkAt(visitMillis)).isNegative();
   }
 
-  @Test
-  void aTimeThatAnIdleClustersClocksRepeatShowsNoLaterRows() {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1_000, 5_000})
+  void aTimeThatAnIdleClustersClocksRepeatShowsNoLaterRows(long rowsAfterMillis) {
     feed(1_000);
-    world.runFor(18_000);
-    long repeatedMillis = world.nowMillis();
     long then = world.consensus().state().watermark();
-    world.runFor(2_000);
+    world.runFor(MINUTE);
+    long jumpMillis = world.nowMillis();
 
-    clocksOffMillis = -15_000;
+    clocksOffMillis = -30_000;
+    world.runFor(rowsAfterMillis);
+    feed(40_000);
+
+    for (long before = 100; before < 30_000; before += 100) {
+      assertThat(watermarkAt(jumpMillis - before)).as("%d ms before", before).isNegative();
+    }
+    assertThat(watermarkAt(jumpMillis - 35_000)).isEqualTo(then);
+    assertThat(watermarkAt(jumpMillis + 5_000)).isGreaterThan(then);
+  }
+
+  @Test
+  void theNextLeaderGoesOnRefusingWhatAnIdleClustersClocksRepeat() {
+    feed(1_000);
+    world.runFor(MINUTE);
+    long repeatedMillis = world.nowMillis() - 5_000;
+
+    clocksOffMillis = -40_000;
     world.runFor(5_000);
-    feed(20_000);
+    SimNode leader = world.consensus().leader();
+    leader.crash();
+    world.runFor(10_000);
+    node = world.consensus().leader();
+    feed(30_000);
 
-    long found = watermarkAt(repeatedMillis);
+    assertThat(node).isNotSameAs(leader);
+    assertThat(watermarkAt(repeatedMillis)).isNegative();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, -10000", "1, 10000", "3, -200", "3, -3600000", "3, 3600000"})
+  void anIdleClusterKeepsItsTimesThroughOneWrongClockASmallStepOrADistantVisit(
+      int clocks, long offMillis) {
+    feed(1_000);
+    long then = world.consensus().state().watermark();
+    long idleMillis = world.nowMillis();
+    world.runFor(20_000);
+
+    wrong = clocks == 1 ? Set.of(world.consensus().leader().id()) : wrong;
+    clocksOffMillis = offMillis;
+    world.runFor(5_000);
+    clocksOffMillis = 0;
+    world.runFor(20_000);
+    long busyMillis = world.nowMillis();
+    feed(2_000);
+
+    for (long millis = idleMillis; millis < busyMillis - 500; millis += 100) {
+      assertThat(watermarkAt(millis)).as("after %d ms", millis - idleMillis).isEqualTo(then);
+    }
+    assertThat(arrivalOfALaterRow()).isEqualTo("right");
+  }
+
+  @Test
+  void aTimeThatIsRepeatedWhileAllNodesRestartIsNotStale() {
+    feed(20_000);
+    clocksOffMillis = -8_000;
+    showsStalePresentAfter(
+        () -> {
+          world.runFor(200);
+          world.nodes().forEach(SimNode::crash);
+          world.runFor(5_000);
+          world.nodes().forEach(SimNode::start);
+        });
+  }
+
+  @Test
+  void aTimeThatIsRepeatedWhileTheLeaderPausesIsNotStale() {
+    feed(20_000);
+    clocksOffMillis = -700;
+    showsStalePresentAfter(
+        () -> {
+          // Until just before the voters next ask the clocks, so that none leads when it sees the
+          // jump.
+          world.runFor(1_850);
+          world.consensus().leader().pause(2_000);
+        });
+  }
+
+  private void showsStalePresentAfter(Runnable fault) {
+    long presentMillis = world.nowMillis() + clocksOffMillis;
+    long live = world.consensus().state().watermark();
+    fault.run();
+    world.runFor(10_000);
+    feed(2_000);
+
+    long found = watermarkAt(presentMillis);
     KnownBug.shows(
         "the watermark of a repeated time",
-        () -> assertThat(found).as("the watermark of a repeated time").isIn(-1L, then));
+        () -> assertThat(found).as("the watermark of a repeated time").isIn(-1L, live));
   }
 
   @Test

@@ -27,7 +27,7 @@ public final class AgreedTime {
   record AskKept() implements Request<Long> {}
 
   /** Bounds on the time of day less this node's monotonic clock. */
-  private record Offset(long least, long most) {}
+  record Offset(long least, long most) {}
 
   private static final long POLL_MILLIS = 2_000;
   private static final long SEARCH_MILLIS = 100;
@@ -36,6 +36,7 @@ public final class AgreedTime {
   private final Host host;
   private final Ledger ledger;
   private final Loop loop;
+  private final ShownTimes shown = new ShownTimes();
   private Loop.Timer nextPoll = () -> {};
   private @Nullable Cluster observed;
 
@@ -92,6 +93,10 @@ public final class AgreedTime {
     return offset == UNKNOWN ? UNKNOWN : nowMillis + offset;
   }
 
+  ShownTimes shown() {
+    return shown;
+  }
+
   private void observe(LedgerState state) {
     Cluster before = observed;
     observed = state.cluster();
@@ -115,6 +120,11 @@ public final class AgreedTime {
 
   /** Moves no further than it must, so that a slow answer does not spoil what a quick one told. */
   private synchronized void adopt(Offset bounds) {
+    if (offsetMillis == UNKNOWN) {
+      shown.begin(host.nowMillis(), bounds);
+    } else {
+      shown.follow(host.nowMillis(), bounds);
+    }
     long guess = offsetMillis == UNKNOWN ? host.wallMillis() - host.nowMillis() : offsetMillis;
     offsetMillis = Math.clamp(guess, bounds.least, bounds.most);
   }

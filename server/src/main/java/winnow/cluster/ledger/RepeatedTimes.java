@@ -34,18 +34,25 @@ public final class RepeatedTimes {
 
   /** Whether a known time lies further before the last stamp than right clocks may differ. */
   public static boolean hasCome(LedgerState state, long millis) {
-    return millis != AgreedTime.UNKNOWN
-        && millis + Timeline.GRAIN_MILLIS < state.timeline().clockMillis();
+    return isBefore(millis, state.timeline().clockMillis());
+  }
+
+  private static boolean isBefore(long millis, long reachedMillis) {
+    return millis != AgreedTime.UNKNOWN && millis + Timeline.GRAIN_MILLIS < reachedMillis;
   }
 
   /** For the leader, with the time that it carries on. Notes the present, if it is a repeat. */
-  public static CompletableFuture<?> note(Host host, Ledger ledger, long nowMillis) {
+  public static CompletableFuture<?> note(Host host, Ledger ledger, AgreedTime time) {
     LedgerState state = ledger.state();
-    if (!hasCome(state, nowMillis)
-        || in(state.catalog()).encloses(span(state, nowMillis, nowMillis + AHEAD_MILLIS / 2))) {
+    long nowMillis = time.millis();
+    long reachedMillis =
+        Math.max(state.timeline().clockMillis(), time.shown().reachedFrom(nowMillis));
+    if (!isBefore(nowMillis, reachedMillis)
+        || in(state.catalog())
+            .encloses(span(reachedMillis, nowMillis, nowMillis + AHEAD_MILLIS / 2))) {
       return CompletableFuture.completedFuture(true);
     }
-    return present(host, state)
+    return present(host, state, reachedMillis)
         .thenCompose(
             span ->
                 span.map(s -> new TimelineCommand.Repeat(s.lowerEndpoint(), s.upperEndpoint()))
@@ -58,7 +65,7 @@ public final class RepeatedTimes {
     RangeSet<Long> spans = in(state.catalog());
     CompletableFuture<Optional<Range<Long>>> unnoted =
         hasCome(state, host.wallMillis())
-            ? present(host, state)
+            ? present(host, state, state.timeline().clockMillis())
             : CompletableFuture.completedFuture(Optional.empty());
     return unnoted.thenAccept(
         present -> {
@@ -80,17 +87,18 @@ public final class RepeatedTimes {
   }
 
   /** Asks the voters, so that one node's wrong time takes no answer away. */
-  private static CompletableFuture<Optional<Range<Long>>> present(Host host, LedgerState state) {
+  private static CompletableFuture<Optional<Range<Long>>> present(
+      Host host, LedgerState state, long reachedMillis) {
     return AgreedTime.askLatest(host, state.cluster())
         .thenApply(
             latest ->
                 Optional.of(latest)
-                    .filter(now -> hasCome(state, now))
-                    .map(now -> span(state, now - BEHIND_MILLIS, now + AHEAD_MILLIS)));
+                    .filter(now -> isBefore(now, reachedMillis))
+                    .map(now -> span(reachedMillis, now - BEHIND_MILLIS, now + AHEAD_MILLIS)));
   }
 
-  private static Range<Long> span(LedgerState state, long fromMillis, long toMillis) {
-    return Range.closed(fromMillis, Math.min(toMillis, state.timeline().clockMillis()));
+  private static Range<Long> span(long reachedMillis, long fromMillis, long toMillis) {
+    return Range.closed(fromMillis, Math.min(toMillis, reachedMillis));
   }
 
   /** Past the limit, the shortest stretch between two spans is given up too. */

@@ -53,7 +53,7 @@ final class Sightings {
   /** Called from one loop. What fails is still due at the next call. */
   void noteRepeatedTimes() {
     if (ledger.leads() && noting.isDone()) {
-      noting = RepeatedTimes.note(host, ledger, time.millis());
+      noting = RepeatedTimes.note(host, ledger, time);
     }
   }
 
