@@ -14,7 +14,11 @@ things that each shard keeps were outside its budget.
 **Test.** `MergesTest.aMergeBuffersLittleBesideItsShardsMemory` (1.4 MB without the fix). No test measures what `KeyLog` keeps. The
 first case then loaded all 92 million rows in 2 of 2 runs. In the one that was sampled the live heap stayed under 44 MB, against 80 before.
 
+**The uneven spread is meant.** A small zone has copies of every key range, so that keys outlast the large zone. From 30 nodes on, groups take the ranges.
+So with the default F such a node has at most 29 ranges, until rows split them, and the first case had 22 (`PlacementTest.aNodeOfASmallZone…`).
+An earlier form of that test asked for an even spread, which was a wrong guess at the fix.
+
 **What remains.** A merge of six runs still keeps about 0.25 MB, and a key log 80 KB, beside the budget. So the overhead is a fifth of what it
-was, but still grows with a node's shards. A zone that is outnumbered by much more than ten to one was not tried.
+was, but still grows with a node's shards. No load was run with more than 22 ranges on a node.
 
 **Cost.** A shard with under 8 MB of index memory merges with smaller reads and writes. Not measured. The files are the same.
