@@ -6,8 +6,8 @@
 
 **Cause.** `RepeatedTimes` knew a repeat by the last stamp, and an idle cluster makes none.
 
-**Fix.** When the agreed time jumps, each voter remembers the stretch that it saw the clocks show until then (`ShownTimes`). The leader notes a time in such a stretch
-as it does one before the last stamp. A jump is judged by the bounds of two successive answers, so one wrong clock or a slow answer makes none. No format changes.
+**Fix.** When the agreed time jumps, each voter remembers the stretch that it saw the clocks show until then (`ShownTimes`). A time in such a stretch is noted
+like one before the last stamp. A jump is judged by the bounds of two successive answers, so one wrong clock or a slow answer makes none. No format changes.
 
 | Not chosen | Why |
 |---|---|
@@ -18,4 +18,4 @@ as it does one before the last stamp. A jump is judged by the bounds of two succ
 `anIdleClusterKeepsItsTimes…` shows what must not be refused. Also on three processes with the tester's script.
 
 **Cost.** An idle cluster now loses the repeated times as a busy one does, with up to 3 s before them. Rows that come in them have an `arrival_time` by the
-clocks as they then are. What no leader sees is [still open](bug-repeated-times-unseen.md).
+clocks as they then are. [Jumps beside a pause or a restart](bug-repeated-times-unseen.md) have their own entry.

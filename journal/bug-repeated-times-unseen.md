@@ -1,15 +1,32 @@
-# Open: repeated times that no leader sees
+# Partly open: repeated times that no leader saw
 
 **Found by** the tester of the ledger fixes (a model).
 
-**How it shows.** Most clocks go back, and all nodes restart just after. Or they go back by under a second, and the leader pauses. `as_of` a time that was repeated
-meanwhile is not refused, and gives the watermark of its first coming.
+**How it showed.** Most clocks went back, and all nodes restarted just after. Or they went back by under a second, and the leader paused. `as_of` a time that was
+repeated meanwhile was not refused, and gave the watermark of its first coming.
 
-**Cause.** Only a leader notes a repeated time, and only while the clocks are still behind. Voters ask the clocks every 2 s. What they saw while idle is in memory only,
-so by the code a leader that started since then knows a repeat only by the last stamp.
+**Cause.** Only the leader noted a repeated time, and only while the clocks were still behind. It asked them every 2 s.
 
-**Attempt.** [`ShownTimes`](bug-idle-clocks-go-back.md) narrowed the pause. In the simulator a jump of 0.7 s with a pause at once is now refused. Of 40 pauses that began
-up to 1.9 s after the jump, 4 still left a stale time. A new leader could note a jump that it saw as a follower, which was not tried. Clocks that go back and catch up
-while no node runs leave no trace at all.
+**Fix.** A voter whose own clock goes back asks the others at once, which takes up to 0.1 s on the leader and 0.4 s elsewhere. Every voter notes what it then finds
+(`RepeatWatch`), and keeps it until the ledger has it. One that was away takes the old time to have run for only 2.5 s after it last asked. Otherwise, on
+its return, it would refuse times that came once.
 
-**Test.** `ClocksGoBackTest.aTimeThatIsRepeatedWhileAllNodesRestartIsNotStale` and `aTimeThatIsRepeatedWhileTheLeaderPausesIsNotStale` are expected to fail.
+**Not chosen.** Asking at once after a jump forward too. A moment in next year would then more often reach a stamp, and leave the cluster without times.
+
+**Test.** `ClocksGoBackTest`: `aTimeThatIsRepeatedJustBeforeAll…`, `…WhileTheLeaderPauses…` and `aVisitToThePast…` failed without the fix. Of 300 simulated jumps
+beside a pause, crash or cut of the leader, or a restart of all after 0.5 s or more, 5 left a time unrefused. All were of the second kind below.
+
+**Cost.** While the clocks are behind, each voter may add a ledger entry every 5 s, where only the leader did.
+
+## Still open
+
+Both take a stop of all voters, and have a test that is expected to fail.
+
+**The clocks go back while the voters stand, or in their last half second** (`…OnlyWhileNoNodeRuns…`). Times that are repeated before they run again keep the
+watermark of their first coming, the only one that live reads had then, those last moments apart. No rule can refuse just these. Voters that start 3 s behind their
+last stamp cannot tell a jump of 3 s from one of an hour and an hour's stop. If the clocks have caught up, there is no trace at all. So every restart would have to refuse
+every earlier time. The monotonic clock does not outlast a reboot.
+
+**The cluster was idle before the restart** (`anIdleTimeThatIsRepeatedAfter…`). What the voters saw since the last stamp is in memory only. Those times get the
+watermark of their second coming. No answer changes, since an `as_of` makes a stamp. A fix is possible, and was not made: it needs a new record that an idle cluster writes
+every few seconds. Stamps cannot serve, [since they never fall](bug-idle-clocks-go-back.md).

@@ -167,42 +167,90 @@ class ClocksGoBackTest {
   }
 
   @Test
-  void aTimeThatIsRepeatedWhileAllNodesRestartIsNotStale() {
-    feed(20_000);
-    clocksOffMillis = -8_000;
-    showsStalePresentAfter(
-        () -> {
-          world.runFor(200);
-          world.nodes().forEach(SimNode::crash);
-          world.runFor(5_000);
-          world.nodes().forEach(SimNode::start);
-        });
+  void aTimeThatIsRepeatedJustBeforeAllNodesRestartIsRefused() {
+    assertThat(watermarkOfPresentAfter(-8_000, () -> restartAllAfter(200))).isNegative();
+  }
+
+  /** The voters find only that the clocks are 3 s behind, as after a jump of 3 s. */
+  @Test
+  void aTimeThatIsRepeatedOnlyWhileNoNodeRunsIsRefused() {
+    long found = watermarkOfPresentAfter(-8_000, () -> restartAllAfter(0));
+    KnownBug.shows(
+        "the watermark of a repeated time",
+        () -> assertThat(found).as("the watermark of a repeated time").isNegative());
   }
 
   @Test
-  void aTimeThatIsRepeatedWhileTheLeaderPausesIsNotStale() {
-    feed(20_000);
-    clocksOffMillis = -700;
-    showsStalePresentAfter(
-        () -> {
-          // Until just before the voters next ask the clocks, so that none leads when it sees the
-          // jump.
-          world.runFor(1_850);
-          world.consensus().leader().pause(2_000);
-        });
+  void anIdleTimeThatIsRepeatedAfterAllNodesRestartIsRefused() {
+    feed(1_000);
+    world.runFor(MINUTE);
+    long idleMillis = world.nowMillis() - 5_000;
+    clocksOffMillis = -30_000;
+    restartAllAfter(0);
+    world.runFor(10_000);
+    feed(30_000);
+
+    long found = watermarkAt(idleMillis);
+    KnownBug.shows(
+        "the watermark of a repeated time",
+        () -> assertThat(found).as("the watermark of a repeated time").isNegative());
   }
 
-  private void showsStalePresentAfter(Runnable fault) {
+  /** The voters ask the clocks every 2 s, and after 1,850 ms are just about to. */
+  @ParameterizedTest
+  @CsvSource({"-700, 0", "-700, 100", "-700, 1850", "-400, 0", "-1500, 0"})
+  void aTimeThatIsRepeatedWhileTheLeaderPausesIsRefused(long jumpMillis, long pauseAfterMillis) {
+    Runnable pause =
+        () -> {
+          world.runFor(pauseAfterMillis);
+          world.consensus().leader().pause(2_000);
+        };
+    assertThat(watermarkOfPresentAfter(jumpMillis, pause)).isNegative();
+  }
+
+  @Test
+  void aVisitToThePastBetweenTwoPollsIsRefused() {
+    Runnable comeBack =
+        () -> {
+          world.runFor(500);
+          clocksOffMillis = 0;
+        };
+    assertThat(watermarkOfPresentAfter(-8_000, comeBack)).isNegative();
+  }
+
+  @Test
+  void aVoterThatLearnsOfAJumpLateTakesNoOtherTimesAway() {
+    feed(20_000);
+    SimNode away = world.nodes().getLast();
+    assertThat(away).isNotIn(node, world.consensus().leader());
+    away.pause(MINUTE);
+    clocksOffMillis = -10_000;
+    feed(MINUTE);
+    long backMillis = world.nowMillis() + clocksOffMillis;
+    feed(20_000);
+
+    for (long millis = backMillis - 5_000; millis < backMillis + 15_000; millis += 500) {
+      assertThat(watermarkAt(millis))
+          .as("%d ms after its return", millis - backMillis)
+          .isPositive();
+    }
+  }
+
+  private void restartAllAfter(long millis) {
+    world.runFor(millis);
+    world.nodes().forEach(SimNode::crash);
+    world.runFor(5_000);
+    world.nodes().forEach(SimNode::start);
+  }
+
+  private long watermarkOfPresentAfter(long jumpMillis, Runnable fault) {
+    feed(20_000);
+    clocksOffMillis = jumpMillis;
     long presentMillis = world.nowMillis() + clocksOffMillis;
-    long live = world.consensus().state().watermark();
     fault.run();
     world.runFor(10_000);
     feed(2_000);
-
-    long found = watermarkAt(presentMillis);
-    KnownBug.shows(
-        "the watermark of a repeated time",
-        () -> assertThat(found).as("the watermark of a repeated time").isIn(-1L, live));
+    return watermarkAt(presentMillis);
   }
 
   @Test

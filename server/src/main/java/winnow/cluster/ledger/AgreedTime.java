@@ -36,9 +36,13 @@ public final class AgreedTime {
   private final Host host;
   private final Ledger ledger;
   private final Loop loop;
-  private final ShownTimes shown = new ShownTimes();
+  private final ShownTimes shown = new ShownTimes(POLL_MILLIS + CALL_MILLIS);
   private Loop.Timer nextPoll = () -> {};
+  private Runnable onJump = () -> {};
   private @Nullable Cluster observed;
+
+  /** This node's own clock less its monotonic one, at the last poll. */
+  private long ownOffsetMillis;
 
   /** From the monotonic clock, so that a jump between two polls changes nothing. */
   private volatile long offsetMillis = UNKNOWN;
@@ -97,6 +101,19 @@ public final class AgreedTime {
     return shown;
   }
 
+  /** Sets what runs on the loop after the agreed time has jumped. */
+  void onJump(Runnable action) {
+    onJump = action;
+  }
+
+  /** For the loop. The median goes back only with some voter's clock, and that one asks at once. */
+  void watchOwnClock() {
+    if (offsetMillis != UNKNOWN
+        && ownOffsetMillis - (host.wallMillis() - host.nowMillis()) > Timeline.GRAIN_MILLIS) {
+      poll();
+    }
+  }
+
   private void observe(LedgerState state) {
     Cluster before = observed;
     observed = state.cluster();
@@ -108,6 +125,7 @@ public final class AgreedTime {
   private void poll() {
     Cluster cluster = ledger.state().cluster();
     boolean keeps = ledger.leads() || cluster.voters().contains(ledger.self());
+    ownOffsetMillis = host.wallMillis() - host.nowMillis();
     nextPoll.cancel();
     nextPoll =
         loop.after(keeps && offsetMillis == UNKNOWN ? SEARCH_MILLIS : POLL_MILLIS, this::poll);
@@ -120,13 +138,15 @@ public final class AgreedTime {
 
   /** Moves no further than it must, so that a slow answer does not spoil what a quick one told. */
   private synchronized void adopt(Offset bounds) {
+    boolean jumped = offsetMillis != UNKNOWN && shown.follow(host.nowMillis(), bounds);
     if (offsetMillis == UNKNOWN) {
       shown.begin(host.nowMillis(), bounds);
-    } else {
-      shown.follow(host.nowMillis(), bounds);
     }
     long guess = offsetMillis == UNKNOWN ? host.wallMillis() - host.nowMillis() : offsetMillis;
     offsetMillis = Math.clamp(guess, bounds.least, bounds.most);
+    if (jumped) {
+      loop.execute(() -> onJump.run());
+    }
   }
 
   /** Asks the voters' clocks, and if the time is still not known, for one that they carry on. */

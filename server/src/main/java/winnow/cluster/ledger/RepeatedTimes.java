@@ -25,7 +25,7 @@ public final class RepeatedTimes {
   private static final String PROPERTY = "times/repeated";
   private static final int MOST_SPANS = 256;
 
-  /** Longer than the leader takes to notice that the clocks have gone back. */
+  /** Longer than a voter takes to notice that the clocks have gone back. */
   private static final long BEHIND_MILLIS = 3_000;
 
   private static final long AHEAD_MILLIS = 10_000;
@@ -41,23 +41,20 @@ public final class RepeatedTimes {
     return millis != AgreedTime.UNKNOWN && millis + Timeline.GRAIN_MILLIS < reachedMillis;
   }
 
-  /** For the leader, with the time that it carries on. Notes the present, if it is a repeat. */
-  public static CompletableFuture<?> note(Host host, Ledger ledger, AgreedTime time) {
-    LedgerState state = ledger.state();
+  /** The times around the present, if it is a repeat and neither noted nor already seen. */
+  static CompletableFuture<Optional<Range<Long>>> findPresent(
+      Host host, LedgerState state, AgreedTime time, RangeSet<Long> seen) {
     long nowMillis = time.millis();
     long reachedMillis =
         Math.max(state.timeline().clockMillis(), time.shown().reachedFrom(nowMillis));
-    if (!isBefore(nowMillis, reachedMillis)
-        || in(state.catalog())
-            .encloses(span(reachedMillis, nowMillis, nowMillis + AHEAD_MILLIS / 2))) {
-      return CompletableFuture.completedFuture(true);
+    if (!isBefore(nowMillis, reachedMillis)) {
+      return CompletableFuture.completedFuture(Optional.empty());
     }
-    return present(host, state, reachedMillis)
-        .thenCompose(
-            span ->
-                span.map(s -> new TimelineCommand.Repeat(s.lowerEndpoint(), s.upperEndpoint()))
-                    .map(ledger::propose)
-                    .orElseGet(() -> CompletableFuture.completedFuture(0L)));
+    RangeSet<Long> known = in(state.catalog());
+    known.addAll(seen);
+    return known.encloses(span(reachedMillis, nowMillis, nowMillis + AHEAD_MILLIS / 2))
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : present(host, state, reachedMillis);
   }
 
   /** Fails if the time is one of them. This node's clock may show that before the leader knows. */
@@ -117,7 +114,7 @@ public final class RepeatedTimes {
             .collect(joining(",")));
   }
 
-  private static RangeSet<Long> in(Catalog catalog) {
+  static RangeSet<Long> in(Catalog catalog) {
     RangeSet<Long> spans = TreeRangeSet.create();
     String text = catalog.properties().getOrDefault(PROPERTY, "");
     for (String span : Splitter.on(',').omitEmptyStrings().split(text)) {

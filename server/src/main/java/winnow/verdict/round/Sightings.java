@@ -1,12 +1,12 @@
 package winnow.verdict.round;
 
 import java.util.ArrayDeque;
-import java.util.concurrent.CompletableFuture;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.cluster.ledger.AgreedTime;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.RepeatWatch;
 import winnow.cluster.ledger.RepeatedTimes;
 import winnow.cluster.ledger.Sight;
 import winnow.cluster.ledger.Timeline;
@@ -25,16 +25,17 @@ final class Sightings {
   private final Host host;
   private final Ledger ledger;
   private final AgreedTime time;
+  private final RepeatWatch repeats;
   private final ArrayDeque<Rise> unstamped = new ArrayDeque<>();
   private Rise last;
   private long watchingSinceMillis = NEVER;
   private long lookedMillis;
-  private CompletableFuture<?> noting = CompletableFuture.completedFuture(true);
 
   Sightings(Host host, Ledger ledger, Loop loop) {
     this.host = host;
     this.ledger = ledger;
     time = new AgreedTime(host, ledger, loop);
+    repeats = new RepeatWatch(host, ledger, time, loop);
     last = new Rise(-1, host.nowMillis(), false);
     ledger.replica().subscribe(Runnable::run, this::observe);
   }
@@ -50,11 +51,9 @@ final class Sightings {
     return RepeatedTimes.hasCome(state, millis) ? AgreedTime.UNKNOWN : millis;
   }
 
-  /** Called from one loop. What fails is still due at the next call. */
+  /** Called from the loop. */
   void noteRepeatedTimes() {
-    if (ledger.leads() && noting.isDone()) {
-      noting = RepeatedTimes.note(host, ledger, time);
-    }
+    repeats.look();
   }
 
   /** A leader calls it several times in each {@link Timeline#GRAIN_MILLIS}. */
