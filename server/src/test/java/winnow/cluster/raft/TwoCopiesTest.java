@@ -3,6 +3,7 @@ package winnow.cluster.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.cluster.raft.TestCluster.await;
+import static winnow.cluster.raft.TestCluster.awaitState;
 import static winnow.cluster.raft.TestCluster.retry;
 import static winnow.cluster.raft.TestCluster.version;
 import static winnow.cluster.raft.TestCluster.write;
@@ -83,10 +84,16 @@ class TwoCopiesTest {
     try (TestCluster cluster = new TestCluster(folder, 3)) {
       TestNode original = cluster.others(cluster.leader()).getFirst();
       cluster.nodes.forEach(node -> await("a whole log", node::hasWholeLog));
-      original.setCutOff(silentAtFirst);
+      if (silentAtFirst) {
+        // Not cut off yet: an entry that marks it down would leave the copy behind for good.
+        cluster.silentAddresses.add(original.link());
+      }
       TestNode copy = startCopy(cluster, original, original.link());
       if (silentAtFirst) {
         awaitSurvey(copy);
+        original.setCutOff(true);
+        cluster.silentAddresses.clear();
+        awaitState(cluster.leader(), s -> !s.cluster().isUp(original.id()));
         original.setCutOff(false);
       }
 
