@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.base.host.Disk;
 import winnow.base.wire.Codec;
 import winnow.cluster.ledger.Archive;
@@ -145,8 +146,8 @@ class ArchiveTest {
     assertThat(waiting).as("other lots are repaired").hasSizeLessThan(archived(rig).size());
     assertThat(waiting).as("segments that are short of a copy").hasSizeLessThan(2);
     assertThat(Rig.files(newcomer))
-        .containsAll(archived(rig).stream().skip(1).map(one -> FileId.of(one).path()).toList())
-        .doesNotContain(hopeless);
+        .as("a holder has at least what can still be read")
+        .containsAll(archived(rig).stream().map(one -> FileId.of(one).path()).toList());
 
     rig.node(0).host().disk().replace(hopeless, sound);
     rig.node(0).kill();
@@ -155,6 +156,28 @@ class ArchiveTest {
     assertThat(newcomer.host().disk().readAll(hopeless))
         .as("it still asks for the segment that it lacks")
         .isEqualTo(sound);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aLotIsRepairedAndKeepsWhatIsLeftOfASegmentThatSomeHoldersLack(int keeper) {
+    Rig rig = filled(3, 3);
+    String hopeless = FileId.of(archived(rig).getFirst()).path();
+    rig.node(keeper).disk().flipBit(hopeless);
+    rig.world.nodes().stream()
+        .filter(node -> node != rig.node(keeper))
+        .forEach(node -> node.host().disk().delete(hopeless));
+    SimNode newcomer = rig.world.addNodes(1).getFirst();
+    rig.node(2).kill();
+    rig.world.await(
+        rig.node(0)
+            .ledger()
+            .propose(new MemberCommand.SetPhase(rig.node(2).id(), Member.Phase.RETIRED)));
+
+    rig.world.runFor(60_000);
+
+    assertThat(archived(rig)).allMatch(one -> one.holders().contains(newcomer.id()));
+    assertThat(Rig.files(newcomer).contains(hopeless)).isEqualTo(keeper != 2);
   }
 
   @Test

@@ -78,6 +78,15 @@ final class Mender {
                       : fetch(one, throttle))
           .thenRunAsync(() -> archives.noteFetched(holding), loop);
     }
+    return from(
+            holding,
+            sources ->
+                store.transfers().fetch(FileId.of(holding), holding.rows(), sources, throttle))
+        .exceptionallyCompose(failure -> thaw(holding, failure));
+  }
+
+  private CompletableFuture<Boolean> from(
+      Holding holding, Function<List<Integer>, CompletableFuture<Boolean>> download) {
     int self = ledger.self();
     List<Integer> sources = new ArrayList<>(holding.holders());
     Collections.rotate(sources, Long.hashCode(holding.extent()));
@@ -87,11 +96,9 @@ final class Mender {
       return CompletableFuture.failedFuture(
           new WinnowException(SqlState.UNAVAILABLE, "no holder is up"));
     }
-    return store
-        .transfers()
-        .fetch(FileId.of(holding), holding.rows(), sources, throttle)
-        .whenComplete((_, _) -> store.shelf().noteListed(FileId.of(holding)))
-        .exceptionallyCompose(failure -> thaw(holding, failure));
+    return download
+        .apply(sources)
+        .whenComplete((_, _) -> store.shelf().noteListed(FileId.of(holding)));
   }
 
   /** Fails as the fetch did, unless this is a log of which only a segment is left. */
@@ -118,8 +125,9 @@ final class Mender {
 
   /**
    * A segment of which no sound copy can be had must not keep the rest of its lot short of copies.
-   * This node then holds the lot as one that has lost that file: it says that it lacks the lot,
-   * keeps trying, and does not vouch for it, so no other holder is dropped on its account.
+   * This node then takes a damaged copy, since the ledger lets any holder but the last be retired.
+   * It says that it lacks the lot, keeps trying, and does not vouch for it, so no other holder is
+   * dropped on its account.
    */
   private CompletableFuture<?> joinLot(
       Holding lot, List<Integer> holders, Supplier<Throttle> rate) {
@@ -127,15 +135,16 @@ final class Mender {
     Function<Holding, CompletableFuture<?>> fetchIfPossible =
         segment ->
             fetchUnlessSound(segment, rate.get())
-                .exceptionally(
+                .thenApply(_ -> true)
+                .exceptionallyComposeAsync(
                     failure -> {
-                      WinnowException cause = WinnowException.of(failure);
-                      if (!cause.state().equals(SqlState.DATA_CORRUPTED) || !isShort(lot)) {
-                        throw cause;
+                      if (!isDamage(failure) || !isShort(lot)) {
+                        return CompletableFuture.failedFuture(failure);
                       }
                       incomplete.set(true);
-                      return null;
-                    });
+                      return salvage(segment, rate.get());
+                    },
+                    loop);
     archives.spare(lot);
     return lots.fetch(lot, fetchIfPossible)
         .thenCompose(_ -> ledger.propose(lot.moveTo(holders)))
@@ -147,6 +156,21 @@ final class Mender {
               }
             },
             loop);
+  }
+
+  /** Succeeds also if no holder has the file at all. */
+  private CompletableFuture<Boolean> salvage(Holding segment, Throttle throttle) {
+    return from(
+            segment, sources -> store.transfers().salvage(FileId.of(segment), sources, throttle))
+        .exceptionallyCompose(
+            failure ->
+                isDamage(failure)
+                    ? completedFuture(false)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private static boolean isDamage(Throwable failure) {
+    return WinnowException.of(failure).state().equals(SqlState.DATA_CORRUPTED);
   }
 
   /** Whether fewer of its holders are up than the cluster keeps copies. */

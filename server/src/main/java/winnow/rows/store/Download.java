@@ -2,6 +2,7 @@ package winnow.rows.store;
 
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Callbacks;
@@ -13,6 +14,7 @@ import winnow.base.row.WinnowException;
 /**
  * One file on its way to this node. A log goes on from the next source where the last one failed,
  * so copies that are damaged in different blocks still yield a whole one. A segment starts again.
+ * It fails with {@code DATA_CORRUPTED} only if the copy of every source is damaged or missing.
  */
 final class Download {
   private static final long TIMEOUT_MILLIS = 5_000;
@@ -20,7 +22,10 @@ final class Download {
   /** The rate falls to one part in this many while feeds wait at either end. */
   private static final int YIELDING_FACTOR = 8;
 
-  record Order(FileId file, int rows, List<Integer> sources, Throttle throttle) {}
+  /**
+   * @param asItIs whether a segment is kept even if it is damaged
+   */
+  record Order(FileId file, int rows, List<Integer> sources, Throttle throttle, boolean asItIs) {}
 
   private final Host host;
   private final Loop loop;
@@ -31,6 +36,7 @@ final class Download {
   private final CompletableFuture<Boolean> done = new CompletableFuture<>();
   private @Nullable Draft draft;
   private @Nullable ExtentLog log;
+  private @Nullable WinnowException passingFailure;
   private long position;
   private long askedAtMillis;
   private int source;
@@ -72,12 +78,15 @@ final class Download {
         loop.after(pause, this::pull);
         return;
       }
-      if (order.file.segment()) {
-        SharedFile.verifySegment(target.reopen(), order.file);
-      } else {
+      if (!order.file.segment()) {
         origins.note(order.file.extent());
+      } else if (!order.asItIs) {
+        SharedFile.verifySegment(target.reopen(), order.file);
       }
       shelf.install(target, order.file);
+      if (order.asItIs) {
+        shelf.markDamaged(order.file, "no holder had a sound copy");
+      }
       discard();
       loop.after(pause, () -> done.complete(true));
     } catch (UncheckedIOException failure) {
@@ -111,8 +120,11 @@ final class Download {
   }
 
   private void tryNextSource(WinnowException failure) {
+    if (!failure.state().equals(SqlState.DATA_CORRUPTED)) {
+      passingFailure = failure;
+    }
     if (++failuresInARow >= order.sources.size()) {
-      fail(failure);
+      fail(Objects.requireNonNullElse(passingFailure, failure));
       return;
     }
     source = (source + 1) % order.sources.size();

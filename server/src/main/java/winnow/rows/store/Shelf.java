@@ -256,9 +256,13 @@ public final class Shelf {
   SharedFile.Lease lease(FileId id) {
     SharedFile.Lease lease = tryLease(id);
     if (lease == null) {
-      throw new WinnowException(SqlState.DATA_CORRUPTED, "this node lacks " + id.path());
+      throw lacks(id);
     }
     return lease;
+  }
+
+  static WinnowException lacks(FileId id) {
+    return new WinnowException(SqlState.DATA_CORRUPTED, "this node lacks " + id.path());
   }
 
   /** Null if there is no such file. */

@@ -78,20 +78,22 @@ public final class Transfers {
    */
   public CompletableFuture<Boolean> fetch(
       FileId file, int rows, List<Integer> sources, Throttle throttle) {
-    return new Download(
-            host,
-            loopOf(file),
-            shelf,
-            origins,
-            health,
-            new Download.Order(file, rows, sources, throttle))
-        .start();
+    return start(new Download.Order(file, rows, sources, throttle, false));
   }
 
   /** The same, at a rate that it shares with no other file. */
   public CompletableFuture<Boolean> fetch(
       FileId file, int rows, List<Integer> sources, long bytesPerSecond) {
     return fetch(file, rows, sources, new Throttle(bytesPerSecond));
+  }
+
+  /** Installs the first copy of a segment that a source has, unchecked and marked as damaged. */
+  public CompletableFuture<Boolean> salvage(FileId segment, List<Integer> sources, Throttle rate) {
+    return start(new Download.Order(segment, 0, sources, rate, true));
+  }
+
+  private CompletableFuture<Boolean> start(Download.Order order) {
+    return new Download(host, loopOf(order.file()), shelf, origins, health, order).start();
   }
 
   /**
@@ -125,6 +127,9 @@ public final class Transfers {
   private Chunk lend(Pull pull) {
     if (!pull.file().segment()) {
       return new Chunk(blocksFor(pull), pull.to(), health.delaysFeeds());
+    }
+    if (!host.disk().exists(pull.file().path())) {
+      throw Shelf.lacks(pull.file());
     }
     try (DiskFile file = host.disk().open(pull.file().path())) {
       long size = file.size();
