@@ -13,7 +13,7 @@ a back reference, is now refused (`RegexEscapesTest`).
 **Test.** Two queries in the oracle's `queries.sql`. Of 4,000 random expressions, each on eight texts, 283 differed before and 11 after.
 
 **Cost.** Where there is a choice and groups are read, the time can grow with the square of the match's length. An expression of several hundred groups is
-refused as too complex, where matched text is returned. A back reference inside a repeated group is refused with `0A000` if the rounds' first division fails.
+refused as too complex, where matched text is returned.
 
 ## Empty rounds and back references
 
@@ -38,3 +38,15 @@ A reference to a group that always has text is never empty. The first form of th
 | Back references | 647 | 0 | 263 | 3,179 |
 
 **Cost.** Many of the expressions that are now refused had come out right on those texts. A back reference's agreement with PostgreSQL is measured, not proved.
+
+## A round that led nowhere
+
+**Found by** a developer (a model), with random expressions. It came with the fix of groups, and is in no release.
+
+**How it showed.** On `aab aa`, `(a*)(?:\1.+?)*` captured nothing, where PostgreSQL and 0.4.0 capture `a`. 2 of 6,554 answers differed so.
+
+**Cause.** A round's end was final, though the look at the rest takes a back reference for any text. A division that failed in a later round counted as no match.
+
+**Fix.** `Captures.rounds` goes back a round, and remembers the ends that led nowhere.
+
+**Test.** A case of `RegexRoundsTest`. Of 10,495 random answers one differs now, where PostgreSQL misses an empty match at the text's end.

@@ -49,6 +49,7 @@ class RegexRoundsTest {
           ab ab ab ; ^(\\w+)(?: \\1)+$   ; {ab}
           xaaa     ; (.)(\\1){2,}       ; {a,a}
           ab abab  ; (\\w+)(?:\\s*\\1)+ ; {ab}
+          aab aa   ; (a*)(?:\\1.+?)*    ; {a}
           aabb     ; ^((\\w)\\2)+$       ; {bb,b}
           """)
   void roundsMatchAsInPostgreSql(String text, String regex, String groups) throws SQLException {

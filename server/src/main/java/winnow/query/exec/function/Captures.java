@@ -2,8 +2,12 @@ package winnow.query.exec.function;
 
 import static winnow.query.exec.function.RegexPart.UNBOUNDED;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
@@ -16,6 +20,13 @@ import winnow.base.row.Effort;
  * piece is lazy. So Java is only asked whether a piece matches a given stretch of the text.
  */
 final class Captures {
+  /** Where a repetition has got to, and how many more rounds it needs and may have. */
+  private record Progress(int at, int least, int most) {
+    Progress after(int end) {
+      return new Progress(end, Math.max(0, least - 1), most == UNBOUNDED ? most : most - 1);
+    }
+  }
+
   private final RegexParts regex;
   private final String text;
   private final boolean ignoreCase;
@@ -114,40 +125,48 @@ final class Captures {
 
   /**
    * If each round takes what it prefers and the last ends in the right place, they are the right
-   * ones. Only otherwise need each look whether the rest can still match.
+   * ones. Only otherwise need each look whether the rest can still match. That look takes a back
+   * reference for any text, so a round may yet lead nowhere, and must then end elsewhere.
    */
   private boolean rounds(RegexPart.Repeat repeat, int from, int to, boolean looksAhead) {
     RegexPart each = repeat.each();
+    boolean retries =
+        looksAhead
+            && each.traits().refersBack()
+            && !(each.shape() instanceof RegexPart.BackReference);
     @Nullable String[] before = groups;
-    int round = 0;
-    for (int at = from; at < to; ) {
-      if (++round > repeat.most()) {
+    Deque<Progress> earlier = new ArrayDeque<>();
+    Set<Progress> hopeless = new HashSet<>();
+    Progress done = new Progress(from, repeat.least(), repeat.most());
+    while (done.at < to
+        || (done.least > 0 && !(matches(each.source(), to, to) && capture(each, to, to)))) {
+      Progress start = done;
+      String rest = each.repeated(start.after(to).least, start.after(to).most);
+      IntPredicate fits =
+          end -> {
+            if (end == start.at
+                || (retries && hopeless.contains(start.after(end)))
+                || !matches(each.source(), start.at, end)
+                || (looksAhead && !matches(rest, end, to))) {
+              return false;
+            }
+            groups = before.clone();
+            return capture(each, start.at, end);
+          };
+      int end = start.most == 0 ? -1 : cut(each, start.at, to, fits);
+      if (end >= 0) {
+        if (retries) {
+          earlier.push(start);
+        }
+        done = start.after(end);
+      } else if (earlier.isEmpty()) {
         return false;
-      }
-      int start = at;
-      String rest =
-          each.repeated(
-              Math.max(0, repeat.least() - round),
-              repeat.most() == UNBOUNDED ? UNBOUNDED : repeat.most() - round);
-      at =
-          cut(
-              each,
-              start,
-              to,
-              end -> {
-                if (end == start
-                    || !matches(each.source(), start, end)
-                    || (looksAhead && !matches(rest, end, to))) {
-                  return false;
-                }
-                groups = before.clone();
-                return capture(each, start, end);
-              });
-      if (at < 0) {
-        return false;
+      } else {
+        hopeless.add(start);
+        done = earlier.pop();
       }
     }
-    return round >= repeat.least() || (matches(each.source(), to, to) && capture(each, to, to));
+    return true;
   }
 
   /** The end for a piece that fits, and that it prefers; -1 if there is none. */
