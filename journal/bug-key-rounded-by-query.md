@@ -19,6 +19,12 @@
 - **A bug of this fix**, found by the same tester. A time that only ordered an aggregate was refused. Only a mode's or a percentile's order is followed now
   (`aTimeThatOnlyOrdersAnAggregateIsNoPartOfTheKey`). `floor(extract(epoch ...) / 60)` and `to_timestamp(ms * 0.001::float8)` stay refused when they hold
   digits below a microsecond, since the planner cannot tell that those do not matter.
+- **Seconds since the epoch.** `'epoch' + n * interval '1 second'` is a common way to write `to_timestamp(n)`. It made `n` a float and rounded it, though the query named
+  neither step. It is now checked as that function is. Three cases in `InsertCastTest` merged keys before.
+- **What is no bug.** A conversion must keep keys apart, since nobody asked it to lose anything. An operation that the query names has a defined result, and that result is the key
+  that was sent: `lower(id)`, `ns / 1000`, `ns::float8 / 1e9` and `start + x * interval '1 hour'` all map several inputs to one. PostgreSQL gives the same values, and a
+  `SELECT` shows them. The planner cannot tell a wanted loss from another, and a refusal would end programs that are right, such as those with `random() * interval '1 day'`.
+  So the expected failure for `ns::float8 / 1e9` became the plain test `aQuerysOwnArithmeticRoundsAsInPostgreSql`.
 - **Left as it was.** Values that reach no key, and what a query asks for by name: `date_trunc`, `date_bin`, a cast with digits or to `date`, a coarse
   field or picture, and other arithmetic. A local time that a function puts into a zone's skipped hour is moved, as in PostgreSQL.
 - **Test.** `InsertCastTest.aTimeIsReadExactlyOnItsWayThroughAQueryIntoAKey` and those after it, such as `aKeyThatIsComputedFromATimeKeepsItsDigits`.

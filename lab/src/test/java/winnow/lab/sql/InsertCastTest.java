@@ -170,6 +170,8 @@ class InsertCastTest {
       timestamptz   | to_timestamp(1767225600.@)
       timestamptz   | to_timestamp(1.@::float8)
       timestamptz   | to_timestamp('1767225600.@')
+      timestamptz   | timestamptz 'epoch' + 1767225600.@ * interval '1 second'
+      timestamp     | interval '1 s' * 1767225600.@ + timestamp '1970-01-01'
       timestamptz   | to_timestamp(concat('1767225600.', '@')::float8)
       timestamptz   | timestamptz 'epoch' + interval '1767225600.@ seconds'
       timestamptz   | timestamptz 'epoch' + concat('00:00:00.', '@')::interval
@@ -188,6 +190,7 @@ class InsertCastTest {
   @CsvSource({
     "to_timestamp(?), 1767225600.123456001, 1767225600.123456",
     "to_timestamp(?::bigint / 1e9), 1767225600123456001, 1767225600123456000",
+    "timestamptz '1970-01-01 00:00+00' + ? * interval '1 second', 1767225600.123456001, 1767225600.123456",
     "timestamptz 'epoch' + ?::interval, 1767225600.123456001 s, 1767225600.123456 s"
   })
   void aParametersSecondsAreReadExactlyForAKey(String key, String lossy, String exact)
@@ -201,6 +204,25 @@ class InsertCastTest {
     }
     assertThat(rows(db, "SELECT extract(epoch FROM k) FROM t"))
         .containsExactly("1767225600.123456");
+  }
+
+  /** The key is the value that the query computes, which is the one that PostgreSQL computes. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          to_timestamp(1767225600123456001::float8 / 1e9)              | 1767225600.123456
+          to_timestamp(1767225600123456001 / 1000000000)               | 1767225600.000000
+          to_timestamp(1767225600) + 1 / 3.0 * interval '1 second'     | 1767225600.333333
+          timestamptz 'epoch' + sqrt(2::float8) * interval '1 second'  | 1.414214
+          """)
+  void aQuerysOwnArithmeticRoundsAsInPostgreSql(String key, String seconds) throws SQLException {
+    execute(db, "DROP TABLE IF EXISTS t; CREATE TABLE t (k timestamptz PRIMARY KEY)");
+    execute(db, "INSERT INTO t VALUES (" + key + ")");
+    assertThat(rows(db, "SELECT extract(epoch FROM k), k = " + key + " FROM t"))
+        .containsExactly(seconds + "|t");
   }
 
   @Test

@@ -11,8 +11,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import winnow.base.row.Interval;
 import winnow.base.row.Kind;
 import winnow.base.row.Type;
+import winnow.base.value.Times;
 import winnow.query.exec.Typing;
 import winnow.query.exec.aggregate.Aggregates;
 import winnow.query.exec.function.ArrayCasts;
@@ -22,6 +24,7 @@ import winnow.query.plan.Datum;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 import winnow.query.plan.WindowCall;
+import winnow.query.sql.rel.Exprs;
 
 /**
  * Follows the values that a query puts into a key back to where times are read from text, from a
@@ -40,6 +43,11 @@ final class ExactKeys {
   private static final Pattern FINE_FIELD = Pattern.compile("(?i)epoch|julian|s|us|ms|mic|millis");
 
   private static final Pattern FINE_PICTURE = Pattern.compile("(?i)US|FF6");
+
+  private static final Pattern EPOCH = Pattern.compile("(?i)epoch|1970-01-01");
+
+  private static final Expr SECOND =
+      new Expr.Literal(new Datum.Span(new Interval(0, 0, Times.MICROS_PER_SECOND)), Type.INTERVAL);
 
   private final Set<Integer> parameters = new HashSet<>();
 
@@ -201,8 +209,33 @@ final class ExactKeys {
     } else if (OF_SECONDS.contains(function)) {
       arguments.replaceAll(
           value -> value.type().kind() == Kind.FLOAT8 ? ExactSeconds.of(exactFloat(value)) : value);
+    } else if (function.equals("+") && call.arguments().stream().anyMatch(ExactKeys::isEpoch)) {
+      arguments.replaceAll(this::exactSinceEpoch);
     }
     return new Expr.Call(function, List.copyOf(arguments), call.type());
+  }
+
+  private static boolean isEpoch(Expr time) {
+    return time.type().kind().isTime()
+        && switch (time) {
+          case Expr.Literal(Datum.Word(long value), _) -> value == 0;
+          case Expr.Cast(Expr.Literal(Datum.Bytes text, _), _) ->
+              EPOCH.matcher(text.toString()).lookingAt();
+          default -> false;
+        };
+  }
+
+  /** {@code 'epoch' + n * interval '1 second'} is another way to write {@code to_timestamp(n)}. */
+  private Expr exactSinceEpoch(Expr span) {
+    return Exprs.isCall(span, "*") && span.operands().contains(SECOND)
+        ? span.mapOperands(
+            factor -> becomesFloat(factor) ? ExactSeconds.of(exactFloat(factor)) : factor)
+        : span;
+  }
+
+  private static boolean becomesFloat(Expr number) {
+    return number instanceof Expr.Parameter
+        || (number instanceof Expr.Cast cast && !cast.operand().type().kind().isFloat());
   }
 
   /** Text is checked as it is read, since the float no longer shows what it has dropped. */
