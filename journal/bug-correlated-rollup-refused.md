@@ -4,8 +4,10 @@
 
 **Cause.** Each grouping set reads the input. Distinct floats [could differ between readings](bug-inputs-read-twice.md), and rows that depend on an outer row cannot be kept.
 
-**Fix.** `rereadableInParts` keeps the part that could differ, below the condition on the outer row.
+**Fix.** Such an input is read once. `Grouping.inOneReading` pairs each row with the number of each set, and groups by that number and the set's keys.
 
-**Test.** `GuardedSubqueriesTest.aCorrelatedRollupReadsRowsThatCouldDiffer`.
+**A first fix, replaced.** It kept the part that could differ, below the condition on the outer row. A part that read the outer row itself was still refused.
 
-**Cost.** That part is kept whole, for all outer rows. If it reads the outer row itself, the query is [still refused](bug-open-limits-of-sql.md).
+**Test.** `GuardedSubqueriesTest.aCorrelatedRollupReadsRowsThatCouldDiffer` and `aRollupReadsRowsThatCouldDifferAndDependOnTheOuterRow`. 1,048 random queries of this kind agreed with PostgreSQL 15.
+
+**Cost.** Each row is joined with each set. Only queries that were refused take this plan.

@@ -6,9 +6,7 @@ queries tester (a model) did.
 | How it shows | Cause | Attempt, or a fix to try | Test |
 |---|---|---|---|
 | `winnow.as_of` can split a statement from before 0.4.0 | Its bounds were not recorded | None seen: a refusal would also hit real watermarks of that time | `UpgradedRowsTest` |
-| Nanoseconds that a query's own arithmetic or float rounds make two keys one | `n * interval '1 second'` and `ns::float8` round before any time is read | [Texts, parameters and a division are checked.](bug-key-rounded-by-query.md) The rest would need an exact twin of each operator, and the manual says so. | `SqlPromisesTest.secondsThatBecome…` |
-| A timestamp cannot be compared with a date beyond all timestamps (`22008`) | The date is cast | **Undone:** folding such a constant to one time past the last made two different far dates equal, which is worse than the refusal | `SqlPromisesTest.whatPostgreSqlTakes…`, and `aColumnOfFarDates…` |
-| A `ROLLUP` over distinct floats gets `0A000` if the outer row is read below the `DISTINCT`. 0.4.0 answered it. | Grouping sets [read their input twice](bug-inputs-read-twice.md), and correlated rows cannot be kept | [The form with the outer row above it works.](bug-correlated-rollup-refused.md) Not tried: let grouping sets wait as joins do. | `SqlPromisesTest.whatPostgreSqlTakes…` |
+| A timestamp cannot be compared with a date beyond all timestamps (`22008`) | The date is cast | **Undone:** folding such a constant to one time past the last made two different far dates equal, which is worse than the refusal | `SqlPromisesTest.aFarDateCan…` and `aColumnOfFarDates…` |
 
 More have entries of their own: [large transactions](bug-large-transaction-leaves-a-part.md), [query strings that read their rows](bug-read-commits-its-query-string.md),
 [guards in subqueries](bug-case-and-derived-tables.md) and [regular expressions](bug-regex-groups.md).

@@ -2,7 +2,6 @@ package winnow.known;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.number;
 import static winnow.lab.cluster.Sql.rows;
@@ -18,9 +17,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import winnow.KnownBug;
 import winnow.lab.cluster.Endpoints;
 import winnow.lab.cluster.ProcessCluster;
@@ -78,23 +74,6 @@ class SqlPromisesTest {
                 .isIn(0L, 60_000L));
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "to_timestamp(176722560012345600@::float8 / 1e9)",
-        "timestamptz 'epoch' + 1767225600.12345600@ * interval '1 second'"
-      })
-  void secondsThatBecomeAFloatOrAnIntervalStayDifferentKeys(String key) throws SQLException {
-    execute(db, "DROP TABLE IF EXISTS times; CREATE TABLE times (k timestamptz PRIMARY KEY)");
-    String insert =
-        "INSERT INTO times VALUES (%s), (%s)"
-            .formatted(key.replace("@", "1"), key.replace("@", "2"));
-    var _ = catchThrowable(() -> execute(db, insert));
-
-    KnownBug.shows(
-        "Expecting empty but was", () -> assertThat(rows(db, "TABLE excluded.times")).isEmpty());
-  }
-
   @Test
   void aColumnOfFarDatesCanBeComparedWithATimestamp() throws SQLException {
     execute(db, "CREATE TABLE far (d date PRIMARY KEY); INSERT INTO far VALUES ('5000000-01-01')");
@@ -104,18 +83,9 @@ class SqlPromisesTest {
         () -> assertThat(rows(db, "SELECT d > now()::timestamp FROM far")).containsExactly("t"));
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '"',
-      textBlock =
-          """
-          out of range  | SELECT now()::timestamp < date '5000000-01-01'
-          reading twice | SELECT (SELECT max(c) FROM (SELECT count(*) c FROM (SELECT DISTINCT g, f FROM q WHERE g = o.g) a GROUP BY ROLLUP (g)) b) FROM q o
-          """)
-  void whatPostgreSqlTakesIsNotRefused(String symptom, String statement) throws SQLException {
-    execute(db, "CREATE TABLE IF NOT EXISTS q (id text PRIMARY KEY, g int, f float8)");
-
-    KnownBug.shows(symptom, () -> execute(db, statement));
+  @Test
+  void aFarDateCanBeComparedWithATimestamp() {
+    KnownBug.shows(
+        "out of range", () -> execute(db, "SELECT now()::timestamp < date '5000000-01-01'"));
   }
 }

@@ -86,6 +86,24 @@ class GuardedSubqueriesTest {
     assertThat(rows(db, query)).containsExactly("2", "4");
   }
 
+  /** The first outer row has no inner ones, and so only the total of none. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT DISTINCT k, k::float8 f FROM texts WHERE k < t.k",
+        "SELECT k, random() f FROM texts WHERE k < t.k",
+        "SELECT k FROM texts WHERE k < t.k ORDER BY k LIMIT 5"
+      })
+  void aRollupReadsRowsThatCouldDifferAndDependOnTheOuterRow(String rows) throws SQLException {
+    String query =
+        """
+        SELECT t.k, r.* FROM texts t,
+          LATERAL (SELECT k, grouping(k), count(*), sum(1 / coalesce(k, 0)) FROM (%s) d GROUP BY ROLLUP (k)) r
+        ORDER BY 1, 2"""
+            .formatted(rows);
+    assertThat(rows(db, query)).containsExactly("1||1|0|", "2|1|0|1|1", "2||1|1|1");
+  }
+
   @Test
   void caseGuardsAGroupingThatIsTiedOnlyThroughAJoin() {
     String joined =

@@ -30,6 +30,12 @@ public record AggregateCall(
         state);
   }
 
+  /** The same, over only those of its rows that also pass this condition. */
+  public AggregateCall onlyFor(Expr condition) {
+    Expr both = filter.equals(Expr.Literal.TRUE) ? condition : Expr.onlyIf(condition, filter);
+    return new AggregateCall(function, arguments, distinct, both, order, type, state);
+  }
+
   /**
    * One of its expressions as NULL in the rows that its FILTER rejects, where it must raise no
    * error.

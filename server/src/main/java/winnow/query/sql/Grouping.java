@@ -6,11 +6,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import winnow.base.row.Type;
 import winnow.query.exec.Typing;
 import winnow.query.plan.AggregateCall;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Expr.Ref;
+import winnow.query.plan.Plan;
+import winnow.query.sql.rel.Exprs;
 import winnow.query.sql.rel.Facts;
 import winnow.query.sql.rel.Rel;
 import winnow.query.sql.rel.Rel.Def;
@@ -49,7 +53,10 @@ final class Grouping {
         .forEach(
             (call, name) -> calls.add(new Def<>(name, before.takeFixed(inOrderOf(from, call)))));
     addDependentColumns(from, sets, calls);
-    Rel input = sets.size() == 1 ? before.rel() : variables.rereadableInParts(before.rel());
+    if (sets.size() > 1 && !before.rel().free().isEmpty() && !Facts.isRepeatable(before.rel())) {
+      return new SelectStage(block, inOneReading(before.rel(), sets, taken, calls), this::regroup);
+    }
+    Rel input = sets.size() == 1 ? before.rel() : variables.rereadable(before.rel());
     List<Rel.Branch> branches = new ArrayList<>();
     List<Ref> results = Def.variables(calls);
     for (List<Expr> set : sets) {
@@ -75,6 +82,61 @@ final class Grouping {
     outputs.addAll(results);
     outputs.addAll(block.groupings().values());
     return new SelectStage(block, new Rel.Union(branches, outputs), this::regroup);
+  }
+
+  /**
+   * For correlated rows that could differ between readings, and cannot be kept. Each is paired with
+   * the number of each set. If there are none, a padded row gives an empty set its group.
+   */
+  private Rel inOneReading(
+      Rel input, List<List<Expr>> sets, Map<Expr, Expr> taken, List<Def<AggregateCall>> calls) {
+    Ref number = variables.fresh(Type.INT8);
+    List<List<Expr>> numbers =
+        IntStream.range(0, sets.size()).mapToObj(i -> List.of(Exprs.bigint(i))).toList();
+    Def<Expr> mark = variables.define(Expr.Literal.TRUE);
+    Expr real = Exprs.call("is not null", mark.variable());
+    Rel pairs =
+        new Rel.Filter(
+            new Rel.Join(
+                Plan.JoinKind.LEFT,
+                new Rel.Source(new Plan.Values(numbers, List.of(Type.INT8)), List.of(number)),
+                new Rel.Extend(input, List.of(mark)),
+                Expr.Literal.TRUE),
+            Exprs.call("or", real, isAmong(number, sets, List::isEmpty)));
+    List<Def<Expr>> groups = new ArrayList<>(List.of(new Def<>(number, number)));
+    taken.forEach(
+        (key, value) ->
+            groups.add(
+                new Def<>(
+                    variableOf(key),
+                    Expr.onlyIf(isAmong(number, sets, set -> set.contains(key)), value))));
+    List<Def<AggregateCall>> ofRealRows =
+        calls.stream().map(call -> new Def<>(call.variable(), call.value().onlyFor(real))).toList();
+    List<Expr> tests =
+        Expr.map(
+            numbers.stream().map(List::getFirst).toList(), each -> Exprs.call("=", number, each));
+    List<Def<Expr>> masks = new ArrayList<>();
+    block
+        .groupings()
+        .forEach(
+            (arguments, name) -> {
+              List<Expr> values = sets.stream().map(set -> mask(arguments, set)).toList();
+              masks.add(
+                  new Def<>(
+                      name,
+                      variables.copy(
+                          Typing.caseOf(tests, values, Expr.Literal.ofNull(Type.INT4)))));
+            });
+    return new Rel.Extend(new Rel.Aggregate(pairs, groups, ofRealRows), masks);
+  }
+
+  private Expr isAmong(Ref number, List<List<Expr>> sets, Predicate<List<Expr>> wanted) {
+    List<Expr> numbers =
+        IntStream.range(0, sets.size())
+            .filter(i -> wanted.test(sets.get(i)))
+            .mapToObj(Exprs::bigint)
+            .toList();
+    return variables.copy(Typing.in(number, numbers));
   }
 
   /** PostgreSQL lists values in the order of a sorted subquery, and queries rely on that. */

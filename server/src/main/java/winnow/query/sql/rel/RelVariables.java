@@ -89,17 +89,6 @@ public final class RelVariables {
     return new Rel.Shared(fresh(Type.BOOL).index(), new Rel.Branch(rel, read), outputs);
   }
 
-  /**
-   * As {@link #rereadable(Rel)}, if every reading is of the result. Correlated rows cannot be kept,
-   * but it is enough to keep those of their inputs that could differ.
-   */
-  public Rel rereadableInParts(Rel rel) {
-    return rereadable(
-        rel.free().isEmpty() || Facts.isRepeatable(rel)
-            ? rel
-            : rel.map(this::rereadableInParts, expr -> expr));
-  }
-
   private static void require(boolean within, String limit) {
     if (!within) {
       throw new WinnowException(
