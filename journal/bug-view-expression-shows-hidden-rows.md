@@ -13,13 +13,22 @@
 
 **Cost.** Such a condition no longer narrows the view's scans. Conditions on plain columns still do.
 
-## Open: a view's own conditions
+## A view's own conditions
 
 The tester of the transaction fixes (a model) found that a cast in a view's own `WHERE`, join key or subquery may run before the join that hides a row. Its error then shows that row's value.
-That happens with some views whatever the reader asks, and with others once a comparison changes the order of the joins. Two tests in `HiddenRowsTest` are expected to fail.
+That happens with some views whatever the reader asks, and with others once a comparison changes the order of the joins.
 A view that only hides, read by one that casts, is safe.
 
 **An attempt that was undone.** No condition entered a view that had both a join and a condition that may fail. That ended the second case only. The tester of the disk fixes (a model) then
 found that a look-up in such a view took 22 s for 0.04, and that one bad row made the look-ups of all others fail, for good.
 
-Left to try: errors without values for expressions that come from a view, which needs a mark on each that survives planning.
+**Fix of the message.** `ValuelessErrors` replaces the message and hint of an expression's error, and keeps its SQLSTATE. It does so for a role that may not read all that the query's views
+read, if one of those views computes anything that could fail. A mark on each expression was dropped: it would have to survive every rewrite, and one that lost it would leak.
+
+**Test.** `HiddenRowsTest.aViewsOwnConditionShowsAHiddenValueOnlyToWhoMayReadIt`. All five cases showed the value before.
+
+**Cost.** On such a view, that role's own failed casts, and features that are refused only when the query runs, lose their message too.
+
+**Open.** The query still fails on the hidden row. So a reader learns that the row exists, and can find its columns' values by comparisons that keep it from the cast or not.
+Only rows on which the view itself fails are exposed. `whetherAViewsOwnConditionFails…` and `aComparisonDoesNotBring…` are expected to fail. A fix needs each row's error
+to wait until the view has kept that row, which every kernel and join would have to carry.

@@ -1,12 +1,15 @@
 package winnow.lab.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.rows;
+import static winnow.lab.sql.Refusal.refused;
 
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -14,6 +17,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.KnownBug;
 import winnow.lab.cluster.ProcessCluster;
@@ -23,6 +27,7 @@ class HiddenRowsTest {
   @TempDir static Path folder;
   private static ProcessCluster node;
   private static Connection db;
+  private static Connection member;
 
   @BeforeAll
   static void start() throws Exception {
@@ -39,11 +44,16 @@ class HiddenRowsTest {
         CREATE TABLE deals (k int PRIMARY KEY, member text, ref text);
         CREATE TABLE allowed (member text PRIMARY KEY); CREATE TABLE books (book int PRIMARY KEY);
         INSERT INTO deals VALUES (1, 'me', '1'), (2, 'me', '2'), (3, 'other', 'secret'), (4, 'other', '4');
-        INSERT INTO allowed VALUES ('me'); INSERT INTO books VALUES (1), (2), (3), (4)""");
+        INSERT INTO allowed VALUES ('me'); INSERT INTO books VALUES (1), (2), (3), (4);
+        CREATE ROLE me""");
+    member =
+        DriverManager.getConnection(
+            "jdbc:postgresql://" + node.endpoints().hosts().getFirst() + "/winnow", "me", "");
   }
 
   @AfterAll
   static void stop() throws Exception {
+    member.close();
     db.close();
     node.close();
   }
@@ -84,21 +94,53 @@ class HiddenRowsTest {
         "SELECT k, k AS book, EXISTS (SELECT FROM deals n WHERE n.k = d.k AND n.ref::int > 0) FROM deals d WHERE member = 'me'"
       })
   void aComparisonDoesNotBringAHiddenRowToAViewsOwnCondition(String query) throws SQLException {
-    execute(db, "DROP VIEW IF EXISTS joined; CREATE VIEW joined AS " + query);
-    assertThat(rows(db, "SELECT * FROM joined")).hasSize(2);
+    share(query);
+    assertThat(rows(member, "TABLE mine")).hasSize(2);
+    String filtered = "SELECT * FROM mine WHERE book = 1";
+    assertThat(String.valueOf(catchThrowable(() -> rows(member, filtered))))
+        .doesNotContain("secret");
 
-    KnownBug.shows(
-        "\"secret\"", () -> assertThat(rows(db, "SELECT * FROM joined WHERE book = 1")).hasSize(1));
+    KnownBug.shows("\"secret\"", () -> assertThat(rows(db, filtered)).hasSize(1));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          22P02 ; ref::int > 0
+          22007 ; k < 3 OR ref::date > '2020-01-01'
+          0A000 ; k <> 3 OR regexp_like('a', 'a', ref)
+          42704 ; k <> 3 OR current_setting(ref) = ''
+          22P02 ; k IN (SELECT ref::int FROM deals)
+          """)
+  void aViewsOwnConditionShowsAHiddenValueOnlyToWhoMayReadIt(String state, String condition)
+      throws SQLException {
+    share("SELECT k FROM deals JOIN allowed USING (member) WHERE k <= 3 AND (" + condition + ")");
+
+    assertThatThrownBy(() -> rows(member, "TABLE mine")).hasMessageNotContaining("secret");
+    refused(state, member, "TABLE mine");
+    assertThatThrownBy(() -> rows(db, "TABLE mine")).hasMessageContaining("secret");
   }
 
   @Test
-  void aViewsOwnConditionShowsNoValueOfARowThatItHides() throws SQLException {
-    execute(
-        db,
-        "CREATE VIEW mine AS SELECT k FROM deals JOIN allowed USING (member) WHERE ref::int > 0");
-    String message = String.valueOf(catchThrowable(() -> rows(db, "TABLE mine")));
+  void aViewThatCannotFailLeavesItsReaderTheWholeMessage() throws SQLException {
+    share("SELECT k, member FROM deals JOIN allowed USING (member)");
 
-    KnownBug.shows("\"secret\"", () -> assertThat(message).doesNotContain("secret"));
+    assertThatThrownBy(() -> rows(member, "SELECT member::int FROM mine"))
+        .hasMessageContaining("invalid input syntax for type integer: \"me\"");
+  }
+
+  /** Row 3 is hidden and fails the cast, and there is no row 5. */
+  @Test
+  void whetherAViewsOwnConditionFailsTellsNothingOfAHiddenRow() throws SQLException {
+    share("SELECT k FROM deals JOIN allowed USING (member) WHERE ref::int > 0");
+    String ofNoRow = outcome("SELECT k FROM mine WHERE k = 5");
+
+    KnownBug.shows(
+        "but was: \"22P02\"",
+        () -> assertThat(outcome("SELECT k FROM mine WHERE k = 3")).isEqualTo(ofNoRow));
   }
 
   @Test
@@ -107,6 +149,12 @@ class HiddenRowsTest {
         List.of("'' = '' OR id = ''::text::int", "CASE WHEN id < 0 THEN 1 / 0 = 1 ELSE true END")) {
       assertThat(outcome("SELECT count(*) FROM unclaimed WHERE " + filter)).isEqualTo("[1]");
     }
+  }
+
+  private static void share(String query) throws SQLException {
+    execute(
+        db,
+        "DROP VIEW IF EXISTS mine; CREATE VIEW mine AS " + query + "; GRANT SELECT ON mine TO me");
   }
 
   private static String outcome(String query) {

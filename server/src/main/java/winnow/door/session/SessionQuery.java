@@ -125,18 +125,24 @@ public final class SessionQuery {
       new SameNames(point).require(plan);
     }
     Variables variables = session.variables();
-    return node.engine()
-        .execute(
-            plan,
-            read(arguments, variables.zone()),
-            new QueryEngine.Context(
-                state,
-                watermark,
-                variables.zone(),
-                transaction.nowMicros(),
-                transaction.statementMicros(),
-                variables.all(),
-                access::shown));
+    Batches rows =
+        node.engine()
+            .execute(
+                plan,
+                read(arguments, variables.zone()),
+                new QueryEngine.Context(
+                    state,
+                    watermark,
+                    variables.zone(),
+                    transaction.nowMicros(),
+                    transaction.statementMicros(),
+                    variables.all(),
+                    access::shown));
+    return plan.viewsMayFail()
+            && !plan.reached().stream()
+                .allMatch(name -> access.has(state.catalog(), Privilege.SELECT, name))
+        ? new ValuelessErrors(rows)
+        : rows;
   }
 
   private Access requireRights(LedgerState state) {

@@ -83,6 +83,7 @@ public final class Queries implements QueryEngine {
       Map<String, Long> remadeColumns,
       Set<String> relations,
       Set<String> reached,
+      boolean viewsMayFail,
       WeakReference<Weighed> plan)
       implements Prepared {
     @Override
@@ -180,6 +181,7 @@ public final class Queries implements QueryEngine {
             Plans.remadeColumns(plan, catalog),
             planned.relations(),
             planned.reached(),
+            planned.viewsMayFail(),
             new WeakReference<>(weighed)),
         weighed);
   }

@@ -58,6 +58,11 @@ public interface QueryEngine {
     default Set<String> reached() {
       return relations();
     }
+
+    /** Whether an error could come from a view's own expression. */
+    default boolean viewsMayFail() {
+      return false;
+    }
   }
 
   /**

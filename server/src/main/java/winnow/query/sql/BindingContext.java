@@ -5,6 +5,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Type;
+import winnow.query.sql.rel.Discreet;
+import winnow.query.sql.rel.Rel;
 import winnow.query.sql.rel.RelVariables;
 
 /** What all parts of one statement share while it is bound. */
@@ -15,6 +17,7 @@ final class BindingContext {
   private final Set<String> named = new TreeSet<>();
   private final Set<String> reached = new TreeSet<>();
   private boolean readsCatalog;
+  private boolean viewsMayFail;
 
   BindingContext(Schemas schemas, List<@Nullable Type> declared) {
     this.schemas = schemas;
@@ -40,6 +43,14 @@ final class BindingContext {
 
   void noteCatalogRead() {
     readsCatalog = true;
+  }
+
+  void noteView(Rel rows) {
+    viewsMayFail = viewsMayFail || Discreet.mayReveal(rows);
+  }
+
+  boolean viewsMayFail() {
+    return viewsMayFail;
   }
 
   void noteRelation(String name, boolean insideView) {

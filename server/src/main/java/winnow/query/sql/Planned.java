@@ -14,6 +14,7 @@ import winnow.query.plan.Plan;
  * @param exactParameters the indexes of those that reach a key
  * @param relations the tables and views that its user must have the right to read
  * @param reached those, and all that its views read
+ * @param viewsMayFail whether an error could come from a view's own expression
  */
 public record Planned(
     Plan plan,
@@ -22,4 +23,5 @@ public record Planned(
     Set<Integer> exactParameters,
     Explain explain,
     Set<String> relations,
-    Set<String> reached) {}
+    Set<String> reached,
+    boolean viewsMayFail) {}

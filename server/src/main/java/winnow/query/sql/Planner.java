@@ -72,7 +72,8 @@ public final class Planner {
         explain,
         // The counts and keys of a run tell of rows that a view leaves out.
         statement.relations(explain == Explain.ANALYZE),
-        statement.relations(true));
+        statement.relations(true),
+        statement.viewsMayFail());
   }
 
   private static Explain explain(Tokens in) {

@@ -123,6 +123,7 @@ final class Tables {
         view.zone() == null
             ? rows.rel()
             : new ConstantTimes(ZoneId.of(view.zone())).fix(rows.rel());
+    statement.noteView(rel);
     return Rows.of(
         new Bound(
             new Rel.Fence(rel), rows.outputs(), view.fields().stream().map(Field::name).toList()));

@@ -11,7 +11,7 @@ import winnow.query.exec.function.Constants;
 import winnow.query.plan.Expr;
 
 /** Which conditions may be tested on rows that the query is not meant to see. */
-final class Discreet {
+public final class Discreet {
   private static final Set<String> NEVER_FAILING =
       Set.of(
           "=",
@@ -30,6 +30,13 @@ final class Discreet {
           "coalesce");
 
   private Discreet() {}
+
+  /** Whether computing a view's rows may raise an error that holds one of the values it reads. */
+  public static boolean mayReveal(Rel rel) {
+    return rel instanceof Rel.Expand
+        || !rel.exprs().stream().allMatch(Discreet::revealsNothing)
+        || rel.inputs().stream().anyMatch(Discreet::mayReveal);
+  }
 
   /** Whether a row's values show only in its result, and never in an error or a long delay. */
   static boolean revealsNothing(Expr expr) {
