@@ -1,7 +1,6 @@
 # Open: smaller bugs in transactions, the past and SQL
 
-Each has a test that is expected to fail. The first was a limit that the developers (models) had noted. The tester of the SQL fixes (a model) found the others, except the far date, which the
-queries tester (a model) did.
+Each has a test that is expected to fail. The first was a limit that the developers (models) had noted. The queries tester (a model) found the far date.
 
 | How it shows | Cause | Attempt, or a fix to try | Test |
 |---|---|---|---|
