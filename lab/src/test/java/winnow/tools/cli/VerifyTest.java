@@ -66,6 +66,16 @@ class VerifyTest {
   }
 
   @Test
+  void aRepeatedAuditReadsTheRowsAgain() throws SQLException {
+    String cached = "SELECT sum(value) FROM sys.meters WHERE name = 'winnow.query.cache'";
+    long before = number(db, cached);
+
+    assertThat(List.of(verify(), verify())).allMatch(said -> said.contains("all verdicts agree"));
+
+    assertThat(number(db, cached)).isEqualTo(before);
+  }
+
+  @Test
   void anAuditThatSpillsCountsEveryKeyOnce(@TempDir Path data) throws Exception {
     try (ProcessCluster small = ProcessCluster.start(data, 1, "exec.spillBytes=50000");
         Connection own = small.connect(0)) {

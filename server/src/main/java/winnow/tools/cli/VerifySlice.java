@@ -49,6 +49,7 @@ record VerifySlice(String table, List<String> key, int from, int to) {
   Finding audit(Connection open, long watermark) throws SQLException {
     try (Statement statement = open.createStatement()) {
       statement.execute("SET winnow.as_of = " + watermark);
+      statement.execute("SET winnow.cache = off");
       return audit(
           statement, "raw." + Identifiers.quote(table), "public." + Identifiers.quote(table));
     }
