@@ -89,10 +89,11 @@ final class LocalCluster {
       NodeJvm.megabytes(memory);
       cluster.saved.setProperty("memory", memory);
     }
+    List<String> given = settings.stream().map(LocalCluster::nameOf).toList();
+    Stream<String> kept = cluster.settings().stream().filter(old -> !given.contains(nameOf(old)));
+    cluster.saved.setProperty(
+        "settings", String.join(" ", lasting(Stream.concat(kept, settings.stream()))));
     cluster.forThisStart = settings.stream().filter(LocalCluster::isForOneStart).toList();
-    if (settings.size() > cluster.forThisStart.size()) {
-      cluster.saved.setProperty("settings", String.join(" ", lasting(settings.stream())));
-    }
     return cluster;
   }
 
@@ -100,6 +101,10 @@ final class LocalCluster {
   List<String> settings() {
     List<String> all = lasting(Stream.of(saved.getProperty("settings", "").split(" ")));
     return Stream.concat(all.stream(), forThisStart.stream()).toList();
+  }
+
+  private static String nameOf(String setting) {
+    return setting.split("=", 2)[0];
   }
 
   private static List<String> lasting(Stream<String> settings) {

@@ -20,4 +20,12 @@ class LocalClusterTest {
     assertThat(LocalCluster.plan(folder, 3, null, null, List.of(ACCEPT)).settings())
         .containsExactly("extent.rows=5", ACCEPT);
   }
+
+  @Test
+  void aSettingIsRememberedUntilItIsGivenAgain(@TempDir Path folder) throws IOException {
+    Files.writeString(folder.resolve("cluster.properties"), "settings=a=1 b=2");
+
+    assertThat(LocalCluster.plan(folder, 3, null, null, List.of("a=3", "c=4")).settings())
+        .containsExactly("b=2", "a=3", "c=4");
+  }
 }
