@@ -39,6 +39,9 @@ class BackupFolderTest {
       }
       Files.write(part, whole);
       assertThat(run(cluster, "backup", backup)).endsWith("exit 0");
+
+      Files.delete(backup.resolve("contents"));
+      assertThat(run(cluster, "backup", backup)).contains("is missing").endsWith("exit 1");
     }
   }
 

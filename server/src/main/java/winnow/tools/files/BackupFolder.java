@@ -31,6 +31,11 @@ final class BackupFolder {
     BackupTable.Version1 old = BackupTable.readOld(folder);
     BackupManifest earlier = BackupManifest.read(folder);
     if (earlier == null) {
+      if (old == null && !Files.exists(folder.resolve(BEGUN)) && hasParts()) {
+        throw Problems.of(
+            folder + " has parts of a backup, but its file \"contents\" is missing",
+            "Put that file back, or use a new folder.");
+      }
       long cluster = old == null ? cut.cluster() : old.cluster();
       earlier = new BackupManifest(cluster, null, List.of(), List.of(), List.of());
     }
@@ -55,6 +60,12 @@ final class BackupFolder {
       draft.publish();
     }
     return earlier;
+  }
+
+  private boolean hasParts() throws IOException {
+    try (var parts = Files.newDirectoryStream(folder, "*-*-*.part")) {
+      return parts.iterator().hasNext();
+    }
   }
 
   void requireHistory(BackupCut saved, BackupCut now) throws SQLException, IOException {
