@@ -8,8 +8,6 @@ import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.ColumnSchema;
 import dev.hardwood.schema.SchemaNode;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,7 +68,8 @@ final class ParquetRecords implements Records {
         throw Problems.of(
             "it is compressed with Brotli", "Write it with Snappy, gzip, LZ4 or Zstandard.");
       }
-    } catch (WinnowException unreadable) {
+      ParquetPages.requireRows(file, reader.getFileMetaData().rowGroups(), columns);
+    } catch (IOException | WinnowException unreadable) {
       reader.close();
       throw unreadable;
     }
@@ -110,18 +109,6 @@ final class ParquetRecords implements Records {
       throw Problems.of("it has no flat column");
     }
     return flat;
-  }
-
-  /** Parquet is read from its end, which a stream does not allow. */
-  static ParquetRecords copyOf(InputStream content, Reading reading, @Nullable Table table)
-      throws IOException {
-    Path copy = Files.createTempFile("winnow-load", ".parquet");
-    copy.toFile().deleteOnExit();
-    // Written in place, since only this file has a mode that keeps others out.
-    try (OutputStream out = Files.newOutputStream(copy)) {
-      content.transferTo(out);
-    }
-    return new ParquetRecords(copy, true, reading, table);
   }
 
   @Override

@@ -2,6 +2,7 @@ package winnow.tools.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.io.ByteStreams;
 import com.google.common.io.CharSource;
 import com.google.common.io.CountingInputStream;
 import java.io.BufferedInputStream;
@@ -9,12 +10,14 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.OutputStream;
 import java.io.Reader;
 import java.io.SequenceInputStream;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.HexFormat;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +56,8 @@ final class TextFile {
       InputStream bytes = new BufferedInputStream(counted, BUFFER_BYTES);
       boolean gzipped = magic(bytes).startsWith("1f8b");
       if (gzipped) {
-        bytes = new BufferedInputStream(new Gunzip(bytes, BUFFER_BYTES), BUFFER_BYTES);
+        bytes =
+            new BufferedInputStream(new Gunzip(checked(file, bytes), BUFFER_BYTES), BUFFER_BYTES);
       }
       String magic = magic(bytes);
       if (reading.format == null
@@ -61,7 +65,7 @@ final class TextFile {
           : reading.format == Reading.Format.PARQUET) {
         try (InputStream content = bytes) {
           return gzipped || !Files.isRegularFile(file)
-              ? ParquetRecords.copyOf(content, reading, table)
+              ? new ParquetRecords(copyOf(content), true, reading, table)
               : new ParquetRecords(file, false, reading, table);
         }
       }
@@ -82,6 +86,34 @@ final class TextFile {
       counted.close();
       throw failure;
     }
+  }
+
+  /**
+   * Gzip's checksum comes last, and a garbled row that was stored before it would win its key for
+   * good. So all is unpacked once before any row is read.
+   */
+  private static InputStream checked(Path file, InputStream packed) throws IOException {
+    boolean piped = !Files.isRegularFile(file);
+    Path whole = piped ? copyOf(packed) : file;
+    try (InputStream unpacked = new Gunzip(Files.newInputStream(whole), BUFFER_BYTES)) {
+      ByteStreams.exhaust(unpacked);
+    }
+    if (!piped) {
+      return packed;
+    }
+    packed.close();
+    return Files.newInputStream(whole, StandardOpenOption.DELETE_ON_CLOSE);
+  }
+
+  /** For what has to be read twice or from its end, which a stream does not allow. */
+  private static Path copyOf(InputStream content) throws IOException {
+    Path copy = Files.createTempFile("winnow-load", null);
+    copy.toFile().deleteOnExit();
+    // Written in place, since only this file has a mode that keeps others out.
+    try (OutputStream out = Files.newOutputStream(copy)) {
+      content.transferTo(out);
+    }
+    return copy;
   }
 
   private static String magic(InputStream bytes) throws IOException {

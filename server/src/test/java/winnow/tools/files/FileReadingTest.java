@@ -8,8 +8,10 @@ import com.google.common.primitives.Ints;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
@@ -20,10 +22,12 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.SimpleGroup;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.Util;
 import org.apache.parquet.hadoop.ParquetWriter;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
@@ -339,6 +343,49 @@ class FileReadingTest {
 
     assertThatThrownBy(() -> read(TEXTS, file, ""))
         .hasMessageContaining("past the end of its column");
+  }
+
+  /** No checksum covers a page's header. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void aParquetPageWithAnotherCountThanItsRowsIsRefusedBeforeAnyRow(int count) throws IOException {
+    Path file =
+        parquet("required int32 k; required int32 v;", row -> row.append("k", 1).append("v", 2));
+    byte[] bytes = Files.readAllBytes(file);
+    PageHeader header = Util.readPageHeader(new ByteArrayInputStream(bytes, 4, bytes.length));
+    header.getData_page_header().setNum_values(count);
+    ByteArrayOutputStream changed = new ByteArrayOutputStream();
+    Util.writePageHeader(header, changed);
+    System.arraycopy(changed.toByteArray(), 0, bytes, 4, changed.size());
+    Files.write(file, bytes);
+
+    assertThatThrownBy(() -> TextFile.records(file, new Reading(), NOTES))
+        .hasMessageContainingAll("column \"k\"", "damaged");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damagedGzipIsRefusedBeforeAnyRow(boolean piped) throws Exception {
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (OutputStream out = new GZIPOutputStream(packed)) {
+      out.write(("k,v\n" + "1,a\n".repeat(500_000)).getBytes(StandardCharsets.UTF_8));
+    }
+    byte[] bytes = packed.toByteArray();
+    Path sound = Files.write(folder.resolve("sound"), bytes);
+    bytes[bytes.length - 8] ^= 1;
+    Path damaged = Files.write(folder.resolve("damaged"), bytes);
+
+    assertThat(read(NOTES, piped ? pipeOf(sound) : sound, "")).hasLineCount(500_000);
+    assertThatThrownBy(
+            () -> TextFile.records(piped ? pipeOf(damaged) : damaged, new Reading(), NOTES))
+        .hasMessageContaining("Corrupt GZIP trailer");
+  }
+
+  private static Path pipeOf(Path file) throws IOException, InterruptedException {
+    Path pipe = Path.of(file + ".pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    new ProcessBuilder("cp", file.toString(), pipe.toString()).start();
+    return pipe;
   }
 
   private static Table table(Type... types) {
