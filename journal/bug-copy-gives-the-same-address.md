@@ -13,7 +13,17 @@ so again, and asks a voter where the ledger has its member. No answer means noth
 
 **Tests.** `TwoCopiesTest.aCopyThatGivesItsOriginalsAddressEndsOnceThatAnswers` and `anOriginalWithoutAVoteEndsToo`.
 
-**Open.** While the original is out of the copy's reach, both can vote. `TwoCopiesTest.twoProcessesThatGiveOneAddressDoNotBothLead` shows it, and is expected to fail. The number would
-have to be part of the place that a survey claims, and of each *answer* to Raft's calls too, since one address may lead to either process. That makes every plain restart a move. It is left to try.
+**The rest.** While the original was out of the copy's reach, both could still vote, and `TwoCopiesTest.twoProcessesThatGiveOneAddressDoNotBothLead` read an old state. `Tenures` ends that.
+Each survey claims a rank above any that is known of its member, and Raft's calls and answers to reads carry it.
 
-**Cost.** A start waits up to 1 s if its own address is silent. A node without a leader makes two calls every 5 s.
+- A voter refuses calls from an outranked process, and a process that is called under a later rank stops voting and surveys again.
+- A vote comes with all ranks that its voter knows, and an election in which a later one comes to light fails.
+- A leader and each voter that backs its read must know of no later rank of the other.
+
+Working this out showed, by reading, that the rule for two *different* addresses had gaps with five voters: a leader that had not heard of a move could still count the earlier process,
+beside a voter that had. Ranks close those too, and replace the rule that a follower backs no read after any move.
+
+**Wrong guess.** That an unordered number would do, as the address does. Two voters that know different numbers cannot tell a restarted third which is the later.
+
+**Cost.** A start waits up to 1 s if its own address is silent. A node without a leader makes two calls every 5 s. Raft's calls are about 40 bytes longer, and a leader's answer to a read 20 for each voter.
+Two copies that never meet take the vote from each other again and again, so that member counts as one of the F until one of them ends.

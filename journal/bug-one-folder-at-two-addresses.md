@@ -11,7 +11,7 @@ voter, and a key got two winners.
   copy does not vote until no majority is left to the original.
 - A voter that is refused is no longer current, and surveys again. That is also how it gets its place back if the copy has gone.
 - A node does not give away the place of a process that answers. The one that asked for it exits, as does one that sees the ledger move its member.
-- After any move a follower backs no read until a leader has called it, since its term may be that of the displaced leader.
+- A follower backs no read of a leader that it knows to be displaced.
 
 The probe of the old address has a timeout, but only decides which of the two ends.
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -33,9 +34,21 @@ final class Ballots {
   private final BooleanSupplier trustsLeader;
   private final long run;
   private final List<Vote> received = new ArrayList<>();
+  private final Tenures tenures;
+  private final Tenure tenure;
   private long durableTerm = -1;
+  private long electionTerm = -1;
+  private volatile Map<Integer, Tenure> knownAtElection;
 
-  Ballots(Host host, RaftFolder folder, Supplier<Floor> floor, BooleanSupplier trustsLeader) {
+  Ballots(
+      Host host,
+      RaftFolder folder,
+      Tenures tenures,
+      Supplier<Floor> floor,
+      BooleanSupplier trustsLeader) {
+    this.tenures = tenures;
+    tenure = tenures.own();
+    knownAtElection = tenures.all();
     this.network = host.network();
     this.folder = folder;
     this.floor = floor;
@@ -56,10 +69,27 @@ final class Ballots {
     return run;
   }
 
+  Tenures tenures() {
+    return tenures;
+  }
+
+  /** That under which this run began. */
+  Tenure tenure() {
+    return tenure;
+  }
+
   void beforeAsking(RequestVoteRequestProto request) throws IOException {
     screen(request);
     if (!request.getPreVote()) {
       makeDurable(request.getCandidateTerm());
+      noteElection(request.getCandidateTerm());
+    }
+  }
+
+  private synchronized void noteElection(long term) {
+    if (term > electionTerm) {
+      electionTerm = term;
+      knownAtElection = tenures.all();
     }
   }
 
@@ -93,7 +123,8 @@ final class Ballots {
 
   /**
    * Lets a vote count only if those who voted before it have not restarted since. One that has may
-   * have forgotten its vote, and have surveyed the others before they heard of this election.
+   * have forgotten its vote, and have surveyed the others before they heard of this election. Nor
+   * may a later tenure have come to light, since a vote may then be an outranked process's.
    */
   RequestVoteReplyProto count(RequestVoteRequestProto request, RequestVoteReplyProto reply)
       throws IOException {
@@ -106,6 +137,9 @@ final class Ballots {
       if (!Waiting.await(stands, Waiting.IDLY)) {
         throw new IOException("a voter has restarted since it voted in this election");
       }
+    }
+    if (!tenures.all().equals(knownAtElection)) {
+      throw new IOException("a voter has restarted since this election began");
     }
     return reply;
   }

@@ -1,5 +1,6 @@
 package winnow.cluster.raft;
 
+import com.google.common.collect.Maps;
 import io.micrometer.core.instrument.Counter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -139,9 +140,11 @@ final class Core implements Voter.Sink {
   /** Safe from any thread. */
   private CompletableFuture<Answer> answerRead() {
     RatisServer server = voter.server();
-    if (server == null || server.trouble() != null || !voter.knowsWhoLeads()) {
+    if (server == null || server.trouble() != null) {
       return CompletableFuture.completedFuture(Answer.ABSTAIN);
     }
+    Tenures tenures = roster.tenures();
+    Tenure leader = server.leader().map(tenures::of).orElse(null);
     Steward office = steward;
     Lineage.Tip tip = history.image().lineage().tip();
     if (office != null && tip.reign() == office.reign().id()) {
@@ -151,10 +154,16 @@ final class Core implements Voter.Sink {
         // Only once an entry is applied is it known whether readers need it.
         return replica
             .awaitEntry(committed, Refusals.PATIENCE_MILLIS)
-            .thenApply(_ -> new Answer(office.reign().term(), new Claim(mark(committed), voters)));
+            .thenApply(
+                _ -> {
+                  Claim claim =
+                      new Claim(mark(committed), voters, Maps.toMap(voters.all(), tenures::of));
+                  return new Answer(office.reign().term(), server.tenure(), leader, claim);
+                });
       }
     }
-    return CompletableFuture.completedFuture(new Answer(server.term(), null));
+    return CompletableFuture.completedFuture(
+        new Answer(server.term(), server.tenure(), leader, null));
   }
 
   private Mark mark(long committed) {

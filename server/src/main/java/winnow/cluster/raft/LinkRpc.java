@@ -116,10 +116,13 @@ final class LinkRpc implements RaftServerRpc, ServerFactory {
 
   private CompletableFuture<byte[]> send(
       RaftCall.Kind kind, RaftRpcRequestProto header, MessageLite request) {
+    int to = Peers.member(RaftPeerId.valueOf(header.getReplyId()));
+    Tenures tenures = ballots.tenures();
     return network
         .call(
-            Peers.member(RaftPeerId.valueOf(header.getReplyId())),
-            new RaftCall(caller.get(), kind, request.toByteArray()),
+            to,
+            new RaftCall(
+                caller.get(), ballots.tenure(), tenures.of(to), kind, request.toByteArray()),
             kind == RaftCall.Kind.SNAPSHOT
                 ? SNAPSHOT_MILLIS
                 : network.patience().millis(CALL_MILLIS))
@@ -128,12 +131,21 @@ final class LinkRpc implements RaftServerRpc, ServerFactory {
               if (failure != null && Tenancy.isTaken(failure)) {
                 displaced = true;
               }
+            })
+        .thenApply(
+            reply -> {
+              tenures.learn(reply.tenures());
+              return reply.answer();
             });
   }
 
   /** Whether some voter has taken another process for this member. */
   boolean isDisplaced() {
-    return displaced;
+    return displaced || ballots.tenures().isOutranked();
+  }
+
+  Tenure tenure() {
+    return ballots.tenure();
   }
 
   private static byte[] await(CompletableFuture<byte[]> answer) throws IOException {

@@ -1,9 +1,21 @@
 package winnow.cluster.raft;
 
+import java.util.Map;
 import winnow.base.host.Request;
 
-/** One of Ratis's calls between voters. The request and its answer are Ratis's protobufs. */
-record RaftCall(Tenancy.Caller caller, Kind kind, byte[] request) implements Request<byte[]> {
+/**
+ * One of Ratis's calls between voters. The request and its answer are Ratis's protobufs.
+ *
+ * @param from the caller's tenure
+ * @param to the latest that the caller knows of the member that it calls
+ */
+record RaftCall(Tenancy.Caller caller, Tenure from, Tenure to, Kind kind, byte[] request)
+    implements Request<RaftCall.Reply> {
+  /**
+   * @param tenures all that a voter knows, in answer to a candidate
+   */
+  record Reply(byte[] answer, Map<Integer, Tenure> tenures) {}
+
   enum Kind {
     APPEND,
     VOTE,

@@ -241,13 +241,22 @@ final class RatisServer {
       return failure.toString();
     }
     if (isDisplaced()) {
-      return "another voter knows this member at another address";
+      return "another voter knows another process as this member";
     }
     return division.getInfo().isAlive() ? null : "it has shut itself down";
   }
 
   boolean isDisplaced() {
     return rpc.isDisplaced();
+  }
+
+  Tenure tenure() {
+    return rpc.tenure();
+  }
+
+  /** Whom it takes for the leader, which may be itself. */
+  Optional<Integer> leader() {
+    return Optional.ofNullable(division.getInfo().getLeaderId()).map(Peers::member);
   }
 
   long term() {

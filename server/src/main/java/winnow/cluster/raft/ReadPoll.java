@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A leader's word is not enough, as it may have been deposed. But if, asked at the same time, a
  * majority knows no later term than its, then no later leader had been elected. That takes one
- * round trip, and no clock.
+ * round trip, and no clock. The leader and each that backs it must also know of no later {@link
+ * Tenure} of the other, or a copy of its folder may be voting elsewhere.
  */
 final class ReadPoll {
   /**
@@ -21,34 +22,43 @@ final class ReadPoll {
    */
   record Mark(long index, Lineage.Tip tip, long committed) {}
 
-  /** A leader's commit index and configuration. */
-  record Claim(Mark mark, Voters voters) {}
+  /** A leader's commit index and configuration, and the voters' tenures as it knows them. */
+  record Claim(Mark mark, Voters voters, Map<Integer, Tenure> tenures) {}
 
-  /** A node's term, and its claim if it leads in that term. */
-  record Answer(long term, @Nullable Claim claim) {
+  /**
+   * A node's term, and its claim if it leads in that term.
+   *
+   * @param leader the latest tenure that it knows of its leader, if it has one
+   */
+  record Answer(long term, Tenure own, @Nullable Tenure leader, @Nullable Claim claim) {
     /** From a node that does not vote, and so vouches for nothing. */
-    static final Answer ABSTAIN = new Answer(Long.MAX_VALUE, null);
+    static final Answer ABSTAIN = new Answer(Long.MAX_VALUE, Tenure.NONE, null, null);
   }
 
-  private final Map<Integer, Long> terms = new HashMap<>();
-  private long claimedTerm = -1;
-  private @Nullable Claim claim;
+  private final Map<Integer, Answer> answers = new HashMap<>();
+  private @Nullable Answer claimant;
 
   /** Returns the leader's claim once a majority backs it. */
   @Nullable Claim add(int voter, Answer answer) {
-    terms.put(voter, answer.term());
-    if (answer.claim() != null && answer.term() > claimedTerm) {
-      claimedTerm = answer.term();
-      claim = answer.claim();
+    answers.put(voter, answer);
+    if (answer.claim() != null && (claimant == null || answer.term() > claimant.term())) {
+      claimant = answer;
     }
+    Claim claim = claimant == null ? null : claimant.claim();
     return claim != null && claim.voters().hasMajority(this::backs) ? claim : null;
   }
 
   List<Integer> backers() {
-    return terms.keySet().stream().filter(this::backs).sorted().toList();
+    return answers.keySet().stream().filter(this::backs).sorted().toList();
   }
 
   private boolean backs(int voter) {
-    return terms.getOrDefault(voter, Long.MAX_VALUE) <= claimedTerm;
+    Answer answer = answers.getOrDefault(voter, Answer.ABSTAIN);
+    Claim claim = claimant == null ? null : claimant.claim();
+    return claimant != null
+        && claim != null
+        && answer.term() <= claimant.term()
+        && claimant.own().equals(answer.leader())
+        && !claim.tenures().getOrDefault(voter, Tenure.NONE).outranks(answer.own());
   }
 }

@@ -1,6 +1,5 @@
 package winnow.cluster.raft;
 
-import com.google.common.collect.Maps;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -9,7 +8,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Network;
 import winnow.base.row.WinnowException;
@@ -34,13 +32,14 @@ final class Roster implements Network.Directory {
   private final Set<Integer> replaced = ConcurrentHashMap.newKeySet();
   private final Set<String> knownLinks = ConcurrentHashMap.newKeySet();
   private volatile Cluster cluster;
-  private final AtomicLong moves = new AtomicLong();
+  private final Tenures tenures;
   private long index;
   private long committed = -1;
 
   Roster(NodeIdentity papers, String link) {
     self = papers.member();
     ownLink = link;
+    tenures = new Tenures(self);
     cluster = papers.cluster();
     index = papers.index();
     noteLinks(cluster);
@@ -73,15 +72,10 @@ final class Roster implements Network.Directory {
       index = atIndex;
       if (seen != cluster) {
         Cluster before = cluster;
-        Map<Integer, Optional<String>> known =
-            Maps.toMap(before.members().keySet(), this::addressOf);
         noteLinks(seen);
         cluster = seen;
         announced.keySet().removeIf(id -> id != self && !link(before, id).equals(link(seen, id)));
         introduced.removeIf(id -> !link(before, id).equals(link(seen, id)));
-        if (!known.equals(Maps.toMap(known.keySet(), this::addressOf))) {
-          moves.incrementAndGet();
-        }
       }
     }
   }
@@ -139,9 +133,8 @@ final class Roster implements Network.Directory {
         ownLink, link(cluster, self).equals(Optional.of(ownLink)) ? index : -1);
   }
 
-  /** Rises whenever some member's address changes. */
-  long moves() {
-    return moves.get();
+  Tenures tenures() {
+    return tenures;
   }
 
   /** Ends this process's membership if the failure says that another process has it. */
@@ -157,9 +150,6 @@ final class Roster implements Network.Directory {
   }
 
   private void announce(int member, String link) {
-    if (addressOf(member).filter(last -> !last.equals(link)).isPresent()) {
-      moves.incrementAndGet();
-    }
     if (link(cluster, member).equals(Optional.of(link))) {
       announced.remove(member);
     } else {

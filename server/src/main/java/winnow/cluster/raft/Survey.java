@@ -67,6 +67,11 @@ final class Survey {
     ask(standing.voters().all());
   }
 
+  /** The answer may have been that of a process which has since lost the member's vote. */
+  void forget(int member) {
+    answers.remove(member);
+  }
+
   void addLeader(int member, Standing standing) {
     add(member, standing);
     ledTerm = Math.max(ledTerm, standing.term());

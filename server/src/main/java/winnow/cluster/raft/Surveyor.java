@@ -1,8 +1,10 @@
 package winnow.cluster.raft;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -30,13 +32,19 @@ final class Surveyor {
    */
   record GivenUp(List<String> names) implements Message {}
 
-  /** Comes before each question, and takes the member's place there. See {@link Tenancy}. */
-  record Introduce(String link) implements Request<Known> {}
+  /**
+   * Comes before each question, and takes the member's place there. See {@link Tenancy} and {@link
+   * Tenures}.
+   */
+  record Introduce(String link, Map<Integer, Tenure> tenures) implements Request<Known> {}
 
   /**
    * @param strangers the link addresses of the nodes that a voter waits for without knowing them
    */
-  record Known(MemberAdmission.Welcome roster, List<String> strangers) {}
+  record Known(
+      MemberAdmission.Welcome roster, List<String> strangers, Map<Integer, Tenure> tenures) {}
+
+  private record Heard(LogClaim claim, Tenure tenure) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Surveyor.class);
   private static final long POLL_MILLIS = 100;
@@ -45,8 +53,11 @@ final class Surveyor {
   private final Host host;
   private final Loop loop;
   private final Roster roster;
+  private final Tenures tenures;
   private final boolean acceptsDamage;
   private final BiConsumer<Floor, Survey> onFloor;
+  private final Runnable onOutranked;
+  private final Map<Integer, Tenure> answeredUnder = new HashMap<>();
   private final Set<String> unheardSeeds = new TreeSet<>();
   private final Set<String> givenUp = new HashSet<>();
   private final Set<Integer> asking = new HashSet<>();
@@ -57,11 +68,21 @@ final class Surveyor {
   private long begunAtMillis;
   private long complainAtMillis;
 
-  Surveyor(Host host, Loop loop, Roster roster, BiConsumer<Floor, Survey> onFloor) {
+  /**
+   * @param onOutranked told that a survey has ended without a floor, and needs a later tenure
+   */
+  Surveyor(
+      Host host,
+      Loop loop,
+      Roster roster,
+      BiConsumer<Floor, Survey> onFloor,
+      Runnable onOutranked) {
     this.host = host;
     this.loop = loop;
     this.roster = roster;
     this.onFloor = onFloor;
+    this.onOutranked = onOutranked;
+    tenures = roster.tenures();
     acceptsDamage = Voter.acceptsDamage(host);
   }
 
@@ -72,7 +93,12 @@ final class Surveyor {
             loop,
             (from, caller) ->
                 Tenancy.moveIn(host, roster, from, caller.link())
-                    .thenApplyAsync(_ -> new Known(roster.welcome(from), strangers()), loop));
+                    .thenApplyAsync(_ -> introduced(from, caller), loop));
+  }
+
+  private Known introduced(int from, Introduce caller) {
+    tenures.learn(caller.tenures());
+    return new Known(roster.welcome(from), strangers(), tenures.all());
   }
 
   /**
@@ -90,6 +116,7 @@ final class Surveyor {
   void begin(Standing own) {
     Survey begun = new Survey(roster.self(), own);
     survey = begun;
+    answeredUnder.clear();
     alone = own.voters().isOnly(roster.self());
     begunAtMillis = host.nowMillis();
     complainAtMillis = begunAtMillis + Absentees.NOTABLE_MILLIS;
@@ -131,27 +158,35 @@ final class Surveyor {
       long timeoutMillis = host.patience().millis(ASK_MILLIS);
       // One voter's evidence of newer nodes holds for all, or the rest would go on without it.
       host.network()
-          .call(member, new Introduce(roster.caller().link()), timeoutMillis)
+          .call(member, new Introduce(roster.caller().link(), tenures.all()), timeoutMillis)
           .thenComposeAsync(
               known -> {
                 roster.learn(known.roster());
+                tenures.learn(known.tenures());
                 if (survey == polled) {
                   unheardSeeds.addAll(known.strangers());
                 }
-                return host.network().call(member, new LogClaim.Ask(), timeoutMillis);
+                Tenure tenure = known.tenures().getOrDefault(member, Tenure.NONE);
+                return host.network()
+                    .call(member, new LogClaim.Ask(), timeoutMillis)
+                    .thenApply(claim -> new Heard(claim, tenure));
               },
               loop)
           .whenComplete((_, failure) -> roster.evictIfTaken(failure))
-          .whenComplete((claim, _) -> loop.execute(() -> answered(polled, member, claim)));
+          .whenComplete((heard, _) -> loop.execute(() -> answered(polled, member, heard)));
     }
   }
 
-  private void answered(Survey polled, int member, @Nullable LogClaim claim) {
+  private void answered(Survey polled, int member, @Nullable Heard heard) {
     asking.remove(member);
-    if (claim == null) {
+    if (heard == null) {
       return;
     }
+    LogClaim claim = heard.claim();
     committed = Math.max(committed, claim.committed());
+    if (survey == polled) {
+      answeredUnder.put(member, heard.tenure());
+    }
     if (claim.leads()) {
       polled.addLeader(member, claim.standing());
     } else {
@@ -184,6 +219,19 @@ final class Surveyor {
     if (survey != polled) {
       return;
     }
+    if (tenures.isOutranked()) {
+      cancel();
+      onOutranked.run();
+      return;
+    }
+    Map.copyOf(answeredUnder)
+        .forEach(
+            (member, tenure) -> {
+              if (tenures.of(member).outranks(tenure)) {
+                answeredUnder.remove(member);
+                polled.forget(member);
+              }
+            });
     polled.ask(roster.cluster().voters());
     roster.replaced().forEach(polled::noteEmptied);
     silent(polled).stream().filter(id -> givenUp.contains(id.toString())).forEach(polled::giveUpOn);

@@ -16,6 +16,8 @@ import winnow.cluster.ledger.Member;
  * that place with each node whose answer its survey counts, so no majority is left to an earlier
  * process. One that is refused is no longer current, and must survey in its turn.
  *
+ * <p>One address may lead to either process, so votes and reads also go by {@link Tenures}.
+ *
  * <p>No process is given the place of one that answers. That only decides which of the two ends.
  */
 final class Tenancy {
@@ -65,7 +67,7 @@ final class Tenancy {
 
   /**
    * Fails if the address that this process gives for its own leads to another that runs the same
-   * folder. Nobody else could tell the two apart.
+   * folder. The two would take the vote from each other for ever.
    */
   static CompletableFuture<?> requireOwnAddress(Host host, Roster roster) {
     String link = roster.caller().link();

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -55,6 +56,7 @@ final class Voter {
   private final Loop loop;
   private final Executor chores;
   private final Roster roster;
+  private final Tenures tenures;
   private final int self;
   private final RaftFolder folder;
   private final Sink sink;
@@ -64,7 +66,6 @@ final class Voter {
   private volatile @Nullable RatisServer server;
   private volatile Floor floor = new Floor(0, LogEnd.EMPTY);
   private volatile long run;
-  private volatile long movesWhenLed;
   private volatile @Nullable LeaderWatch watch;
   private @Nullable RatisServer stopped;
   private @Nullable Expunger expunger;
@@ -92,11 +93,12 @@ final class Voter {
     this.host = host;
     this.chores = chores;
     this.roster = roster;
+    tenures = roster.tenures();
     this.self = roster.self();
     this.folder = folder;
     this.sink = sink;
     loop = host.loop("ledger-voter");
-    surveyor = new Surveyor(host, loop, roster, this::surveyed);
+    surveyor = new Surveyor(host, loop, roster, this::surveyed, this::outranked);
     pairWatch = new PairWatch(host, loop, roster);
     acceptsDamage = acceptsDamage(host);
     Gauge.builder("winnow.ledger.current", () -> isCurrentOrNoVoter() ? 1 : 0)
@@ -209,15 +211,6 @@ final class Voter {
     return !votes(roster.cluster().member(self)) || (server != null && trust == Trust.CURRENT);
   }
 
-  /**
-   * Whether no member has moved since a leader last called. A displaced leader and its successor's
-   * voters could otherwise each count that member towards a majority. Safe from any thread.
-   */
-  boolean knowsWhoLeads() {
-    RatisServer running = server;
-    return running != null && (running.leads() || movesWhenLed == roster.moves());
-  }
-
   /** Null unless Ratis runs. Safe from any thread. */
   @Nullable RatisServer server() {
     return server;
@@ -232,26 +225,27 @@ final class Voter {
         });
   }
 
-  private CompletableFuture<byte[]> answer(int from, RaftCall call) {
+  private CompletableFuture<RaftCall.Reply> answer(int from, RaftCall call) {
     calledAtMillis = host.nowMillis();
+    tenures.learn(self, call.to());
     RatisServer running = server;
     if (running == null || running.trouble() != null) {
       wake();
       surveyor.await(from);
       throw new WinnowException(SqlState.UNAVAILABLE, "node " + self + " does not vote yet");
     }
-    long moves = roster.moves();
-    if (!roster.admits(from, call.caller())) {
-      throw Tenancy.taken(from, roster.addressOf(from).orElseThrow());
+    if (tenures.of(from).outranks(call.from()) || !roster.admits(from, call.caller())) {
+      throw Tenancy.taken(from, roster.addressOf(from).orElse(call.caller().link()));
     }
+    tenures.learn(from, call.from());
     try {
       byte[] reply = running.answer(call.kind(), call.request());
       if (call.kind() != RaftCall.Kind.VOTE && running.follows(from) && watch != null) {
         watch.heard(from);
-        movesWhenLed = moves;
         noteProgress(running);
       }
-      return CompletableFuture.completedFuture(reply);
+      return CompletableFuture.completedFuture(
+          new RaftCall.Reply(reply, call.kind() == RaftCall.Kind.VOTE ? tenures.all() : Map.of()));
     } catch (IOException | RuntimeException refused) {
       throw new WinnowException(SqlState.UNAVAILABLE, "Raft refused: " + refused, null, refused);
     } finally {
@@ -298,6 +292,9 @@ final class Voter {
       return Standing.EMPTY;
     }
     Standing found = files.standing();
+    if (tenures.isOutranked()) {
+      promised = null;
+    }
     if (found.trust() == Trust.UNCHECKED && promised != null && found.end().reaches(promised)) {
       return found.trusted(Trust.CURRENT);
     }
@@ -333,11 +330,17 @@ final class Voter {
         run(own, false);
       } else {
         promised = null;
+        tenures.claim(host);
         surveyor.begin(own);
       }
     } catch (UncheckedIOException failure) {
       rest(failure.toString());
     }
+  }
+
+  private void outranked() {
+    restIfTroubled();
+    wake();
   }
 
   private void surveyed(Floor found, Survey survey) {
@@ -394,7 +397,7 @@ final class Voter {
         files.mend();
       }
       files = null;
-      Ballots ballots = new Ballots(host, folder, () -> floor, this::trustsLeader);
+      Ballots ballots = new Ballots(host, folder, tenures, () -> floor, this::trustsLeader);
       ballots.makeDurable(floor.term());
       folder.spendVote(floor.term(), self);
       folder.makeSnapshotFolder();
@@ -402,7 +405,6 @@ final class Voter {
       boolean behind = !own.end().reaches(floor.end());
       machine.setBelowFloor(behind);
       run = ballots.run();
-      movesWhenLed = roster.moves();
       Voters known = behind ? Voters.NONE : own.voters();
       RatisServer started =
           new RatisServer(host, loop, self, roster::caller, ballots, machine, known, founder);

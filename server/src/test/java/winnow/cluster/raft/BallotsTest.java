@@ -35,9 +35,14 @@ class BallotsTest {
           Ballots.AskRun.class,
           Runnable::run,
           (_, _) -> CompletableFuture.completedFuture(runOfTwo.get()));
+      Tenures tenures = new Tenures(1);
       Ballots ballots =
           new Ballots(
-              host, new RaftFolder(disk, root), () -> new Floor(0, LogEnd.EMPTY), () -> false);
+              host,
+              new RaftFolder(disk, root),
+              tenures,
+              () -> new Floor(0, LogEnd.EMPTY),
+              () -> false);
 
       assertThat(counts(ballots, 5, 2, 20)).isTrue();
       assertThat(counts(ballots, 5, 3, 30)).isTrue();
@@ -45,6 +50,11 @@ class BallotsTest {
       runOfTwo.set(21);
       assertThatThrownBy(() -> counts(ballots, 6, 3, 30)).hasMessageContaining("has restarted");
       assertThat(counts(ballots, 7, 3, 30)).isTrue();
+      assertThat(counts(ballots, 8, 2, 21)).isTrue();
+      // The second voter tells of a copy of the first, whose original still confirms its vote.
+      tenures.learn(2, new Tenure(1, 0));
+      assertThatThrownBy(() -> counts(ballots, 8, 3, 30)).hasMessageContaining("has restarted");
+      assertThat(counts(ballots, 9, 3, 30)).isTrue();
     }
   }
 
@@ -60,6 +70,7 @@ class BallotsTest {
         RequestVoteReplyProto.newBuilder()
             .setServerReply(RaftRpcReplyProto.newBuilder().setSuccess(true).setCallId(run))
             .build();
+    ballots.beforeAsking(request);
     return ballots.count(request, reply).getServerReply().getSuccess();
   }
 }

@@ -218,7 +218,8 @@ class RaftCallsTest {
 
   private void run(Voters known) throws IOException {
     folder.makeSnapshotFolder();
-    Ballots ballots = new Ballots(host, folder, () -> new Floor(0, LogEnd.EMPTY), () -> true);
+    Ballots ballots =
+        new Ballots(host, folder, new Tenures(1), () -> new Floor(0, LogEnd.EMPTY), () -> true);
     LogMachine machine = new LogMachine(folder, new Drain(), Runnable::run);
     machine.setBelowFloor(belowFloor);
     server =

@@ -154,6 +154,10 @@ final class TestNode {
     return TestCluster.retry(() -> network.call(link, new Absentees.GiveUp(List.of(names)), 5000));
   }
 
+  void call(TestNode to, Request<?> request) {
+    network.call(to.id(), request, 5000).join();
+  }
+
   void send(TestNode to, Message message) {
     network.send(to.id(), message);
   }

@@ -11,6 +11,7 @@ import static winnow.cluster.raft.TestCluster.write;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,7 +105,6 @@ class TwoCopiesTest {
     }
   }
 
-  /** A known issue: the check is expected to fail. */
   @Test
   void twoProcessesThatGiveOneAddressDoNotBothLead() {
     try (TestCluster cluster =
@@ -112,9 +112,10 @@ class TwoCopiesTest {
       TestNode left = cluster.leader();
       TestNode original = cluster.others(left).getFirst();
       TestNode right = cluster.others(left).getLast();
-      long before = write(original, 1);
+      write(original, 1);
       cluster.nodes.forEach(node -> await("a whole log", node::hasWholeLog));
       cluster.silentAddresses.add(original.link());
+      muteLaterClaims(cluster, original.id());
       TestNode copy = startCopy(cluster, original, original.link());
       awaitSurvey(copy);
       List.of(left, original).forEach(node -> node.setCutOff(true));
@@ -122,10 +123,34 @@ class TwoCopiesTest {
 
       List.of(right, copy).forEach(node -> node.setCutOff(true));
       List.of(left, original).forEach(node -> node.setCutOff(false));
-      long seen = version(original);
+      cluster.mute((_, _) -> false);
 
-      assertThatThrownBy(() -> assertThat(seen).isEqualTo(after), "if mended, update the README")
-          .hasMessageContaining("but was: " + before);
+      for (TestNode outvoted : List.of(left, original, left)) {
+        assertThatThrownBy(() -> outvoted.ledger().read().join()).hasMessageContaining("majority");
+      }
+      copy.stop();
+      right.setCutOff(false);
+      assertThat(version(original)).isEqualTo(after);
+    }
+  }
+
+  /** As after an earlier process whose clock was far ahead. */
+  @Test
+  void aVoterOutranksWhateverTenureTheOthersKnowOfIt() {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      TestNode leader = cluster.leader();
+      TestNode voter = cluster.others(leader).getFirst();
+      TestNode third = cluster.others(leader).getLast();
+      cluster.nodes.forEach(node -> await("a whole log", node::hasWholeLog));
+      Map<Integer, Tenure> ahead = Map.of(voter.id(), new Tenure(Long.MAX_VALUE / 2, 0));
+      voter.stop();
+      third.call(leader, new Surveyor.Introduce(third.link(), ahead));
+
+      voter.start();
+
+      await("its vote", () -> voter.serves() && voter.isCurrent());
+      third.stop();
+      assertThat(write(voter, 1)).isPositive();
     }
   }
 
@@ -191,6 +216,18 @@ class TwoCopiesTest {
 
       assertThat(version(copy)).isEqualTo(version);
     }
+  }
+
+  /** Lets through only the first of the member's processes that surveys from now on. */
+  private static void muteLaterClaims(TestCluster cluster, int member) {
+    Map<Integer, Tenure> first = new ConcurrentHashMap<>();
+    cluster.mute(
+        (from, message) ->
+            from == member
+                && message instanceof Surveyor.Introduce claim
+                && !first
+                    .computeIfAbsent(member, claim.tenures()::get)
+                    .equals(claim.tenures().get(member)));
   }
 
   private static TestNode startCopy(TestCluster cluster, TestNode original) {

@@ -10,6 +10,7 @@ import static winnow.cluster.raft.TestCluster.write;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.KnownBug;
 import winnow.base.host.Message;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.MemberCommand;
@@ -150,6 +152,36 @@ class VoterChangeTest {
       cluster.heal();
 
       assertThat(write(leader, 1)).isPositive();
+    }
+  }
+
+  /**
+   * Two of the four are destroyed, which is more than F, though the two others have every entry.
+   */
+  @Test
+  void anOperatorCanGoOnOnceASilentVoterAndItsHeirAreDestroyed() {
+    try (TestCluster cluster =
+        new TestCluster(folder, 4, 1, Map.of("ledger.voter_away_ms", "1500"))) {
+      TestNode leader = cluster.leader();
+      List<TestNode> left = List.of(leader, followers(cluster, leader).getFirst());
+      List<TestNode> destroyed = cluster.others(left.get(0), left.get(1));
+      List<String> names = destroyed.stream().map(node -> Integer.toString(node.id())).toList();
+      Predicate<Voters> four = voters -> !voters.isChanging() && voters.all().size() == 4;
+      cluster.mute(appends((_, voters) -> four.test(voters)));
+      followers(cluster, leader).getLast().stop();
+      await("four voters", () -> left.stream().anyMatch(node -> votes(node, four)));
+      destroyed.forEach(TestNode::stop);
+      left.forEach(TestNode::stop);
+      cluster.heal();
+      left.forEach(TestNode::start);
+
+      await("the wait", () -> left.stream().allMatch(node -> node.awaited().containsAll(names)));
+      leader.giveUp(names.toArray(String[]::new));
+      await("the end of the wait", () -> left.stream().allMatch(node -> node.awaited().isEmpty()));
+
+      long until = System.nanoTime() + Duration.ofSeconds(10).toNanos();
+      await("an election", () -> leader.serves() || System.nanoTime() > until);
+      KnownBug.shows("has a leader", () -> assertThat(leader.serves()).as("has a leader").isTrue());
     }
   }
 
