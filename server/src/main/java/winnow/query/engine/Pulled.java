@@ -64,6 +64,11 @@ final class Pulled implements Batches {
     return rows;
   }
 
+  /** Whether the rows so far are wide on average. Nothing must have been read yet. */
+  boolean areWide() {
+    return Vectors.isWide(bytes / Math.max(1, rows));
+  }
+
   /** Gives up the start and its memory, and leaves the stream open. */
   List<Batch> takeStart() {
     memory.close();

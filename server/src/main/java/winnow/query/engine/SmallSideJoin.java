@@ -9,6 +9,7 @@ import winnow.query.engine.SmallSideChoice.Guess;
 import winnow.query.exec.Execution;
 import winnow.query.exec.memory.Reservation;
 import winnow.query.exec.vector.HeldVectors;
+import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 
@@ -22,6 +23,9 @@ final class SmallSideJoin {
   private static final int MOST_ROWS = 1 << 20;
   private static final long MOST_BYTES = 32 << 20;
   private static final int BYTES_PER_ROW = 64;
+
+  /** A node may hold a side as the coordinator's, in a request, as a table and in groups. */
+  private static final int POOL_PER_SIDE = 8;
 
   /** A side that keeps more of its table than this would hardly narrow the other. */
   private static final double SELECTIVE = 0.25;
@@ -94,6 +98,7 @@ final class SmallSideJoin {
     Plan.Input small = query.input(smaller.types(), rows);
     if (rows.isWhole()
         && rows.rows() == 1
+        && batches.stream().noneMatch(row -> Vectors.isWide(Vectors.widestRow(row)))
         && !leftIsSmaller
         && join.kind() == Plan.JoinKind.INNER
         && (join.keys().isEmpty() || Plans.isPlainScan(larger))) {
@@ -180,7 +185,8 @@ final class SmallSideJoin {
   /** The start of the smaller side: all of it if it is small, or worth it. */
   private Pulled pull(Plan sealed, Guess expected, LongSupplier worthwhile) {
     Pulled rows = new Pulled(query.run(sealed), smallRows(), SMALL_BYTES);
-    long most = rows.isWhole() ? 0 : worthwhile.getAsLong();
+    // Each holder's groups would copy wide rows, page after page. A shuffle moves each just once.
+    long most = rows.isWhole() || rows.areWide() ? 0 : worthwhile.getAsLong();
     if (most == 0 || expected.rows() > 2.0 * (double) most) {
       return rows;
     }
@@ -190,7 +196,8 @@ final class SmallSideJoin {
       most = most * 3 / 4;
     }
     if (most > rows.rows()) {
-      rows.pull(most, Math.min(MOST_BYTES, most * BYTES_PER_ROW));
+      long room = Math.min(MOST_BYTES, query.shared().workspace().memoryBytes() / POOL_PER_SIDE);
+      rows.pull(most, Math.min(room, most * BYTES_PER_ROW));
       memory.tryResize(rows.isWhole() ? rows.rows() * BYTES_PER_ROW : 0);
     }
     return rows;

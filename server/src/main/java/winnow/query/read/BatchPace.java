@@ -1,7 +1,6 @@
 package winnow.query.read;
 
 import java.util.function.LongSupplier;
-import winnow.rows.segment.Segment;
 
 /**
  * How many rows one worker scans at once when a few may take much time, or make much of a page. A
@@ -15,12 +14,14 @@ final class BatchPace {
 
   private final LongSupplier clock;
   private final Sink sink;
+  private final int mostRows;
   private int rows = FIRST_ROWS;
   private int taken;
   private long startMillis;
   private long startBytes;
 
-  BatchPace(LongSupplier clock, Sink sink) {
+  BatchPace(LongSupplier clock, Sink sink, int mostRows) {
+    this.mostRows = mostRows;
     this.clock = clock;
     this.sink = sink;
   }
@@ -41,7 +42,7 @@ final class BatchPace {
       long fitting = Math.max(rows, (long) taken * MAX_GROWTH);
       fitting = millis < 2 ? fitting : Math.min(fitting, taken * BATCH_MILLIS / millis);
       fitting = bytes <= 0 ? fitting : Math.min(fitting, taken * BATCH_BYTES / bytes);
-      rows = Math.clamp(fitting, 1, Segment.WINDOW_ROWS);
+      rows = Math.clamp(fitting, 1, mostRows);
       taken = 0;
     }
   }

@@ -14,6 +14,7 @@ import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Datum;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
+import winnow.rows.segment.Segment;
 import winnow.rows.segment.Supply;
 
 /** A fragment made ready on a holder: what the scan has to yield, and what follows it. */
@@ -21,6 +22,9 @@ final class Pipeline {
   private static final int SCANNED = -1;
   private static final int ROWS_PER_COMMON_GROUP = 8;
   private static final int MAX_COMBINED_ROWS = 1 << 19;
+
+  /** So much of a worker's groups may be taken for those that the other workers have too. */
+  private static final int COMMON_BYTES = 4 << 20;
 
   /** The first rows that a turn is still sorting stay within this part of the pool. */
   private static final int POOL_PER_FIRST_ROWS = 32;
@@ -32,6 +36,10 @@ final class Pipeline {
   private final Plan plan;
   private final @Nullable Totaling totaling;
   private final boolean costly;
+
+  /** The most that joins can add to a scanned row, if text may reach the page; otherwise 0. */
+  private final long joinedBytes;
+
   private final @Nullable Cutoff cutoff;
   private final @Nullable FirstRows firstRows;
 
@@ -56,7 +64,22 @@ final class Pipeline {
             : null;
     keyPlace = scan.columns().indexOf(scan.table().key().getFirst());
     allowedKeys = TextRange.implied(pushdown.residual(), keyPlace);
-    costly = Stride.isNeededFor(List.of(pushdown.residual())) || isCostly(plan);
+    joinedBytes =
+        yieldsText() ? fragment.inputs().stream().mapToLong(Pipeline::widestRow).sum() : 0;
+    costly = joinsWideRows() || Stride.isNeededFor(List.of(pushdown.residual())) || isCostly(plan);
+  }
+
+  private static long widestRow(List<Batch> side) {
+    return side.stream().mapToLong(Vectors::widestRow).max().orElse(0);
+  }
+
+  private boolean joinsWideRows() {
+    return Vectors.isWide(joinedBytes);
+  }
+
+  /** The most rows to scan at once, since a page can end only between such batches. */
+  int batchRows() {
+    return joinsWideRows() ? Vectors.rowsPerBatch(joinedBytes) : Segment.WINDOW_ROWS;
   }
 
   private static boolean isCostly(Plan node) {
@@ -100,12 +123,18 @@ final class Pipeline {
   }
 
   long bytesPerWorker() {
-    return fragment.sketch() == null ? 0 : fragment.sketch().heapBytes();
+    // Its common groups, and as much again for its last batch and the growth of its arrays.
+    long groups = plan instanceof Plan.Aggregate && joinsWideRows() ? 2L * COMMON_BYTES : 0;
+    return groups + (fragment.sketch() == null ? 0 : fragment.sketch().heapBytes());
   }
 
   /** Whether each worker may add a large batch to the page, which stays until the turn ends. */
   boolean collectsText() {
-    return !aggregates() && plan.types().stream().anyMatch(type -> type.form() == Type.Form.BYTES);
+    return !aggregates() && yieldsText();
+  }
+
+  private boolean yieldsText() {
+    return plan.types().stream().anyMatch(type -> type.form() == Type.Form.BYTES);
   }
 
   Plan.Scan scan() {
@@ -133,7 +162,9 @@ final class Pipeline {
   Sink sink(int pageBytes) {
     Sketch sketch = fragment.sketch();
     if (plan instanceof Plan.Aggregate aggregate) {
-      return new Sinks.Groups(execution, aggregate, sketch, pageBytes);
+      // With less room than a small side takes, each page would cover only a few scanned rows.
+      int common = joinsWideRows() ? COMMON_BYTES : Math.min(COMMON_BYTES, pageBytes);
+      return new Sinks.Groups(execution, aggregate, sketch, common);
     } else if (sketch != null) {
       return new Sinks.Counters(execution, sketch, plan.types().size() - 1);
     }

@@ -61,9 +61,8 @@ final class Sinks {
   /** Keeps one partial aggregate over all morsels, of the groups that a sketch wants, if any. */
   static final class Groups implements Sink {
     /** This much is not counted toward the page, as the other workers have those groups too. */
-    private static final long COMMON_BYTES = 4 << 20;
-
     private final long commonBytes;
+
     private final Execution execution;
     private final Plan.Aggregate aggregate;
     private final @Nullable Sketch sketch;
@@ -73,8 +72,9 @@ final class Sinks {
     private @Nullable Aggregation merged;
     private int[] selected = {};
 
-    Groups(Execution execution, Plan.Aggregate aggregate, @Nullable Sketch sketch, int pageBytes) {
-      this.commonBytes = Math.min(COMMON_BYTES, pageBytes);
+    Groups(
+        Execution execution, Plan.Aggregate aggregate, @Nullable Sketch sketch, int commonBytes) {
+      this.commonBytes = commonBytes;
       this.execution = execution;
       this.aggregate = aggregate;
       this.sketch = sketch;

@@ -55,7 +55,7 @@ final class Turn {
     final StepWatch watch = new StepWatch(scheduler, arrivalMillis + Read.CALL_TIMEOUT_MILLIS);
     final QueryTask task = new QueryTask(execution.scratch(), watch);
     final Sink sink = pipeline.sink(request.pageBytes());
-    final BatchPace pace = new BatchPace(shared.host()::nowMillis, sink);
+    final BatchPace pace = new BatchPace(shared.host()::nowMillis, sink, pipeline.batchRows());
     final Supply supply = pipeline.supply();
     final Cutoff.@Nullable Best best =
         pipeline.cutoff() == null ? null : pipeline.cutoff().forWorker();

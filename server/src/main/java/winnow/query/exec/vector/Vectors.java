@@ -275,17 +275,32 @@ public final class Vectors {
         : column.sizeBytes();
   }
 
-  /** The most bytes that gathering one row can copy. */
+  /** The most bytes that one row can take, with its dictionary values written out. */
   public static long widestRow(Batch batch) {
     long bytes = 0;
     for (Column column : batch.columns()) {
-      int widest = Long.BYTES;
-      for (int row = 0; column instanceof BytesColumn text && row < text.size(); row++) {
-        widest = Math.max(widest, text.length(row));
-      }
-      bytes += widest;
+      bytes += Math.max(Long.BYTES, widestText(column));
     }
     return bytes;
+  }
+
+  private static int widestText(Column column) {
+    if (!(column instanceof BytesColumn || column instanceof DictColumn)) {
+      return 0;
+    }
+    BytesColumn values = bytes(column);
+    boolean byRow = column instanceof DictColumn && column.size() < values.size();
+    int[] codes = byRow ? entries(column) : null;
+    int widest = 0;
+    for (int i = 0; i < Math.min(column.size(), values.size()); i++) {
+      widest = Math.max(widest, values.length(codes == null ? i : codes[i]));
+    }
+    return widest;
+  }
+
+  /** Whether a whole batch of such rows would be too large. */
+  public static boolean isWide(long rowBytes) {
+    return rowsPerBatch(rowBytes) < BATCH_ROWS;
   }
 
   /**
