@@ -129,7 +129,12 @@ record ComparisonBinder(TermBinder terms) {
 
   private Expr any(Term.Quantified quantified, String operator, boolean negated) {
     List<Expr> left = fields(quantified.left());
-    if (quantified.right() instanceof Term.Subquery subquery) {
+    // An array would be taken apart again for each row.
+    Term right =
+        quantified.right() instanceof Term.ArrayOf array && left.size() == 1
+            ? new Term.Subquery(array.query())
+            : quantified.right();
+    if (right instanceof Term.Subquery subquery) {
       Block block = terms.block();
       Bound query = terms.subquery(subquery.query()).computed(block.statement().variables());
       if (query.outputs().size() != left.size()) {
