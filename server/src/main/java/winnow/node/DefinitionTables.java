@@ -21,16 +21,18 @@ final class DefinitionTables {
     }
   }
 
+  private record ShownView(View view, String definition) {}
+
   private record ViewRead(View view, String relation) {}
 
   private DefinitionTables() {}
 
   static List<SystemTable> all() {
     return List.of(
-        new Listing<>("views", state -> View.all(state.catalog()))
-            .number("id", DefinitionTables::id)
-            .text("name", View::name)
-            .text("definition", ViewText::current),
+        new Listing<>("views", DefinitionTables::views)
+            .number("id", shown -> id(shown.view))
+            .text("name", shown -> shown.view.name())
+            .text("definition", ShownView::definition),
         new Listing<>("view_reads", DefinitionTables::reads)
             .number("view_id", read -> id(read.view))
             .text("view_name", read -> read.view.name())
@@ -62,6 +64,12 @@ final class DefinitionTables {
   /** Only for pg_catalog, which needs a steady number. */
   private static long id(View view) {
     return Hashing.komihash5_0().hashCharsToLong(view.name()) >>> 1;
+  }
+
+  private static List<ShownView> views(LedgerState state) {
+    return View.all(state.catalog()).stream()
+        .map(view -> new ShownView(view, ViewText.current(state.catalog(), view)))
+        .toList();
   }
 
   private static List<ViewColumn> columns(LedgerState state) {

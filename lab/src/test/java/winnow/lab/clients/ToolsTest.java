@@ -29,6 +29,19 @@ class ToolsTest {
       SELECT trim(path[i]) FROM string_to_array(current_setting('search_path'), ',') path,
         generate_series(array_lower(path, 1), array_upper(path, 1)) i""";
 
+  private static final String CHANGED_UNDER_VIEWS =
+      """
+      CREATE TABLE old (id int PRIMARY KEY, amount int, ccy text);
+      CREATE VIEW starred AS SELECT * FROM old; CREATE VIEW whole AS TABLE old;
+      CREATE VIEW summed AS SELECT sum(old.amount) FROM ONLY old;
+      CREATE VIEW paired AS SELECT a.id, ccy FROM old a JOIN public.old AS b USING (ccy);
+      CREATE VIEW listed (amount, id) AS SELECT * FROM old ORDER BY ccy; -- swaps two names
+      CREATE VIEW hidden AS WITH old AS (SELECT id + 1 AS id FROM old) SELECT id FROM old;
+      CREATE VIEW captured AS WITH new AS (SELECT 9 AS id) SELECT id FROM old;
+      ALTER TABLE old RENAME amount TO former; ALTER TABLE old RENAME ccy TO currency;
+      ALTER TABLE old ADD amount int, ADD secret text; ALTER TABLE old RENAME TO new;
+      INSERT INTO new VALUES (1, 100, 'EUR', 7, 'hidden')""";
+
   private static ProcessCluster cluster;
   private static Postgres postgres;
   private static Connection winnow;
@@ -49,6 +62,7 @@ class ToolsTest {
         CREATE VIEW "Sorts first" AS SELECT id FROM "Trades";
         CREATE ROLE member; GRANT SELECT ON net TO member""");
     Sql.copy(winnow, "\"Trades\"", "X,1,2026-01-05 09:00Z,1.10\nX,2,,2.20\nX,1,,9\nY,1,,1\n");
+    Sql.execute(winnow, CHANGED_UNDER_VIEWS);
     Sql.number(winnow, "SELECT watermark()");
 
     Path dump = dir.resolve("dump.sql");
@@ -84,6 +98,13 @@ class ToolsTest {
       strings = {
         "TABLE \"Trades\"",
         "TABLE large",
+        "TABLE starred",
+        "SELECT *, amount FROM whole",
+        "TABLE summed",
+        "TABLE paired",
+        "SELECT id, amount FROM listed",
+        "TABLE hidden",
+        "TABLE captured",
         "SELECT indexdef FROM pg_indexes WHERE tablename = 'Trades'",
         "SELECT has_table_privilege('member', 'net', 'select'), has_any_column_privilege('member', 'large', 'select'), has_schema_privilege('member', 'public', 'usage')",
         "SELECT relname, relkind, pg_get_partkeydef(c.oid), tableoid::int8 FROM pg_class c WHERE relnamespace = 2200 AND relname !~ '^(fly|fees)'",

@@ -57,7 +57,8 @@ class ViewsTest {
                     db,
                     "SELECT relkind, pg_get_viewdef(oid) FROM pg_class WHERE oid = 'net'::regclass")
                 .getFirst())
-        .startsWith("v|SELECT t.a, sum(m)");
+        .isEqualTo(
+            "v|SELECT * FROM (SELECT t.a, sum(m) AS total FROM t GROUP BY 1 ORDER BY 1 DESC) AS \"net\" (\"account\", \"total\");");
     refused("42P01", db, "TABLE raw.net");
     refused("42809", db, "INSERT INTO net VALUES ('x', 1)");
     refused("42P07", db, "CREATE TABLE net (k int PRIMARY KEY)");
@@ -102,7 +103,8 @@ class ViewsTest {
     assertThat(rows(db, "SELECT *, a FROM first")).containsExactly("1|x|1.50|x");
     assertThat(rows(db, "SELECT b FROM excluded.u")).containsExactly("z");
     assertThat(rows(db, "SELECT pg_get_viewdef('first')"))
-        .containsExactly("SELECT * FROM public.\"u\" AS \"t\" WHERE t.k = 1;");
+        .containsExactly(
+            "SELECT * FROM (SELECT \"k\", \"b\" AS \"a\", \"m\" FROM public.\"u\") AS \"t\" WHERE t.k = 1;");
     refused("42P01", db, "TABLE t");
     refused("42P07", db, "ALTER TABLE u RENAME TO net");
   }

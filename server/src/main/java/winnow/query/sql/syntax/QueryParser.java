@@ -18,8 +18,15 @@ public final class QueryParser {
   private final TermParser terms;
   private final List<Mention> mentions = new ArrayList<>();
 
-  /** Where a relation is named, and whether columns may be qualified by that name. */
-  public record Mention(@Nullable String schema, Token name, boolean needsAlias) {}
+  /** The bytes {@code [from, to)} of the text, which name a table or view. */
+  public record Mention(@Nullable String schema, String name, int from, int to, Form form) {
+    /** In FROM with an alias or without one, or a whole {@code TABLE name}. */
+    public enum Form {
+      ALIASED,
+      BARE,
+      TABLE
+    }
+  }
 
   public QueryParser(Tokens in) {
     this.in = in;
@@ -36,7 +43,7 @@ public final class QueryParser {
     return query;
   }
 
-  /** The names of relations that were read so far, in their order. */
+  /** Those that were read so far, in their order. A use of a WITH entry is none. */
   public List<Mention> mentions() {
     return mentions;
   }
@@ -53,15 +60,27 @@ public final class QueryParser {
   public QuerySyntax query() {
     int level = in.descend();
     List<QuerySyntax.With> with = List.of();
+    Map<String, Integer> hidingFrom = new HashMap<>();
     if (in.accept("with")) {
       boolean recursive = in.accept("recursive");
-      with = in.list(() -> with(recursive));
+      int start = in.lexer().start();
+      with =
+          in.list(
+              () -> {
+                QuerySyntax.With entry = with(recursive);
+                hidingFrom.put(entry.name(), recursive ? start : in.lexer().start());
+                return entry;
+              });
     }
     QuerySyntax query = continued(primary());
     in.ascend(level);
     if (with.isEmpty()) {
       return query;
     }
+    mentions.removeIf(
+        each ->
+            each.schema() == null
+                && each.from() >= hidingFrom.getOrDefault(each.name(), Integer.MAX_VALUE));
     QuerySyntax inner =
         query.with().isEmpty() ? query : QuerySyntax.of(new QuerySyntax.Nested(query));
     return new QuerySyntax(
@@ -190,7 +209,7 @@ public final class QueryParser {
     if (in.accept("values")) {
       return QuerySyntax.of(new QuerySyntax.Values(in.list(() -> in.inParentheses(terms::terms))));
     }
-    if (in.accept("table")) {
+    if (in.sees("table")) {
       return QuerySyntax.select(new Term.Star(List.of()), table(false));
     }
     for (String change : List.of("insert", "update", "delete")) {
@@ -334,6 +353,7 @@ public final class QueryParser {
 
   /** There is one database, so its name before a schema says nothing. */
   private From table(boolean inFrom) {
+    int from = (inFrom ? in.peek() : in.take()).written().from();
     in.accept("only");
     String schema = null;
     Token token = in.peek();
@@ -343,8 +363,9 @@ public final class QueryParser {
       token = in.peek();
       name = in.label();
     }
-    in.accept("*");
-    mentions.add(new Mention(schema, token, inFrom && !in.sees("as") && !in.seesName()));
+    int to = (in.sees("*") ? in.take() : token).written().to();
+    Mention.Form form = in.sees("as") || in.seesName() ? Mention.Form.ALIASED : Mention.Form.BARE;
+    mentions.add(new Mention(schema, name, from, to, inFrom ? form : Mention.Form.TABLE));
     return new QuerySyntax.Named(schema, name);
   }
 }
