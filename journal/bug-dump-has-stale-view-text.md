@@ -17,3 +17,10 @@ a query whose names may not be the view's. A renamed table gets its schema, and 
 
 **Cost.** Some definitions are longer than what was written, even without a need, such as `SELECT *` of a join. Columns of `raw` and `excluded`
 tables are shown as written. Those views are in no restorable dump.
+
+**Open.** `DumpedViewsTest` shows two more of the tester's cases. No fix was tried for either.
+
+- A `timestamptz` constant without an offset is restored in the restoring connection's zone, not the maker's. Only binding tells which strings are
+  such times, and `sys.views` is listed whole for every catalog query. The plan is to write the offsets into the text at `CREATE VIEW`.
+- A view that groups by a table's key and selects another of its columns is not restored, since pg_dump adds the key later. It would wait if
+  `pg_rewrite` and `pg_depend` said so. But it then makes a stand-in view from Winnow's column types, which PostgreSQL replaces only if its own are the same.
