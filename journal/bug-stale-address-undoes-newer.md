@@ -11,6 +11,4 @@ second. It then took Raft's calls from the earlier process, and refused the late
 
 **Test.** `RosterTest`. Its first case failed before.
 
-**Not mended.** By reading: a member moves, and returns before the ledger has recorded that. A node that heard only of the move keeps the wrong address, and
-a restarted one can learn it there. Their calls to that member fail until it introduces itself to them. Dropping an address because it is silent would let
-a timeout give an earlier process its place back.
+[A member that moves and returns](bug-member-moves-and-returns.md) has its own entry.

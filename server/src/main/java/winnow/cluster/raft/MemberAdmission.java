@@ -30,6 +30,9 @@ final class MemberAdmission {
   record Hello(boolean joined, boolean voting, long identity, Member.Place place)
       implements Request<Welcome> {}
 
+  /** Asks a member to greet the caller, which knows it at another address than the ledger does. */
+  record Recall(long identity, String callerLink) implements Request<Boolean> {}
+
   /** The caller's member id, and the answering node's {@link Roster}. */
   record Welcome(int member, long index, Cluster cluster, Map<Integer, String> announced) {}
 
@@ -95,6 +98,22 @@ final class MemberAdmission {
                     .call(address, hello, HELLO_MILLIS)
                     .thenAccept(roster::learn)
                     .whenComplete((_, failure) -> roster.evictIfTaken(failure)));
+  }
+
+  /**
+   * A member may have moved and come back before the ledger knew. Its greeting then counts as any
+   * other, so this gives nobody a place.
+   */
+  static void recallMoved(Host host, Roster roster) {
+    for (Member member : roster.cluster().members().values()) {
+      String link = member.place().link();
+      if (member.id() != roster.self()
+          && member.phase() != Member.Phase.RETIRED
+          && !roster.addressOf(member.id()).equals(Optional.of(link))) {
+        Recall recall = new Recall(member.identity(), roster.caller().link());
+        var _ = host.network().call(link, recall, HELLO_MILLIS);
+      }
+    }
   }
 
   static void serve(

@@ -193,6 +193,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
   }
 
   private RaftLedger finish(Runnable starting) {
+    long identity = papers.identity();
     try {
       starting.run();
     } catch (RuntimeException failure) {
@@ -202,6 +203,8 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     core.replica().subscribe(loop, state -> watchForMove(state.cluster().member(self())));
     chores.every(SAVE_MILLIS, this::savePapers);
     loop.every(SAVE_MILLIS, this::lookForCopies);
+    loop.every(SAVE_MILLIS, () -> MemberAdmission.recallMoved(host, roster));
+    host.network().serve(MemberAdmission.Recall.class, loop, (_, call) -> recalled(identity, call));
     core.replica().subscribe(chores, state -> saveIfMembersChanged(state.cluster()));
     return this;
   }
@@ -253,6 +256,16 @@ public final class RaftLedger implements Ledger, AutoCloseable {
       MemberAdmission.greet(host, roster, hello, seeds);
       loop.after(GREET_MILLIS, () -> greetUntilLed(identity, seeds));
     }
+  }
+
+  /** A voter takes its place only by a survey, so its greeting would change nothing. */
+  private CompletableFuture<Boolean> recalled(long identity, MemberAdmission.Recall recall) {
+    boolean greets = recall.identity() == identity && server() == null && !stopped.isDone();
+    if (greets) {
+      var hello = new MemberAdmission.Hello(true, false, identity, place);
+      MemberAdmission.greet(host, roster, hello, List.of(recall.callerLink()));
+    }
+    return CompletableFuture.completedFuture(greets);
   }
 
   /** The leader sends nothing to a process whose place another has, so that one must ask. */

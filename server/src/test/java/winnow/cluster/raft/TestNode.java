@@ -167,6 +167,14 @@ final class TestNode {
     return giveUp().absent().stream().map(Absentees.Absentee::name).toList();
   }
 
+  /** Whether a call to the other's member id comes to its address. */
+  boolean reaches(TestNode other) {
+    return network
+        .call(other.id(), new Occupant.Ask(), 5000)
+        .handle((there, _) -> there != null && there.link().equals(other.link))
+        .join();
+  }
+
   boolean isCurrent() {
     return machine.meters().get("winnow.ledger.current").gauge().value() == 1;
   }
