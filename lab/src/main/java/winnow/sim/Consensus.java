@@ -40,6 +40,7 @@ public final class Consensus {
   private @Nullable SimNode leader;
   private long reign;
   private int leaderlessWatches;
+  private long silenceMillis = SILENT_WATCHES * WATCH_MILLIS;
   private @Nullable Cluster votersOf;
   private List<SimNode> voters = List.of();
 
@@ -182,6 +183,11 @@ public final class Consensus {
     followers.forEach(SimLedger::fetchSoon);
   }
 
+  /** Sets how long a member is silent before it is marked down. */
+  void setSilenceMillis(long millis) {
+    silenceMillis = millis;
+  }
+
   private void markSilentMembers(SimNode current) {
     for (Member member : state.cluster().members().values()) {
       SimNode machine = machines.get(member.id());
@@ -191,7 +197,7 @@ public final class Consensus {
       boolean heard = machine.isResponsive() && world.wires().connects(current, machine);
       int watches = heard ? 0 : silence.getOrDefault(member.id(), 0) + 1;
       silence.put(member.id(), watches);
-      if (member.up() ? watches >= SILENT_WATCHES : heard) {
+      if (member.up() ? watches * WATCH_MILLIS >= silenceMillis : heard) {
         commit(new MemberCommand.SetUp(member.id(), heard));
       }
     }

@@ -39,9 +39,15 @@ record ScaleReaders(Table table) {
   }
 
   CompletableFuture<Long> count(Services node, LedgerState state) {
+    return count(node, state, 0);
+  }
+
+  CompletableFuture<Long> count(Services node, LedgerState state, long firstSeq) {
     Plan partial = new Plan.Aggregate(scan(), List.of(), List.of(COUNT), Plan.Phase.PARTIAL);
     return sum(
-        node, ReadPlan.of(node.reads().volumes(), state, 0, state.watermark(), scan()), partial);
+        node,
+        ReadPlan.of(node.reads().volumes(), state, firstSeq, state.watermark(), scan()),
+        partial);
   }
 
   private CompletableFuture<Long> valueOf(

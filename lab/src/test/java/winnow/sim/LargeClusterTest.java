@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import winnow.KnownBug;
 import winnow.base.row.Batch;
 import winnow.base.row.LongColumn;
+import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Seats;
 
 /** Clusters that are large enough for the grid and for groups of holders. Every read is checked. */
@@ -98,6 +99,47 @@ class LargeClusterTest {
         "the standstill on slow cores",
         () ->
             assertThat(run.standstillMillis).as("the standstill on slow cores").isLessThan(5_000));
+  }
+
+  @Test
+  void aReaderOfTheNewestRowsKeepsUpOnNodesThatAreFarShortOfProcessorTime() {
+    ScaleRun run = new ScaleRun(5, 40, Map.of());
+    run.limitCores(14);
+    run.warmUp();
+    Services reader = run.servicesOf(run.world.nodes().get(20));
+    long longestMillis = 0;
+    long seen = run.state().watermark();
+    for (long end = run.world.nowMillis() + 20_000;
+        run.world.nowMillis() < end && longestMillis < 5_000; ) {
+      run.world.runFor(400);
+      LedgerState state = run.state();
+      long askedMillis = run.world.nowMillis();
+      assertThat(run.world.await(new ScaleReaders(run.table()).count(reader, state, seen)))
+          .isEqualTo(state.watermark() - seen);
+      seen = state.watermark();
+      longestMillis = Math.max(longestMillis, run.world.nowMillis() - askedMillis);
+    }
+    long longest = longestMillis;
+    KnownBug.shows(
+        "the longest read of new rows",
+        () -> assertThat(longest).as("the longest read of new rows").isLessThan(5_000));
+  }
+
+  /** A large cluster's leader takes up to 8 s to mark a silent node down. */
+  @Test
+  void fourPausedNodesLeaveAcknowledgedRowsReadableInTime() {
+    ScaleRun run = new ScaleRun(1, 40, Map.of());
+    run.world.consensus().setSilenceMillis(7_500);
+    run.warmUp();
+    List<Integer> paused = run.state().cluster().seats().groups().getLast().subList(0, 4);
+    run.world.nodes().stream()
+        .filter(node -> paused.contains(node.id()))
+        .forEach(node -> node.pause(15_000));
+    run.world.runFor(10_000);
+    long longest = run.toReadable.getMaxValue();
+    KnownBug.shows(
+        "the wait until readable",
+        () -> assertThat(longest).as("the wait until readable").isLessThan(5_000));
   }
 
   @Test

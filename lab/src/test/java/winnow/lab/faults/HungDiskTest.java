@@ -1,17 +1,21 @@
 package winnow.lab.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.KnownBug;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.cluster.Sql;
 
@@ -51,6 +55,28 @@ class HungDiskTest {
       } finally {
         rig.shim.set(2, Shim.Switch.SPILLS_HANG, 0);
       }
+    }
+  }
+
+  @Test
+  void aQueryWhoseOwnNodesDiskHangsEndsAtItsTimeout(@TempDir Path dir) throws Exception {
+    List<String> settings = List.of("exec.memoryBytes=24000000");
+    try (Rig rig = new Rig(dir, 1, ProcessCluster.freePort(1), "512m", settings);
+        Connection connection = rig.cluster.connect(0)) {
+      Sql.execute(
+          connection,
+          "CREATE VIEW t AS SELECT repeat(md5('a' || g), 8) v FROM generate_series(1, 200000) g");
+      assertThat(Sql.number(connection, GROUPS)).isEqualTo(200_000);
+      Sql.execute(connection, "SET statement_timeout = '5s'");
+      rig.shim.set(0, Shim.Switch.SPILLS_HANG, 1);
+      FutureTask<Long> query = new FutureTask<>(() -> Sql.number(connection, GROUPS));
+      Thread client = Thread.ofPlatform().start(query);
+      boolean ended = client.join(Duration.ofSeconds(12));
+      rig.shim.set(0, Shim.Switch.SPILLS_HANG, 0);
+
+      assertThatThrownBy(query::get).hasMessageContaining("timeout");
+      KnownBug.shows(
+          "the query has ended", () -> assertThat(ended).as("the query has ended").isTrue());
     }
   }
 }
