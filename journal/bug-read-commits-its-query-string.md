@@ -29,4 +29,10 @@ A read can do only one of these:
 | Leave them out | A silent wrong answer. |
 | Be refused, as in a block | It is sound, but breaks `psql -c "INSERT ...; SELECT ..."`, set-up scripts and pipelines that follow the manual, all of which succeed as a rule. |
 | Be refused only if a write follows | A pipeline's later statements are not known yet, and `INSERT INTO b SELECT ... FROM a` after filling `a` would break. |
+| Show them uncommitted, and commit only if no other row has taken their keys | That is known only after they are numbered and judged, when they cannot be taken back. Failing whenever the table has had any row would fail every live table. |
+| Put the read off until the string has been committed | It covers no `INSERT ... SELECT`, no read that fails itself, and no pipeline whose client waits for the answer. |
 | **Commit first** | This bug. The rows that stay are whole statements that the client meant to store, and a block gives all or nothing. |
+
+No fix keeps both the third promise and the programs that follow the manual. A pipeline's client can have the read's answer before it sends the statement that fails.
+That answer has returned the row as its key's winner, and a winner never changes once returned, so the row must stay. Only a refusal of the read avoids that.
+A query string could still be parsed to its end before the early commit, which would spare the rows of one with a syntax error and no others. That was not built.

@@ -47,6 +47,12 @@ final class AdmittedWrites {
     release(part);
   }
 
+  /** Has a write fail once its extents have closed. */
+  void refuse(PendingWrite write, WinnowException cause) {
+    write.refuse(cause);
+    anyRefused = true;
+  }
+
   void failed(WritePart part, WinnowException failure) {
     part.write().partFailed(failure);
     release(part);

@@ -28,6 +28,7 @@ final class WritePart {
   private final long cost;
   private final @Nullable Batch small;
   private final List<byte[]> blocks;
+  private final @Nullable RowSource source;
   private @Nullable OpenExtent extent;
   private int endRow;
 
@@ -55,10 +56,11 @@ final class WritePart {
       count += block.rows();
       bytes += block.plainBytes();
     }
-    if (count == 0) {
+    source = part.source();
+    rows = source == null ? count : source.rows();
+    if (rows == 0) {
       throw new IllegalArgumentException("a part has no rows");
     }
-    rows = count;
     cost = cost(bytes, count);
   }
 
@@ -82,18 +84,25 @@ final class WritePart {
     return rows;
   }
 
-  /** What it counts for in admission: its bytes, or more if its rows are narrow. */
+  /**
+   * What it counts for in admission: its bytes, or more if its rows are narrow. A source's rows do
+   * not count, or they would shut out all other feeds for as long as they take.
+   */
   long cost() {
     return cost;
   }
 
-  /** The rows, or null if they are in {@link #blocks}. */
+  /** The rows, or null if they are in {@link #blocks} or {@link #source}. */
   @Nullable Batch small() {
     return small;
   }
 
   List<byte[]> blocks() {
     return blocks;
+  }
+
+  @Nullable RowSource source() {
+    return source;
   }
 
   /** Notes where its piece ends. */
