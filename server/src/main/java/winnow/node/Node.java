@@ -7,6 +7,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.channels.FileChannel;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
@@ -50,6 +51,16 @@ public final class Node {
 
   /** Serves until the node is retired or must not go on, and returns the exit code. */
   public static int run(NodeConfig config) throws IOException, GeneralSecurityException {
+    PrintStream direct = System.err;
+    try (PrintStream queued = new PrintStream(new QueuedOutput(direct), true, direct.charset())) {
+      System.setErr(queued);
+      return runInFolder(config);
+    } finally {
+      System.setErr(direct);
+    }
+  }
+
+  private static int runInFolder(NodeConfig config) throws IOException, GeneralSecurityException {
     Disk disk = new LocalDisk(config.folder());
     try (FileChannel lock = FileChannel.open(config.folder().resolve("lock"), CREATE, WRITE)) {
       if (lock.tryLock() == null) {
@@ -109,7 +120,11 @@ public final class Node {
   }
 
   private static void halt(Throwable broken) {
-    LOG.error("An invariant is broken, so this node stops rather than answer", broken);
-    Runtime.getRuntime().halt(EXIT_BROKEN);
+    try {
+      LOG.error("An invariant is broken, so this node stops rather than answer", broken);
+      System.err.close();
+    } finally {
+      Runtime.getRuntime().halt(EXIT_BROKEN);
+    }
   }
 }
