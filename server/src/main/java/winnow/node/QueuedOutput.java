@@ -63,6 +63,6 @@ final class QueuedOutput extends OutputStream {
     synchronized (this) {
       writer.shutdown();
     }
-    Uninterruptibles.awaitTerminationUninterruptibly(writer, CLOSING);
+    var _ = Uninterruptibles.awaitTerminationUninterruptibly(writer, CLOSING);
   }
 }

@@ -113,8 +113,10 @@ final class LeaderWatch {
   private void decide(Succession succession, long waitedMillis) {
     if (server.trouble() == null) {
       LogClaim now = own.get();
-      hopeless = now.leaderless() && succession.isHopeless(now);
-      if (succession.falls(now)) {
+      // With its long log it would win, and could then commit nothing.
+      boolean stuck = server.isHeldUp();
+      hopeless = now.leaderless() && (stuck || succession.isHopeless(now));
+      if (!stuck && succession.falls(now)) {
         server.stand();
         heard(server.self());
       } else if (now.leaderless() && succession.lacksAnswers(now) && waitedMillis < limitMillis()) {

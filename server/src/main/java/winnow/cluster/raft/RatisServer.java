@@ -64,6 +64,7 @@ final class RatisServer {
   private final RaftServer server;
   private final RaftServer.Division division;
   private boolean heldBack;
+  private volatile long lastHeldUp = -1;
   private final RaftCalls calls;
   private final ClientId client = ClientId.randomId();
   private volatile @Nullable Configuration configuration;
@@ -326,9 +327,19 @@ final class RatisServer {
   /** The entry that this leader's own disk holds up although most voters have it, or else -1. */
   long heldUpEntry() {
     long[] followers = division.getInfo().getFollowerMatchIndices();
+    if (followers == null) {
+      return -1;
+    }
     long next = division.getRaftLog().getFlushIndex() + 1;
-    long ahead = followers == null ? 0 : Arrays.stream(followers).filter(i -> i >= next).count();
-    return 2 * ahead > voters().current().size() ? next : -1;
+    long ahead = Arrays.stream(followers).filter(i -> i >= next).count();
+    lastHeldUp = 2 * ahead > voters().current().size() ? next : -1;
+    return lastHeldUp;
+  }
+
+  /** Whether its disk still lacks the entry that it held up when it last led. */
+  boolean isHeldUp() {
+    long entry = lastHeldUp;
+    return entry >= 0 && division.getRaftLog().getFlushIndex() < entry && entry <= end().index();
   }
 
   /** The followers that have not answered this leader for so long. */
@@ -366,13 +377,24 @@ final class RatisServer {
             GROUP,
             CallId.getAndIncrement(),
             voters.stream().map(Peers::peer).toList());
-    return order(
+    RaftConfiguration from = division.getRaftConf();
+    boolean settled = isConfigurationSettled();
+    Order change =
         () -> {
-          if (isConfigurationSettled()) {
-            machine.changesFrom(division.getRaftConf().getLogEntryIndex());
+          if (!settled || division.getRaftConf().getLogEntryIndex() != from.getLogEntryIndex()) {
+            throw new IOException("the voters are changing already");
           }
           return server.setConfigurationAsync(request);
-        });
+        };
+    // The record may be on another disk. If that hangs, the loop must go on taking entries.
+    return CompletableFuture.runAsync(
+            () -> {
+              if (settled) {
+                machine.changesFrom(from.getLogEntryIndex());
+              }
+            },
+            Thread.ofPlatform().daemon().name("voter-change")::start)
+        .thenCompose(_ -> order(change));
   }
 
   CompletableFuture<?> handOver(int heir) {

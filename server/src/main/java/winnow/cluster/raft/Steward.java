@@ -48,6 +48,7 @@ final class Steward {
   private long heldUpEntry = -1;
   private long heldUpSinceMillis;
   private int handOvers;
+  private boolean handingOver;
   private boolean reconfiguring;
 
   Steward(
@@ -110,11 +111,21 @@ final class Steward {
     cluster.members().keySet().stream().filter(host.network()::isBroken).forEach(liveness::gone);
     liveness.beat(cluster, formerLeader, now).forEach(this::ping);
     liveness.corrections(cluster, voters, now).forEach(this::decree);
-    if (reconfiguring || !server.isConfigurationSettled()) {
+    if (handingOver) {
       return;
     }
+    boolean changing = reconfiguring || !server.isConfigurationSettled();
     if (isDiskStuck(now)) {
-      handOver(cluster, voters.current());
+      if (changing) {
+        // Ratis hands nothing over during a change, and the change waits for this disk.
+        LOG.warn("This node's disk holds up a change of voters, so it steps down");
+        resign();
+      } else {
+        handOver(cluster, voters.current());
+      }
+      return;
+    }
+    if (changing) {
       return;
     }
     // A retired member runs nothing but Raft, so under its lead no rows would be numbered.
@@ -184,10 +195,10 @@ final class Steward {
     }
     int heir = heirs.get(handOvers++ % heirs.size());
     LOG.info("Handing the lead to member {}", heir);
-    reconfiguring = true;
+    handingOver = true;
     server
         .handOver(heir)
-        .whenComplete((_, _) -> loop.after(REPEAT_MILLIS, () -> reconfiguring = false));
+        .whenComplete((_, _) -> loop.after(REPEAT_MILLIS, () -> handingOver = false));
     return true;
   }
 

@@ -39,7 +39,7 @@ final class Voter {
 
     void deposed();
 
-    /** Before this voter proposes or acknowledges a change of voters, on its loop. */
+    /** Before this voter proposes or acknowledges a change of voters. It waits for a disk. */
     void changesFrom(long configuration);
 
     CompletableFuture<LedgerState> read();

@@ -42,6 +42,7 @@ final class TestNode {
   private CutNetwork cuts;
   private Machine machine;
   private Thread starter;
+  private volatile VoterRecord openRecord;
   private volatile boolean hitGate;
   private volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
   private volatile CompletableFuture<RaftLedger> ledger;
@@ -107,6 +108,8 @@ final class TestNode {
             cluster.broken::add);
     machine = host;
     Member.Place place = place(Objects.requireNonNullElse(advertised, link), zone);
+    VoterRecord record = new VoterRecord(voterRecord());
+    openRecord = record;
     CompletableFuture<RaftLedger> started = new CompletableFuture<>();
     ledger = started;
     starter =
@@ -115,7 +118,6 @@ final class TestNode {
             .start(
                 () -> {
                   try {
-                    VoterRecord record = new VoterRecord(voterRecord());
                     RaftLedger running =
                         RaftLedger.start(host, folder, record, place, seeds, founding);
                     if (cluster.keepsVoterRecords && !cluster.recordsNothingApplied) {
@@ -130,6 +132,10 @@ final class TestNode {
 
   void start() {
     start(List.of(), null);
+  }
+
+  VoterRecord record() {
+    return openRecord;
   }
 
   Path voterRecord() {

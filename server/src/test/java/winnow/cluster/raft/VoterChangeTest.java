@@ -155,9 +155,39 @@ class VoterChangeTest {
     }
   }
 
-  /**
-   * Two of the four are destroyed, which is more than F, though the two others have every entry.
-   */
+  @Test
+  void aLeaderWhoseDiskHangsDuringAChangeStepsDown() throws InterruptedException {
+    try (TestCluster cluster = new TestCluster(folder, 4)) {
+      TestNode stuck = cluster.leader();
+      TestNode other = followers(cluster, stuck).getFirst();
+      long before = write(other, 1);
+      // The change waits for the record, so its entry is the first that the disk holds up.
+      synchronized (stuck.record()) {
+        beginDrain(stuck, followers(cluster, stuck).getLast().id());
+        stuck.stallDisk();
+      }
+      awaitVoters(stuck, Voters::isChanging);
+
+      assertThat(write(other, 2)).isGreaterThan(before);
+    }
+  }
+
+  @Test
+  void aLeaderWhoseVoterRecordHangsGoesOnCommitting() throws InterruptedException {
+    try (TestCluster cluster = new TestCluster(folder, 4)) {
+      TestNode leader = cluster.leader();
+      int leaving = followers(cluster, leader).getLast().id();
+      // Its lock is held during each write.
+      synchronized (leader.record()) {
+        beginDrain(leader, leaving);
+
+        assertThat(write(leader, 2)).isPositive();
+      }
+      awaitState(leader, state -> !state.cluster().voters().contains(leaving));
+    }
+  }
+
+  /** Two of the four are destroyed: more than F, though the other two have every entry. */
   @Test
   void anOperatorCanGoOnOnceASilentVoterAndItsHeirAreDestroyed() {
     try (TestCluster cluster =
@@ -301,6 +331,13 @@ class VoterChangeTest {
 
       cluster.nodes.forEach(node -> assertThat(version(node)).isEqualTo(version));
     }
+  }
+
+  /** Returns once the leader has had time to begin the change. */
+  private static void beginDrain(TestNode leader, int leaving) throws InterruptedException {
+    leader.ledger().propose(new MemberCommand.SetPhase(leaving, Member.Phase.DRAINING));
+    awaitState(leader, state -> state.cluster().active().size() == 3);
+    Thread.sleep(1000);
   }
 
   /** Adds a third node, and holds the voters at [1] to [1, 2], at [1, 2], or at that to all. */
