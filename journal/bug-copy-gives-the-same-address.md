@@ -23,7 +23,11 @@ Each survey claims a rank above any that is known of its member, and Raft's call
 Working this out showed, by reading, that the rule for two *different* addresses had gaps with five voters: a leader that had not heard of a move could still count the earlier process,
 beside a voter that had. Ranks close those too, and replace the rule that a follower backs no read after any move.
 
+**Two bugs of this fix**, found by the tester of the ledger fixes (a model). Ranks were kept only in memory. After all who knew a copy's rank had restarted together, they counted the original, and the copy
+came back with no survey, which forked the cluster. And a voter whose clock was behind in such a restart took a lower rank than a former voter remembered of it, so it stopped voting when that one got its
+vote back. `TenureFile` now stores them before a survey is answered. Test: `TwoCopiesTest.aTenureIsRememberedThoughAllWhoKnowItRestart`.
+
 **Wrong guess.** That an unordered number would do, as the address does. Two voters that know different numbers cannot tell a restarted third which is the later.
 
 **Cost.** A start waits up to 1 s if its own address is silent. A node without a leader makes two calls every 5 s. Raft's calls are about 40 bytes longer, and a leader's answer to a read 20 for each voter.
-Two copies that never meet take the vote from each other again and again, so that member counts as one of the F until one of them ends.
+A survey costs each node that it asks one synced file, so a node whose disk hangs no longer answers one. Two copies that never meet take the vote from each other again and again, so that member counts as one of the F until one of them ends.

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,7 @@ final class Surveyor {
   private final Loop loop;
   private final Roster roster;
   private final Tenures tenures;
+  private final TenureFile tenureFile;
   private final boolean acceptsDamage;
   private final BiConsumer<Floor, Survey> onFloor;
   private final Runnable onOutranked;
@@ -83,6 +85,7 @@ final class Surveyor {
     this.onFloor = onFloor;
     this.onOutranked = onOutranked;
     tenures = roster.tenures();
+    tenureFile = new TenureFile(host, tenures);
     acceptsDamage = Voter.acceptsDamage(host);
   }
 
@@ -93,12 +96,13 @@ final class Surveyor {
             loop,
             (from, caller) ->
                 Tenancy.moveIn(host, roster, from, caller.link())
-                    .thenApplyAsync(_ -> introduced(from, caller), loop));
+                    .thenComposeAsync(_ -> introduced(from, caller), loop));
   }
 
-  private Known introduced(int from, Introduce caller) {
+  private CompletableFuture<Known> introduced(int from, Introduce caller) {
     tenures.learn(caller.tenures());
-    return new Known(roster.welcome(from), strangers(), tenures.all());
+    Known known = new Known(roster.welcome(from), strangers(), tenures.all());
+    return tenureFile.keep().thenApply(_ -> known);
   }
 
   /**
@@ -243,6 +247,7 @@ final class Surveyor {
     Optional<Floor> floor = polled.floor(knownCommitted(), !strangers().isEmpty());
     if (floor.isPresent() && !fearsLoss(polled)) {
       survey = null;
+      var _ = tenureFile.keep();
       onFloor.accept(floor.get(), polled);
     } else if (host.nowMillis() >= complainAtMillis) {
       complainAtMillis = host.nowMillis() + Absentees.COMPLAINT_MILLIS;

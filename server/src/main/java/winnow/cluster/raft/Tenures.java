@@ -11,7 +11,8 @@ import winnow.base.host.Host;
  * all whom its survey counts, so every majority has a voter that knows the later one. That voter
  * takes no call from the earlier, and tells each candidate. A leader that was elected before is
  * among those surveyed. So no leader counts the earlier process for anything that the later one's
- * floor lacks. Nothing is stored, since a restarted voter learns it all again in its own survey.
+ * floor lacks. A restarted voter learns them again from its {@link TenureFile} and in its own
+ * survey.
  */
 final class Tenures {
   private final int self;

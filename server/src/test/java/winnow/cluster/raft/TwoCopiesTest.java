@@ -154,6 +154,26 @@ class TwoCopiesTest {
     }
   }
 
+  /** Or a copy that still runs under it could come back, and vote with no survey. */
+  @Test
+  void aTenureIsRememberedThoughAllWhoKnowItRestart() {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      TestNode voter = cluster.node(2);
+      cluster.nodes.forEach(node -> await("a whole log", node::hasWholeLog));
+      Tenure ofCopy = new Tenure(Long.MAX_VALUE / 2, 0);
+      Surveyor.Introduce claim =
+          new Surveyor.Introduce(cluster.node(1).link(), Map.of(voter.id(), ofCopy));
+      voter.stop();
+      cluster.node(1).call(cluster.node(0), claim);
+
+      cluster.others(voter).forEach(TestNode::stop);
+      cluster.nodes.forEach(TestNode::start);
+
+      await("its vote", () -> voter.serves() && voter.isCurrent());
+      assertThat(voter.ledger().server().tenure()).isGreaterThan(ofCopy);
+    }
+  }
+
   /** The ledger never learns of the copy, but the copy may have voted. */
   @Test
   void anOriginalWhoseCopyCameAndWentSurveysBeforeItVotesAgain() {
