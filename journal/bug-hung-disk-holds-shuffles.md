@@ -11,7 +11,7 @@ other nodes' jobs, which start again without it. Looks are counted, not seconds,
 nothing for this reason, and the coordinator is never given up, so a wrong suspicion costs a new attempt and fails no query.
 
 **The first fix** marked the node as not writable. The tester of the disk fixes (a model) found that one slow sync of a new segment, which all its holders make at once, then
-refused every INSERT for 20 s. So the suspicion now stays on the node, and `sys.nodes` does not show it.
+refused every INSERT for 20 s. So the suspicion now stays on the node, and `sys.nodes` shows nothing until [the node counts as down](bug-hung-disk-holds-repairs.md).
 
 **Not chosen.** A limit on a share's progress: a slow join can yield nothing for minutes. A test write each second: it loads every idle disk.
 

@@ -10,13 +10,14 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class DiskCalls {
   public static final int LOOKS_UNTIL_HUNG = 10;
+  public static final int LOOKS_UNTIL_DEAD = 30;
 
   private static final class Call {
     int looks;
   }
 
   private final Set<Call> open = ConcurrentHashMap.newKeySet();
-  private volatile boolean hung;
+  private volatile int mostLooks;
 
   <T> T during(LocalDisk.Io<T> action) throws IOException {
     Call call = new Call();
@@ -34,11 +35,16 @@ public final class DiskCalls {
     for (Call call : open) {
       most = Math.max(most, ++call.looks);
     }
-    hung = most > LOOKS_UNTIL_HUNG;
+    mostLooks = most;
   }
 
   /** Whether the last look found a call that has long been open. The disk may only be slow. */
   public boolean seemHung() {
-    return hung;
+    return mostLooks > LOOKS_UNTIL_HUNG;
+  }
+
+  /** Whether that call has been open for so long that the node is better done without. */
+  public boolean seemDead() {
+    return mostLooks > LOOKS_UNTIL_DEAD;
   }
 }

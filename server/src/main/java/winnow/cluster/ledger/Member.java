@@ -5,7 +5,8 @@ package winnow.cluster.ledger;
  *
  * @param id from 1 up, never reused
  * @param identity a random number kept on the node's disk; an empty disk has a new one
- * @param up false while the leader has not heard from it; a hint, on which safety never rests
+ * @param up false while the leader has not heard from it, or its disk has long hung; a hint, on
+ *     which safety never rests
  * @param writable false while its disk is full or failing, or it lacks rows it should hold
  */
 public record Member(

@@ -13,6 +13,8 @@ import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Network;
 import winnow.base.host.ThreadRanks;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Replica;
@@ -297,6 +299,9 @@ final class Core implements Voter.Sink {
     if (roster.admits(from, ping.caller())) {
       feed.foundBy(from);
     }
-    return CompletableFuture.completedFuture(true);
+    return feed.withholdsSignsOfLife()
+        ? CompletableFuture.failedFuture(
+            new WinnowException(SqlState.UNAVAILABLE, "its disk does not answer"))
+        : CompletableFuture.completedFuture(true);
   }
 }

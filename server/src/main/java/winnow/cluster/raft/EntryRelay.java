@@ -9,6 +9,7 @@ import java.util.TreeSet;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import winnow.base.host.DiskCalls;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Message;
@@ -150,7 +151,8 @@ final class EntryRelay {
     }
     dropSilentChildren();
     boolean fed = upstream.isFed(now());
-    alive.add(self);
+    int[] own = withholdsSignsOfLife() ? new int[0] : new int[] {self};
+    Arrays.stream(own).forEach(alive::add);
     int[] below = alive.stream().mapToInt(Integer::intValue).toArray();
     alive.clear();
     rewound = false;
@@ -171,8 +173,18 @@ final class EntryRelay {
             .toArray();
     send(other, new Follow(history.index(), false, fed ? below : new int[0], gone));
     if (preferred != other) {
-      send(preferred, new Follow(history.index(), false, fed ? new int[] {self} : new int[0]));
+      send(preferred, new Follow(history.index(), false, fed ? own : new int[0]));
     }
+  }
+
+  /**
+   * A node whose disk has stopped lets itself be marked down, since repairs and reads would wait
+   * for it. It still gets entries. A leader that hears no majority marks nobody, so disks that all
+   * stop leave F + 1 nodes up. With F = 0 nobody could stand in for it.
+   */
+  boolean withholdsSignsOfLife() {
+    return host.disk().calls().filter(DiskCalls::seemDead).isPresent()
+        && roster.cluster().tolerance() > 0;
   }
 
   /** Hundreds of nodes that are given longer need not tell each other so often that they live. */

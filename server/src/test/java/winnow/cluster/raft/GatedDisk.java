@@ -1,11 +1,13 @@
 package winnow.cluster.raft;
 
 import java.util.List;
+import java.util.Optional;
 import winnow.base.host.Disk;
+import winnow.base.host.DiskCalls;
 import winnow.base.host.DiskFile;
 
 /** A disk that passes a gate when the Raft log's files are looked for, as before each sync. */
-record GatedDisk(Disk real, Runnable gate) implements Disk {
+record GatedDisk(Disk real, Runnable gate, DiskCalls watched) implements Disk {
   @Override
   public List<String> list(String folder) {
     if (folder.equals(RaftFolder.LOG)) {
@@ -50,5 +52,10 @@ record GatedDisk(Disk real, Runnable gate) implements Disk {
   @Override
   public long freeBytes() {
     return real.freeBytes();
+  }
+
+  @Override
+  public Optional<DiskCalls> calls() {
+    return Optional.of(watched);
   }
 }

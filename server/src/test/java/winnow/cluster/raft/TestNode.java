@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import winnow.TestPorts;
 import winnow.base.host.Disk;
+import winnow.base.host.DiskCalls;
 import winnow.base.host.LocalDisk;
 import winnow.base.host.Machine;
 import winnow.base.host.Message;
@@ -34,6 +35,7 @@ final class TestNode {
   record Stall() implements Request<Boolean> {}
 
   final Path folder;
+  final DiskCalls diskCalls = new DiskCalls();
   private final TestCluster cluster;
   private final String zone;
   private String link = TestPorts.freeAddress();
@@ -101,7 +103,7 @@ final class TestNode {
     cuts = new CutNetwork(network, cluster);
     Machine host =
         new Machine(
-            new GatedDisk(new LocalDisk(folder), this::passGate),
+            new GatedDisk(new LocalDisk(folder), this::passGate, diskCalls),
             cuts,
             cluster.settings,
             meters,
