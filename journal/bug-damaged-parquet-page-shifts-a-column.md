@@ -8,6 +8,9 @@
 
 **Fix.** `ParquetPages` adds up each column's pages against the footer before any row is sent.
 
+**A gap of that fix**, found by the tester of the SQL fixes (a model). Where a file has an offset index, the library takes the pages from that, and one flipped bit there left out a page. The index must now name the
+same pages. Test: `aParquetIndexThatMissesAPageIsRefusedBeforeAnyRow`.
+
 **Not chosen.** Comparing the number of rows at the end: the wrong rows would have won their keys by then.
 
 **Test.** `FileReadingTest.aParquetPageWithAnotherCountThanItsRowsIsRefusedBeforeAnyRow`.

@@ -27,6 +27,7 @@ import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.SimpleGroup;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.OffsetIndex;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.Util;
 import org.apache.parquet.hadoop.ParquetWriter;
@@ -361,6 +362,27 @@ class FileReadingTest {
 
     assertThatThrownBy(() -> TextFile.records(file, new Reading(), NOTES))
         .hasMessageContainingAll("column \"k\"", "damaged");
+  }
+
+  /** The library finds the pages by that index, which has no checksum either. */
+  @Test
+  void aParquetIndexThatMissesAPageIsRefusedBeforeAnyRow() throws IOException {
+    Path file =
+        parquet("required int32 k; required int32 v;", row -> row.append("k", 1).append("v", 2));
+    byte[] bytes = Files.readAllBytes(file);
+    int footerBytes =
+        ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(bytes.length - 8);
+    FileMetaData footer =
+        Util.readFileMetaData(
+            new ByteArrayInputStream(bytes, bytes.length - 8 - footerBytes, footerBytes));
+    long index = footer.getRow_groups().getFirst().getColumns().getLast().getOffset_index_offset();
+    ByteArrayOutputStream empty = new ByteArrayOutputStream();
+    Util.writeOffsetIndex(new OffsetIndex(List.of()), empty);
+    System.arraycopy(empty.toByteArray(), 0, bytes, (int) index, empty.size());
+    Files.write(file, bytes);
+
+    assertThatThrownBy(() -> TextFile.records(file, new Reading(), NOTES))
+        .hasMessageContainingAll("column \"v\"", "damaged");
   }
 
   @ParameterizedTest
