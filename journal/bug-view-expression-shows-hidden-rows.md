@@ -25,7 +25,8 @@ found that a look-up in such a view took 22 s for 0.04, and that one bad row mad
 **Fix of the message.** `ValuelessErrors` replaces the message and hint of an expression's error, and keeps its SQLSTATE. It does so for a role that may not read all that the query's views
 read, if one of those views computes anything that could fail. A mark on each expression was dropped: it would have to survive every rewrite, and one that lost it would leak.
 
-**Test.** `HiddenRowsTest.aViewsOwnConditionShowsAHiddenValueOnlyToWhoMayReadIt`. All five cases showed the value before.
+**Test.** `HiddenRowsTest.aViewsOwnConditionShowsAHiddenValueOnlyToWhoMayReadIt`. All five cases showed the value before. The tester of the SQL fixes (a model) then found that
+the aggregates themselves were overlooked, so `percentile_cont` still showed one. Any aggregate or window function but the plainest now counts: `aViewsAggregateShowsNoHiddenValue`.
 
 **Cost.** On such a view, that role's own failed casts, and features that are refused only when the query runs, lose their message too.
 

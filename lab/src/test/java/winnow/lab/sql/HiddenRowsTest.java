@@ -125,6 +125,17 @@ class HiddenRowsTest {
   }
 
   @Test
+  void aViewsAggregateShowsNoHiddenValue() throws SQLException {
+    share(
+        """
+        SELECT k FROM (SELECT k, member, percentile_cont(k) WITHIN GROUP (ORDER BY k) AS p
+          FROM deals WHERE k IN (1, 4) GROUP BY k) d JOIN allowed USING (member) WHERE p > 0""");
+
+    assertThatThrownBy(() -> rows(db, "TABLE mine")).hasMessageContaining("value 4");
+    assertThatThrownBy(() -> rows(member, "TABLE mine")).hasMessageNotContaining("value 4");
+  }
+
+  @Test
   void aViewThatCannotFailLeavesItsReaderTheWholeMessage() throws SQLException {
     share("SELECT k, member FROM deals JOIN allowed USING (member)");
 

@@ -29,13 +29,26 @@ public final class Discreet {
           "= any",
           "coalesce");
 
+  /** Aggregates and window functions whose errors, if they have any, hold no value. */
+  private static final Set<String> OVER_ROWS_WITHOUT_VALUES =
+      Set.of("count", "sum", "avg", "min", "max", "any_value", "row_number", "rank", "dense_rank");
+
   private Discreet() {}
 
   /** Whether computing a view's rows may raise an error that holds one of the values it reads. */
   public static boolean mayReveal(Rel rel) {
     return rel instanceof Rel.Expand
+        || !OVER_ROWS_WITHOUT_VALUES.containsAll(functionsOverRows(rel))
         || !rel.exprs().stream().allMatch(Discreet::revealsNothing)
         || rel.inputs().stream().anyMatch(Discreet::mayReveal);
+  }
+
+  private static List<String> functionsOverRows(Rel rel) {
+    return switch (rel) {
+      case Rel.Aggregate all -> all.calls().stream().map(call -> call.value().function()).toList();
+      case Rel.Window all -> all.calls().stream().map(call -> call.value().function()).toList();
+      default -> List.of();
+    };
   }
 
   /** Whether a row's values show only in its result, and never in an error or a long delay. */
