@@ -25,7 +25,8 @@ beside a voter that had. Ranks close those too, and replace the rule that a foll
 
 **Two bugs of this fix**, found by the tester of the ledger fixes (a model). Ranks were kept only in memory. After all who knew a copy's rank had restarted together, they counted the original, and the copy
 came back with no survey, which forked the cluster. And a voter whose clock was behind in such a restart took a lower rank than a former voter remembered of it, so it stopped voting when that one got its
-vote back. `TenureFile` now stores them before a survey is answered. Test: `TwoCopiesTest.aTenureIsRememberedThoughAllWhoKnowItRestart`.
+vote back. `TenureFile` now stores them before a survey is answered. A follower that had missed another's restart also lost its next election, and now learns the ranks before it stands. `TenuresTest` has these,
+and three guards that the tester could remove without failing a test.
 
 **Wrong guess.** That an unordered number would do, as the address does. Two voters that know different numbers cannot tell a restarted third which is the later.
 

@@ -27,6 +27,7 @@ final class LeaderWatch {
   private final Host host;
   private final Loop loop;
   private final RatisServer server;
+  private final Tenures tenures;
   private final Supplier<LogClaim> own;
   private final Patience patience;
   private final Reachability reachability;
@@ -37,7 +38,8 @@ final class LeaderWatch {
   private long reachCheckedAtMillis;
   private boolean hopeless;
 
-  LeaderWatch(Host host, Loop loop, RatisServer server, Supplier<LogClaim> own) {
+  LeaderWatch(Host host, Loop loop, RatisServer server, Tenures tenures, Supplier<LogClaim> own) {
+    this.tenures = tenures;
     this.host = host;
     this.loop = loop;
     this.server = server;
@@ -104,7 +106,13 @@ final class LeaderWatch {
       if (voter != server.self()) {
         host.network()
             .call(voter, new LogClaim.Ask(), patience.millis(ASK_MILLIS))
-            .thenAcceptAsync(answer -> succession.add(voter, answer), loop);
+            .thenAcceptAsync(
+                answer -> {
+                  // One that came to light only in the election would spoil that.
+                  tenures.learn(voter, answer.tenure());
+                  succession.add(voter, answer);
+                },
+                loop);
       }
     }
     loop.after(ANSWER_MILLIS, () -> decide(succession, ANSWER_MILLIS));

@@ -45,8 +45,6 @@ final class Surveyor {
   record Known(
       MemberAdmission.Welcome roster, List<String> strangers, Map<Integer, Tenure> tenures) {}
 
-  private record Heard(LogClaim claim, Tenure tenure) {}
-
   private static final Logger LOG = LoggerFactory.getLogger(Surveyor.class);
   private static final long POLL_MILLIS = 100;
   private static final long ASK_MILLIS = 1000;
@@ -170,26 +168,22 @@ final class Surveyor {
                 if (survey == polled) {
                   unheardSeeds.addAll(known.strangers());
                 }
-                Tenure tenure = known.tenures().getOrDefault(member, Tenure.NONE);
-                return host.network()
-                    .call(member, new LogClaim.Ask(), timeoutMillis)
-                    .thenApply(claim -> new Heard(claim, tenure));
+                return host.network().call(member, new LogClaim.Ask(), timeoutMillis);
               },
               loop)
           .whenComplete((_, failure) -> roster.evictIfTaken(failure))
-          .whenComplete((heard, _) -> loop.execute(() -> answered(polled, member, heard)));
+          .whenComplete((claim, _) -> loop.execute(() -> answered(polled, member, claim)));
     }
   }
 
-  private void answered(Survey polled, int member, @Nullable Heard heard) {
+  private void answered(Survey polled, int member, @Nullable LogClaim claim) {
     asking.remove(member);
-    if (heard == null) {
+    if (claim == null) {
       return;
     }
-    LogClaim claim = heard.claim();
     committed = Math.max(committed, claim.committed());
     if (survey == polled) {
-      answeredUnder.put(member, heard.tenure());
+      answeredUnder.put(member, claim.tenure());
     }
     if (claim.leads()) {
       polled.addLeader(member, claim.standing());

@@ -266,6 +266,8 @@ final class Voter {
   }
 
   private LogClaim testify() {
+    // First, so that a process which this outranks does not go on to call itself current.
+    Tenure tenure = tenures.of(self);
     restIfTroubled();
     RatisServer running = server;
     // Before the standing, so that this is no later than the log that is shown with it.
@@ -273,6 +275,7 @@ final class Voter {
     Standing standing = standing();
     return new LogClaim(
         standing,
+        tenure,
         known,
         running != null && running.leadsIn(standing.term()),
         watch != null && watch.isLeaderless(),
@@ -410,7 +413,7 @@ final class Voter {
           new RatisServer(host, loop, self, roster::caller, ballots, machine, known, founder);
       trust = own.trust();
       server = started;
-      watch = new LeaderWatch(host, loop, started, this::testify);
+      watch = new LeaderWatch(host, loop, started, tenures, this::testify);
       noteProgress(started);
     } catch (IOException | UncheckedIOException | CompletionException failure) {
       LOG.debug("Raft did not start", failure);

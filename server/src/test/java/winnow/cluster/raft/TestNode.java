@@ -162,8 +162,14 @@ final class TestNode {
     return TestCluster.retry(() -> network.call(link, new Absentees.GiveUp(List.of(names)), 5000));
   }
 
-  void call(TestNode to, Request<?> request) {
-    network.call(to.id(), request, 5000).join();
+  /** Passes every cut. */
+  <R> R call(TestNode to, Request<R> request) {
+    return network.call(to.member(), request, 5000).join();
+  }
+
+  /** Its id, also while it waits to start. */
+  private int member() {
+    return RaftLedger.memberOn(new LocalDisk(folder));
   }
 
   void send(TestNode to, Message message) {

@@ -134,46 +134,6 @@ class TwoCopiesTest {
     }
   }
 
-  /** As after an earlier process whose clock was far ahead. */
-  @Test
-  void aVoterOutranksWhateverTenureTheOthersKnowOfIt() {
-    try (TestCluster cluster = new TestCluster(folder, 3)) {
-      TestNode leader = cluster.leader();
-      TestNode voter = cluster.others(leader).getFirst();
-      TestNode third = cluster.others(leader).getLast();
-      cluster.nodes.forEach(node -> await("a whole log", node::hasWholeLog));
-      Map<Integer, Tenure> ahead = Map.of(voter.id(), new Tenure(Long.MAX_VALUE / 2, 0));
-      voter.stop();
-      third.call(leader, new Surveyor.Introduce(third.link(), ahead));
-
-      voter.start();
-
-      await("its vote", () -> voter.serves() && voter.isCurrent());
-      third.stop();
-      assertThat(write(voter, 1)).isPositive();
-    }
-  }
-
-  /** Or a copy that still runs under it could come back, and vote with no survey. */
-  @Test
-  void aTenureIsRememberedThoughAllWhoKnowItRestart() {
-    try (TestCluster cluster = new TestCluster(folder, 3)) {
-      TestNode voter = cluster.node(2);
-      cluster.nodes.forEach(node -> await("a whole log", node::hasWholeLog));
-      Tenure ofCopy = new Tenure(Long.MAX_VALUE / 2, 0);
-      Surveyor.Introduce claim =
-          new Surveyor.Introduce(cluster.node(1).link(), Map.of(voter.id(), ofCopy));
-      voter.stop();
-      cluster.node(1).call(cluster.node(0), claim);
-
-      cluster.others(voter).forEach(TestNode::stop);
-      cluster.nodes.forEach(TestNode::start);
-
-      await("its vote", () -> voter.serves() && voter.isCurrent());
-      assertThat(voter.ledger().server().tenure()).isGreaterThan(ofCopy);
-    }
-  }
-
   /** The ledger never learns of the copy, but the copy may have voted. */
   @Test
   void anOriginalWhoseCopyCameAndWentSurveysBeforeItVotesAgain() {

@@ -38,6 +38,8 @@ class VoterRecordTest {
     Envelope<NotedEarlier> earlier = new Envelope<>("voter record", 1, NotedEarlier.class);
     Files.write(folder.resolve("db1-6433"), earlier.seal(new NotedEarlier(9, CLUSTER)));
     Files.write(folder.resolve("db2-6433"), earlier.seal(new NotedEarlier(4, CLUSTER)));
+    Cluster another = new Cluster(8, 8, Cluster.AUTOMATIC, CLUSTER.members(), CLUSTER.seats());
+    Files.write(folder.resolve("db3-6433"), earlier.seal(new NotedEarlier(99, another)));
     assertThat(reminded(1)).isEqualTo(9);
 
     // As after an accepted loss.
