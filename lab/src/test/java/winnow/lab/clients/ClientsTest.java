@@ -89,7 +89,7 @@ class ClientsTest {
             + " ('X', '2', now(), NULL, 2)";
     psql(url(), insert);
     String times = "SELECT count(DISTINCT business_time) FROM trades WHERE business_time < now()";
-    assertThat(psql(url(), times)).containsPattern("\\s1\n");
+    assertThat(psql(url(), "SET winnow.fresh = on; " + times)).containsPattern("\\s1\n");
   }
 
   @Test
