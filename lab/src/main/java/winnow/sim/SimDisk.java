@@ -26,6 +26,7 @@ public final class SimDisk {
     byte[] synced = new byte[0];
     int syncedSize;
     int dirtyFrom = CLEAN;
+    long unreadable = -1;
 
     void resize(int newSize) {
       if (newSize > bytes.length) {
@@ -98,6 +99,11 @@ public final class SimDisk {
         content.synced[at] = content.bytes[at];
       }
     }
+  }
+
+  /** Makes every read that includes one byte of a file fail, as a bad sector does. */
+  public void spoil(String name, long position) {
+    find(name).unreadable = position;
   }
 
   /** Loses a file, durably. */
@@ -273,6 +279,9 @@ public final class SimDisk {
       if (position + into.remaining() > size()) {
         throw new UncheckedIOException(new EOFException("the file ends early"));
       }
+      failIf(
+          position <= content.unreadable && content.unreadable < position + into.remaining(),
+          "Input/output error");
       into.put(content.bytes, (int) position, into.remaining());
     }
 

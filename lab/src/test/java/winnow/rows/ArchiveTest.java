@@ -3,6 +3,7 @@ package winnow.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -178,6 +179,44 @@ class ArchiveTest {
 
     assertThat(archived(rig)).allMatch(one -> one.holders().contains(newcomer.id()));
     assertThat(Rig.files(newcomer).contains(hopeless)).isEqualTo(keeper != 2);
+  }
+
+  @Test
+  void nobodyHoldsALotWithoutASegmentThatAHolderWhichIsDownMayHave() {
+    Rig rig = filled(3, 3);
+    String kept = FileId.of(archived(rig).getFirst()).path();
+    rig.node(0).host().disk().delete(kept);
+    rig.node(1).host().disk().delete(kept);
+    List<SimNode> newcomers = rig.world.addNodes(2);
+    rig.node(2).kill();
+
+    rig.world.runFor(120_000);
+
+    assertThat(archived(rig).getFirst().holders())
+        .doesNotContainAnyElementsOf(newcomers.stream().map(SimNode::id).toList());
+  }
+
+  @Test
+  void aSectorThatCannotBeReadDoesNotKeepALotShortOfCopies() {
+    Rig rig = filled(3, 3);
+    String hopeless = FileId.of(archived(rig).getFirst()).path();
+    // Longer than a sector, as a segment of ordinary size is.
+    byte[] padded = Arrays.copyOf(rig.node(0).host().disk().readAll(hopeless), 20_000);
+    for (SimNode node : rig.world.nodes()) {
+      node.host().disk().replace(hopeless, padded);
+      node.disk().spoil(hopeless, 19_000);
+    }
+    SimNode newcomer = rig.world.addNodes(1).getFirst();
+    rig.node(2).kill();
+    rig.world.await(
+        rig.node(0)
+            .ledger()
+            .propose(new MemberCommand.SetPhase(rig.node(2).id(), Member.Phase.RETIRED)));
+
+    rig.world.runFor(60_000);
+
+    assertThat(archived(rig)).allMatch(one -> one.holders().contains(newcomer.id()));
+    assertThat(newcomer.host().disk().readAll(hopeless)).isEqualTo(padded);
   }
 
   @Test

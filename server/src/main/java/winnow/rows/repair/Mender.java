@@ -133,18 +133,20 @@ final class Mender {
       Holding lot, List<Integer> holders, Supplier<Throttle> rate) {
     AtomicBoolean incomplete = new AtomicBoolean();
     Function<Holding, CompletableFuture<?>> fetchIfPossible =
-        segment ->
-            fetchUnlessSound(segment, rate.get())
-                .thenApply(_ -> true)
-                .exceptionallyComposeAsync(
-                    failure -> {
-                      if (!isDamage(failure) || !isShort(lot)) {
-                        return CompletableFuture.failedFuture(failure);
-                      }
-                      incomplete.set(true);
-                      return salvage(segment, rate.get());
-                    },
-                    loop);
+        segment -> {
+          boolean asksAll = areAllUp(segment);
+          return fetchUnlessSound(segment, rate.get())
+              .thenApply(_ -> true)
+              .exceptionallyComposeAsync(
+                  failure -> {
+                    if (!isDamage(failure) || !isShort(lot) || !asksAll || !areAllUp(segment)) {
+                      return CompletableFuture.failedFuture(failure);
+                    }
+                    incomplete.set(true);
+                    return salvage(segment, rate.get());
+                  },
+                  loop);
+        };
     archives.spare(lot);
     return lots.fetch(lot, fetchIfPossible)
         .thenCompose(_ -> ledger.propose(lot.moveTo(holders)))
@@ -156,6 +158,12 @@ final class Mender {
               }
             },
             loop);
+  }
+
+  /** A holder that is down may have a sound copy, and must stay the last that can be retired. */
+  private boolean areAllUp(Holding holding) {
+    Cluster cluster = ledger.state().cluster();
+    return holding.holders().stream().allMatch(id -> cluster.isUp(id) || cluster.isRetired(id));
   }
 
   /** Succeeds also if no holder has the file at all. */

@@ -1,5 +1,6 @@
 package winnow.rows.store;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -9,6 +10,7 @@ import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Message.Lane;
 import winnow.base.host.Request;
+import winnow.base.host.Shortage;
 import winnow.base.row.SeqMap;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -16,6 +18,7 @@ import winnow.base.row.WinnowException;
 /** Copies logs and segments between nodes. The node that needs one pulls it. */
 public final class Transfers {
   private static final int PART_BYTES = 256 << 10;
+  private static final int SECTOR_BYTES = 4 << 10;
   private static final int CHUNK_BYTES = 4 * PART_BYTES;
 
   /** A small file is mostly two waits for the disk, which several files can share. */
@@ -138,10 +141,35 @@ public final class Transfers {
           at < Math.min(size, pull.from() + CHUNK_BYTES);
           at += PART_BYTES) {
         byte[] part = new byte[(int) Math.min(PART_BYTES, size - at)];
-        file.read(at, part, 0, part.length);
+        readAroundBadSectors(file, at, part);
         parts.add(part);
       }
       return new Chunk(parts, size, health.delaysFeeds());
+    }
+  }
+
+  /**
+   * Leaves zeros for them. The receiver's check finds those, and only {@link #salvage} keeps such a
+   * copy. If nothing can be read, the fault may be the whole disk's, and may pass.
+   */
+  private static void readAroundBadSectors(DiskFile file, long at, byte[] part) {
+    try {
+      file.read(at, part, 0, part.length);
+    } catch (UncheckedIOException failure) {
+      boolean some = false;
+      for (int from = 0; from < part.length && !Shortage.caused(failure); from += SECTOR_BYTES) {
+        try {
+          file.read(at + from, part, from, Math.min(SECTOR_BYTES, part.length - from));
+          some = true;
+        } catch (UncheckedIOException bad) {
+          if (Shortage.caused(bad)) {
+            throw bad;
+          }
+        }
+      }
+      if (!some) {
+        throw failure;
+      }
     }
   }
 }
