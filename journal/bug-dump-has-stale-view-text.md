@@ -18,9 +18,7 @@ a query whose names may not be the view's. A renamed table gets its schema, and 
 **Cost.** Some definitions are longer than what was written, even without a need, such as `SELECT *` of a join. Columns of `raw` and `excluded`
 tables are shown as written. Those views are in no restorable dump.
 
-**Open.** `DumpedViewsTest` shows two more of the tester's cases. No fix was tried for either.
+**Bugs of this fix**, found by a tester of the day's fixes (a model). [Lists of views failed for some roles](bug-view-lists-fail-for-role.md). And a column
+written as `public.t.a` kept its schema when `t` became an alias, which PostgreSQL refuses. The schema is now left out (`DumpedViewsTest`, seen failing).
 
-- A `timestamptz` constant without an offset is restored in the restoring connection's zone, not the maker's. Only binding tells which strings are
-  such times, and `sys.views` is listed whole for every catalog query. The plan is to write the offsets into the text at `CREATE VIEW`.
-- A view that groups by a table's key and selects another of its columns is not restored, since pg_dump adds the key later. It would wait if
-  `pg_rewrite` and `pg_depend` said so. But it then makes a stand-in view from Winnow's column types, which PostgreSQL replaces only if its own are the same.
+The clients tester's other two cases are [a constant's zone](bug-dumped-view-loses-zone.md) and [a grouping by a key](bug-dumped-view-needs-key.md).

@@ -1,6 +1,7 @@
 package winnow.lab.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.rows;
 
@@ -73,6 +74,14 @@ class ArrayParametersTest {
           at = ANY (CASE WHEN id > 0 THEN ? END) | timestamptz | 2030-05-01 14:00+05 | 1
           at = ANY (array_append(?, NULL))   | timestamptz | 2030-05-01 14:00+05 | 1
           at IN (SELECT unnest(?))           | timestamptz | 2030-05-01 14:00+05 | 1
+          id IN (SELECT unnest(?::bigint[])) | int8        | 2                   | 2
+          id IN (SELECT unnest(?::bigint[])) | int2        | 1                   | 1
+          id IN (SELECT unnest(?::bigint[])) |             | 01                  | 1
+          note IN (SELECT unnest(?::text[])) | varchar     | 'y '                | 2
+          at IN (SELECT unnest(?::timestamptz[])) |        | 2030-05-01 14:00+05 | 1
+          ?::bigint[] IS NULL                | int8        | 1                   |
+          ?::bigint[] IS NOT NULL            |             | 1                   | 2
+          ?::bigint[] = '{1, 1}'             |             | 01                  | 2
           rate = ANY (nullif(?, '{}'))       | float8      | 0.3                 |
           day = ANY (coalesce(?, '{2030-05-01}')) | timestamp | 2030-05-02 00:01 |
           id = ANY (coalesce(?, ARRAY[70000])) | int2      | 1                   | 1
@@ -96,6 +105,17 @@ class ArrayParametersTest {
         assertThat(result.next()).isTrue();
         assertThat(result.getString(1)).isEqualTo(id);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"int8, int", "int8, real", "timestamp, timestamptz", "text, varchar(1)"})
+  void aCastThatCouldChangeElementsIsRefusedOutsideAny(String from, String to) throws SQLException {
+    try (PreparedStatement query = db.prepareStatement("SELECT unnest(?::" + to + "[])")) {
+      query.setArray(1, db.createArrayOf(from, new Object[0]));
+      assertThatThrownBy(query::execute)
+          .isInstanceOfSatisfying(
+              SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("0A000"));
     }
   }
 

@@ -3,7 +3,7 @@ package winnow.query.sql;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import winnow.base.value.ArrayText;
+import winnow.query.exec.function.QuotedTimes;
 import winnow.query.sql.syntax.QuerySyntax;
 import winnow.query.sql.syntax.Term;
 
@@ -17,7 +17,7 @@ final class ArrayTerms {
     return switch (array) {
       case Term.Array(List<Term> elements) -> elements;
       case Term.Text(String text) ->
-          ArrayText.elements(text).stream()
+          QuotedTimes.elements(text).stream()
               .<Term>map(element -> element == null ? new Term.Null() : new Term.Text(element))
               .toList();
       case Term.Cast(Term operand, Term.TypeName type) when type.array() -> {

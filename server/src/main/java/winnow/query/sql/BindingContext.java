@@ -1,5 +1,7 @@
 package winnow.query.sql;
 
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -8,6 +10,7 @@ import winnow.base.row.Type;
 import winnow.query.sql.rel.Discreet;
 import winnow.query.sql.rel.Rel;
 import winnow.query.sql.rel.RelVariables;
+import winnow.query.sql.syntax.QuerySyntax;
 
 /** What all parts of one statement share while it is bound. */
 final class BindingContext {
@@ -16,12 +19,26 @@ final class BindingContext {
   private final Parameters parameters;
   private final Set<String> named = new TreeSet<>();
   private final Set<String> reached = new TreeSet<>();
+  private final IdentityHashMap<QuerySyntax.Select, Set<List<String>>> dependents =
+      new IdentityHashMap<>();
+  private boolean expandsViews = true;
   private boolean readsCatalog;
   private boolean viewsMayFail;
 
   BindingContext(Schemas schemas, List<@Nullable Type> declared) {
     this.schemas = schemas;
     this.parameters = new Parameters(declared);
+  }
+
+  /** For learning about one text, and not for running it: its views have only their columns. */
+  static BindingContext withoutViews(Schemas schemas) {
+    BindingContext statement = new BindingContext(schemas, List.of());
+    statement.expandsViews = false;
+    return statement;
+  }
+
+  boolean expandsViews() {
+    return expandsViews;
   }
 
   Schemas schemas() {
@@ -51,6 +68,15 @@ final class BindingContext {
 
   boolean viewsMayFail() {
     return viewsMayFail;
+  }
+
+  void noteDependent(QuerySyntax.Select select, List<String> column) {
+    dependents.computeIfAbsent(select, _ -> new LinkedHashSet<>()).add(column);
+  }
+
+  /** The columns that each SELECT may use only because it groups by their table's key. */
+  IdentityHashMap<QuerySyntax.Select, Set<List<String>>> dependents() {
+    return dependents;
   }
 
   void noteRelation(String name, boolean insideView) {

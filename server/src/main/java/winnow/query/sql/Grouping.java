@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import winnow.base.row.Type;
 import winnow.query.exec.Typing;
 import winnow.query.plan.AggregateCall;
@@ -19,6 +20,7 @@ import winnow.query.sql.rel.Facts;
 import winnow.query.sql.rel.Rel;
 import winnow.query.sql.rel.Rel.Def;
 import winnow.query.sql.rel.RelVariables;
+import winnow.query.sql.syntax.QuerySyntax;
 
 /** Builds a SELECT's groups, and restates its later expressions over them. */
 final class Grouping {
@@ -29,8 +31,11 @@ final class Grouping {
   private final Names names;
   private final Map<Expr, Ref> keys = new LinkedHashMap<>();
   private final BitSet ungrouped = new BitSet();
+  private final BitSet dependent = new BitSet();
+  private final QuerySyntax.Select select;
 
-  Grouping(Block block, Names names) {
+  Grouping(QuerySyntax.Select select, Block block, Names names) {
+    this.select = select;
     this.block = block;
     this.variables = block.statement().variables();
     this.names = names;
@@ -163,6 +168,7 @@ final class Grouping {
           if (!keys.containsKey(column)) {
             calls.add(variables.define(Typing.onlyValue(column)));
             keys.put(column, calls.getLast().variable());
+            dependent.set(column.index());
           }
         }
       }
@@ -183,12 +189,20 @@ final class Grouping {
   }
 
   private Expr regroup(Expr expr) {
-    Ref key = keys.get(Typing.typed(expr));
+    Ref key = use(Typing.typed(expr));
     return key != null ? key : regroupOperand(expr);
   }
 
+  /** The groups' variable for an expression, if they have one. */
+  private @Nullable Ref use(Expr expr) {
+    if (expr instanceof Ref column && dependent.get(column.index())) {
+      block.statement().noteDependent(select, names.path(column));
+    }
+    return keys.get(expr);
+  }
+
   private Expr regroupOperand(Expr expr) {
-    Ref key = expr instanceof Expr.Literal ? null : keys.get(expr);
+    Ref key = expr instanceof Expr.Literal ? null : use(expr);
     if (key != null) {
       return key;
     }

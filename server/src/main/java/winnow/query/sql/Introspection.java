@@ -5,8 +5,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import winnow.base.row.Kind;
 import winnow.base.row.Type;
 import winnow.query.exec.Typing;
+import winnow.query.exec.function.ArrayCasts;
 import winnow.query.plan.Expr;
 import winnow.query.sql.rel.Exprs;
 import winnow.query.sql.rel.Rel;
@@ -106,6 +108,14 @@ record Introspection(TermBinder terms) {
           : array(new Term.Array(elements));
     }
     List<Integer> digits = cast.type().modifiers();
+    Kind element = cast.type().array() && digits.isEmpty() ? Types.kind(target) : null;
+    Expr array =
+        element == null || readsCatalog()
+            ? null
+            : ArrayCasts.lossless(terms.bind(operand), element);
+    if (array != null) {
+      return array;
+    }
     if (target.startsWith("timestamp") && digits.size() == 1 && !cast.type().array()) {
       return apply(
           "round time",

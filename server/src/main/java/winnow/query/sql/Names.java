@@ -75,14 +75,19 @@ record Names(List<Names.Range> tables, List<Names.Column> columns) {
 
   /** The name of a variable, for messages. */
   String describe(Expr variable) {
+    return String.join(".", path(variable));
+  }
+
+  /** The table and the column that a variable is. */
+  List<String> path(Expr variable) {
     for (Range range : tables) {
       for (Column column : range.columns()) {
         if (column.value().equals(variable)) {
-          return range.name() + "." + column.name();
+          return List.of(range.name(), column.name());
         }
       }
     }
-    return "?column?";
+    return List.of("?column?");
   }
 
   /** The variables behind all these names. */

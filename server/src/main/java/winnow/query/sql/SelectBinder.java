@@ -64,7 +64,7 @@ final class SelectBinder {
     }
     List<List<Expr>> sets = groupingSets(select, list, new TermBinder(block, scope, "GROUP BY"));
     if (!sets.isEmpty()) {
-      stage = new Grouping(block, from.names()).group(stage, sets);
+      stage = new Grouping(select, block, from.names()).group(stage, sets);
       stage.filter(having);
     }
     if (block.rowFunction() != null && list.values().stream().anyMatch(block::readsWindow)) {

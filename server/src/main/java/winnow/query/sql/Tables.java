@@ -116,6 +116,13 @@ final class Tables {
   }
 
   private Rows expand(View view) {
+    List<String> names = view.fields().stream().map(Field::name).toList();
+    if (!statement.expandsViews()) {
+      List<Type> types = view.fields().stream().map(Field::type).toList();
+      List<Ref> columns = statement.variables().fresh(types);
+      Rel unread = new Rel.Source(new Plan.SystemScan("public", view.name(), types), columns);
+      return Rows.of(new Bound(unread, List.copyOf(columns), names));
+    }
     QuerySyntax query = new QueryParser(new Tokens(view.sql())).statement();
     Bound rows =
         new QueryBinder(statement).bind(query, scope.inside(view)).computed(statement.variables());
@@ -124,9 +131,7 @@ final class Tables {
             ? rows.rel()
             : new ConstantTimes(ZoneId.of(view.zone())).fix(rows.rel());
     statement.noteView(rel);
-    return Rows.of(
-        new Bound(
-            new Rel.Fence(rel), rows.outputs(), view.fields().stream().map(Field::name).toList()));
+    return Rows.of(new Bound(new Rel.Fence(rel), rows.outputs(), names));
   }
 
   private Rows scan(Table table, Mode mode) {

@@ -4,9 +4,12 @@ import static winnow.base.value.Identifiers.quote;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Field;
@@ -14,6 +17,7 @@ import winnow.base.value.Identifiers;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.Relations;
 import winnow.cluster.ledger.View;
+import winnow.query.sql.ViewEdits.Edit;
 import winnow.query.sql.syntax.QueryParser;
 import winnow.query.sql.syntax.QueryParser.Mention;
 import winnow.query.sql.syntax.QuerySyntax;
@@ -40,8 +44,8 @@ public final class ViewText {
   /** Whether the text may use columns without naming them. */
   private boolean starred;
 
-  /** Where its last token ends, before any semicolon or comment. */
-  private int end;
+  /** Where each token ends, other than a semicolon. */
+  private final NavigableSet<Integer> ends = new TreeSet<>();
 
   private ViewText(Catalog catalog, View view) {
     this.catalog = catalog;
@@ -54,7 +58,9 @@ public final class ViewText {
       }
       starred |= (token.is("*") && !opened) || token.is("table") || token.is("natural");
       opened = token.is("(");
-      end = token.is(";") ? end : token.written().to();
+      if (!token.is(";")) {
+        ends.add(token.written().to());
+      }
     }
   }
 
@@ -65,17 +71,27 @@ public final class ViewText {
   private String text() {
     QueryParser parser = new QueryParser(new Tokens(view.sql()));
     QuerySyntax query = parser.statement();
-    byte[] written = Sql.of(view.sql()).bytes();
-    StringBuilder text = new StringBuilder();
-    int copied = 0;
+    List<Edit> edits = new ArrayList<>(ViewEdits.of(catalog, view, ends));
+    Set<String> replaced = new HashSet<>();
     for (Mention mention : parser.mentions()) {
       String other = inPlaceOf(mention);
       if (other != null) {
-        text.append(new Sql(written, copied, mention.from())).append(other);
-        copied = mention.to();
+        edits.add(new Edit(mention.from(), mention.to(), other));
+        replaced.add(mention.name());
       }
     }
-    text.append(new Sql(written, copied, end));
+    edits.addAll(withoutSchemas(replaced));
+    edits.sort(Comparator.comparingInt(Edit::from));
+    byte[] written = Sql.of(view.sql()).bytes();
+    StringBuilder text = new StringBuilder();
+    int copied = 0;
+    for (Edit edit : edits) {
+      if (edit.from() >= copied) {
+        text.append(new Sql(written, copied, edit.from())).append(edit.text());
+        copied = edit.to();
+      }
+    }
+    text.append(new Sql(written, copied, ends.last()));
     return namesItsColumns(query)
         ? text.toString()
         : "SELECT * FROM (%s) AS %s (%s)"
@@ -85,6 +101,23 @@ public final class ViewText {
                 names(view.fields()).stream()
                     .map(Identifiers::quote)
                     .collect(Collectors.joining(", ")));
+  }
+
+  /** Makes {@code public.t.a} into {@code t.a}, for tables whose names have become aliases. */
+  private List<Edit> withoutSchemas(Set<String> tables) {
+    List<Edit> edits = new ArrayList<>();
+    for (Tokens in = new Tokens(view.sql());
+        !tables.isEmpty() && in.peek().sort() != Token.Sort.END; ) {
+      List<Token> path = new ArrayList<>(List.of(in.take()));
+      while (in.accept(".")) {
+        path.add(in.take());
+      }
+      Token table = path.size() > 2 ? path.get(path.size() - 2) : null;
+      if (table != null && tables.contains(table.text())) {
+        edits.add(new Edit(path.getFirst().written().from(), table.written().from(), " "));
+      }
+    }
+    return edits;
   }
 
   /** Null if the mention may stay. */
@@ -110,10 +143,17 @@ public final class ViewText {
     };
   }
 
-  /** A select list of the columns that the view knows, or null if no change can matter to it. */
+  /**
+   * A select list of the columns that the view knows. Null if no change can matter to it, or if the
+   * source is hidden from the role that looks.
+   */
   private @Nullable String formerColumns(View.Source source) {
+    List<Field> fields = Relations.fields(catalog, source.name());
+    if (fields == null) {
+      return null;
+    }
     List<String> former = source.columns();
-    List<String> now = names(Relations.require(catalog, source.name()));
+    List<String> now = names(fields);
     List<String> changed = new ArrayList<>(now.subList(former.size(), now.size()));
     List<String> items = new ArrayList<>();
     for (int i = 0; i < former.size(); i++) {

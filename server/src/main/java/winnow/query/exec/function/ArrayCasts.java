@@ -67,9 +67,21 @@ public final class ArrayCasts {
         : new Expr.Call(CAST, List.of(Coercions.typed(value)), type);
   }
 
+  /** As {@link #implicit}, but null also if an element could lose a part or change its zone. */
+  public static @Nullable Expr lossless(Expr value, Kind to) {
+    Type from = value.type().element();
+    boolean keeps =
+        from == null
+            || from.kind() == to
+            || (from.kind().isInteger() && !to.isFloat())
+            || (from.kind() == Kind.VARCHAR && to == Kind.TEXT)
+            || (from.kind() == Kind.TEXT && to == Kind.VARCHAR);
+    return keeps ? implicit(value, Type.arrayOf(to)) : null;
+  }
+
   private static Expr written(String text, Kind kind) {
     List<Expr> elements = new ArrayList<>();
-    for (String element : ArrayText.elements(text)) {
+    for (String element : QuotedTimes.elements(text)) {
       elements.add(Coercions.toKind(new Expr.Untyped(element), kind));
     }
     return elements.isEmpty()

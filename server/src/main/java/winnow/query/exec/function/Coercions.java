@@ -81,7 +81,10 @@ public final class Coercions {
     return switch (type.kind()) {
       case NUMERIC -> Expr.Literal.of(Numerics.get(type, value, 0));
       // Its meaning depends on the session's zone, and plans are shared between sessions.
-      case TIMESTAMPTZ -> new Expr.Cast(Expr.Literal.of(text), type);
+      case TIMESTAMPTZ -> {
+        QuotedTimes.note(text);
+        yield new Expr.Cast(Expr.Literal.of(text), type);
+      }
       // It may be on its way into a key, which must see what reading it drops.
       case TIMESTAMP, INTERVAL, FLOAT8 ->
           isWhole(type, text)

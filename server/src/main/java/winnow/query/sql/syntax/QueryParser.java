@@ -2,8 +2,10 @@ package winnow.query.sql.syntax;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -17,6 +19,7 @@ public final class QueryParser {
   private final Tokens in;
   private final TermParser terms;
   private final List<Mention> mentions = new ArrayList<>();
+  private final IdentityHashMap<QuerySyntax.Select, Integer> groupingEnds = new IdentityHashMap<>();
 
   /** The bytes {@code [from, to)} of the text, which name a table or view. */
   public record Mention(@Nullable String schema, String name, int from, int to, Form form) {
@@ -46,6 +49,11 @@ public final class QueryParser {
   /** Those that were read so far, in their order. A use of a WITH entry is none. */
   public List<Mention> mentions() {
     return mentions;
+  }
+
+  /** Where the token after the GROUP BY clause of a SELECT that it has read starts. */
+  public int afterGrouping(QuerySyntax.Select select) {
+    return Objects.requireNonNull(groupingEnds.get(select));
   }
 
   boolean seesQuery() {
@@ -235,8 +243,14 @@ public final class QueryParser {
     Term where = in.accept("where") ? terms.term() : null;
     List<List<Term>> sets =
         in.accept("group", "by") ? new GroupingParser(in, terms).sets() : List.of();
+    int afterGrouping = in.lexer().start();
     Term having = in.accept("having") ? terms.term() : null;
-    return new QuerySyntax.Select(distinctOn, items, from, where, sets, having, windows());
+    QuerySyntax.Select select =
+        new QuerySyntax.Select(distinctOn, items, from, where, sets, having, windows());
+    if (!sets.isEmpty()) {
+      groupingEnds.put(select, afterGrouping);
+    }
+    return select;
   }
 
   private Map<String, Term.Window> windows() {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
@@ -30,6 +31,7 @@ public final class Tokens {
   /** The next tokens, unless the lexer has moved since they were made. */
   private final List<Token> ahead = new ArrayList<>();
 
+  private Consumer<Token> onTake = _ -> {};
   private long tokensLeft;
   private int depth;
 
@@ -37,6 +39,12 @@ public final class Tokens {
   public Tokens(String query) {
     this(Sql.of(query));
     tokensLeft = MAX_TOKENS;
+  }
+
+  /** For a query whose strings someone wants to find again in its tree. */
+  public Tokens(String query, Consumer<Token> onTake) {
+    this(query);
+    this.onTake = onTake;
   }
 
   /** For a text of any length. */
@@ -70,6 +78,7 @@ public final class Tokens {
     Token token = peek();
     ahead.removeFirst();
     lexer.moveTo(token.written().to());
+    onTake.accept(token);
     return token;
   }
 
