@@ -1,13 +1,15 @@
-# A block of several statements and over 16 MiB showed in pieces, and could leave its first rows
+# A block of several statements and over 16 MiB shows in pieces, and can leave its first rows
 
-**Found by** the developers (models), who had documented it as a limit. [Other large transactions](bug-large-transaction-leaves-a-part.md) still do.
+**Open.** The attempt below (65a8c55) was undone, and its classes and tests are only in that commit. The last section says why.
+
+**Found by** the developers (models), who had documented it as a limit. [Other large transactions](bug-large-transaction-leaves-a-part.md) do too.
 
 **How it showed.** A block of 45 MB for three tables, on three nodes. Readers saw its first table partly filled. After a kill of its node, 6,867 of 60,000 rows stayed.
 A `REVOKE`, `RENAME` or `DROP` during the COMMIT of 78 MB left from 24,711 to all 80,000 rows of its first table, and none of its second.
 
 **Cause.** One limit stood for two things: the keys that one round has to judge, and the bytes that the writer holds until they are numbered. Only the first needs to be small.
 
-**Fix.** The writer fetches such a block's rows from the spool, 2 MiB at a time, and forgets each portion once it is durable (`RowSource`, `Pouring`). Then the joint that serves small
+**Failed attempt.** The writer fetches such a block's rows from the spool, 2 MiB at a time, and forgets each portion once it is durable (`RowSource`, `Pouring`). Then the joint that serves small
 transactions numbers all parts and makes the changes. If an extent fails before that, its part begins again in another. The ledger, the formats and the links are unchanged.
 
 It holds for up to 256 MiB of rows, which is one extent, with 16 MiB of keys, which a small transaction of narrow rows can have too. So no round is larger than before.
@@ -36,3 +38,16 @@ A `REVOKE`, `RENAME` or `DROP` during the COMMIT left all rows or none in 24 of 
 
 So cold keys in such a block hold up other feeds, as those of a small transaction do. Writes through the same node to the block's tables can wait while it is appended.
 A block that cannot be appended within 15 times `ingest.timeoutMillis` fails, and stores nothing. Each table costs a round trip: 300 tables took 11 s on nodes of `256m`.
+
+## Why it was undone
+
+Its tester (a model) found three loads that 0.4.0 takes and it did not. Mending two of them showed a fourth.
+
+| Load | What happened | What a later attempt needs |
+|---|---|---|
+| A block for 110 tables on nodes of `256m`, with a `DROP` or a paused holder during its COMMIT | The writer ended with a full heap. Its extents closed together, and each table's next portion was read at once. | A stopped `Pouring` must skip its read, and keep its turn until a read under way has ended. That was tried, and the node lived through the `DROP`. |
+| 20 blocks of 2 million narrow rows through one node of `256m`, or one block on slow disks beside a feed of COPYs | `53200` after 30 s, since a block keeps its claim on the writes' pool for its whole COMMIT. | A pool of the blocks' own, with a wait that can be canceled and has no limit. That was tried, and both loads committed. |
+| The same 20 blocks, with both changes | A node other than the writer ended with a full heap after about 35 million rows, in the one run. | The cause, which was not traced. One guess is the run of rounds of 2 million keys. |
+| 20 MB for 1,000 tables, with 70 ms for each fsync | `57P03` after 120 s, where pieces take 20 s. | Turns that count bytes, so that small tables go together. |
+
+With the first change, 2 of 30 seeds of `LargeWritesTest` had about 80 writes refused with "the ledger is not numbering rows", and without it none of 30. That was not traced either.

@@ -23,7 +23,7 @@ that read is canceled afterwards. A transaction that fills only new tables can s
 
 ## Still open
 
-[A block of several statements](bug-large-block-leaves-a-part.md) now shows whole up to 256 MiB, with 16 MiB of keys. Of any other large transaction, readers see the pieces as they come. A crash of the node, a fault or overload that fails a write, a lost right or lock, or another
+Readers see the pieces as they come. A crash of the node, a fault or overload that fails a write, a lost right or lock, or another
 connection's change to its tables still leaves the first rows, with `40003` or a broken connection. `SqlPromisesTest.aLargeTransactionShowsWholeOrNotAtAll`
 is expected to fail, and shows the former. `LargeTransactionTest.aFaultDuringTheCommit…` and `aRightThatIsRevoked…` show the latter.
 
@@ -42,14 +42,8 @@ That build also holds the whole transaction in the writer's heap, and its keys i
 |---|---|
 | Number in pieces, and hold readers' watermark before the first | The watermark is one number. All feeds' rows would stay unreadable for as long as the transaction takes, and its writer would hold the watermark. |
 | Hide only its rows until the last piece | Another feed's row that loses to a hidden one shows as neither winner nor duplicate, and would have to win if the transaction failed. |
-| Store all pieces unnumbered, and let one entry oblige the leader to number them | It would end the leftovers, not the showing in pieces. See below. |
+| Store all pieces unnumbered, and let one entry oblige the leader to number them | It would end the leftovers, not the showing in pieces. Closing, repair, freezing and backup all take an extent's numbered length as its length. This is the one to try. |
+| A limit in keys, not bytes | It moves the limit for wide rows, and leaves the bug. |
 | Refuse such transactions | `\copy` and HTTP uploads of any size are documented to work. |
 
-**The second attempt** took the heap out of it: rows go from the spool to their extents, and one entry numbers them. That works, and became the fix for blocks. What stops it at a limit is judging.
-No `as_of` may split the transaction, so its numbers are consecutive. The watermark is one number, so every later row of any feed waits until all its keys are judged.
-With cold keys, 400,000 were enough to fail other feeds' writes with `40003`. In pieces, those feeds waited 1.2 s at most.
-
-| To get | A later attempt needs |
-|---|---|
-| Any size shows whole | Keys that are judged before they are numbered, into an index of their own, which is checked against the winners since and joins the shard's in one step. |
-| Any size leaves all rows or none, but shows in pieces | `Pouring`, and a pledge in the ledger's state: the pieces' ends, which any leader goes on numbering. A pledged extent must not close, and must be repaired with its unnumbered rows. A `REVOKE`, the next holder of an advisory lock, a backup, and any change that its own changes conflict with must wait for it. It was not built. |
+**A second attempt**, for blocks, is in [its own entry](bug-large-block-leaves-a-part.md). It was undone. Judging limits any such fix: no `as_of` may split the transaction, so every later row of any feed waits until all its keys are judged.

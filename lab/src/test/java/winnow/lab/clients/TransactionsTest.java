@@ -91,26 +91,6 @@ class TransactionsTest {
   }
 
   @Test
-  void noNumberSplitsALargeBlockOfSeveralStatements() throws SQLException {
-    execute(
-        writer,
-        "CREATE TABLE lines (k int PRIMARY KEY, v text); CREATE TABLE done (k int PRIMARY KEY)");
-    execute(
-        writer,
-        """
-        BEGIN;
-        INSERT INTO lines SELECT g, repeat('x', 1000) FROM generate_series(1, 40000) g;
-        INSERT INTO done VALUES (1);
-        COMMIT""");
-    long end = number(writer, "SELECT watermark()");
-    String count = "SELECT (SELECT count(*) FROM lines) + (SELECT count(*) FROM done)";
-
-    assertThat(at(end - 20_000, count)).isZero();
-    assertThat(at(end - 1, count)).isZero();
-    assertThat(at(end, count)).isEqualTo(40_001);
-  }
-
-  @Test
   void thePastOfARemadeTableIsRefusedEvenIfNoRowHasComeSince() throws Exception {
     execute(writer, "CREATE TABLE again (k int PRIMARY KEY); INSERT INTO again VALUES (1)");
     long before = number(writer, "SELECT watermark()");

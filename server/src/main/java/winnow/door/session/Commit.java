@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
@@ -25,12 +24,11 @@ import winnow.door.session.PendingRows.Chunk;
 import winnow.rows.ingest.RowWrite;
 
 /**
- * Stores one transaction. Up to {@link RowCommit#ATOMIC_BYTES}, and beyond that if it {@link
- * #staysWhole}, one ledger entry numbers its rows and makes its changes. Any other stores its rows
- * first, those of new tables out of sight, so that it drops and replaces nothing unless all of them
- * are in. Its last rows go with the changes, so that a row which marks it as complete does not show
- * before them. Rows that show cannot be taken back, so once some may, it runs to its end although
- * it is canceled or its client leaves.
+ * Stores one transaction. Up to {@link RowCommit#ATOMIC_BYTES}, one ledger entry numbers its rows
+ * and makes its changes. A larger one stores its rows first, those of new tables out of sight, so
+ * that it drops and replaces nothing unless all of them are in. Its last rows go with the changes,
+ * so that a row which marks it as complete does not show before them. Rows that show cannot be
+ * taken back, so once some may, it runs to its end although it is canceled or its client leaves.
  */
 final class Commit {
   private static final List<Field> MARKER = List.of(new Field("marker", Type.INT8, true));
@@ -64,17 +62,14 @@ final class Commit {
     try {
       long endSeq = 0;
       if (changes.size() > 0) {
-        endSeq = storeWithChanges(block);
+        endSeq = storeWithChanges();
         visible = true;
         showAndEnforce(endSeq);
       } else if (rows != null) {
         Map<Table, List<Chunk>> tables = tables();
         if (isLarge(tables)) {
           deferCancellationIfShown(tables.keySet());
-          endSeq =
-              staysWhole(tables, block)
-                  ? writer.writeInPortions(tables, null)
-                  : storeInPieces(new Pieces(tables, 0), tables.keySet());
+          endSeq = storeInPieces(new Pieces(tables, 0), tables.keySet());
         } else if (!tables.isEmpty()) {
           boolean whole = tables.size() > 1 || (block && rows.statements() > 1);
           endSeq = writer.writeAtOnce(tables, List.of(), whole, null);
@@ -95,10 +90,10 @@ final class Commit {
     }
   }
 
-  private long storeWithChanges(boolean block) {
+  private long storeWithChanges() {
     changes.adoptEquals(node.ledger().state().catalog());
     Map<Table, List<Chunk>> tables = tables();
-    if (isLarge(tables) && !staysWhole(tables, block)) {
+    if (isLarge(tables)) {
       List<Table> written = List.copyOf(tables.keySet());
       // Before any piece is stored, and with room for a marker and its drop.
       EntrySize.requireJointFits(written.size() + 2, changes.commit(changes.steps(), written));
@@ -110,12 +105,7 @@ final class Commit {
     }
     while (true) {
       try {
-        List<Table> written = List.copyOf(tables.keySet());
-        if (!isLarge(tables)) {
-          return finish(changes.steps(), tables, written);
-        }
-        cancellation.defer();
-        return writer.writeInPortions(tables, changes.commit(changes.steps(), written));
+        return finish(changes.steps(), tables, List.copyOf(tables.keySet()));
       } catch (WinnowException failure) {
         if (!failure.state().equals(CatalogCommit.CONFLICT)
             || !changes.adoptEquals(node.ledger().state().catalog())) {
@@ -149,20 +139,6 @@ final class Commit {
       bytes += RowCommit.bytes(chunks);
     }
     return bytes > RowCommit.ATOMIC_BYTES;
-  }
-
-  /**
-   * Whether one entry numbers a large transaction's rows. Other feeds wait while those are judged,
-   * so a lone statement, which is the way to resend cold keys, goes in pieces. So do rows that stay
-   * out of sight.
-   */
-  private boolean staysWhole(Map<Table, List<Chunk>> tables, boolean block) {
-    List<Chunk> all = tables.values().stream().flatMap(List::stream).toList();
-    return block
-        && (Objects.requireNonNull(rows).statements() > 1 || changes.size() > 0)
-        && !published(tables.keySet()).isEmpty()
-        && RowCommit.bytes(all) <= RowCommit.ATOMIC_BLOCK_BYTES
-        && all.stream().mapToLong(Chunk::keyBytes).sum() <= RowCommit.ATOMIC_BYTES;
   }
 
   private void deferCancellationIfShown(Set<Table> written) {

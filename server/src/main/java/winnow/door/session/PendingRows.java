@@ -57,7 +57,6 @@ final class PendingRows implements AutoCloseable {
    * @param blocks log blocks in memory
    * @param spooled log blocks on disk
    * @param bytes their size as a batch
-   * @param keyBytes the share of that which the key's columns take
    * @param continues whether its first rows belong to the same statement as the last before it
    * @param turn its place among the chunks of all tables. Those of one turn hold statements that
    *     alternate, and are in order only together.
@@ -68,7 +67,6 @@ final class PendingRows implements AutoCloseable {
       List<Spool.Piece> spooled,
       int rows,
       long bytes,
-      long keyBytes,
       boolean continues,
       long turn) {}
 
@@ -238,7 +236,16 @@ final class PendingRows implements AutoCloseable {
 
   private void store(Table table, Batch rows, boolean asBlocks) {
     if (!asBlocks && hold(heapBytes(rows))) {
-      chunksOf(table).add(chunk(table, rows, rows, List.of(), List.of()));
+      chunksOf(table)
+          .add(
+              new Chunk(
+                  rows,
+                  List.of(),
+                  List.of(),
+                  rows.rows(),
+                  rows.sizeBytes(),
+                  statementHasChunk,
+                  turn));
     } else {
       storeBlocks(table, encode(table, rows), rows);
     }
@@ -259,9 +266,10 @@ final class PendingRows implements AutoCloseable {
   }
 
   private void storeBlocks(Table table, List<byte[]> blocks, Batch rows) {
+    long bytes = rows.sizeBytes();
     List<Chunk> list = chunksOf(table);
     if (hold(BYTES_PER_ARRAY + blocks.stream().mapToLong(block -> block.length).sum())) {
-      list.add(chunk(table, rows, null, blocks, List.of()));
+      list.add(new Chunk(null, blocks, List.of(), rows.rows(), bytes, statementHasChunk, turn));
       return;
     }
     if (spool == null) {
@@ -271,21 +279,7 @@ final class PendingRows implements AutoCloseable {
     for (byte[] block : blocks) {
       pieces.add(spool.write(block, block.length));
     }
-    list.add(chunk(table, rows, null, List.of(), pieces));
-  }
-
-  private Chunk chunk(
-      Table table,
-      Batch rows,
-      @Nullable Batch loose,
-      List<byte[]> blocks,
-      List<Spool.Piece> spooled) {
-    long keyBytes = 0;
-    for (int position : table.key()) {
-      keyBytes += rows.column(position).sizeBytes();
-    }
-    return new Chunk(
-        loose, blocks, spooled, rows.rows(), rows.sizeBytes(), keyBytes, statementHasChunk, turn);
+    list.add(new Chunk(null, List.of(), pieces, rows.rows(), bytes, statementHasChunk, turn));
   }
 
   private boolean hold(long bytes) {

@@ -3,13 +3,11 @@ package winnow.door.session;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.MemoryPool;
 import winnow.base.row.Batch;
@@ -27,9 +25,6 @@ import winnow.rows.store.LogBlock;
 final class RowCommit {
   /** Rows up to this size become readable all at once. */
   static final long ATOMIC_BYTES = 16 << 20;
-
-  /** So do a block's up to this size, if their keys are no more to judge than those can be. */
-  static final long ATOMIC_BLOCK_BYTES = 256 << 20;
 
   private static final int TINY_BLOCK_BYTES = 16 << 10;
   private static final int PIECES_IN_FLIGHT = 32;
@@ -65,20 +60,6 @@ final class RowCommit {
     } catch (WinnowException failure) {
       throw failure.state().equals(SqlState.CANCELED) ? unknown(failure) : failure;
     }
-  }
-
-  /** As {@link #writeAtOnce}, for more rows than the writer may hold. */
-  long writeInPortions(Map<Table, List<Chunk>> tables, @Nullable CatalogCommit changes) {
-    Map<Table, ChunkSource> sources = new LinkedHashMap<>();
-    tables.forEach(
-        (table, chunks) ->
-            sources.put(table, new ChunkSource(chunks, some -> blocks(table, some))));
-    List<RowWrite.Part> parts = new ArrayList<>();
-    sources.forEach((table, source) -> parts.add(RowWrite.Part.of(table, source)));
-    long bytes =
-        sources.values().stream().mapToLong(ChunkSource::largestPortionBytes).max().orElse(0);
-    send(bytes, () -> new RowWrite(feed, parts, true, changes, permit));
-    return finish();
   }
 
   /** Starts one write of a table's chunks, which the caller waits for. */
@@ -161,21 +142,14 @@ final class RowCommit {
         }
       }
     }
-    send(
-        spooledBytes,
-        () -> {
-          List<RowWrite.Part> parts = new ArrayList<>(more);
-          // Only a write with changes is ever tried again, and needs its blocks back.
-          tables.forEach((table, chunks) -> parts.add(part(table, chunks, changes != null)));
-          return new RowWrite(feed, parts, whole, changes, permit, after);
-        });
-  }
-
-  private void send(long heapBytes, Supplier<RowWrite> rows) {
     MemoryPool.Claim memory = node.memory().writing().claim(0);
     try {
-      memory.resize(heapBytes);
-      CompletableFuture<Long> write = node.ingest().write(rows.get());
+      memory.resize(spooledBytes);
+      List<RowWrite.Part> parts = new ArrayList<>(more);
+      // Only a write with changes is ever tried again, and needs its blocks back.
+      tables.forEach((table, chunks) -> parts.add(part(table, chunks, changes != null)));
+      CompletableFuture<Long> write =
+          node.ingest().write(new RowWrite(feed, parts, whole, changes, permit, after));
       write.whenComplete((seq, failure) -> memory.close());
       inFlight.add(write);
     } catch (RuntimeException failure) {
@@ -206,12 +180,7 @@ final class RowCommit {
       return RowWrite.Part.of(table, Joining.join(table, loose));
     }
     encode(table, loose, blocks);
-    return new RowWrite.Part(table, null, blocks, null);
-  }
-
-  private List<byte[]> blocks(Table table, List<Chunk> portion) {
-    RowWrite.Part part = part(table, portion, true);
-    return part.loose() == null ? part.blocks() : PendingRows.encode(table, part.loose());
+    return new RowWrite.Part(table, null, blocks);
   }
 
   private static void encode(Table table, List<Batch> loose, List<byte[]> blocks) {

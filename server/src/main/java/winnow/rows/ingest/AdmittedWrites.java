@@ -47,12 +47,6 @@ final class AdmittedWrites {
     release(part);
   }
 
-  /** Has a write fail once its extents have closed. */
-  void refuse(PendingWrite write, WinnowException cause) {
-    write.refuse(cause);
-    anyRefused = true;
-  }
-
   void failed(WritePart part, WinnowException failure) {
     part.write().partFailed(failure);
     release(part);

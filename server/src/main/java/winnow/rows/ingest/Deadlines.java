@@ -19,7 +19,6 @@ final class Deadlines {
   private Order order;
   private long movedMillis;
   private long ledMillis;
-  private long portionMillis = Long.MIN_VALUE;
 
   Deadlines(Host host, Ledger ledger, long timeoutMillis) {
     this.host = host;
@@ -43,13 +42,6 @@ final class Deadlines {
   }
 
   /**
-   * A {@link Pouring} has got on. Its write's other parts, and writes behind those, wait for it.
-   */
-  void notePortion() {
-    portionMillis = host.nowMillis();
-  }
-
-  /**
    * Whether a table's writes should fail.
    *
    * @param sinceMillis when it last had rows numbered, or began to wait
@@ -58,15 +50,13 @@ final class Deadlines {
    */
   boolean hasPassed(long sinceMillis, boolean durable, boolean placeable) {
     long now = host.nowMillis();
-    if (now - sinceMillis > MOST_TIMEOUTS * timeoutMillis) {
-      return true;
-    }
-    if (now - Math.max(sinceMillis, portionMillis) <= timeoutMillis) {
+    if (now - sinceMillis <= timeoutMillis) {
       return false;
     }
     boolean waitsItsTurn = durable || (placeable && host.patience().isLargeCluster());
     return !waitsItsTurn
         || now - ledMillis > timeoutMillis
-        || now - Math.max(sinceMillis, movedMillis) > host.patience().millis(timeoutMillis);
+        || now - Math.max(sinceMillis, movedMillis) > host.patience().millis(timeoutMillis)
+        || now - sinceMillis > MOST_TIMEOUTS * timeoutMillis;
   }
 }

@@ -46,9 +46,6 @@ final class OpenExtent implements Replication.Listener {
   private final Runnable onChange;
   private final Replication replication;
   private final Deque<Placed> unnumbered = new ArrayDeque<>();
-  private List<byte[]> unsent = new ArrayList<>();
-  private long unsentBytes;
-  private @Nullable Pouring pouring;
   private long firstRowMillis;
   private long bytes;
   private int columns;
@@ -137,16 +134,13 @@ final class OpenExtent implements Replication.Listener {
   }
 
   boolean takes(StatementPiece piece) {
-    RowSource source = piece.source();
-    // A source can fill an extent by itself.
-    boolean fits = source == null || bytes + source.bytes() <= context.limits().bytes();
-    return !closing
-        && pouring == null
-        && (rows == 0 || (piece.columns() == columns && fullness() < 1 && fits));
+    return !closing && (rows == 0 || (piece.columns() == columns && fullness() < 1));
   }
 
   /** Sends pieces from the head of the queue until it is full, or one has rows of a barred feed. */
   void send(Deque<StatementPiece> queue, Set<Long> barred) {
+    List<byte[]> blocks = new ArrayList<>();
+    long appendBytes = 0;
     while (!queue.isEmpty() && takes(queue.getFirst()) && !queue.getFirst().isFromAny(barred)) {
       StatementPiece piece = queue.removeFirst();
       long waited = context.host().nowMillis() - piece.parts().getFirst().write().arrivalMillis();
@@ -155,49 +149,24 @@ final class OpenExtent implements Replication.Listener {
         firstRowMillis = context.host().nowMillis();
         columns = piece.columns();
       }
-      int endRow = rows + piece.rows();
-      piece.blocks().forEach(this::place);
-      piece.parts().forEach(part -> part.placeIn(this, endRow));
-      unnumbered.add(new Placed(piece, endRow, context.host().nowMillis()));
-      RowSource source = piece.source();
-      if (source != null) {
-        pouring = new Pouring(context, piece.parts().getFirst().write(), source, this::append);
-        pouring.readNext();
+      for (byte[] encoded : piece.blocks()) {
+        LogBlock block = new LogBlock(encoded, 0);
+        block.place(id, rows);
+        blocks.add(encoded);
+        rows += block.rows();
+        bytes += block.plainBytes();
+        appendBytes += encoded.length;
+        if (appendBytes >= APPEND_BYTES) {
+          replication.send(new Append(table, opening, blocks), rows);
+          blocks = new ArrayList<>();
+          appendBytes = 0;
+        }
       }
+      piece.parts().forEach(part -> part.placeIn(this, rows));
+      unnumbered.add(new Placed(piece, rows, context.host().nowMillis()));
     }
-    flush();
-  }
-
-  private void append(List<byte[]> blocks) {
-    blocks.forEach(this::place);
-    flush();
-  }
-
-  private void place(byte[] encoded) {
-    LogBlock block = new LogBlock(encoded, 0);
-    block.place(id, rows);
-    unsent.add(encoded);
-    rows += block.rows();
-    bytes += block.plainBytes();
-    unsentBytes += encoded.length;
-    if (unsentBytes >= APPEND_BYTES) {
-      flush();
-    }
-  }
-
-  private void flush() {
-    if (!unsent.isEmpty()) {
-      replication.send(new Append(table, opening, unsent), rows);
-      unsent = new ArrayList<>();
-      unsentBytes = 0;
-    }
-  }
-
-  private void stopSending() {
-    closing = true;
-    replication.stop();
-    if (pouring != null) {
-      pouring.stop();
+    if (!blocks.isEmpty()) {
+      replication.send(new Append(table, opening, blocks), rows);
     }
   }
 
@@ -232,8 +201,9 @@ final class OpenExtent implements Replication.Listener {
       }
     }
     if (extent == null || extent.closed()) {
+      closing = true;
       ended = true;
-      stopSending();
+      replication.stop();
     }
     return unnumbered.size() < waiting;
   }
@@ -269,7 +239,8 @@ final class OpenExtent implements Replication.Listener {
   /** Has the ledger close the extent, and insists for as long as writes depend on the outcome. */
   void close() {
     if (!closing) {
-      stopSending();
+      closing = true;
+      replication.stop();
       proposeClose();
     }
   }
@@ -277,12 +248,6 @@ final class OpenExtent implements Replication.Listener {
   @Override
   public void durable(int length) {
     durableRows = length;
-    if (pouring != null && length == rows && pouring.durable()) {
-      pouring = null;
-      if (rows != unnumbered.getLast().endRow) {
-        throw new IllegalStateException("a source of extent " + id + " miscounted its rows");
-      }
-    }
     report();
     context.joints().pump();
     if (!isAppending()) {

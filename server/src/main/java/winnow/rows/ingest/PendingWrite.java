@@ -22,7 +22,6 @@ final class PendingWrite {
   private final @Nullable Series series;
   private final List<WritePart> parts;
   private final CompletableFuture<Long> acknowledgement = new CompletableFuture<>();
-  private @Nullable CompletableFuture<Void> turns;
   private @Nullable Catalog vetted;
   private long vettedAt = Long.MIN_VALUE;
   private @Nullable WinnowException refusal;
@@ -117,14 +116,6 @@ final class PendingWrite {
     return cost;
   }
 
-  /** Lines up a portion of one of its sources, and returns the end of those before it. */
-  CompletableFuture<Void> takeTurn(CompletableFuture<Void> end) {
-    CompletableFuture<Void> before =
-        turns == null ? CompletableFuture.completedFuture(null) : turns;
-    turns = CompletableFuture.allOf(before, end);
-    return before;
-  }
-
   /** Why its rows must not be reported any more. An earlier report may still number them. */
   @Nullable WinnowException refusal() {
     return refusal;
@@ -199,7 +190,7 @@ final class PendingWrite {
     acknowledgement.completeExceptionally(unobserved ? unknown(failure.getMessage()) : failure);
   }
 
-  void refuse(WinnowException cause) {
+  private void refuse(WinnowException cause) {
     refusal = refusal == null ? cause : refusal;
     if (series != null) {
       series.end(cause);

@@ -29,18 +29,13 @@ public record RowWrite(
   /**
    * One table's rows, with all its columns.
    *
-   * @param loose the rows, or null if they are in {@code blocks} or {@code source}
+   * @param loose the rows, or null if they are in {@code blocks}
    * @param blocks {@link LogBlock}s, which the caller gives away
    */
-  public record Part(
-      Table table, @Nullable Batch loose, List<byte[]> blocks, @Nullable RowSource source) {
-    public static Part of(Table table, RowSource source) {
-      return new Part(table, null, List.of(), source);
-    }
-
+  public record Part(Table table, @Nullable Batch loose, List<byte[]> blocks) {
     public static Part of(Table table, Batch rows) {
       table.requireStored(rows);
-      return new Part(table, rows, List.of(), null);
+      return new Part(table, rows, List.of());
     }
   }
 

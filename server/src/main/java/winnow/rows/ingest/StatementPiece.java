@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Joining;
 import winnow.rows.store.LogBlock;
@@ -42,11 +41,6 @@ record StatementPiece(List<WritePart> parts, List<byte[]> blocks, int rows) {
   /** Whether it is a part of a whole write, which only {@link Joints} may report. */
   boolean isJoint() {
     return parts.getFirst().write().isWhole();
-  }
-
-  /** Where its rows come from, if it has no blocks. */
-  @Nullable RowSource source() {
-    return parts.getFirst().source();
   }
 
   boolean hasRefused() {

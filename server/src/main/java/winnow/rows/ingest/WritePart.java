@@ -28,7 +28,6 @@ final class WritePart {
   private final long cost;
   private final @Nullable Batch small;
   private final List<byte[]> blocks;
-  private final @Nullable RowSource source;
   private @Nullable OpenExtent extent;
   private int endRow;
 
@@ -56,11 +55,10 @@ final class WritePart {
       count += block.rows();
       bytes += block.plainBytes();
     }
-    source = part.source();
-    rows = source == null ? count : source.rows();
-    if (rows == 0) {
+    if (count == 0) {
       throw new IllegalArgumentException("a part has no rows");
     }
+    rows = count;
     cost = cost(bytes, count);
   }
 
@@ -84,25 +82,18 @@ final class WritePart {
     return rows;
   }
 
-  /**
-   * What it counts for in admission: its bytes, or more if its rows are narrow. A source's rows do
-   * not count, or they would shut out all other feeds for as long as they take.
-   */
+  /** What it counts for in admission: its bytes, or more if its rows are narrow. */
   long cost() {
     return cost;
   }
 
-  /** The rows, or null if they are in {@link #blocks} or {@link #source}. */
+  /** The rows, or null if they are in {@link #blocks}. */
   @Nullable Batch small() {
     return small;
   }
 
   List<byte[]> blocks() {
     return blocks;
-  }
-
-  @Nullable RowSource source() {
-    return source;
   }
 
   /** Notes where its piece ends. */

@@ -37,10 +37,7 @@ import winnow.door.session.syntax.Script;
 import winnow.query.sql.syntax.Sql;
 import winnow.rows.ingest.RowWrite;
 
-/**
- * Transactions that are stored in pieces, since their keys are too large even for a block. Their
- * rows are numbered 0, 1, 2 in the order sent.
- */
+/** Transactions that are stored in pieces. Their rows have the keys 0, 1, 2 in the order sent. */
 class LargeTransactionTest {
   private static final String KILOBYTE = "x".repeat(1000);
 
@@ -54,9 +51,9 @@ class LargeTransactionTest {
     node = new LoneNode(folder, Map.of(), null);
     node.beforeWrite = writes::add;
     db = node.connect("preferQueryMode=simple");
-    run(db, "CREATE TABLE a (k bigint, v text, PRIMARY KEY (k, v))");
-    run(db, "CREATE TABLE b (k bigint, v text, PRIMARY KEY (k, v))");
-    run(db, "CREATE TABLE c (k bigint, v text, PRIMARY KEY (k, v))");
+    run(db, "CREATE TABLE a (k bigint PRIMARY KEY, v text)");
+    run(db, "CREATE TABLE b (k bigint PRIMARY KEY, v text)");
+    run(db, "CREATE TABLE c (k bigint PRIMARY KEY, v text)");
   }
 
   @AfterEach
@@ -154,7 +151,7 @@ class LargeTransactionTest {
   @Test
   void piecesThatAreOutOfSightCanBeCanceled() {
     try (Session session = cancelledAtEachWrite()) {
-      step(session, "CREATE TABLE d (k bigint, v text, PRIMARY KEY (k, v))");
+      step(session, "CREATE TABLE d (k bigint PRIMARY KEY, v text)");
       fill(session, "d");
 
       assertThatThrownBy(() -> session.run(session::sync))
@@ -232,7 +229,7 @@ class LargeTransactionTest {
 
   @Test
   void aLastRowShowsOnlyTogetherWithTheTableThatWasFilledBeforeIt() throws Exception {
-    run(db, "BEGIN", "DROP TABLE a", "CREATE TABLE a (k bigint, v text, PRIMARY KEY (k, v))");
+    run(db, "BEGIN", "DROP TABLE a", "CREATE TABLE a (k bigint PRIMARY KEY, v text)");
     copyRows("a", 18_000);
     insertRows("b", 1);
     run(db, "COMMIT");

@@ -174,7 +174,7 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
     replica.install(next);
     long end = next.order().numbered();
     for (RowWrite.Part part : write.parts()) {
-      List<Batch> blocks = blocks(part).stream().map(b -> new LogBlock(b, 0).decode()).toList();
+      List<Batch> blocks = part.blocks().stream().map(b -> new LogBlock(b, 0).decode()).toList();
       Batch rows = part.loose() == null ? Joining.join(blocks) : part.loose();
       if (next.catalog().table(part.table().id()) != null) {
         writes.add(new Write(part.table(), rows));
@@ -183,14 +183,6 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
     }
     advance(end, judging ? end : state().watermark());
     return answers.thenCombine(CompletableFuture.completedFuture(end), (_, seq) -> seq);
-  }
-
-  private static List<byte[]> blocks(RowWrite.Part part) {
-    List<byte[]> blocks = new ArrayList<>(part.blocks());
-    for (int portion = 0; part.source() != null && portion < part.source().portions(); portion++) {
-      blocks.addAll(part.source().read(portion).join());
-    }
-    return blocks;
   }
 
   /** Stops the watermark, or lets it catch up. */

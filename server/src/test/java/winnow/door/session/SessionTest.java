@@ -184,10 +184,9 @@ class SessionTest {
 
   @Test
   void aLargeTransactionIsCutOnlyBetweenItsStatements() throws Exception {
-    run(db, "CREATE TABLE long_keys (k int, s text, PRIMARY KEY (k, s))");
     db.setAutoCommit(false);
     for (int i = 0; i < 15; i++) {
-      copy(db, "long_keys", csv(i * 7000, 7000, 200));
+      copy(db, "t", csv(i * 7000, 7000, 200));
     }
     assertThat(node.writes).isEmpty();
     db.commit();
