@@ -1,7 +1,9 @@
 package winnow.base.row;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Makes one batch out of several batches of a table's rows, which are in its stored forms. */
@@ -40,8 +42,11 @@ public final class Joining {
       return part;
     }
     List<Column> columns = new ArrayList<>(part.columns());
+    Map<Type.Form, Column> nulls = new EnumMap<>(Type.Form.class);
     for (Field added : table.fields().subList(columns.size(), table.fields().size())) {
-      columns.add(Column.allNull(added.type(), part.rows()));
+      columns.add(
+          nulls.computeIfAbsent(
+              added.type().form(), _ -> Column.allNull(added.type(), part.rows())));
     }
     return new Batch(part.rows(), columns);
   }

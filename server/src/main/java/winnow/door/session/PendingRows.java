@@ -66,9 +66,15 @@ final class PendingRows implements AutoCloseable {
       List<byte[]> blocks,
       List<Spool.Piece> spooled,
       int rows,
+      int columns,
       long bytes,
       boolean continues,
-      long turn) {}
+      long turn) {
+    /** What the NULLs take at most, in the columns that the table has gained since. */
+    long addedBytes(Table table) {
+      return (long) Long.BYTES * rows * (table.fields().size() - columns);
+    }
+  }
 
   /** A batch, and its log blocks if it is large enough to have its own. */
   record Part(Batch rows, List<byte[]> blocks) {
@@ -243,6 +249,7 @@ final class PendingRows implements AutoCloseable {
                   List.of(),
                   List.of(),
                   rows.rows(),
+                  rows.columns().size(),
                   rows.sizeBytes(),
                   statementHasChunk,
                   turn));
@@ -269,7 +276,16 @@ final class PendingRows implements AutoCloseable {
     long bytes = rows.sizeBytes();
     List<Chunk> list = chunksOf(table);
     if (hold(BYTES_PER_ARRAY + blocks.stream().mapToLong(block -> block.length).sum())) {
-      list.add(new Chunk(null, blocks, List.of(), rows.rows(), bytes, statementHasChunk, turn));
+      list.add(
+          new Chunk(
+              null,
+              blocks,
+              List.of(),
+              rows.rows(),
+              rows.columns().size(),
+              bytes,
+              statementHasChunk,
+              turn));
       return;
     }
     if (spool == null) {
@@ -279,7 +295,16 @@ final class PendingRows implements AutoCloseable {
     for (byte[] block : blocks) {
       pieces.add(spool.write(block, block.length));
     }
-    list.add(new Chunk(null, List.of(), pieces, rows.rows(), bytes, statementHasChunk, turn));
+    list.add(
+        new Chunk(
+            null,
+            List.of(),
+            pieces,
+            rows.rows(),
+            rows.columns().size(),
+            bytes,
+            statementHasChunk,
+            turn));
   }
 
   private boolean hold(long bytes) {

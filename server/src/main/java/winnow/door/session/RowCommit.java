@@ -134,17 +134,9 @@ final class RowCommit {
       @Nullable CatalogCommit changes,
       @Nullable Series after) {
     Cancellation.check();
-    long spooledBytes = 0;
-    for (List<Chunk> chunks : tables.values()) {
-      for (Chunk chunk : chunks) {
-        for (Spool.Piece piece : chunk.spooled()) {
-          spooledBytes += piece.length();
-        }
-      }
-    }
     MemoryPool.Claim memory = node.memory().writing().claim(0);
     try {
-      memory.resize(spooledBytes);
+      memory.resize(unheldBytes(tables));
       List<RowWrite.Part> parts = new ArrayList<>(more);
       // Only a write with changes is ever tried again, and needs its blocks back.
       tables.forEach((table, chunks) -> parts.add(part(table, chunks, changes != null)));
@@ -158,11 +150,34 @@ final class RowCommit {
     }
   }
 
-  /** Keeps the chunks' blocks as they are, except those that are tiny or lack a new column. */
+  /** What sending these chunks brings into the heap. */
+  private static long unheldBytes(Map<Table, List<Chunk>> tables) {
+    long bytes = 0;
+    for (Map.Entry<Table, List<Chunk>> table : tables.entrySet()) {
+      for (Chunk chunk : table.getValue()) {
+        bytes += chunk.addedBytes(table.getKey());
+        for (Spool.Piece piece : chunk.spooled()) {
+          bytes += piece.length();
+        }
+      }
+    }
+    return bytes;
+  }
+
+  /**
+   * Keeps the chunks' blocks as they are, except those that are tiny or lack a new column. New
+   * columns are filled in a block's worth at a time, since their NULLs are small only once packed.
+   */
   private RowWrite.Part part(Table table, List<Chunk> piece, boolean copy) {
     List<byte[]> blocks = new ArrayList<>();
     List<Batch> loose = new ArrayList<>();
+    long addedBytes = 0;
     for (Chunk chunk : piece) {
+      addedBytes += chunk.addedBytes(table);
+      if (addedBytes > LogBlock.TARGET_BYTES) {
+        encode(table, loose, blocks);
+        addedBytes = chunk.addedBytes(table);
+      }
       if (chunk.loose() != null) {
         loose.add(chunk.loose());
       }
@@ -173,6 +188,9 @@ final class RowCommit {
           blocks.add(copy && chunk.spooled().isEmpty() ? bytes.clone() : bytes);
         } else {
           loose.add(block.decode());
+          if (chunk.addedBytes(table) > LogBlock.TARGET_BYTES) {
+            encode(table, loose, blocks);
+          }
         }
       }
     }
