@@ -33,6 +33,9 @@ final class Steward {
   private static final long REPEAT_MILLIS = 500;
   private static final long STUCK_MILLIS = 600;
 
+  /** Stepping down names no heir, so a disk that is only as slow as the others must not do it. */
+  private static final long STUCK_IN_CHANGE_MILLIS = 5000;
+
   private final Host host;
   private final Loop loop;
   private final RatisServer server;
@@ -115,7 +118,7 @@ final class Steward {
       return;
     }
     boolean changing = reconfiguring || !server.isConfigurationSettled();
-    if (isDiskStuck(now)) {
+    if (isDiskStuck(now, changing ? STUCK_IN_CHANGE_MILLIS : STUCK_MILLIS)) {
       if (changing) {
         // Ratis hands nothing over during a change, and the change waits for this disk.
         LOG.warn("This node's disk holds up a change of voters, so it steps down");
@@ -175,13 +178,13 @@ final class Steward {
   }
 
   /** Ratis commits nothing that the leader has not synced, so a stuck disk must not lead. */
-  private boolean isDiskStuck(long now) {
+  private boolean isDiskStuck(long now, long limitMillis) {
     long entry = server.heldUpEntry();
     if (entry != heldUpEntry) {
       heldUpEntry = entry;
       heldUpSinceMillis = now;
     }
-    return entry >= 0 && now - heldUpSinceMillis >= host.patience().millis(STUCK_MILLIS);
+    return entry >= 0 && now - heldUpSinceMillis >= host.patience().millis(limitMillis);
   }
 
   private boolean handOver(Cluster cluster, List<Integer> voters) {
