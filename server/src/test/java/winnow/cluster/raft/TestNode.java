@@ -189,6 +189,10 @@ final class TestNode {
         .join();
   }
 
+  boolean leads() {
+    return ledger().leads();
+  }
+
   boolean isCurrent() {
     return machine.meters().get("winnow.ledger.current").gauge().value() == 1;
   }

@@ -167,6 +167,8 @@ class VoterChangeTest {
         stuck.stallDisk();
       }
       awaitVoters(stuck, Voters::isChanging);
+      // A change that is proposed earlier times out, and would conflict with its own repeat.
+      await("another leader", () -> cluster.others(stuck).stream().anyMatch(TestNode::leads));
 
       assertThat(write(other, 2)).isGreaterThan(before);
     }
