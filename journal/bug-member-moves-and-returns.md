@@ -1,4 +1,4 @@
-# Partly open: a member that moved and returned stayed unreachable
+# A member that moved and returned stayed unreachable
 
 **Found by** the developers (models), by reading. Shown on real ledgers and sockets in one process, not on separate processes.
 
@@ -15,8 +15,9 @@ The greeting is checked as any other.
 
 **Cost.** One new message between nodes, sent only while a move is unrecorded.
 
-## Still open for a voter
+## For a voter
 
-A voter's survey tells all voters where it is. But among five or more it can end without one that is cut off just then, and that one keeps the wrong address until either
-restarts, or the voter stands for election and is refused. A greeting cannot mend that: the process at the other address may have voted, so a voter gets its place only by a
-survey. Dropping a silent address would let a timeout do the same. Next to try: a recalled voter surveys again. `ReturnTest.aVoterIsFoundAgain` is expected to fail.
+A voter's survey tells all voters where it is. But among five or more it can end without one that is cut off just then, and that one kept the wrong address.
+A greeting could not mend that, since the process at the other address may have voted, and dropping a silent address would let a timeout decide.
+Tenures now tell the two apart. So a recalled voter introduces itself as in a survey, and if the other's tenure is the later, it stops voting and surveys again.
+Surveying at each recall was not chosen: a caller without a vote is not asked in it, and would recall for ever. `ReturnTest.aVoterIsFoundAgain` failed before.

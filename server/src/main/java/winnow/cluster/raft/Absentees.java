@@ -40,7 +40,9 @@ public record Absentees(String at, long waitedMillis, List<Absentee> absent, boo
     /** It is this voter's {@link Predecessor}, and is named by its link address. */
     PREDECESSOR,
     /** It is one of two voters. See {@link PairWatch}. */
-    PARTNER
+    PARTNER,
+    /** It has answered, but cannot store what it was told. */
+    FULL
   }
 
   /** With no names it only asks. Otherwise the answer tells who is still awaited afterwards. */
@@ -97,6 +99,9 @@ public record Absentees(String at, long waitedMillis, List<Absentee> absent, boo
           + " and the absent are gone for good or emptied, run "
           + giveUpCommand()
           + ".";
+    }
+    if (absent.getFirst().role == Role.FULL) {
+      return "Waiting for " + names + " to write a small file. Free or mend their disks.";
     }
     if (absent.getFirst().role == Role.PREDECESSOR) {
       return "Waiting for the end of "

@@ -258,14 +258,16 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     }
   }
 
-  /** A voter takes its place only by a survey, so its greeting would change nothing. */
+  /** A voter's greeting would change nothing, since it takes its place only with its tenure. */
   private CompletableFuture<Boolean> recalled(long identity, MemberAdmission.Recall recall) {
-    boolean greets = recall.identity() == identity && server() == null && !stopped.isDone();
-    if (greets) {
+    boolean meant = recall.identity() == identity && !stopped.isDone();
+    if (meant && server() != null) {
+      core.voter().introduceTo(recall.callerLink());
+    } else if (meant) {
       var hello = new MemberAdmission.Hello(true, false, identity, place);
       MemberAdmission.greet(host, roster, hello, List.of(recall.callerLink()));
     }
-    return CompletableFuture.completedFuture(greets);
+    return CompletableFuture.completedFuture(meant);
   }
 
   /** The leader sends nothing to a process whose place another has, so that one must ask. */

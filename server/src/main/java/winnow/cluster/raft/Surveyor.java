@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,9 +42,13 @@ final class Surveyor {
 
   /**
    * @param strangers the link addresses of the nodes that a voter waits for without knowing them
+   * @param stored whether the caller's tenures will outlast the answering process
    */
   record Known(
-      MemberAdmission.Welcome roster, List<String> strangers, Map<Integer, Tenure> tenures) {}
+      MemberAdmission.Welcome roster,
+      List<String> strangers,
+      Map<Integer, Tenure> tenures,
+      boolean stored) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Surveyor.class);
   private static final long POLL_MILLIS = 100;
@@ -58,6 +63,7 @@ final class Surveyor {
   private final BiConsumer<Floor, Survey> onFloor;
   private final Runnable onOutranked;
   private final Map<Integer, Tenure> answeredUnder = new HashMap<>();
+  private final Map<Integer, Boolean> stored = new HashMap<>();
   private final Set<String> unheardSeeds = new TreeSet<>();
   private final Set<String> givenUp = new HashSet<>();
   private final Set<Integer> asking = new HashSet<>();
@@ -87,20 +93,43 @@ final class Surveyor {
     acceptsDamage = Voter.acceptsDamage(host);
   }
 
-  void serve() {
+  /**
+   * Only a node that {@code mayVote} without a survey of its own makes others wait for its disk.
+   */
+  void serve(BooleanSupplier mayVote) {
+    loop.every(ASK_MILLIS, tenureFile::keep);
     host.network()
         .serve(
             Introduce.class,
             loop,
             (from, caller) ->
                 Tenancy.moveIn(host, roster, from, caller.link())
-                    .thenComposeAsync(_ -> introduced(from, caller), loop));
+                    .thenComposeAsync(_ -> introduced(from, caller, mayVote.getAsBoolean()), loop));
   }
 
-  private CompletableFuture<Known> introduced(int from, Introduce caller) {
+  private CompletableFuture<Known> introduced(int from, Introduce caller, boolean mayVote) {
     tenures.learn(caller.tenures());
-    Known known = new Known(roster.welcome(from), strangers(), tenures.all());
-    return tenureFile.keep().thenApply(_ -> known);
+    MemberAdmission.Welcome welcome = roster.welcome(from);
+    List<String> strangers = strangers();
+    Map<Integer, Tenure> known = tenures.all();
+    CompletableFuture<Boolean> kept = tenureFile.keep();
+    return (mayVote ? kept : CompletableFuture.completedFuture(kept.getNow(false)))
+        .thenApply(written -> new Known(welcome, strangers, known, written));
+  }
+
+  /**
+   * Tells one that its survey missed where this voter is. If the process that was elsewhere has the
+   * later tenure, that node still takes no call from this one, and its answer says so.
+   */
+  void introduceTo(String link) {
+    host.network()
+        .call(link, introduction(), host.patience().millis(ASK_MILLIS))
+        .thenAccept(known -> tenures.learn(known.tenures()))
+        .whenComplete((_, failure) -> roster.evictIfTaken(failure));
+  }
+
+  private Introduce introduction() {
+    return new Introduce(roster.caller().link(), tenures.all());
   }
 
   /**
@@ -119,6 +148,7 @@ final class Surveyor {
     Survey begun = new Survey(roster.self(), own);
     survey = begun;
     answeredUnder.clear();
+    stored.clear();
     alone = own.voters().isOnly(roster.self());
     begunAtMillis = host.nowMillis();
     complainAtMillis = begunAtMillis + Absentees.NOTABLE_MILLIS;
@@ -160,13 +190,14 @@ final class Surveyor {
       long timeoutMillis = host.patience().millis(ASK_MILLIS);
       // One voter's evidence of newer nodes holds for all, or the rest would go on without it.
       host.network()
-          .call(member, new Introduce(roster.caller().link(), tenures.all()), timeoutMillis)
+          .call(member, introduction(), timeoutMillis)
           .thenComposeAsync(
               known -> {
                 roster.learn(known.roster());
                 tenures.learn(known.tenures());
                 if (survey == polled) {
                   unheardSeeds.addAll(known.strangers());
+                  stored.put(member, known.stored());
                 }
                 return host.network().call(member, new LogClaim.Ask(), timeoutMillis);
               },
@@ -239,7 +270,7 @@ final class Surveyor {
       polled.ask(roster.others());
     }
     Optional<Floor> floor = polled.floor(knownCommitted(), !strangers().isEmpty());
-    if (floor.isPresent() && !fearsLoss(polled)) {
+    if (floor.isPresent() && !fearsLoss(polled) && forgetful(polled).isEmpty()) {
       survey = null;
       var _ = tenureFile.keep();
       onFloor.accept(floor.get(), polled);
@@ -247,6 +278,15 @@ final class Surveyor {
       complainAtMillis = host.nowMillis() + Absentees.COMPLAINT_MILLIS;
       LOG.warn("{}", absentees().describe());
     }
+  }
+
+  /** The voters that could not store this one's tenure, if they are more than may forget. */
+  private List<Integer> forgetful(Survey polled) {
+    List<Integer> failed =
+        polled.voters().all().stream()
+            .filter(id -> !stored.getOrDefault(id, true) && !givenUp.contains(id.toString()))
+            .toList();
+    return polled.voters().hasMajority(id -> !failed.contains(id)) ? List.of() : failed;
   }
 
   private boolean hasEnoughLogs(Survey polled) {
@@ -279,6 +319,9 @@ final class Surveyor {
     for (int id : hasEnoughLogs(survey) ? survey.absent() : silent(survey)) {
       Role role = survey.isPartner(id) ? Role.PARTNER : Role.SURVEYED;
       absent.add(Absentee.member(roster.cluster(), id, role));
+    }
+    if (absent.isEmpty() && hasEnoughLogs(survey)) {
+      forgetful(survey).forEach(id -> absent.add(Absentee.member(roster.cluster(), id, Role.FULL)));
     }
     for (String link : strangers()) {
       absent.add(new Absentee(link, "the node with the link address " + link));

@@ -27,38 +27,46 @@ final class TenureFile {
   private final Loop writer;
   private final Tenures tenures;
   private Map<Integer, Tenure> latest;
-  private CompletableFuture<?> written = CompletableFuture.completedFuture(true);
+  private CompletableFuture<Boolean> written = CompletableFuture.completedFuture(true);
 
   /** Tells {@code tenures} what the file has. */
   TenureFile(Host host, Tenures tenures) {
     this.disk = host.disk();
     this.writer = host.loop("ledger-tenures");
     this.tenures = tenures;
-    try {
-      if (disk.exists(FILE)) {
-        tenures.learn(FORMAT.open(disk.readAll(FILE)).tenures());
-      }
-    } catch (WinnowException | UncheckedIOException failure) {
-      LOG.warn("{} cannot be read: {}", FILE, failure.getMessage());
-    }
+    tenures.learn(read(disk));
     latest = tenures.all();
   }
 
-  /** Ends once all that is known now has been written, or could not be. */
-  CompletableFuture<?> keep() {
+  static Map<Integer, Tenure> read(Disk disk) {
+    try {
+      return disk.exists(FILE) ? FORMAT.open(disk.readAll(FILE)).tenures() : Map.of();
+    } catch (WinnowException | UncheckedIOException failure) {
+      LOG.warn("{} cannot be read: {}", FILE, failure.getMessage());
+      return Map.of();
+    }
+  }
+
+  /** Whether all that is known now could be written. If not, the next call tries again. */
+  CompletableFuture<Boolean> keep() {
     Map<Integer, Tenure> known = tenures.all();
-    if (!known.equals(latest)) {
+    boolean failed = !written.getNow(true);
+    if (failed || !known.equals(latest)) {
       latest = known;
-      written = CompletableFuture.runAsync(() -> write(known), writer);
+      written = CompletableFuture.supplyAsync(() -> write(known, failed), writer);
     }
     return written;
   }
 
-  private void write(Map<Integer, Tenure> known) {
+  private boolean write(Map<Integer, Tenure> known, boolean failedBefore) {
     try {
       disk.replace(FILE, FORMAT.seal(new Kept(known)));
+      return true;
     } catch (UncheckedIOException failure) {
-      LOG.warn("{} cannot be written: {}", FILE, failure.getMessage());
+      if (!failedBefore) {
+        LOG.warn("{} cannot be written: {}", FILE, failure.getMessage());
+      }
+      return false;
     }
   }
 }

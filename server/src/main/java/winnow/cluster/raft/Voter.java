@@ -191,7 +191,7 @@ final class Voter {
                   (_, _) -> CompletableFuture.completedFuture(run));
           host.network().serve(Absentees.GiveUp.class, loop, (_, order) -> obey(order.names()));
           host.network().listen(Surveyor.GivenUp.class, loop, (_, word) -> heed(word));
-          surveyor.serve();
+          surveyor.serve(this::mayVote);
           Reachability.serve(host);
           calledAtMillis = host.nowMillis();
           if (founder) {
@@ -201,6 +201,18 @@ final class Voter {
           }
           loop.every(CHECK_MILLIS, this::check);
         });
+  }
+
+  private boolean mayVote() {
+    return server != null
+        || surveyor.isBusy()
+        || promised != null
+        || votes(roster.cluster().member(self));
+  }
+
+  /** See {@link Surveyor#introduceTo}. */
+  void introduceTo(String link) {
+    loop.execute(() -> surveyor.introduceTo(link));
   }
 
   void expunge(Secrecy secrecy) {

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.KnownBug;
 
 /** A member moves, and is back before the ledger knows. One follower hears only of the move. */
 class ReturnTest {
@@ -63,9 +62,7 @@ class ReturnTest {
     cluster.mute(member.id(), RaftCall.class);
     Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(7));
     assertThat(leader.reaches(member)).isTrue();
-    KnownBug.shows(
-        "the witness reaches it",
-        () -> assertThat(witness.reaches(member)).as("the witness reaches it").isTrue());
+    assertThat(witness.reaches(member)).isTrue();
   }
 
   private void moveAndReturn(TestNode member) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.cluster.raft.TestCluster.await;
 import static winnow.cluster.raft.TestCluster.write;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +14,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.base.host.LocalDisk;
 
 /** Some of three real voters hear of a tenure, as from a copy that is out of the others' reach. */
 class TenuresTest {
@@ -61,6 +64,41 @@ class TenuresTest {
 
     await("its vote", () -> first.serves() && first.isCurrent());
     assertThat(first.ledger().server().tenure()).isGreaterThan(OF_COPY);
+  }
+
+  @Test
+  void aTenureIsStoredOnceAFullDiskHasRoom() throws IOException {
+    Path obstacle = fillDisk(second);
+    tell(leader, second, Map.of(9, OF_COPY));
+
+    Files.delete(obstacle);
+
+    await("the file", () -> storedTenures(second).containsKey(9));
+  }
+
+  /** They might both restart, and then count an earlier process. */
+  @Test
+  void aVoterWaitsWhileMoreThanFOthersCannotStoreItsTenure() throws IOException {
+    first.stop();
+    fillDisk(leader);
+    Path obstacle = fillDisk(second);
+
+    first.start();
+
+    await("the wait", () -> first.serves() || first.giveUp().isNotable());
+    assertThat(first.serves() && first.isCurrent()).isFalse();
+    Files.delete(obstacle);
+    await("its vote", () -> first.serves() && first.isCurrent());
+  }
+
+  private static Path fillDisk(TestNode node) {
+    Path obstacle = node.folder.resolve("ledger/tenures.tmp/full");
+    await("the last write", () -> obstacle.toFile().mkdirs());
+    return obstacle;
+  }
+
+  private static Map<Integer, Tenure> storedTenures(TestNode node) {
+    return TenureFile.read(new LocalDisk(node.folder));
   }
 
   @Test
