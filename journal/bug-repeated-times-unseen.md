@@ -18,15 +18,17 @@ beside a pause, crash or cut of the leader, or a restart of all after 0.5 s or m
 
 **Cost.** While the clocks are behind, each voter may add a ledger entry every 5 s, where only the leader did.
 
+## An idle cluster that restarts
+
+What the voters had seen since the last stamp was in memory only. After a restart of all, even one by one, a time that came again got the watermark of its second coming.
+Stamps cannot serve, [since they never fall](bug-idle-clocks-go-back.md), and a ledger entry every few seconds would wake every node. So each idle voter writes what it has seen to
+`ledger/times`, which costs it a synced file every 2 s. `anIdleTimeThatIsRepeatedAfter…` and `…LongAfterARestart…` failed without that.
+
 ## Still open
 
-Both take a stop of all voters, and have a test that is expected to fail.
+It takes a stop of all voters, and has a test that is expected to fail.
 
 **The clocks go back while the voters stand, or in their last half second** (`…OnlyWhileNoNodeRuns…`). Times that are repeated before they run again keep the
 watermark of their first coming, the only one that live reads had then, those last moments apart. No rule can refuse just these. Voters that start 3 s behind their
 last stamp cannot tell a jump of 3 s from one of an hour and an hour's stop. If the clocks have caught up, there is no trace at all. So every restart would have to refuse
 every earlier time. The monotonic clock does not outlast a reboot.
-
-**The cluster was idle before the restart** (`anIdleTimeThatIsRepeatedAfter…`). What the voters saw since the last stamp is in memory only. Those times get the
-watermark of their second coming. No answer changes, since an `as_of` makes a stamp. A fix is possible, and was not made: it needs a new record that an idle cluster writes
-every few seconds. Stamps cannot serve, [since they never fall](bug-idle-clocks-go-back.md).

@@ -190,10 +190,43 @@ class ClocksGoBackTest {
     world.runFor(10_000);
     feed(30_000);
 
-    long found = watermarkAt(idleMillis);
-    KnownBug.shows(
-        "the watermark of a repeated time",
-        () -> assertThat(found).as("the watermark of a repeated time").isNegative());
+    for (long millis = idleMillis - 10_000; millis < idleMillis + 5_000; millis += 100) {
+      assertThat(watermarkAt(millis)).as("%d ms later", millis - idleMillis).isNegative();
+    }
+  }
+
+  @Test
+  void anIdleTimeThatIsRepeatedLongAfterARestartIsRefused() {
+    feed(1_000);
+    world.runFor(MINUTE);
+    long idleMillis = world.nowMillis() - 500;
+    restartAllAfter(0);
+    world.runFor(20_000);
+
+    clocksOffMillis = -40_000;
+    world.runFor(5_000);
+    feed(45_000);
+
+    assertThat(watermarkAt(idleMillis)).isNegative();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 500, 5_000})
+  void anIdleClustersRestartTakesNoTimeAway(long downMillis) {
+    feed(1_000);
+    long then = world.consensus().state().watermark();
+    long idleMillis = world.nowMillis();
+    world.runFor(20_000);
+    world.nodes().forEach(SimNode::crash);
+    world.runFor(downMillis);
+    world.nodes().forEach(SimNode::start);
+    world.runFor(20_000);
+    long busyMillis = world.nowMillis();
+    feed(2_000);
+
+    for (long millis = idleMillis; millis < busyMillis - 500; millis += 100) {
+      assertThat(watermarkAt(millis)).as("after %d ms", millis - idleMillis).isEqualTo(then);
+    }
   }
 
   /** The voters ask the clocks every 2 s, and after 1,850 ms are just about to. */

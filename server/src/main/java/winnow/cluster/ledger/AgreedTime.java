@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Request;
+import winnow.base.wire.Envelope;
 
 /**
  * The time of day for stamps: the median of the voters' clocks. Stamps never fall, so one wrong
@@ -33,10 +34,14 @@ public final class AgreedTime {
   private static final long SEARCH_MILLIS = 100;
   private static final long CALL_MILLIS = 500;
 
+  private static final Envelope<ShownTimes.Kept> SHOWN =
+      new Envelope<>("shown times", 1, ShownTimes.Kept.class);
+
   private final Host host;
   private final Ledger ledger;
   private final Loop loop;
   private final ShownTimes shown = new ShownTimes(POLL_MILLIS + CALL_MILLIS);
+  private final BackgroundFile<ShownTimes.Kept> shownFile;
   private Loop.Timer nextPoll = () -> {};
   private Runnable onJump = () -> {};
   private @Nullable Cluster observed;
@@ -52,6 +57,8 @@ public final class AgreedTime {
     this.host = host;
     this.ledger = ledger;
     this.loop = loop;
+    shownFile = new BackgroundFile<>(host, "ledger/times", SHOWN);
+    shownFile.read().ifPresent(shown::recall);
     host.network()
         .serve(AskKept.class, Runnable::run, (_, _) -> CompletableFuture.completedFuture(millis()));
     ledger.replica().subscribe(Runnable::run, this::observe);
@@ -133,7 +140,9 @@ public final class AgreedTime {
       offsetMillis = UNKNOWN;
       return;
     }
-    var _ = search(host, cluster, this::adopt, () -> offsetMillis != UNKNOWN);
+    var _ =
+        search(host, cluster, this::adopt, () -> offsetMillis != UNKNOWN)
+            .thenRunAsync(this::keepIfIdle, loop);
   }
 
   /** Moves no further than it must, so that a slow answer does not spoil what a quick one told. */
@@ -146,6 +155,16 @@ public final class AgreedTime {
     offsetMillis = Math.clamp(guess, bounds.least, bounds.most);
     if (jumped) {
       loop.execute(() -> onJump.run());
+    }
+  }
+
+  /** While rows arrive, the stamps tell how far the clocks have come. */
+  private void keepIfIdle() {
+    long millis = millis();
+    if (millis != UNKNOWN
+        && !shownFile.isWriting()
+        && millis - Timeline.GRAIN_MILLIS > ledger.state().timeline().clockMillis()) {
+      var _ = shownFile.keep(shown.kept());
     }
   }
 

@@ -68,6 +68,7 @@ class TenuresTest {
 
   @Test
   void aTenureIsStoredOnceAFullDiskHasRoom() throws IOException {
+    tell(leader, second, Map.of(8, OF_COPY));
     Path obstacle = fillDisk(second);
     tell(leader, second, Map.of(9, OF_COPY));
 
@@ -98,7 +99,7 @@ class TenuresTest {
   }
 
   private static Map<Integer, Tenure> storedTenures(TestNode node) {
-    return TenureFile.read(new LocalDisk(node.folder));
+    return TenureFile.FORMAT.open(new LocalDisk(node.folder).readAll(TenureFile.NAME)).tenures();
   }
 
   @Test
