@@ -30,13 +30,16 @@ final class TimeReader extends LongReader {
   private static final int MAX_LENGTH = 128;
   private static final int MAX_OFFSET_HOURS = 15;
   private static final String WEEKDAY = "(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? +)?";
+
+  /** A hyphen right after the date may begin a time of day, so it is not taken for an offset's. */
   private static final String REST =
-      "(?<era1> +(?:bc|ad))?"
+      "(?!-)(?<era1> +(?:bc|ad))?"
           + "(?:(?:,? +|t)(?<hour>\\d{1,2})(?<colon>:?)(?<minute>\\d{2})"
           + "(?:\\k<colon>(?<second>\\d{2})(?<fraction>\\.\\d*)?)?(?: *(?<half>am|pm))?)?"
           + "(?: *(?<sign>[+-])(?<zh>\\d{1,2})(?::?(?<zm>\\d{2})(?::(?<zs>\\d{2}))?)?"
           + "| *(?<zone>(?!bc$|ad$)[a-z][a-z0-9_/+-]*))?"
           + "(?<era2> +(?:bc|ad))?";
+
   private static final List<Pattern> FORMS =
       List.of(
           form("(?<year>\\d{4,7})(?<by>[-/.])(?<month>\\d{1,2}|[a-z]{3,9})\\k<by>(?<day>\\d{1,2})"),

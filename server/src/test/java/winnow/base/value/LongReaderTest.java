@@ -2,6 +2,7 @@ package winnow.base.value;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.ZoneId;
 import java.util.List;
@@ -10,6 +11,8 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.Column;
 import winnow.base.row.Kind;
@@ -76,6 +79,17 @@ class LongReaderTest {
       ByteSink value = new ByteSink(0);
       ValueWriter.binary(sent).write(ValueReader.parse(sent, ZONE, text), 0, value);
       compare(ValueReader.exactBinary(type), value::toBytes);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"20260131-14:30:00", "2026-01-31-14:30", "31-JAN-2026-1430", "2026-01-31-14"})
+  void aTimeAfterAHyphenIsNotTakenForAnOffset(String text) {
+    for (Type type : List.of(Type.DATE, Type.TIMESTAMP, Type.TIMESTAMPTZ)) {
+      assertThatThrownBy(() -> ValueReader.parse(type, ZONE, text))
+          .hasMessageContaining("invalid input syntax");
+      assertThat(ValueReader.parse(type, ZONE, "2026-01-31 -05").isNull(0)).isFalse();
     }
   }
 
