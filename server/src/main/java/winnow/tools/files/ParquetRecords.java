@@ -1,5 +1,6 @@
 package winnow.tools.files;
 
+import dev.hardwood.HardwoodContext;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
@@ -42,6 +43,7 @@ final class ParquetRecords implements Records {
 
   private final Path file;
   private final boolean temporary;
+  private final HardwoodContext context = ParquetLz4.context();
   private final ParquetFileReader reader;
   private final List<ColumnSchema> columns;
   private final RowReader rows;
@@ -59,7 +61,7 @@ final class ParquetRecords implements Records {
       throws IOException {
     this.file = file;
     this.temporary = temporary;
-    this.reader = ParquetFileReader.open(new ParquetInput(file));
+    this.reader = ParquetFileReader.open(new ParquetInput(file), context);
     try {
       this.columns = flatColumns(reading, table);
       if (reader.getFileMetaData().rowGroups().stream()
@@ -71,6 +73,7 @@ final class ParquetRecords implements Records {
       ParquetPages.requireRows(file, reader.getFileMetaData().rowGroups(), columns);
     } catch (IOException | WinnowException unreadable) {
       reader.close();
+      context.close();
       throw unreadable;
     }
     this.rows = reader.rowReader();
@@ -212,6 +215,7 @@ final class ParquetRecords implements Records {
   public void close() throws IOException {
     rows.close();
     reader.close();
+    context.close();
     if (temporary) {
       Files.delete(file);
     }
