@@ -14,6 +14,6 @@ never became ready. Now it does not stand until its disk has that entry.
 **Tests.** `VoterChangeTest.aLeaderWhoseDiskHangsDuringAChangeStepsDown` and `aLeaderWhoseVoterRecordHangsGoesOnCommitting`.
 
 **A bug of this fix**, seen once by the tester of the disk fixes (a model). It stepped down after 600 ms, which also happened when every node's syncs took 1 s, and then nobody was elected for 100 s. It now
-takes 5 s during a change. That has no test of its own. The first test then failed, since its write timed out after 4 s and conflicted with its own repeat. It now waits for another leader first. Why no election succeeds on such disks was not traced, and is open.
+takes 5 s during a change. `aLeaderWhoseDiskIsOnlySlowDuringAChangeStays` shows that. The first test then failed, since its write timed out after 4 s and conflicted with its own repeat. It now waits for another leader first. The failed elections were [an older bug](bug-slow-disks-elect-nobody.md).
 
 **Cost.** Writes stand for 5 s if the leader's disk hangs during a change. While the leader's record cannot be written, rows flow and the voters stay as they are.

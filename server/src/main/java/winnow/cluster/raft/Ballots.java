@@ -28,7 +28,9 @@ final class Ballots {
 
   private static final long ASK_MILLIS = 1000;
 
+  private final Host host;
   private final Network network;
+  private final ElectionTimer timer;
   private final RaftFolder folder;
   private final Supplier<Floor> floor;
   private final BooleanSupplier trustsLeader;
@@ -49,7 +51,9 @@ final class Ballots {
     this.tenures = tenures;
     tenure = tenures.own();
     knownAtElection = tenures.all();
+    this.host = host;
     this.network = host.network();
+    timer = new ElectionTimer(RatisOptions.timeoutMillis(host.settings()));
     this.folder = folder;
     this.floor = floor;
     this.trustsLeader = trustsLeader;
@@ -63,6 +67,10 @@ final class Ballots {
 
   RaftFolder folder() {
     return folder;
+  }
+
+  ElectionTimer timer() {
+    return timer;
   }
 
   long run() {
@@ -105,10 +113,14 @@ final class Ballots {
   /** Must precede anything that is said in a term. A restart spends that term's vote. */
   synchronized void makeDurable(long term) throws IOException {
     if (term > durableTerm) {
+      long startMillis = host.patience().awakeMillis();
       try {
         folder.keepTerm(term);
       } catch (UncheckedIOException failure) {
         throw new IOException("could not record term " + term, failure);
+      } finally {
+        // A vote waits for this twice: on the candidate, and on the voter.
+        timer.noteVote(term, 2 * (host.patience().awakeMillis() - startMillis));
       }
       durableTerm = term;
     }

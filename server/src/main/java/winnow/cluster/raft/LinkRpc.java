@@ -56,23 +56,43 @@ final class LinkRpc implements RaftServerRpc, ServerFactory {
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    long startMillis = network.patience().awakeMillis();
     ballots.beforeAsking(request);
     StandIn other = standIn.get();
     if (other == null) {
-      return ballots.count(request, RequestVoteReplyProto.parseFrom(await(askForVote(request))));
+      return ballots.count(
+          request, RequestVoteReplyProto.parseFrom(await(askForVote(request, startMillis))));
     }
     RequestVoteRequestProto sent = other.readdress(request);
     RequestVoteReplyProto reply =
         ballots.count(
-            sent, RequestVoteReplyProto.parseFrom(await(other.ask(sent, this::askForVote))));
+            sent,
+            RequestVoteReplyProto.parseFrom(
+                await(other.ask(sent, one -> askForVote(one, startMillis)))));
     return reply.toBuilder()
         .setServerReply(
             reply.getServerReply().toBuilder().setReplyId(request.getServerRequest().getReplyId()))
         .build();
   }
 
-  private CompletableFuture<byte[]> askForVote(RequestVoteRequestProto request) {
-    return send(RaftCall.Kind.VOTE, request.getServerRequest(), request);
+  private CompletableFuture<byte[]> askForVote(RequestVoteRequestProto request, long startMillis) {
+    ElectionTimer timer = ballots.timer();
+    long millis = request.getPreVote() ? callMillis() : timer.listeningMillis();
+    CompletableFuture<byte[]> answer =
+        send(RaftCall.Kind.VOTE, request.getServerRequest(), request, millis);
+    if (!request.getPreVote()) {
+      // Not on this thread, which Ratis interrupts once the election has timed out.
+      var _ =
+          answer.thenRun(
+              () ->
+                  timer.noteVote(
+                      request.getCandidateTerm(), network.patience().awakeMillis() - startMillis));
+    }
+    return answer;
+  }
+
+  private long callMillis() {
+    return network.patience().millis(CALL_MILLIS);
   }
 
   /** Sends every request for a vote to a stand-in, while there is one. */
@@ -89,7 +109,7 @@ final class LinkRpc implements RaftServerRpc, ServerFactory {
   AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request, Waiting waiting)
       throws IOException {
     CompletableFuture<byte[]> answer =
-        send(RaftCall.Kind.APPEND, request.getServerRequest(), request);
+        send(RaftCall.Kind.APPEND, request.getServerRequest(), request, callMillis());
     return AppendEntriesReplyProto.parseFrom(Waiting.await(answer, waiting));
   }
 
@@ -97,14 +117,14 @@ final class LinkRpc implements RaftServerRpc, ServerFactory {
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
     return InstallSnapshotReplyProto.parseFrom(
-        await(send(RaftCall.Kind.SNAPSHOT, request.getServerRequest(), request)));
+        await(send(RaftCall.Kind.SNAPSHOT, request.getServerRequest(), request, SNAPSHOT_MILLIS)));
   }
 
   @Override
   public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
       throws IOException {
     return StartLeaderElectionReplyProto.parseFrom(
-        await(send(RaftCall.Kind.TAKE_OVER, request.getServerRequest(), request)));
+        await(send(RaftCall.Kind.TAKE_OVER, request.getServerRequest(), request, callMillis())));
   }
 
   /** Asks a voter for its term, which it tells without waiting for its disk. */
@@ -115,7 +135,7 @@ final class LinkRpc implements RaftServerRpc, ServerFactory {
   }
 
   private CompletableFuture<byte[]> send(
-      RaftCall.Kind kind, RaftRpcRequestProto header, MessageLite request) {
+      RaftCall.Kind kind, RaftRpcRequestProto header, MessageLite request, long timeoutMillis) {
     int to = Peers.member(RaftPeerId.valueOf(header.getReplyId()));
     Tenures tenures = ballots.tenures();
     return network
@@ -123,9 +143,7 @@ final class LinkRpc implements RaftServerRpc, ServerFactory {
             to,
             new RaftCall(
                 caller.get(), ballots.tenure(), tenures.of(to), kind, request.toByteArray()),
-            kind == RaftCall.Kind.SNAPSHOT
-                ? SNAPSHOT_MILLIS
-                : network.patience().millis(CALL_MILLIS))
+            timeoutMillis)
         .whenComplete(
             (_, failure) -> {
               if (failure != null && Tenancy.isTaken(failure)) {

@@ -28,11 +28,26 @@ final class RatisOptions {
     return settings.getLong(Setting.LEDGER_ELECTION_MS);
   }
 
+  /** Ratis's shortest election timeout, unless an {@link ElectionTimer} stretches it. */
+  static long timeoutMillis(Settings settings) {
+    return silenceMillis(settings) * 3 / 2;
+  }
+
+  static TimeDuration longestTimeout(long shortestMillis) {
+    return millis(shortestMillis * 4 / 3);
+  }
+
+  /** Ratis may read them meanwhile, the shortest first, so that one is set last. */
+  static void lengthenFirstElection(RaftProperties options, long timeoutMillis) {
+    Rpc.setFirstElectionTimeoutMax(options, longestTimeout(timeoutMillis));
+    Rpc.setFirstElectionTimeoutMin(options, millis(timeoutMillis));
+  }
+
   static RaftProperties of(Settings settings, RaftFolder folder, boolean alone) {
     RaftProperties options = new RaftProperties();
     RaftConfigKeys.Rpc.setType(options, new LinkRpcType());
     RaftServerConfigKeys.setStorageDir(options, List.of(folder.path(RaftFolder.ROOT).toFile()));
-    elections(options, silenceMillis(settings) * 3 / 2, alone);
+    elections(options, timeoutMillis(settings), alone);
     log(options, settings.getLong(Setting.LEDGER_SNAPSHOT_ENTRIES));
     RaftServerConfigKeys.setStagingCatchupGap(options, 100);
     RaftServerConfigKeys.setStagingTimeout(options, millis(6 * silenceMillis(settings)));
@@ -44,7 +59,7 @@ final class RatisOptions {
 
   private static void elections(RaftProperties options, long timeoutMillis, boolean alone) {
     Rpc.setTimeoutMin(options, millis(timeoutMillis));
-    Rpc.setTimeoutMax(options, millis(timeoutMillis * 4 / 3));
+    Rpc.setTimeoutMax(options, longestTimeout(timeoutMillis));
     Rpc.setFirstElectionTimeoutMin(options, millis(alone ? 10 : timeoutMillis / 5));
     Rpc.setFirstElectionTimeoutMax(options, millis(alone ? 20 : timeoutMillis * 2 / 3));
     // By default a leader steps down after a pause of 10 s, and a server shuts down after a minute.

@@ -100,6 +100,7 @@ final class RatisServer {
     try {
       server.start();
       division = server.getDivision(GROUP);
+      ballots.timer().govern(division);
     } catch (IOException | RuntimeException failure) {
       server.close();
       throw failure;
@@ -262,6 +263,10 @@ final class RatisServer {
 
   long term() {
     return division.getInfo().getCurrentTerm();
+  }
+
+  long electionTimeoutMillis() {
+    return division.properties().minRpcTimeoutMs();
   }
 
   boolean leads() {

@@ -2,12 +2,18 @@ package winnow.cluster.raft;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import winnow.base.host.Disk;
 import winnow.base.host.DiskCalls;
 import winnow.base.host.DiskFile;
 
-/** A disk that passes a gate when the Raft log's files are looked for, as before each sync. */
-record GatedDisk(Disk real, Runnable gate, DiskCalls watched) implements Disk {
+/**
+ * A disk that passes a gate when the Raft log's files are looked for, as before each sync.
+ *
+ * @param beforeRename told the new name of each file that is put in place
+ */
+record GatedDisk(Disk real, Runnable gate, Consumer<String> beforeRename, DiskCalls watched)
+    implements Disk {
   @Override
   public List<String> list(String folder) {
     if (folder.equals(RaftFolder.LOG)) {
@@ -36,6 +42,7 @@ record GatedDisk(Disk real, Runnable gate, DiskCalls watched) implements Disk {
 
   @Override
   public void rename(String from, String to) {
+    beforeRename.accept(to);
     real.rename(from, to);
   }
 

@@ -46,6 +46,7 @@ final class TestNode {
   private Thread starter;
   private volatile VoterRecord openRecord;
   private volatile boolean hitGate;
+  private volatile Duration termDelay = Duration.ZERO;
   private volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
   private volatile CompletableFuture<RaftLedger> ledger;
 
@@ -61,6 +62,17 @@ final class TestNode {
   CompletableFuture<Void> stallDisk() {
     gate = new CompletableFuture<>();
     return gate;
+  }
+
+  /** Makes it take this much longer to record each term, also after a restart. */
+  void delayTerms(long millis) {
+    termDelay = Duration.ofMillis(millis);
+  }
+
+  private void beforeRename(String name) {
+    if (name.endsWith("/term")) {
+      Uninterruptibles.sleepUninterruptibly(termDelay);
+    }
   }
 
   private void passGate() {
@@ -103,7 +115,7 @@ final class TestNode {
     cuts = new CutNetwork(network, cluster);
     Machine host =
         new Machine(
-            new GatedDisk(new LocalDisk(folder), this::passGate, diskCalls),
+            new GatedDisk(new LocalDisk(folder), this::passGate, this::beforeRename, diskCalls),
             cuts,
             cluster.settings,
             meters,

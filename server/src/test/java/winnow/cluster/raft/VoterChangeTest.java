@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -171,6 +172,27 @@ class VoterChangeTest {
       await("another leader", () -> cluster.others(stuck).stream().anyMatch(TestNode::leads));
 
       assertThat(write(other, 2)).isGreaterThan(before);
+    }
+  }
+
+  @Test
+  void aLeaderWhoseDiskIsOnlySlowDuringAChangeStays() throws InterruptedException {
+    try (TestCluster cluster = new TestCluster(folder, 4)) {
+      TestNode slow = cluster.leader();
+      RatisServer server = slow.ledger().server();
+      long term = server.term();
+      int leaving = followers(cluster, slow).getLast().id();
+      CompletableFuture<Void> sync;
+      synchronized (slow.record()) {
+        beginDrain(slow, leaving);
+        sync = slow.stallDisk();
+      }
+      awaitVoters(slow, Voters::isChanging);
+      Thread.sleep(1500);
+
+      assertThat(server.leadsIn(term)).isTrue();
+      sync.complete(null);
+      awaitState(slow, state -> !state.cluster().voters().contains(leaving));
     }
   }
 

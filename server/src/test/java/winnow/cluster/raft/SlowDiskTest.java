@@ -1,0 +1,68 @@
+package winnow.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.cluster.raft.TestCluster.await;
+import static winnow.cluster.raft.TestCluster.write;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Recording a term takes longer than Ratis's usual election timeout, and than a usual call. */
+@Timeout(180)
+class SlowDiskTest {
+  private static final long TERM_MILLIS = 1200;
+
+  @TempDir Path folder;
+
+  @Test
+  void slowVotersElectALeaderAndThenWaitNoLongerThanUsual() {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      cluster.nodes.forEach(node -> await("a whole log", node::hasWholeLog));
+      TestNode leader = cluster.leader();
+      List<TestNode> rest = cluster.others(leader);
+      long before = write(leader, 1);
+      rest.forEach(node -> node.delayTerms(TERM_MILLIS));
+      leader.stop();
+
+      assertThat(write(rest.getFirst(), 1)).isGreaterThan(before);
+      long usual = RatisOptions.timeoutMillis(cluster.settings);
+      for (TestNode node : rest) {
+        await("the usual timeout", () -> node.ledger().server().electionTimeoutMillis() == usual);
+      }
+    }
+  }
+
+  @Test
+  void aQuickCandidateWaitsForTheSlowVoteThatItNeeds() {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      cluster.nodes.forEach(node -> await("a whole log", node::hasWholeLog));
+      TestNode leader = cluster.leader();
+      TestNode quick = cluster.others(leader).getFirst();
+      TestNode slow = cluster.others(leader).getLast();
+      // It misses an entry, so it cannot win.
+      cluster.isolate(slow);
+      long before = write(quick, 1);
+      slow.delayTerms(TERM_MILLIS);
+      leader.stop();
+      cluster.heal();
+
+      assertThat(write(quick, 1)).isGreaterThan(before);
+    }
+  }
+
+  @Test
+  void slowVotersElectALeaderAfterAllHaveRestarted() {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      cluster.nodes.forEach(node -> await("a whole log", node::hasWholeLog));
+      long before = write(cluster.node(0), 1);
+      cluster.nodes.forEach(TestNode::stop);
+      cluster.nodes.forEach(node -> node.delayTerms(TERM_MILLIS));
+      cluster.nodes.forEach(TestNode::start);
+
+      assertThat(write(cluster.node(0), 1)).isGreaterThan(before);
+    }
+  }
+}
