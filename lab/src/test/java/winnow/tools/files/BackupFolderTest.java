@@ -14,6 +14,7 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.door.session.backup.BackupCut;
@@ -42,6 +43,32 @@ class BackupFolderTest {
 
       Files.delete(backup.resolve("contents"));
       assertThat(run(cluster, "backup", backup)).contains("is missing").endsWith("exit 1");
+    }
+  }
+
+  @Test
+  void anInterruptedRunDoesNotHideThatTheContentsAreLost() throws Exception {
+    Path backup = dir.resolve("backup");
+    Path contents = backup.resolve("contents");
+    try (ProcessCluster cluster = ProcessCluster.start(dir.resolve("cluster"), 1)) {
+      sql(cluster, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)");
+      AtomicBoolean listedFirst = new AtomicBoolean();
+      Meddling look = new Meddling("backup_counts", () -> listedFirst.set(Files.exists(contents)));
+      try (BackupCrew crew = Commands.crew(cluster, look)) {
+        new Backup(crew, backup, new Progress(NOWHERE), NOWHERE).run();
+      }
+      sql(cluster, "DROP TABLE t; CREATE TABLE u (id int PRIMARY KEY); INSERT INTO u VALUES (1)");
+      interrupt(cluster, backup);
+      assertThat(backup.resolve("begun")).exists();
+
+      Files.delete(contents);
+      assertThat(run(cluster, "backup", backup)).contains("is missing").endsWith("exit 1");
+      assertThat(listedFirst).as("a first run that is killed leaves the file").isTrue();
+
+      Files.createSymbolicLink(contents, contents.getFileName());
+      for (String command : List.of("backup", "restore")) {
+        assertThat(run(cluster, command, backup)).contains("symbolic link").endsWith("exit 1");
+      }
     }
   }
 

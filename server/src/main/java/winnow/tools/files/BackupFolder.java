@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import winnow.base.host.Presence;
 import winnow.base.row.WinnowException;
 import winnow.door.session.backup.BackupCut;
 import winnow.tools.files.BackupManifest.Part;
@@ -30,8 +31,9 @@ final class BackupFolder {
   BackupManifest begin(BackupCut cut) throws SQLException, IOException {
     BackupTable.Version1 old = BackupTable.readOld(folder);
     BackupManifest earlier = BackupManifest.read(folder);
+    boolean first = earlier == null;
     if (earlier == null) {
-      if (old == null && !Files.exists(folder.resolve(BEGUN)) && hasParts()) {
+      if (hasParts()) {
         throw Problems.of(
             folder + " has parts of a backup, but its file \"contents\" is missing",
             "Put that file back, or use a new folder.");
@@ -58,6 +60,10 @@ final class BackupFolder {
     try (DraftFile draft = new DraftFile(folder.resolve(BEGUN))) {
       Files.write(draft.path(), BackupCut.FORMAT.seal(cut));
       draft.publish();
+    }
+    if (first) {
+      // Before any part, so that parts without it always mean that it was lost.
+      earlier.write(folder);
     }
     return earlier;
   }
@@ -86,7 +92,7 @@ final class BackupFolder {
   private @Nullable BackupCut begun() throws IOException {
     Path file = folder.resolve(BEGUN);
     try {
-      return Files.exists(file) ? BackupCut.FORMAT.open(Files.readAllBytes(file)) : null;
+      return Presence.exists(file) ? BackupCut.FORMAT.open(Files.readAllBytes(file)) : null;
     } catch (WinnowException damaged) {
       return null;
     }
