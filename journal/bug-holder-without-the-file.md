@@ -15,4 +15,4 @@ so only if every holder is up or retired. And a sector that gave an I/O error st
 
 **Test.** `ArchiveTest.aSegmentWithoutASoundCopyDoesNotKeepTheRestOfItsLotShortOfCopies`. It had asserted that the newcomer lacks the file, which was the bug.
 
-**Cost.** Such a segment is sent once more. Copies that are damaged in different places are not merged: the newcomer takes one of them.
+**Cost.** Such a segment is sent once more by each holder. Copies that are damaged in different places are not merged: the newcomer takes [the best](bug-salvage-takes-the-first-copy.md).

@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.base.host.Disk;
@@ -33,6 +34,10 @@ import winnow.sim.SimNode;
 /** Segments that have left the ledger's state, on the real store and repair. */
 class ArchiveTest {
   private static final int VOLUME = 4;
+
+  /** A byte of a segment's first column. */
+  private static final int FIRST_BLOCK = 20;
+
   private static final Map<String, String> SETTINGS =
       Map.of(
           "extent.rows", "30",
@@ -179,6 +184,32 @@ class ArchiveTest {
 
     assertThat(archived(rig)).allMatch(one -> one.holders().contains(newcomer.id()));
     assertThat(Rig.files(newcomer).contains(hopeless)).isEqualTo(keeper != 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,empty", "1,empty", "0,zeros", "1,zeros", "0,worse", "1,worse"})
+  void aLotsNewHolderTakesTheCopyOfWhichMostCanBeRead(int keeper, String other) {
+    Rig rig = filled(3, 3);
+    String hopeless = FileId.of(archived(rig).getFirst()).path();
+    byte[] best = rig.node(0).host().disk().readAll(hopeless);
+    best[FIRST_BLOCK] ^= 1;
+    byte[] poor =
+        other.equals("worse") ? best.clone() : new byte[other.equals("zeros") ? best.length : 0];
+    if (other.equals("worse")) {
+      Arrays.fill(poor, FIRST_BLOCK, best.length / 2, (byte) 0);
+    }
+    rig.node(keeper).host().disk().replace(hopeless, best);
+    rig.node(1 - keeper).host().disk().replace(hopeless, poor);
+    SimNode newcomer = rig.world.addNodes(1).getFirst();
+    rig.node(2).kill();
+    rig.world.await(
+        rig.node(0)
+            .ledger()
+            .propose(new MemberCommand.SetPhase(rig.node(2).id(), Member.Phase.RETIRED)));
+
+    rig.world.runFor(60_000);
+
+    assertThat(newcomer.host().disk().readAll(hopeless)).isEqualTo(best);
   }
 
   @Test

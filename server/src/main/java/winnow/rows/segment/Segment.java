@@ -4,11 +4,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import winnow.base.host.DiskFile;
 import winnow.base.row.Batch;
 import winnow.base.row.SeqMap;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
 
 /** An open segment file, laid out as {@link SegmentFormat} says. */
 public final class Segment implements Rows, AutoCloseable {
@@ -154,6 +158,34 @@ public final class Segment implements Rows, AutoCloseable {
     in.borrow(footer.frozen());
     columns.verify();
     openTotals().forEach(Totals::verify);
+  }
+
+  /** About how many values of a damaged file can still be read. It tries one of each block. */
+  public long readableValues() {
+    return IntStream.range(0, columnCount())
+        .mapToLong(position -> unlessDamaged(() -> readableValues(position)))
+        .sum();
+  }
+
+  private long readableValues(int position) {
+    long values = 0;
+    for (ColumnIndex.Block block : column(position).index().blocks()) {
+      int row = block.first();
+      values += block.rows() * unlessDamaged(() -> read(new int[] {position}, row, row + 1).rows());
+    }
+    return values;
+  }
+
+  /** Zero if the count meets damage. */
+  public static long unlessDamaged(LongSupplier count) {
+    try {
+      return count.getAsLong();
+    } catch (WinnowException failure) {
+      if (!failure.state().equals(SqlState.DATA_CORRUPTED)) {
+        throw failure;
+      }
+      return 0;
+    }
   }
 
   /** Those of the winners or the losers, by a column or {@link Totals#WHOLE}, if it has them. */

@@ -23,9 +23,16 @@ final class Download {
   private static final int YIELDING_FACTOR = 8;
 
   /**
-   * @param asItIs whether a segment is kept even if it is damaged
+   * @param asItIs whether the best of all copies of a segment is kept, even if it is damaged
    */
   record Order(FileId file, int rows, List<Integer> sources, Throttle throttle, boolean asItIs) {}
+
+  /** A whole download of a damaged segment. */
+  private record Remains(Draft draft, long values, long bytes) {
+    boolean isBetterThan(Remains other) {
+      return values != other.values ? values > other.values : bytes > other.bytes;
+    }
+  }
 
   private final Host host;
   private final Loop loop;
@@ -36,6 +43,7 @@ final class Download {
   private final CompletableFuture<Boolean> done = new CompletableFuture<>();
   private @Nullable Draft draft;
   private @Nullable ExtentLog log;
+  private @Nullable Remains best;
   private @Nullable WinnowException passingFailure;
   private long position;
   private long askedAtMillis;
@@ -78,15 +86,17 @@ final class Download {
         loop.after(pause, this::pull);
         return;
       }
-      if (!order.file.segment()) {
-        origins.note(order.file.extent());
-      } else if (!order.asItIs) {
+      if (order.asItIs) {
+        keepIfBest(target);
+        loop.after(pause, this::salvageFromNextSource);
+        return;
+      }
+      if (order.file.segment()) {
         SharedFile.verifySegment(target.reopen(), order.file);
+      } else {
+        origins.note(order.file.extent());
       }
       shelf.install(target, order.file);
-      if (order.asItIs) {
-        shelf.markDamaged(order.file, "no holder had a sound copy");
-      }
       discard();
       loop.after(pause, () -> done.complete(true));
     } catch (UncheckedIOException failure) {
@@ -115,12 +125,51 @@ final class Download {
       }
       position = log.rows();
       failuresInARow = 0;
+      passingFailure = null;
     }
     return draft;
   }
 
+  private void keepIfBest(Draft whole) {
+    Remains copy =
+        new Remains(whole, SharedFile.readableValues(whole.reopen(), order.file), position);
+    if (best == null || copy.isBetterThan(best)) {
+      discardBest();
+      best = copy;
+      draft = null;
+    }
+  }
+
+  private void salvageFromNextSource() {
+    discard();
+    if (++source < order.sources.size()) {
+      pull();
+    } else if (best == null) {
+      fail(new WinnowException(SqlState.DATA_CORRUPTED, "no holder has " + order.file.path()));
+    } else {
+      try {
+        shelf.install(best.draft, order.file);
+        shelf.markDamaged(order.file, "no holder had a sound copy");
+        discardBest();
+        done.complete(true);
+      } catch (UncheckedIOException failure) {
+        health.failed(failure);
+        fail(WinnowException.of(failure));
+      }
+    }
+  }
+
   private void tryNextSource(WinnowException failure) {
-    if (!failure.state().equals(SqlState.DATA_CORRUPTED)) {
+    boolean passing = !failure.state().equals(SqlState.DATA_CORRUPTED);
+    if (order.asItIs) {
+      if (passing) {
+        fail(failure);
+      } else {
+        salvageFromNextSource();
+      }
+      return;
+    }
+    if (passing) {
       passingFailure = failure;
     }
     if (++failuresInARow >= order.sources.size()) {
@@ -136,7 +185,15 @@ final class Download {
 
   private void fail(WinnowException failure) {
     discard();
+    discardBest();
     done.completeExceptionally(failure);
+  }
+
+  private void discardBest() {
+    if (best != null) {
+      best.draft.close();
+    }
+    best = null;
   }
 
   private void discard() {

@@ -113,6 +113,17 @@ final class SharedFile {
     }
   }
 
+  /** How many values a damaged copy of a segment still gives. It closes the file. */
+  static long readableValues(DiskFile file, FileId id) {
+    return Segment.unlessDamaged(
+        () -> {
+          try (file;
+              Segment segment = expected(Segment.openUnmapped(file), id)) {
+            return Chore.get(segment::readableValues);
+          }
+        });
+  }
+
   private static Segment expected(Segment segment, FileId id) {
     if (segment.checksum() != id.checksum()) {
       segment.close();

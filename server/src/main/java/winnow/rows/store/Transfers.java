@@ -90,7 +90,10 @@ public final class Transfers {
     return fetch(file, rows, sources, new Throttle(bytesPerSecond));
   }
 
-  /** Installs the first copy of a segment that a source has, unchecked and marked as damaged. */
+  /**
+   * Fetches every source's copy of a segment, and installs the one of which most can be read,
+   * marked as damaged. It fails if a source cannot say what it has.
+   */
   public CompletableFuture<Boolean> salvage(FileId segment, List<Integer> sources, Throttle rate) {
     return start(new Download.Order(segment, 0, sources, rate, true));
   }
