@@ -7,11 +7,14 @@ import static winnow.query.plan.Plan.Mode.WINNERS;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import winnow.base.host.Host;
 import winnow.base.row.Batch;
 import winnow.base.row.SqlState;
 import winnow.base.row.Type;
@@ -102,6 +105,35 @@ class ReadTest {
     stage.world.runFor(3000);
     drain(stage, read, rows);
     assertThat(read.progress().retries()).isPositive();
+    assertThat(Stage.sortedIds(rows)).isEqualTo(stage.expected(WINNERS, 300_000));
+  }
+
+  @Test
+  void aLateErrorOfAHolderWhoseRowsWereAskedOfAnotherIsDropped() {
+    List<CompletableFuture<Page>> asked = new ArrayList<>();
+    Consumer<Host> silent =
+        host ->
+            host.network()
+                .serve(
+                    ScanRequest.class,
+                    Runnable::run,
+                    (_, _) -> {
+                      asked.add(new CompletableFuture<>());
+                      return asked.getLast();
+                    });
+    Stage stage = new Stage(2, 5, Map.of(2, silent, 3, silent));
+    stage.number(stage.open(List.of(2, 3, 4)), 300_000);
+    stage.cover();
+    stage.world.runFor(100);
+    Read read = open(stage);
+    List<Batch> rows = new ArrayList<>(stage.world.await(read.next()).orElseThrow());
+    assertThat(asked).isNotEmpty();
+
+    asked.forEach(
+        page -> page.completeExceptionally(new WinnowException(SqlState.OUT_OF_MEMORY, "late")));
+    stage.world.runFor(100);
+
+    drain(stage, read, rows);
     assertThat(Stage.sortedIds(rows)).isEqualTo(stage.expected(WINNERS, 300_000));
   }
 

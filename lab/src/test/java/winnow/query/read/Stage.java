@@ -11,8 +11,10 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
+import winnow.base.host.Host;
 import winnow.base.host.Settings;
 import winnow.base.row.Batch;
 import winnow.base.row.Column;
@@ -65,16 +67,25 @@ final class Stage {
   private final RoaringBitmap losingSeqs = new RoaringBitmap();
 
   Stage(long seed, int size) {
+    this(seed, size, Map.of());
+  }
+
+  /** Some nodes, by id, run something else in place of the read path. */
+  Stage(long seed, int size, Map<Integer, Consumer<Host>> standIns) {
     random = new Random(seed);
     world =
         new World(
             seed,
             new Settings(
                 Map.of("read.threads", "3", "read.directNodes", "4", "read.smallRows", "500")),
-            (host, ledger) ->
-                reads.put(
-                    ledger.self(),
-                    Reads.start(host, ledger, storeOf(ledger.self()), new Workspace(host))));
+            (host, ledger) -> {
+              int self = ledger.self();
+              if (standIns.containsKey(self)) {
+                standIns.get(self).accept(host);
+              } else {
+                reads.put(self, Reads.start(host, ledger, storeOf(self), new Workspace(host)));
+              }
+            });
     nodes = world.addNodes(size);
     List<Field> fields = List.of(new Field("id", Type.INT8, true));
     world.consensus().commit(new CatalogCommand.CreateTable("t", fields, List.of(0)));

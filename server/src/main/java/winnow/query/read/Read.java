@@ -374,7 +374,9 @@ public final class Read implements AutoCloseable {
       retry(lacking, attempt.node);
     } else if (error != null) {
       WinnowException cause = WinnowException.of(error);
-      if (cause.state().equals(SqlState.UNAVAILABLE)) {
+      // If others have taken over all its rows, they meet any error that lies in the query.
+      if (cause.state().equals(SqlState.UNAVAILABLE)
+          || needs.stream().noneMatch(need -> tiling.lacks(need.extent))) {
         lastReason = cause.getMessage();
         retry(needs, attempt.node);
       } else {

@@ -137,11 +137,11 @@ final class Relay {
   }
 
   private void answered(Asked asked, @Nullable Page page, @Nullable Throwable error) {
-    if (error != null && !WinnowException.of(error).state().equals(SqlState.UNAVAILABLE)) {
-      result.completeExceptionally(WinnowException.of(error));
-    }
     if (!awaited.remove(asked)) {
       return;
+    }
+    if (error != null && !WinnowException.of(error).state().equals(SqlState.UNAVAILABLE)) {
+      result.completeExceptionally(WinnowException.of(error));
     }
     if (page != null) {
       keep(page);
