@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.LocalDisk;
+import winnow.base.host.Presence;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Member;
 
@@ -38,7 +39,7 @@ final class FoundingRecord {
             ? config.secrets().foundingRecord().toAbsolutePath()
             : folder.resolveSibling(folder.getFileName() + ".founded");
     link = config.place().link();
-    lines = Files.exists(file) ? Files.readAllLines(file) : List.of();
+    lines = Presence.exists(file) ? Files.readAllLines(file) : List.of();
   }
 
   Path file() {

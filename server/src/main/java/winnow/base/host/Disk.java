@@ -1,5 +1,6 @@
 package winnow.base.host;
 
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 
@@ -16,7 +17,17 @@ public interface Disk {
 
   DiskFile open(String name);
 
+  /** False only if there is no such file or folder. It throws if it cannot tell. */
   boolean exists(String name);
+
+  /** False also if it cannot tell, so only for those to whom a wrong no does no harm. */
+  default boolean surelyExists(String name) {
+    try {
+      return exists(name);
+    } catch (UncheckedIOException _) {
+      return false;
+    }
+  }
 
   /** The sorted names of a folder's entries, without the folder; none if it does not exist. */
   List<String> list(String folder);

@@ -55,7 +55,7 @@ public final class LocalDisk implements Disk {
 
   @Override
   public boolean exists(String name) {
-    return files.watched(() -> Files.exists(root.resolve(name)));
+    return files.watched(() -> Presence.exists(root.resolve(name)));
   }
 
   @Override

@@ -43,6 +43,7 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.io.pem.PemReader;
 import winnow.base.host.LocalDisk;
+import winnow.base.host.Presence;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 
@@ -139,7 +140,7 @@ public record Secrets(Path folder) {
 
   /** A fresh key, and a certificate for these host names or addresses. */
   public Credentials issue(Collection<String> hosts) throws IOException, GeneralSecurityException {
-    if (Files.exists(folder.resolve("password"))) {
+    if (Presence.exists(folder.resolve("password"))) {
       privateFile("password");
     }
     X509Certificate authority;

@@ -221,7 +221,7 @@ final class LogMachine extends BaseStateMachine {
   @Override
   public CompletableFuture<Void> flush(long index) {
     try {
-      if (syncedOpenFile == null || !folder.disk().exists(syncedOpenFile)) {
+      if (syncedOpenFile == null || !folder.disk().surelyExists(syncedOpenFile)) {
         syncedOpenFile = folder.openLogFile();
         folder.syncLogFolder();
       }

@@ -51,7 +51,7 @@ record RaftFolder(Disk disk, Path nodeFolder) {
   }
 
   void markComplete() {
-    if (isIncomplete()) {
+    if (disk.surelyExists(INCOMPLETE)) {
       disk.delete(INCOMPLETE);
       disk.syncFolder("ledger");
     }

@@ -450,7 +450,9 @@ final class Voter {
       // The floor may have been an uncommitted entry, on a voter that has since gone.
       loop.submit(this::standing).thenAcceptAsync(this::surveyAgain, loop);
     }
-    if (!votes && host.nowMillis() - calledAtMillis > Steward.awayMillis(host) && folder.exists()) {
+    if (!votes
+        && host.nowMillis() - calledAtMillis > Steward.awayMillis(host)
+        && folder.disk().surelyExists(RaftFolder.ROOT)) {
       confirmUnwanted();
     }
     if (expunger != null && running != null && server == running && trust == Trust.CURRENT) {

@@ -165,7 +165,7 @@ public final class VoterRecord {
                 || noted.index > state.index()
                 || noted.settled > Math.max(settled, state.index())
                 || !noted.cluster.voters().equals(cluster.voters());
-    if (due || (noted != null && !outside.exists(name()))) {
+    if (due || (noted != null && !outside.surelyExists(name()))) {
       save(state.index(), cluster);
     }
   }

@@ -128,7 +128,7 @@ final class PasswordKeys {
     }
     List<CompletableFuture<?>> work = new ArrayList<>();
     for (String name : wanted) {
-      if (!host.disk().exists(FOLDER + "/" + name)) {
+      if (!host.disk().surelyExists(FOLDER + "/" + name)) {
         work.add(
             find(name, sources(ledger.state().cluster()), 0)
                 .thenApplyAsync(key -> write(name, key), loop));

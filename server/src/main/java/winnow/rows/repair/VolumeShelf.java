@@ -73,7 +73,7 @@ public final class VolumeShelf {
 
   /** Whether it is here, and not known to be damaged. */
   boolean hasSound(Volume volume) {
-    return !damaged.contains(volume) && disk.exists(path(volume));
+    return !damaged.contains(volume) && disk.surelyExists(path(volume));
   }
 
   /** Reads it through. */
@@ -113,7 +113,7 @@ public final class VolumeShelf {
     try {
       return read(path(volume), volume.checksum());
     } catch (WinnowException | UncheckedIOException failure) {
-      if (!Shortage.caused(failure) && disk.exists(path(volume))) {
+      if (!Shortage.caused(failure) && disk.surelyExists(path(volume))) {
         damaged.add(volume);
       }
       throw WinnowException.of(failure);

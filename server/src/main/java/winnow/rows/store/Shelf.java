@@ -194,7 +194,7 @@ public final class Shelf {
     synchronized (this) {
       old = add(id);
       damaged.remove(id);
-      if (!disk.exists(id.path())) {
+      if (!disk.surelyExists(id.path())) {
         markDamaged(id, "it was deleted while it was installed");
       }
     }

@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.LocalDisk;
+import winnow.base.host.Presence;
 import winnow.base.net.NettyNetwork;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -52,13 +53,13 @@ final class LocalCluster {
 
   private LocalCluster(Path folder) throws IOException {
     this.folder = folder.toRealPath();
-    if (Files.exists(folder.resolve(FILE))) {
+    if (Presence.exists(folder.resolve(FILE))) {
       saved.load(new StringReader(Files.readString(folder.resolve(FILE))));
     }
   }
 
   static LocalCluster open(Path folder) throws IOException {
-    if (!Files.exists(folder.resolve(FILE))) {
+    if (!Presence.exists(folder.resolve(FILE))) {
       throw refusal(folder + " holds no cluster", "Start one with 'winnow cluster up'.");
     }
     return new LocalCluster(folder);

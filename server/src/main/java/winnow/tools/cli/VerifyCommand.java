@@ -20,6 +20,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import winnow.base.host.LocalDisk;
+import winnow.base.host.Presence;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.wire.Envelope;
@@ -100,7 +101,7 @@ final class VerifyCommand implements Callable<Integer> {
   }
 
   private VerifyPlan resumed(VerifyPlan fresh) throws IOException {
-    if (resume == null || !Files.exists(resume)) {
+    if (resume == null || !Presence.exists(resume)) {
       save(fresh);
       return fresh;
     }

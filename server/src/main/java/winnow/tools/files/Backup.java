@@ -18,6 +18,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import winnow.base.host.LocalDisk;
+import winnow.base.host.Presence;
 import winnow.door.session.backup.BackupCut;
 import winnow.door.session.backup.CountedCut;
 import winnow.door.session.backup.SavedStamps;
@@ -50,7 +51,7 @@ public final class Backup {
 
   public void run() throws SQLException, IOException {
     Path whole = folder.toAbsolutePath().normalize();
-    if (!Files.isDirectory(whole)) {
+    if (!Presence.exists(whole)) {
       // As in a node's folder: only its owner may read the rows, and its name is durable.
       new LocalDisk(Objects.requireNonNull(whole.getParent()))
           .create(whole.getFileName() + "/lock")

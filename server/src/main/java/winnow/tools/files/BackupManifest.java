@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import winnow.base.host.Presence;
 import winnow.base.row.Table;
 import winnow.base.wire.Envelope;
 import winnow.door.session.backup.BackupCut;
@@ -61,7 +62,7 @@ public record BackupManifest(
 
   static @Nullable BackupManifest read(Path folder) throws IOException {
     Path file = folder.resolve(FILE);
-    return Files.exists(file) ? FORMAT.open(Files.readAllBytes(file)) : null;
+    return Presence.exists(file) ? FORMAT.open(Files.readAllBytes(file)) : null;
   }
 
   void write(Path folder) throws IOException {
@@ -105,7 +106,7 @@ public record BackupManifest(
   /** Reads a file, and fails unless it is as it was written. */
   static void check(Path file, String sha256, String content) {
     try {
-      if (!Files.exists(file)
+      if (!Presence.exists(file)
           || !MoreFiles.asByteSource(file).hash(Hashing.sha256()).toString().equals(sha256)) {
         throw Problems.of(file + ", " + content + ", is missing or damaged");
       }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import winnow.base.host.Presence;
 import winnow.base.row.Table;
 import winnow.base.wire.Envelope;
 import winnow.door.session.backup.BackupCut;
@@ -32,7 +33,7 @@ record BackupTable(
 
   static @Nullable Version1 readOld(Path folder) throws IOException {
     Path file = folder.resolve(OLD_FILE);
-    return Files.exists(file) ? OLD_FORMAT.open(Files.readAllBytes(file)) : null;
+    return Presence.exists(file) ? OLD_FORMAT.open(Files.readAllBytes(file)) : null;
   }
 
   /** The tables of the folder's last finished backup and those dropped before it, oldest first. */

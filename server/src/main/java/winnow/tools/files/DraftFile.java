@@ -10,6 +10,7 @@ import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import org.jspecify.annotations.Nullable;
+import winnow.base.host.Presence;
 
 /** A file that takes its name only once it is whole and on disk. */
 final class DraftFile implements AutoCloseable {
@@ -24,7 +25,7 @@ final class DraftFile implements AutoCloseable {
 
   /** A file that those may read who may read the one it replaces, or else any new file. */
   static DraftFile replacing(Path file) throws IOException {
-    if (!Files.exists(file)) {
+    if (!Presence.exists(file)) {
       return new DraftFile(file, new FileAttribute<?>[0]);
     }
     PosixFileAttributes old = Files.readAttributes(file, PosixFileAttributes.class);

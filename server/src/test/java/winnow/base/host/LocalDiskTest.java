@@ -27,6 +27,17 @@ class LocalDiskTest {
         .isEqualTo(PosixFilePermissions.fromString("rwx------"));
   }
 
+  /** A link to itself fails every call, as a folder on a failing disk does, and also for root. */
+  @Test
+  void aFileThatCannotBeLookedUpIsNotTakenForMissing() throws IOException {
+    Disk disk = new LocalDisk(folder);
+    Files.createSymbolicLink(folder.resolve("bad"), Path.of("bad"));
+
+    assertThat(disk.exists("absent/file")).isFalse();
+    assertThatThrownBy(() -> disk.exists("bad/file")).isInstanceOf(UncheckedIOException.class);
+    assertThatThrownBy(() -> disk.syncFolder("bad")).isInstanceOf(UncheckedIOException.class);
+  }
+
   @Test
   void anyNumberOfOpenFilesShareAFewDescriptorsThroughRenamesAndDeletes() throws IOException {
     Disk disk = new LocalDisk(folder, 4);

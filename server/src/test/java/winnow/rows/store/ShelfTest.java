@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -48,6 +50,18 @@ class ShelfTest {
 
     refusal = "";
     assertThat(shelf.hasSound(id, 1)).isEqualTo(staysSound);
+  }
+
+  @Test
+  void aLogThatCannotBeLookedUpIsNotReplacedByAnEmptyOne() throws IOException {
+    Shelf shelf = new Shelf(new LocalDisk(folder), new OpenSegments(2, Long.MAX_VALUE));
+    FileId id = FileId.log(1, 7);
+    Path log = folder.resolve(id.path());
+    Files.createDirectories(log.getParent());
+    Files.createSymbolicLink(log, log.getFileName());
+
+    assertThatThrownBy(() -> shelf.leaseOrCreateLog(id)).isInstanceOf(UncheckedIOException.class);
+    assertThat(log).isSymbolicLink();
   }
 
   @Test
