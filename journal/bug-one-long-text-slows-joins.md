@@ -1,9 +1,17 @@
-# Open: one long text in a join's small side slows the whole scan
+# One long text in a small side made joins up to 40 times slower
 
-**Found by** the tester of the SQL fixes (a model). It came with [the fix for wide dimensions](bug-wide-dimension-refuses-groups.md).
+**Found by** the tester of the SQL fixes (a model). It came with the fix in bug-wide-dimension-refuses-groups.md, and was in no release.
 
-**How it shows.** With one value of 1 MB among 20,000, joins and `NOT IN` over 4 million rows take 6 to 40 times as long as in 0.4.0. Their answers are right.
+**How it showed.** One of a dimension's 20,000 notes had 1 MB. Over 4 million facts, `NOT IN`, `count(note)` by a text of the facts, and
+`ORDER BY ... LIMIT 5` took 5.5 to 7 s each.
 
-**Cause.** `Pipeline` sizes every batch by the side's widest row, even if that text cannot reach the result.
+**Cause.** A scan that yielded any text sized its batches by its sides' widest rows, whether or not those could reach the page.
 
-**Next to try.** Follow each column of the side to the top of the fragment, and count only those that get there. A first version ended the slowness, but has not been through the checks. There is no test yet.
+**Fix.** `JoinedWidths` follows each side's columns to the top of the fragment, and only those that arrive count. Under a `LIMIT` whose rows fit
+a 32nd of the queries' share, batches stay whole and each worker is counted for those rows. The three queries take 0.1, 0.2 and 0.9 s.
+
+**Test.** `PipelineTest`. Two of its tests failed without the fix; the third keeps batches short where the text may reach the page.
+
+**Wrong guess.** The test first expected `count(DISTINCT note)` to keep text in its state. Such calls are rewritten as groupings by the value.
+
+**Cost.** A query that returns the long column, or groups by it, still scans a few rows at a time, even if only one value is long. That was not measured.

@@ -37,8 +37,11 @@ final class Pipeline {
   private final @Nullable Totaling totaling;
   private final boolean costly;
 
-  /** The most that joins can add to a scanned row, if text may reach the page; otherwise 0. */
+  /** The most that joins can add to the page for each row, unless a small LIMIT bounds that. */
   private final long joinedBytes;
+
+  /** The most that they can add for a whole morsel under such a LIMIT; otherwise 0. */
+  private final long limitedBytes;
 
   private final @Nullable Cutoff cutoff;
   private final @Nullable FirstRows firstRows;
@@ -64,13 +67,15 @@ final class Pipeline {
             : null;
     keyPlace = scan.columns().indexOf(scan.table().key().getFirst());
     allowedKeys = TextRange.implied(pushdown.residual(), keyPlace);
-    joinedBytes =
-        yieldsText() ? fragment.inputs().stream().mapToLong(Pipeline::widestRow).sum() : 0;
+    long kept = hasSetUp() && yieldsText() ? JoinedWidths.kept(fragment) : 0;
+    limitedBytes =
+        Vectors.isWide(kept)
+                && plan instanceof Plan.Limit(_, Expr.Literal(Datum.Word(long wanted), _), _)
+                && wanted <= poolBytes / POOL_PER_FIRST_ROWS / kept
+            ? wanted * kept
+            : 0;
+    joinedBytes = limitedBytes > 0 ? 0 : kept;
     costly = joinsWideRows() || Stride.isNeededFor(List.of(pushdown.residual())) || isCostly(plan);
-  }
-
-  private static long widestRow(List<Batch> side) {
-    return side.stream().mapToLong(Vectors::widestRow).max().orElse(0);
   }
 
   private boolean joinsWideRows() {
@@ -125,7 +130,7 @@ final class Pipeline {
   long bytesPerWorker() {
     // Its common groups, and as much again for its last batch and the growth of its arrays.
     long groups = plan instanceof Plan.Aggregate && joinsWideRows() ? 2L * COMMON_BYTES : 0;
-    return groups + (fragment.sketch() == null ? 0 : fragment.sketch().heapBytes());
+    return groups + limitedBytes + (fragment.sketch() == null ? 0 : fragment.sketch().heapBytes());
   }
 
   /** Whether each worker may add a large batch to the page, which stays until the turn ends. */
