@@ -15,4 +15,4 @@
 
 **Test.** `LongRegexMatchesTest`. All four cases ran into their limit of 30 s before.
 
-**Cost.** A repeated group with both a back reference and other text, such as `( \1)+`, still tries all ends in each round. Undoing the fix of groups would bring back wrong answers.
+**Cost.** It left [repeated groups with a back reference](bug-regex-repeated-reference-cubic.md) and [lazy expressions](bug-lazy-regex-slow.md) slow. Undoing the fix of groups would bring back wrong answers.

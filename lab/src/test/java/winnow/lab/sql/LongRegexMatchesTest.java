@@ -38,6 +38,10 @@ class LongRegexMatchesTest {
           repeat('a', 1000000)              ; (.)\\1+                 ; \\1    ; 'a'
           repeat('a', 1000000) || 'z'       ; ^([a-z])*$              ; \\1    ; 'z'
           repeat('1.5 ', 250000)            ; (\\d+)(\\.\\d+)?        ; \\1    ; repeat('1 ', 250000)
+          repeat('word ', 200000) || 'x'    ; ^(.*?) (.*?) (.*)$      ; \\1\\2 ; 'wordword'
+          '<' || repeat('a', 1000000) || '>'; <(.*?)>                 ; \\1    ; repeat('a', 1000000)
+          repeat('ab,', 100000) || 'ab'     ; ([^,]+)(,\\1)+          ; \\1    ; 'ab'
+          repeat('ab,', 100000) || 'ab'     ; ([^,]+)(,\\1)*(,|$)     ; \\1\\3 ; 'ab'
           """)
   void anOrdinaryExpressionTakesALongText(String text, String regex, String with, String expected)
       throws SQLException {

@@ -3,6 +3,7 @@ package winnow.query.exec.function;
 import static winnow.query.exec.function.RegexPart.UNBOUNDED;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -177,7 +178,7 @@ final class Captures {
       return end >= 0 && end <= to && fits.test(end) ? end : -1;
     }
     boolean lazy = part.traits().preference() < 0;
-    int last = lazy ? to : reach(matcher(part.source()), text, from, from, to);
+    int last = lazy ? to : reach(matcher(part.source()), text, from, from, limit(part, from, to));
     for (int step = 0; step <= last - from; step++) {
       int at = lazy ? from + step : last - step;
       if (!splitsPair(text, at) && fits.test(at)) {
@@ -185,6 +186,45 @@ final class Captures {
       }
     }
     return -1;
+  }
+
+  /** Where a piece ends at the latest, given that a back reference is as long as its group. */
+  private int limit(RegexPart part, int from, int to) {
+    if (!part.traits().refersBack()) {
+      return to;
+    }
+    int[] longest = Arrays.stream(groups).mapToInt(g -> g == null ? 0 : g.length()).toArray();
+    return limit(part, from, from, to, longest);
+  }
+
+  /**
+   * The same for a piece that starts anywhere from {@code first} to {@code last}. {@code longest}
+   * bounds the length of each group, and is raised for those in the piece.
+   */
+  private int limit(RegexPart part, int first, int last, int to, int[] longest) {
+    return switch (part.shape()) {
+      case RegexPart.Plain() -> {
+        int end = last;
+        for (int at = last; at >= first && end < to; at--) {
+          end = Math.max(end, reach(matcher(part.source()), text, at, at, to));
+        }
+        yield end;
+      }
+      case RegexPart.Group(int number, RegexPart content) -> {
+        int end = limit(content, first, last, to, longest);
+        longest[number] = Math.max(longest[number], end - first);
+        yield end;
+      }
+      case RegexPart.BackReference(int number) ->
+          number < longest.length ? last + Math.min(longest[number], to - last) : to;
+      case RegexPart.Sequence(RegexPart head, RegexPart rest) ->
+          limit(rest, first, limit(head, first, last, to, longest), to, longest);
+      case RegexPart.Choice(var branches) ->
+          branches.stream()
+              .mapToInt(branch -> limit(branch, first, last, to, longest))
+              .reduce(last, Math::max);
+      case RegexPart.Repeat repeat -> to;
+    };
   }
 
   private @Nullable String captured(int group) {

@@ -50,6 +50,7 @@ final class RegexParts {
   private int lookingAround;
   private long characters;
   private boolean straight = true;
+  private boolean endAnchorLast;
   private final RegexPart whole;
 
   RegexParts(String regex) {
@@ -84,6 +85,11 @@ final class RegexParts {
    */
   boolean isStraight() {
     return straight;
+  }
+
+  /** Whether every match ends where the text does. */
+  boolean endsWithText() {
+    return endAnchorLast && !(whole.shape() instanceof RegexPart.Choice);
   }
 
   int groups() {
@@ -150,6 +156,7 @@ final class RegexParts {
     String source = regex.substring(start, at);
     boolean anchor = ANCHOR.matcher(source).matches();
     constraints += anchor ? 1 : 0;
+    endAnchorLast = at == regex.length() && (source.equals("$") || source.equals("\\Z"));
     certain.set(TEXT, !anchor);
     return RegexPart.plain(
         source.startsWith("\\x") || source.equals("{") ? "(?:" + source + ")" : source,

@@ -185,18 +185,39 @@ final class Regexes {
     if (!matcher.find(from)) {
       return false;
     }
-    if (parts().isStraight()) {
+    if (parts().isStraight() || parts().endsWithText()) {
       return true;
     }
     int preference = parts().whole().traits().preference() < 0 ? -1 : 1;
     int start = matcher.start();
     int end =
-        preference > 0 ? Captures.reach(matcher, text, start, matcher.end(), text.length()) : start;
+        preference > 0
+            ? Captures.reach(matcher, text, start, matcher.end(), text.length())
+            : shortest(matcher, text, start, matcher.end());
     while (Captures.splitsPair(text, end) || !matcher.region(start, end).matches()) {
       Effort.tick();
       end -= preference;
     }
     return true;
+  }
+
+  /**
+   * The first end of a match from {@code start}, given one at {@code found}. It halves the range,
+   * but first asks whether any ends sooner at all, as few do.
+   */
+  private static int shortest(Matcher matcher, String text, int start, int found) {
+    int least = start;
+    int end = found;
+    for (int probe = end - 1; least < end; probe = least + (end - least) / 2) {
+      Effort.tick();
+      int within = probe > start && Captures.splitsPair(text, probe) ? probe - 1 : probe;
+      if (matcher.region(start, within).lookingAt()) {
+        end = matcher.end();
+      } else {
+        least = probe + 1;
+      }
+    }
+    return end;
   }
 
   private @Nullable String part(String text, String regex, int group) {

@@ -1,0 +1,27 @@
+package winnow.known;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.lab.cluster.Sql.execute;
+import static winnow.lab.cluster.Sql.rows;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.KnownBug;
+import winnow.lab.cluster.ProcessCluster;
+
+class LazyRegexTest {
+  /** To rule out a shorter match, the JDK's engine tries every division of the line. */
+  @Test
+  void severalLazyGroupsSplitALineUpToItsLastCharacter(@TempDir Path folder) throws Exception {
+    try (ProcessCluster node = ProcessCluster.start(folder, 1);
+        Connection db = node.connect(0)) {
+      execute(db, "SET statement_timeout = '2s'");
+      String first = "SELECT substring(repeat('word ', 10000) || ';', '^(.*?) (.*?) (.*);')";
+
+      KnownBug.shows(
+          "statement timeout", () -> assertThat(rows(db, first)).containsExactly("word"));
+    }
+  }
+}
