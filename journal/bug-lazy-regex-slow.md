@@ -12,5 +12,5 @@ the one found, and if so the range is halved.
 **Test.** Two cases of `LongRegexMatchesTest`, on 1 MB. They take under 0.4 s, and were stopped after 3 s before. The random comparison is in
 [the entry on back references](bug-regex-repeated-reference-cubic.md).
 
-**Open.** The one search that fails still backtracks, so `^(.*?) (.*?) (.*);` takes over 3 s on 3 kB (`LazyRegexTest`). Halving took one power of the length off it.
+**Open.** The one search that fails still backtracks, so `^(.*?) (.*?) (.*);` takes over 3 s on 3 kB (`LongRegexTest`). Halving took one power of the length off it.
 The rest needs an engine that does not backtrack, which was not tried.

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 import winnow.KnownBug;
 import winnow.lab.cluster.ProcessCluster;
 
-class LazyRegexTest {
+class LongRegexTest {
   /** To rule out a shorter match, the JDK's engine tries every division of the line. */
   @Test
   void severalLazyGroupsSplitALineUpToItsLastCharacter(@TempDir Path folder) throws Exception {
@@ -22,6 +22,20 @@ class LazyRegexTest {
 
       KnownBug.shows(
           "statement timeout", () -> assertThat(rows(db, first)).containsExactly("word"));
+    }
+  }
+
+  /** The JDK's engine takes stack for each round of a group whose length can vary. */
+  @Test
+  void aGroupRepeatsThousandsOfTimes(@TempDir Path folder) throws Exception {
+    try (ProcessCluster node = ProcessCluster.start(folder, 1);
+        Connection db = node.connect(0)) {
+      String once = "SELECT regexp_replace(repeat('ab ', %d), '\\y(\\w+)(\\s+\\1\\y)+', '\\1')";
+      assertThat(rows(db, once.formatted(100))).containsExactly("ab ");
+
+      KnownBug.shows(
+          "too complex for so long a text",
+          () -> assertThat(rows(db, once.formatted(100_000))).containsExactly("ab "));
     }
   }
 }
