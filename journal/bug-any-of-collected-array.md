@@ -8,10 +8,6 @@
 
 **Fix.** `x op ANY (ARRAY(query))` and `ALL` are bound as `x op ANY (query)`, which means the same.
 
-**Test.** The first half of `ComputedArraysTest`, which failed without the fix. A query in the oracle's list compares NULLs and empty arrays with PostgreSQL.
+**Test.** The first case of `ComputedArraysTest`, which failed without the fix. A query in the oracle's list compares NULLs and empty arrays with PostgreSQL.
 
-**Open.** An array with a cast, from `(SELECT array_agg(...))` or from a column still goes the old way, and is slow or refused. The second half of that test shows it.
-[Sizing joins by their widest text](bug-one-wide-row-refuses-join.md) was expected to end the refusal, and did not. Taking such an array apart just once needs a
-new step in the planner, which was not tried. No answer is wrong.
-
-**Cost.** None known.
+**Cost.** None known. Arrays from elsewhere were [mended later](bug-any-of-computed-array.md).

@@ -279,6 +279,7 @@ select r, r = any(array[0.3, 0.7]), r in (0.3, 0.7), r <> all(array[0.3, 0.25]),
 select c = any(array['x '::text, 'z']), c = any(array['x '::varchar, 'z']), c in ('x '::text, 'z') from (values ('x'::char(3))) v (c)
 select n from generate_series(1, 4) n where n = any(string_to_array('1,03', ',')::int[]) or n = any(array(select '04'::text)::int[])
 select n, n = any(array(select nullif(g, 2) from generate_series(1, n) g where g <> 3)), n > all(array(select g from generate_series(2, n) g)), null::int = any(array(select 1 where n > 2)) from generate_series(1, 4) n
+select k, x, x = any(a), x <> all(a), x::float8 = any(a), x = any(a::int[]) from (values (1), (2), (null)) v (x), (values (1, array[1.0, 2.4]), (2, array[1.0, null]), (3, array(select 1.0 where false)), (4, null)) w (k, a)
 select date '2030-05-02' = any(array(select timestamp '2030-05-02 08:00')::date[])
 
 -- Outer values that are equal and yet not the same

@@ -8,6 +8,7 @@ import winnow.base.row.WinnowException;
 import winnow.query.exec.aggregate.Aggregates;
 import winnow.query.exec.function.AnyOf;
 import winnow.query.exec.function.ArrayFunctions;
+import winnow.query.exec.function.ArraySearch;
 import winnow.query.exec.function.Calls;
 import winnow.query.exec.function.Casts;
 import winnow.query.exec.function.Coercions;
@@ -103,6 +104,11 @@ public final class Typing {
    */
   public static Expr equalsAnyOfText(Expr operand, Expr text, List<Type> casts) {
     return AnyOf.deferred(operand, text, casts);
+  }
+
+  /** The same for an array that may differ between rows, and a key that {@link #joinKey} made. */
+  public static Expr equalsAnyOfArray(Expr key, Expr array, List<Type> casts) {
+    return ArraySearch.of(key, array, casts);
   }
 
   /** Both sides get one type, in which equal values have equal bits wherever that is possible. */

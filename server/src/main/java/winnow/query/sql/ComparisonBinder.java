@@ -202,6 +202,10 @@ record ComparisonBinder(TermBinder terms) {
         element = Typing.cast(element, type);
       }
       Expr test = test(operator, negated, List.of(sought), List.of(element));
+      if (operator.equals("=") && sought.type().element() == null) {
+        Expr operand = Typing.isUntyped(sought) ? test.operands().getFirst() : sought;
+        return Typing.equalsAnyOfArray(Typing.joinKey(operand, element, false).left(), text, casts);
+      }
       Expr any = terms.block().want(new Block.Any(elements.rel(), test), Type.BOOL);
       return Typing.caseOf(
           List.of(call("is not null", text)), List.of(any), new Expr.Untyped(null));

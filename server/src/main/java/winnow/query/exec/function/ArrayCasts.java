@@ -117,7 +117,7 @@ public final class ArrayCasts {
         });
   }
 
-  private static Column column(List<@Nullable String> texts) {
+  static Column column(List<@Nullable String> texts) {
     ColumnBuilder column = new ColumnBuilder(Type.TEXT.form(), texts.size());
     for (String text : texts) {
       if (text == null) {

@@ -143,6 +143,7 @@ public final class Compiler {
               yield apply(
                   (columns, _) -> choice.evaluate(Batch.of(columns)), call.arguments(), inner);
             }
+            case ArraySearch.NAME -> apply(new ArraySearch(call, context), call.arguments(), inner);
             case "= any" ->
                 throw FunctionErrors.unsupported("= ANY of an array that is not a constant");
             default -> apply(Generics.kernelFor(call, context), call.arguments(), inner);

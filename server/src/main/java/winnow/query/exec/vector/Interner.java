@@ -243,6 +243,10 @@ final class Interner {
   }
 
   private int append(byte[] source, int from, int to) {
+    if (!dictionaryAdded) {
+      // This may be one of the entries that are remembered as absent.
+      dictionary = null;
+    }
     int end = Math.addExact(offsets[size], to - from);
     if (end > data.length) {
       int room = Math.max(end, data.length + data.length / 2);

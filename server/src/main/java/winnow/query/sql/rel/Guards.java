@@ -64,6 +64,8 @@ public final class Guards {
     return switch (expr) {
       case Expr.Call call when DIVISIONS.contains(call.function()) ->
           !isNonZero(call.arguments().getLast());
+      // Its further arguments stand for casts of the elements.
+      case Expr.Call call when call.function().equals("array holds") -> call.arguments().size() > 2;
       case Expr.Call call -> PARTIAL.contains(call.function());
       case Expr.Cast(Expr.Literal _, _) -> false;
       case Expr.Cast(Expr operand, Type to) ->

@@ -7,6 +7,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import winnow.base.row.Batch;
+import winnow.base.row.BytesColumn;
+import winnow.base.row.DictColumn;
 import winnow.base.row.LongColumn;
 import winnow.base.row.Type;
 
@@ -26,5 +28,18 @@ class KeyTableTest {
       new KeyTable(table).find(sought, Vectors.ascending(4), 4, ids);
       assertThat(ids).containsExactly(3, KeyTable.ABSENT, KeyTable.ABSENT, 0);
     }
+  }
+
+  @Test
+  void aValueThatWasMissedIsFoundOnceAdded() {
+    KeyTable table = new KeyTable(List.of(Type.TEXT));
+    Batch sought = Batch.of(new DictColumn(new int[] {0}, BytesColumn.of("a"), null, 1));
+    int[] ids = new int[1];
+    table.find(sought, Vectors.ascending(1), 1, ids);
+    assertThat(ids).containsExactly(KeyTable.ABSENT);
+
+    table.add(Batch.of(BytesColumn.of("a")), Vectors.ascending(1), 1, ids);
+    table.find(sought, Vectors.ascending(1), 1, ids);
+    assertThat(ids).containsExactly(0);
   }
 }
