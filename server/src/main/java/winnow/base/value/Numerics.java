@@ -49,6 +49,9 @@ public final class Numerics {
 
   /** A value that is not NULL, at its display scale. */
   public static BigDecimal get(Type type, Column column, int row) {
+    if (type.scale() == Type.ANY && !(column instanceof ObjectColumn)) {
+      throw new IllegalArgumentException("digits without their scale");
+    }
     return switch (column) {
       case LongColumn longs -> BigDecimal.valueOf(longs.values()[row], type.scale());
       case BytesColumn wide ->

@@ -50,8 +50,14 @@ public final class ColumnCast {
     Compiler compiler = new Compiler(new CallContext(Bindings.NONE, zone));
     Expr value = new Expr.Ref(0, source);
     boolean same = source.equals(target);
+    // An explicit cast to a bare numeric keeps a fixed scale, which would give another type.
     convert =
-        compiler.compile(same ? value : Casts.explicit(value, throughText ? Type.TEXT : target));
+        compiler.compile(
+            same
+                ? value
+                : throughText
+                    ? Casts.explicit(value, Type.TEXT)
+                    : Coercions.toType(Casts.explicit(value, target), target));
     reader = same || !throughText ? null : textReader(target, key, zone);
     Expr back = Casts.explicit(new Expr.Ref(1, target), Type.of(from));
     kept = key && !same && !throughText ? compiler.compile(Calls.of("=", value, back)) : null;
