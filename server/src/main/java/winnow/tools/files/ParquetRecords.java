@@ -9,6 +9,7 @@ import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.ColumnSchema;
 import dev.hardwood.schema.SchemaNode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,7 +58,23 @@ final class ParquetRecords implements Records {
 
   private long row;
 
-  ParquetRecords(Path file, boolean temporary, Reading reading, @Nullable Table table)
+  /** The library meets a damaged footer with whatever exception its values happen to cause. */
+  static ParquetRecords open(Path file, boolean temporary, Reading reading, @Nullable Table table)
+      throws IOException {
+    try {
+      return new ParquetRecords(file, temporary, reading, table);
+    } catch (WinnowException | UncheckedIOException explained) {
+      throw explained;
+    } catch (RuntimeException unreadable) {
+      throw Problems.of(
+          "its footer or a page's header is damaged, or of an unknown kind: "
+              + (unreadable instanceof NullPointerException
+                  ? "a part is missing"
+                  : unreadable.getMessage()));
+    }
+  }
+
+  private ParquetRecords(Path file, boolean temporary, Reading reading, @Nullable Table table)
       throws IOException {
     this.file = file;
     this.temporary = temporary;
@@ -71,12 +88,12 @@ final class ParquetRecords implements Records {
             "it is compressed with Brotli", "Write it with Snappy, gzip, LZ4 or Zstandard.");
       }
       ParquetPages.requireRows(file, reader.getFileMetaData().rowGroups(), columns);
-    } catch (IOException | WinnowException unreadable) {
+      this.rows = reader.rowReader();
+    } catch (IOException | RuntimeException unreadable) {
       reader.close();
       context.close();
       throw unreadable;
     }
-    this.rows = reader.rowReader();
     List<String> all =
         reader.getFileSchema().getRootNode().children().stream().map(SchemaNode::name).toList();
     this.fields =

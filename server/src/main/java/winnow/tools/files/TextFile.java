@@ -65,8 +65,8 @@ final class TextFile {
           : reading.format == Reading.Format.PARQUET) {
         try (InputStream content = bytes) {
           return gzipped || !Files.isRegularFile(file)
-              ? new ParquetRecords(copyOf(content), true, reading, table)
-              : new ParquetRecords(file, false, reading, table);
+              ? ParquetRecords.open(copyOf(content), true, reading, table)
+              : ParquetRecords.open(file, false, reading, table);
         }
       }
       if (magic.equals("504b0304") || magic.equals("d0cf11e0")) {

@@ -2,6 +2,7 @@ package winnow.tools.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Ints;
@@ -9,6 +10,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
@@ -19,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -47,6 +50,7 @@ import picocli.CommandLine;
 import winnow.base.row.Field;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
 import winnow.base.value.ByteSink;
 import winnow.door.copy.CopyOptions;
 import winnow.door.copy.CopyWriter;
@@ -362,6 +366,32 @@ class FileReadingTest {
 
     assertThatThrownBy(() -> TextFile.records(file, new Reading(), NOTES))
         .hasMessageContainingAll("column \"k\"", "damaged");
+  }
+
+  /** The loader explains a coded error or an IOException, and shows any other as a stack trace. */
+  @Test
+  void flippedBitsOfAParquetFileEndInNoStackTrace() throws IOException {
+    Path file =
+        parquet(
+            "required int64 k; optional binary v (STRING); optional int64 n (DECIMAL(10,3));",
+            row -> row.append("k", 1L).append("v", "a").append("n", 2L));
+    byte[] sound = Files.readAllBytes(file);
+    Map<String, Integer> traces = new TreeMap<>();
+    // About one bit of each byte.
+    for (int bit = 0; bit < sound.length * Byte.SIZE; bit += Byte.SIZE + 1) {
+      byte[] bytes = sound.clone();
+      bytes[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+      // A file of its own, since the library's threads may still read the last one's mapping.
+      Path flipped = Files.write(folder.resolve("flipped-" + bit), bytes);
+      Throwable failure = catchThrowable(() -> read(NOTES, flipped, ""));
+      if (failure != null
+          && !(failure instanceof WinnowException
+              || failure instanceof IOException
+              || failure instanceof UncheckedIOException)) {
+        traces.merge(failure.getClass().getName(), 1, Integer::sum);
+      }
+    }
+    assertThat(traces).isEmpty();
   }
 
   /** The library finds the pages by that index, which has no checksum either. */
