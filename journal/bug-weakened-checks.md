@@ -10,13 +10,13 @@ Reviewed by the fixer of stalls (a model), each against its promise.
 | `QueriesTest` and `ManySegmentsTest` read only at real watermarks | Enough, since the oracle asks for any number. | None |
 | The overload gate | The 80% is sound: if the first step is not held, the best rate is below the overload's. But it ignored the time from acknowledged to readable. | It fails at 5 s. The recorded runs on 150 nodes would have. |
 | The benchmark counts `_differs` on a sample of feeds | Weaker. Winners and losers are still counted whole, and the oracle and `ExchangeTest` check every row's `_differs` at small sizes. | None: the whole count [took minutes](overload.md). |
-| `SketchTest`'s 7% | No promise is about the upper bound, which only costs a second scan more groups. Answers rest on the lower one, which is exact. | None |
+| `SketchTest`'s 7% | No promise is about the upper bound, which only costs a second scan more groups. Answers rest on the lower one, which is exact. | The upper bound is now that of the format: 1/128, or 1/16 for counters that travel as bytes. |
 | `QueriesTest`'s wide text | As strict: the old case now has to give the right answer, and a larger one is refused. | None |
 | `WindowTest`, now `CreditTest` | Nothing checked the manual's 1.5 s. | A test at three steady speeds |
 | `TransactionTest` | The changed case is stricter: a failed commit must leave the old table. Which line the reviewer meant is not recorded. | None |
 | `verify` under spilling | Missing | `VerifyTest.anAuditThatSpills…`. It still trusts the engine's grouping. |
 | `KafkaTest` starts both nodes again | The lost case is an open bug, which `HealthyMajorityTest` shows. | None |
-| `ClientsTest` skips clients that are not installed | `./check` installs them where there is micromamba, and says so where there is not. | None |
+| `ClientsTest` skips clients that are not installed | `./check` installs them where there is micromamba, and says so where there is not. But CI could pass without them. | CI sets `-DallClients`, under which a missing client fails its test. |
 | `WholeClusterTest`'s one failure; the planted bugs that timing can hide | Not looked into | None |
 
 ## Fixes that had no test

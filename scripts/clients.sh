@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Installs the Python and Node.js clients that ClientsTest drives, and lints and type-checks the
-# examples with them. Needs micromamba and npm. Without this, those tests are skipped.
+# examples with them. Needs micromamba and npm. Without this, those tests are skipped, or
+# fail under -DallClients, as in CI.
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/../examples"
 if [ ! -x target/python/bin/mypy ]; then

@@ -190,12 +190,18 @@ class ClientsTest {
 
   @Test
   void nodePostgresInsertsAndLooksUpWithAnArrayParameter() throws IOException {
-    assumeTrue(Files.exists(EXAMPLES.resolve("node_modules/pg")), "run scripts/clients.sh");
+    need(EXAMPLES.resolve("node_modules/pg"));
     assertThat(ProcessCluster.run(List.of("node", EXAMPLES + "/lookup.js", url()), Map.of()))
         .isEqualTo(
             """
             [{"trade_id":"1","business_time":"2026-01-05T09:00:00.000Z","amount":"10.10"}]
             """);
+  }
+
+  /** Only a run that does not ask for all clients may skip one that is not installed. */
+  private static void need(Path client) {
+    assumeTrue(Boolean.getBoolean("allClients") || Files.exists(client), "run scripts/clients.sh");
+    assertThat(client).as("what scripts/clients.sh installs").exists();
   }
 
   private static void writeTrades(Writer rows, int from, int to) throws IOException {
@@ -228,7 +234,7 @@ class ClientsTest {
   }
 
   private static List<String> pythonCommand(String script, String... arguments) {
-    assumeTrue(Files.exists(PYTHON), "run scripts/clients.sh");
+    need(PYTHON);
     List<String> command = new ArrayList<>(List.of(PYTHON.toString(), EXAMPLES + "/" + script));
     command.addAll(List.of(arguments));
     return command;

@@ -2,6 +2,7 @@ package winnow.query.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Floats;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -13,9 +14,14 @@ import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 
 class SketchTest {
-  /** Many counters travel as bytes, which are coarser, and tell nothing apart far below the top. */
-  private static double mostOf(float counter, int additions) {
-    return additions < 100_000 || counter == 0 ? 2.02 * counter : Math.max(2.14 * counter, 500);
+  /**
+   * A few counters keep seven bits of their fraction. Many travel as bytes, which keep four, and
+   * tell nothing apart that is nearly sixteen doublings below the top.
+   */
+  private static double mostOf(float counter, int additions, float top) {
+    return additions < 100_000 || counter == 0
+        ? counter * (1 + 0x1p-7)
+        : Math.max(counter * (1 + 0x1p-4), top * Math.pow(2, -15.7));
   }
 
   @Test
@@ -42,11 +48,14 @@ class SketchTest {
       sketch.add(counters, i == 0 ? -1 : random.nextLong(), 1 + random.nextInt(1_000_000));
     }
     Batch sent = Sketch.toBatch(counters);
+    float top = Floats.max(counters);
     float[] twice = sketch.sum(Batches.of(List.of(sent, sent)));
     assertThat(
             IntStream.range(0, counters.length)
                 .filter(
-                    i -> twice[i] < 2 * counters[i] || twice[i] > mostOf(counters[i], additions)))
+                    i ->
+                        twice[i] < 2 * counters[i]
+                            || twice[i] > 2 * mostOf(counters[i], additions, top)))
         .isEmpty();
     assertThat(sent.sizeBytes()).isLessThan(64 + 8L * additions);
   }
