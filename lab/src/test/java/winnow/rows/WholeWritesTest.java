@@ -28,6 +28,7 @@ import winnow.cluster.ledger.EntrySize;
 import winnow.cluster.ledger.ExtentCommand;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.OrderCommand;
+import winnow.cluster.ledger.RelationCommand;
 import winnow.node.DataPath;
 import winnow.rows.ingest.Ingest;
 import winnow.rows.ingest.RowWrite;
@@ -193,6 +194,25 @@ class WholeWritesTest {
 
     assertThat(cut(extent, extent - 1).apply(fenced).order().numbered()).isZero();
     assertThat(cut(extent, extent).apply(fenced).order().numbered()).isEqualTo(ROWS);
+  }
+
+  /** Or a reader who has seen the new name could see the table grow. */
+  @Test
+  void aRenameIsAFenceByItself() {
+    start(1, 3);
+    List<Integer> all = world.nodes().stream().map(SimNode::id).toList();
+    long extent =
+        world.consensus().commit(new ExtentCommand.Open(tables.getFirst().id(), all.get(0), all));
+    LedgerState next = world.consensus().state().at(extent + 1);
+    Step rename = new Step(new RelationCommand.Rename("a", "old"), null);
+    Step premises = new Step(new CatalogCommand.Require(List.of()), null);
+
+    LedgerState renamed = new CatalogCommit(List.of(premises, rename), List.of()).apply(next);
+    LedgerState replayed = new CatalogCommit(List.of(rename), List.of()).apply(next);
+
+    assertThat(cut(extent, extent).apply(renamed).order().numbered()).isZero();
+    assertThat(cut(extent, extent + 1).apply(renamed).order().numbered()).isEqualTo(ROWS);
+    assertThat(cut(extent, extent).apply(replayed).order().numbered()).isEqualTo(ROWS);
   }
 
   private static OrderCommand cut(long extent, long vettedAt) {

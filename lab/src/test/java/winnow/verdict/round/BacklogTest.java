@@ -17,11 +17,13 @@ import winnow.base.row.LongColumn;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.cluster.ledger.CatalogCommand;
+import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Round;
 import winnow.rows.ingest.Ingest;
+import winnow.rows.ingest.RowWrite;
 import winnow.rows.ingest.Writer;
 import winnow.rows.store.LocalStore;
 import winnow.sim.SimHost;
@@ -59,6 +61,28 @@ class BacklogTest {
     KnownBug.shows(
         "from acknowledged to readable",
         () -> assertThat(millis).as("from acknowledged to readable").isLessThan(5000));
+  }
+
+  /** A live read waits for a state in which the rows of every change have their verdicts. */
+  @Test
+  void aStreamOfTransactionsWithRowsAndChangesLeavesRoomForReads() {
+    World world = new World(1, new Settings(Map.of()), this::start);
+    Ledger ledger = world.addNodes(1).getFirst().ledger();
+    Table table = createTable(world, ledger);
+    List<CompletableFuture<?>> reads = new ArrayList<>();
+    List<CompletableFuture<Long>> acks = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      var step = new CatalogCommit.Step(new CatalogCommand.SetProperty("p" + i, ""), null);
+      var part = RowWrite.Part.of(table, Batch.of(LongColumn.of(new long[1_600])));
+      CatalogCommit change = new CatalogCommit(List.of(step), List.of());
+      acks.add(ingest.write(new RowWrite(i, List.of(part), true, change, RowWrite.Permit.ALWAYS)));
+      world.runFor(95);
+      reads.add(ledger.await(state -> state.watermark() >= state.barriers().shownAt(), 1_000));
+    }
+    acks.forEach(world::await);
+    world.runFor(1_000);
+
+    assertThat(reads).noneMatch(CompletableFuture::isCompletedExceptionally);
   }
 
   private long millisToReadable(int rows) {

@@ -66,7 +66,17 @@ public record CatalogCommit(List<Step> steps, List<Table> written) implements Co
     Reuses reuses = new Reuses();
     LedgerState next = change(state, reuses);
     Catalog noted = Remakes.note(state.catalog(), next.catalog(), endSeq);
-    return next.with(reuses.noteIn(noted, endSeq, written));
+    next = next.with(reuses.noteIn(noted, endSeq, written));
+    // Rows that were sent to the old name must not arrive once a reader has seen the new.
+    return statesPremises()
+            && steps.stream().anyMatch(step -> step.command() instanceof RelationCommand.Rename)
+        ? new OrderCommand.Fence(state.index()).apply(next)
+        : next;
+  }
+
+  /** Releases before 0.5.0 stated none, and their entries must replay as they first did. */
+  private boolean statesPremises() {
+    return !steps.isEmpty() && steps.getFirst().command() instanceof CatalogCommand.Require;
   }
 
   /** The state with the steps taken. Throws what the ledger would reject them with. */
@@ -75,9 +85,7 @@ public record CatalogCommit(List<Step> steps, List<Table> written) implements Co
   }
 
   private LedgerState change(LedgerState state, Reuses reuses) {
-    // Releases before 0.5.0 stated no premises, and their entries must replay as they first did.
-    boolean followsNames =
-        !steps.isEmpty() && steps.getFirst().command() instanceof CatalogCommand.Require;
+    boolean followsNames = statesPremises();
     LedgerState next = state;
     boolean missedADrop = false;
     for (Step step : steps) {

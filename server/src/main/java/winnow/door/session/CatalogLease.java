@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import winnow.base.host.Host;
+import winnow.base.host.Setting;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
@@ -15,8 +16,9 @@ import winnow.cluster.ledger.OrderCommand;
  * ago, because a change to tables or roles is acknowledged only after a longer moment.
  *
  * <p>The clocks decide only whether such a write succeeds at its first try. A fence is committed
- * before the change is acknowledged, and then the ledger numbers no rows whose writer has not
- * checked them against the change. Queries and verdicts never rely on the lease.
+ * before a change that can forbid a write is acknowledged, and then the ledger numbers no rows
+ * whose writer has not checked them against the change. Queries and verdicts never rely on the
+ * lease.
  */
 final class CatalogLease {
   static final long MILLIS = 20;
@@ -53,9 +55,24 @@ final class CatalogLease {
   /** Returns once every later write, through any node, obeys the catalog that this node has now. */
   void enforce() {
     long index = ledger.state().index();
-    // The margin is for clocks that differ.
-    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(millis() * 3 / 2));
+    // A fence drops the reports that are older, so the farthest writer gets time for a new one.
+    long tripMillis =
+        ledger.state().cluster().members().size() > 1
+            ? host.settings().getLong(Setting.LEDGER_ELECTION_MS) / 3
+            : 0;
+    outlastLeases(tripMillis);
     WinnowException.await(ledger.propose(new OrderCommand.Fence(index)));
+  }
+
+  /** Is enough after a change that forbids no write. */
+  void outlastLeases() {
+    outlastLeases(0);
+  }
+
+  private void outlastLeases(long leastMillis) {
+    // The margin is for clocks that differ.
+    Uninterruptibles.sleepUninterruptibly(
+        Duration.ofMillis(Math.max(leastMillis, millis() * 3 / 2)));
   }
 
   private long millis() {

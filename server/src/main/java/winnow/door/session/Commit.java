@@ -19,6 +19,7 @@ import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.CatalogCommit.Step;
 import winnow.cluster.ledger.EntrySize;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.RelationCommand;
 import winnow.cluster.ledger.StagingCommand;
 import winnow.door.session.PendingRows.Chunk;
 import winnow.rows.ingest.RowWrite;
@@ -240,7 +241,23 @@ final class Commit {
   /** Readers wait for these rows' verdicts, so one who commits again and again waits too. */
   private void showAndEnforce(long endSeq) {
     Session.linger(node, endSeq);
-    node.lease().enforce();
+    if (changes.steps().stream().map(Step::command).allMatch(Commit::forbidsNoWrite)) {
+      node.lease().outlastLeases();
+    } else {
+      node.lease().enforce();
+    }
+  }
+
+  private static boolean forbidsNoWrite(CatalogCommand command) {
+    return switch (command) {
+      case StagingCommand.Publish _,
+          CatalogCommand.AddColumn _,
+          RelationCommand.DefineView _,
+          RelationCommand.Log _ ->
+          true;
+      case RelationCommand.Grant grant -> grant.granted();
+      default -> false;
+    };
   }
 
   private static WinnowException partlyDone(WinnowException cause) {

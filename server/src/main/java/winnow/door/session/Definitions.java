@@ -89,7 +89,11 @@ final class Definitions {
     String tag = apply(statement.change());
     if (edit.changes().size() == before) {
       // It may have found its work done by another connection that is not acknowledged yet.
-      node.lease().enforce();
+      if (statement.change() instanceof Statement.CreateTable) {
+        node.lease().outlastLeases();
+      } else {
+        node.lease().enforce();
+      }
     } else {
       edit.changes()
           .add(

@@ -50,6 +50,9 @@ final class Intake {
   /**
    * Transactions in several parts go first, but with half the allowance if other rows wait. Reports
    * from behind the fence are dropped, since their writers report again. The choice fits one entry.
+   *
+   * <p>Live reads wait until no change has rows without verdicts. So further changes wait for that
+   * too, or it might never come.
    */
   Numbering choose(LedgerState state, long allowanceRows) {
     long fence = state.barriers().fence();
@@ -60,8 +63,11 @@ final class Intake {
     long vettedAt = Long.MAX_VALUE;
     List<Joint> joints = new ArrayList<>();
     long bytes = 0;
+    boolean takesChanges = state.watermark() >= state.barriers().shownAt();
     for (Sized whole : wholes.values()) {
-      if (taken < share && bytes + whole.bytes() <= EntrySize.JOINTS_BYTES) {
+      if ((takesChanges || whole.joint().changes() == null)
+          && taken < share
+          && bytes + whole.bytes() <= EntrySize.JOINTS_BYTES) {
         bytes += whole.bytes();
         taken += unnumbered(whole.joint().lengths(), state);
         vettedAt = Math.min(vettedAt, whole.vettedAt());

@@ -13,6 +13,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.MemberCommand;
 import winnow.cluster.ledger.Stamp;
 import winnow.cluster.ledger.Timeline;
 
@@ -60,6 +62,36 @@ class CatalogLeaseTest {
       run(db, "INSERT INTO t VALUES (1)", "DROP TABLE IF EXISTS gone");
       assertThat(node.sessions.lease().holds()).isFalse();
     }
+  }
+
+  /** A fence drops the reports that are on their way, so a script of them would stop far feeds. */
+  @Test
+  void onlyAChangeThatTakesSomethingAwaySetsAFence() throws SQLException {
+    long fence = node.state().barriers().fence();
+    run(
+        db,
+        "CREATE TABLE u (k int PRIMARY KEY)",
+        "CREATE TABLE IF NOT EXISTS u (k int PRIMARY KEY)");
+    run(db, "ALTER TABLE u ADD COLUMN v int");
+    assertThat(node.state().barriers().fence()).isEqualTo(fence);
+
+    for (String change :
+        List.of("ALTER TABLE u RENAME v TO w", "DROP TABLE u", "DROP TABLE IF EXISTS u")) {
+      run(db, change);
+      assertThat(node.state().barriers().fence()).as(change).isGreaterThan(fence);
+      fence = node.state().barriers().fence();
+    }
+  }
+
+  @Test
+  void aFenceLeavesOtherNodesWritersARoundTripOf100Millis() throws SQLException {
+    node.propose(new MemberCommand.Found(1, 1, 1, 1, new Member.Place("a", "a", "a", ""))).join();
+    node.propose(new MemberCommand.Join(2, new Member.Place("b", "b", "b", ""))).join();
+    long startMillis = node.host().nowMillis();
+
+    run(db, "DROP TABLE t");
+
+    assertThat(node.host().nowMillis() - startMillis).isGreaterThan(150);
   }
 
   @Test
