@@ -40,6 +40,9 @@ final class Share {
 
   private static final long BUFFER_BYTES_PER_BUCKET = 64 << 10;
 
+  /** What a sort takes to merge rows of the largest size: two of them, and copies of a third. */
+  private static final long WIDEST_MERGE_BYTES = 40 << 20;
+
   private final long poolBytes;
   private final Step.OnBuckets onBuckets;
   private final Step.Start stage;
@@ -61,7 +64,7 @@ final class Share {
     this.execution = execution;
     this.network = network;
     this.output =
-        new Output(stage.bucketCount(), execution.scratch(), poolBytes / 6, stage.packs());
+        new Output(stage.bucketCount(), execution.scratch(), outputBytes(poolBytes), stage.packs());
     this.read =
         stage.work() instanceof Step.OnRows(ReadPlan rows)
             ? reads.open(rows, stage.fragment())
@@ -72,6 +75,14 @@ final class Share {
             : new Step.OnBuckets(List.of(), Map.of());
 
     this.spans = new LinkedBlockingQueue<>(onBuckets.spans());
+  }
+
+  /**
+   * How much of a stage's output may stay in memory. It stays until the job ends, so on a small
+   * node a sort's input and output together must leave room for its merge.
+   */
+  private static long outputBytes(long poolBytes) {
+    return Math.clamp((poolBytes - WIDEST_MERGE_BYTES) / 4, poolBytes / 128, poolBytes / 6);
   }
 
   synchronized void start(Executor threads, int count) {
