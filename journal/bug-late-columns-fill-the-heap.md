@@ -10,4 +10,10 @@
 
 **Test.** `LateColumnsTest`. On a real node of `256m` these now commit: a million rows with 3 or 160 new columns, 500,000 with 20, and two million with 40.
 
-**Cost and limit.** Such a commit may take the whole pool, so other spooled writes wait for it. The packed NULLs of one write are still held together, a bit or more for each. More than 160 new columns were not tried.
+**Cost and limit.** Such a commit may take the whole pool, so other spooled writes wait for it.
+
+**It came back with more columns.** A developer (a model) tried 1,598, and the node of `256m` ended again. A block is cut by its rows' unpacked size, so
+each held 16 rows and a directory of all columns: about 2 kB a row, for all of a write at once.
+Now a write whose NULLs would take over 16 MiB unpacked has only as many columns as its widest rows, and the rest read as NULL like any that are added later. That commit takes 0.6 s.
+If wider rows follow in the same write, the earlier ones are still widened. Once that adds more than the writes' pool holds, the commit is refused with `53200`.
+Two tests of `WidenedTableTest` show both.

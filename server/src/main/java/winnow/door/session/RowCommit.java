@@ -3,6 +3,7 @@ package winnow.door.session;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,6 +39,9 @@ final class RowCommit {
   private final Set<Long> sentInPieces = new HashSet<>();
   private CompletableFuture<Long> awaited = CompletableFuture.completedFuture(0L);
   private long acknowledged;
+
+  /** How much more the write that is being made may grow by the NULLs of new columns. */
+  private long roomBytes;
 
   RowCommit(Sessions node, long feed, @Nullable PendingRows pending, RowWrite.Permit permit) {
     this.node = node;
@@ -134,12 +138,15 @@ final class RowCommit {
       @Nullable CatalogCommit changes,
       @Nullable Series after) {
     Cancellation.check();
+    Map<Table, List<Chunk>> narrow = new LinkedHashMap<>();
+    tables.forEach((table, chunks) -> narrow.put(narrowed(table, chunks), chunks));
     MemoryPool.Claim memory = node.memory().writing().claim(0);
     try {
-      memory.resize(unheldBytes(tables));
+      memory.resize(unheldBytes(narrow));
+      roomBytes = node.memory().writing().capacityBytes();
       List<RowWrite.Part> parts = new ArrayList<>(more);
       // Only a write with changes is ever tried again, and needs its blocks back.
-      tables.forEach((table, chunks) -> parts.add(part(table, chunks, changes != null)));
+      narrow.forEach((table, chunks) -> parts.add(part(table, chunks, changes != null)));
       CompletableFuture<Long> write =
           node.ingest().write(new RowWrite(feed, parts, whole, changes, permit, after));
       write.whenComplete((seq, failure) -> memory.close());
@@ -148,6 +155,22 @@ final class RowCommit {
       memory.close();
       throw failure;
     }
+  }
+
+  /**
+   * The table without the columns that it gained after all these rows, if their NULLs would be
+   * many. They read as NULL anyway, but rows of another width need an extent of their own.
+   */
+  private static Table narrowed(Table table, List<Chunk> chunks) {
+    int columns = 0;
+    long addedBytes = 0;
+    for (Chunk chunk : chunks) {
+      addedBytes += chunk.addedBytes(table);
+      columns = Math.max(columns, chunk.columns());
+    }
+    return addedBytes <= ATOMIC_BYTES || columns == table.fields().size()
+        ? table
+        : new Table(table.id(), table.name(), table.fields().subList(0, columns), table.key());
   }
 
   /** What sending these chunks brings into the heap. */
@@ -201,11 +224,24 @@ final class RowCommit {
     return new RowWrite.Part(table, null, blocks);
   }
 
-  private static void encode(Table table, List<Batch> loose, List<byte[]> blocks) {
-    if (!loose.isEmpty()) {
-      blocks.addAll(PendingRows.encode(table, Joining.join(table, loose)));
-      loose.clear();
+  private void encode(Table table, List<Batch> loose, List<byte[]> blocks) {
+    if (loose.isEmpty()) {
+      return;
     }
+    List<byte[]> made = PendingRows.encode(table, Joining.join(table, loose));
+    if (loose.stream().anyMatch(rows -> rows.columns().size() < table.fields().size())) {
+      roomBytes -= made.stream().mapToLong(block -> block.length).sum();
+      roomBytes += loose.stream().mapToLong(Batch::sizeBytes).sum();
+    }
+    if (roomBytes < 0) {
+      throw new WinnowException(
+          SqlState.OUT_OF_MEMORY,
+          "out of memory: table %s gained too many columns between this transaction's rows"
+              .formatted(table.name()),
+          "Add the columns first, and send the rows again.");
+    }
+    blocks.addAll(made);
+    loose.clear();
   }
 
   private void awaitAllBut(int count) {
