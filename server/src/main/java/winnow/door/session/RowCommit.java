@@ -18,6 +18,7 @@ import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.door.session.PendingRows.Chunk;
+import winnow.rows.ingest.Ingest;
 import winnow.rows.ingest.RowWrite;
 import winnow.rows.ingest.Series;
 import winnow.rows.store.LogBlock;
@@ -88,11 +89,19 @@ final class RowCommit {
       if (whole || !piece.keySet().equals(underWay)) {
         awaitAllBut(0);
       }
+      awaitAllBut(mostInFlight(piece) - 1);
       send(piece, List.of(), whole, null, whole ? null : series);
       underWay = piece.keySet();
       underWay.forEach(table -> sentInPieces.add(table.id()));
     }
     return finish();
+  }
+
+  /** Fewer if the rows are narrow, since the writer refuses rows that count for half the memory. */
+  private int mostInFlight(Map<Table, List<Chunk>> piece) {
+    long rows = piece.values().stream().flatMap(List::stream).mapToLong(Chunk::rows).sum();
+    long cost = Math.max(1, rows) * Ingest.LEAST_ROW_COST;
+    return Math.clamp(node.host().memoryBytes() / 4 / cost, 1, PIECES_IN_FLIGHT);
   }
 
   /** Waits for every write, and returns one more than the highest sequence number given. */

@@ -10,6 +10,9 @@ public interface Ingest {
   /** The most that one table's part of a write may hold, by {@link Batch#sizeBytes}. */
   long MAX_WRITE_BYTES = 32 << 20;
 
+  /** A narrower row counts as so many bytes while it waits. */
+  int LEAST_ROW_COST = 64;
+
   /**
    * Stores rows, all in one round.
    *

@@ -16,7 +16,6 @@ final class WritePart {
   /** Stands for the feeds of all whole writes, which keep one order in every table. */
   static final long WHOLE_FEED = Long.MIN_VALUE;
 
-  private static final int LEAST_ROW_COST = 64;
   private static final int STATEMENT_COST = 256;
   private static final int BIG_COST = LogBlock.TARGET_BYTES / 4;
 
@@ -112,6 +111,6 @@ final class WritePart {
   }
 
   private static long cost(long bytes, int rows) {
-    return STATEMENT_COST + Math.max(bytes, (long) LEAST_ROW_COST * rows);
+    return STATEMENT_COST + Math.max(bytes, (long) Ingest.LEAST_ROW_COST * rows);
   }
 }
