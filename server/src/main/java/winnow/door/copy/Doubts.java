@@ -11,8 +11,7 @@ import winnow.base.value.Bytes;
  */
 public final class Doubts {
   public static final int BYTE_ORDER_MARK_BYTES = 3;
-  private static final Pattern TOTAL =
-      Pattern.compile("(?i)\\s*(?:(?:grand |sub-?)?totals?|sum):?\\s*");
+  private static final Pattern TOTAL = Pattern.compile("(?i)(?:(?:grand |sub-?)?totals?|sum):?");
   private static final Pattern SHORTENED =
       Pattern.compile("-?\\d(?:[.,]\\d{1,6})?E\\+(?:1[1-9]|[2-9]\\d)");
   private static final Pattern LARGE_DOUBLE =
@@ -37,10 +36,11 @@ public final class Doubts {
   }
 
   public static boolean namesTotals(String value) {
-    return value.length() < MAX_WORD_BYTES
-        && !value.isEmpty()
-        && "tsgTSG".indexOf(value.charAt(0)) >= 0
-        && TOTAL.matcher(value).matches();
+    String word = value.strip();
+    return word.length() < MAX_WORD_BYTES
+        && !word.isEmpty()
+        && "tsgTSG".indexOf(word.charAt(0)) >= 0
+        && TOTAL.matcher(word).matches();
   }
 
   /** A spreadsheet shows, and saves, numbers of 12 digits or more as 1.23457E+15. */

@@ -88,7 +88,9 @@ final class Oids {
     }
     ColumnBuilder column = new ColumnBuilder(type.form(), 1);
     value.addTo(column, ValueReader.binary(type));
-    return ValueWriter.text(type, ZoneOffset.UTC).string(column.build(), 0);
+    return oid == OID
+        ? Integer.toUnsignedString((int) ValueWriter.longAt(column.build(), 0))
+        : ValueWriter.text(type, ZoneOffset.UTC).string(column.build(), 0);
   }
 
   private static WinnowException unsupported(int oid) {

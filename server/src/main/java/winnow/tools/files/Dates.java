@@ -46,6 +46,11 @@ final class Dates {
           restated("^(\\w{3} \\w{3} +\\d\\d?) (" + CLOCK + "(?: \\S+)?) (\\d{4})$", "$1 $3 $2"));
 
   private static final Pattern COMPACT = Pattern.compile("((?:19|20)\\d{6})(\\d{6}(?:\\.\\d+)?)?");
+
+  /** Also to the minute or millisecond, which are not read. A whole day in millis is none. */
+  private static final Pattern MAYBE_COMPACT =
+      Pattern.compile("((?:19|20)\\d{6})(?:\\d{6}(?:\\.\\d+|\\d{3})?|[0-2]\\d[0-5]\\d(?<!00000))?");
+
   private static final BigDecimal YEAR_1900 = new BigDecimal("-2208988800");
   private static final BigDecimal YEAR_2001 = new BigDecimal("1e9");
   private static final BigDecimal YEAR_2100 = new BigDecimal("4102444800");
@@ -183,7 +188,8 @@ final class Dates {
               + " since 1970",
           "It may be in another unit than --epoch says. A file needs one unit.");
     }
-    if (compact.matches() && isDay(compact.group(1))) {
+    Matcher maybe = MAYBE_COMPACT.matcher(number);
+    if (maybe.matches() && isDay(maybe.group(1))) {
       throw Problems.of(
           "\"" + number + "\" could be a date, or count from 1970",
           "Load without --epoch, or write that column as 2026-01-31.");

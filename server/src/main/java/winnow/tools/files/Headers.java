@@ -20,6 +20,9 @@ final class Headers {
       if (table == null
           ? filled(line) == widest && looksLikeNames(line)
           : namesColumns(line, table)) {
+        if (table != null) {
+          lines.subList(0, lines.indexOf(line)).forEach(above -> refuseRow(above, line, table));
+        }
         return line;
       }
       if (!isTitle(line, widest, table)) {
@@ -34,16 +37,45 @@ final class Headers {
     return null;
   }
 
-  /** Only a line that could not be a row is passed over. */
+  /** Only a line with little in it may be passed over. */
   private static boolean isTitle(Line line, long widest, @Nullable Table table) {
     return filled(line) < widest && filled(line) <= (table == null ? 1 : 2);
   }
 
+  /** A row may have little in it too. Its key is then no phrase, label or lone word. */
+  private static void refuseRow(Line title, Line header, Table table) {
+    List<String> values = names(title);
+    List<Integer> columns = names(header).stream().map(name -> column(table, name)).toList();
+    if (values.size() < columns.size() || !columns.containsAll(table.key())) {
+      return;
+    }
+    for (int key : table.key()) {
+      String value = values.get(columns.indexOf(key));
+      boolean fits =
+          table.fields().get(key).type().kind().isText()
+              ? value.matches("[^\\s:]+") && (filled(title) > 1 || value.matches(".*\\d.*"))
+              : value.matches("[-+]?[\\da-fA-F]*\\d[\\da-fA-F\\W]*");
+      if (!fits) {
+        return;
+      }
+    }
+    throw Problems.of(
+        "line " + title.line() + ", above the header, could be a title or a row",
+        "Remove it, or move it below the header.");
+  }
+
+  /** A row of the table may hold a word such as ID. It then has numbers, and no other name. */
   private static boolean namesColumns(Line line, Table table) {
     long matches = names(line).stream().filter(name -> column(table, name) >= 0).count();
-    return matches * 2 > filled(line)
-        || table.key().stream()
-            .allMatch(key -> names(line).stream().anyMatch(name -> column(table, name) == key));
+    boolean likeRow =
+        matches == table.key().size()
+            && line.cells().length == table.fields().size()
+            && !looksLikeNames(line);
+    return !likeRow
+        && (matches * 2 > filled(line)
+            || table.key().stream()
+                .allMatch(
+                    key -> names(line).stream().anyMatch(name -> column(table, name) == key)));
   }
 
   private static boolean looksLikeNames(Line line) {

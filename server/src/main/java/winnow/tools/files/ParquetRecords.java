@@ -6,6 +6,7 @@ import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
+import dev.hardwood.row.PqInterval;
 import dev.hardwood.schema.ColumnSchema;
 import dev.hardwood.schema.SchemaNode;
 import java.io.IOException;
@@ -201,6 +202,8 @@ final class ParquetRecords implements Records {
       case LocalDate day -> Dates.text(day.atTime(LocalTime.MIDNIGHT), false, "");
       case LocalDateTime time -> Dates.text(time, true, "");
       case Instant time -> Dates.text(LocalDateTime.ofInstant(time, ZoneOffset.UTC), true, "Z");
+      case PqInterval(long months, long days, long millis) ->
+          months + " months " + days + " days " + millis + " milliseconds";
       case Object plain -> plain.toString();
     };
   }

@@ -97,6 +97,10 @@ class FileReadingTest {
         form(NOTES, TABS + "1.000\ta\t2", "--decimal-mark=.", "1|a|2"),
         form(NOTES, TABS + "1.0\ta\t2.000", "", "1|a|2.000"),
         form(TIMES, "k,v\n1,20269999", "--epoch=seconds", "1|1970-08-23 14:33:19Z"),
+        form(TIMES, "k,v\n1,197510400000", "--epoch=millis", "1|1976-04-05 00:00:00Z"),
+        form(SUMS, "Trades,\nDate:,\nk,v\nx,1", "", "x|1"),
+        form(NOTES, "Trades of 2026,1,\nk,v,n\n1,a,1", "", "1|a|1"),
+        form(NOTES, "1,K,5\n2,b,6", "--skip-unknown-columns", "1|K|5\n2|b|6"),
         form(NOTES, "k;v;n\n1;a;1;\n", "", "1|a|1"),
         form(
             NOTES,
@@ -179,6 +183,11 @@ class FileReadingTest {
         form(table(Type.INT8, Type.TIMESTAMP), "k,v\n1,20270203T0405+01", "", ".*time zone.*"),
         form(NOTES, TABS + "1.000\ta\t2", "", "line 2, column k: .*thousands separator"),
         form(NOTES, TABS + "1\ta\t2.125\n2.000\tb\t2", "", "line 3, .*thousands separator"),
+        form(SUMS, "k,v\nx,1\n            Total ,1", "", "line 3 looks like a row of totals"),
+        form(NOTES, "7,a,\nk,v,n\n8,b,1", "", "line 1, above the header, could be .*"),
+        form(SUMS, "T1,\nk,v\nT2,1", "", "line 1, above the header, could be .*"),
+        form(TIMES, "k,v\n1,202601311430", "--epoch=millis", ".*could be a date.*"),
+        form(TIMES, "k,v\n1,20260131143000123", "--epoch=nanos", ".*could be a date.*"),
         form(TIMES, "k,v\n1,20260131", "--epoch=millis", ".*could be a date.*"),
         form(TIMES, "k,v\n1,20260131143000", "--epoch=micros", ".*could be a date.*"),
         form(TIMES, "k,v\n1,1800000000000000", "--epoch=millis", ".*no likely time in millis.*"),
@@ -301,6 +310,18 @@ class FileReadingTest {
   }
 
   @Test
+  void aParquetIntervalIsTextThatSqlReads() throws IOException {
+    byte[] span = {1, 0, 0, 0, 2, 0, 0, 0, 3, 4, 0, 0};
+    Path file =
+        parquet(
+            "required fixed_len_byte_array(12) k (INTERVAL);",
+            row -> row.add("k", Binary.fromConstantByteArray(span)));
+    // As DuckDB writes it.
+    changeFooter(file, footer -> footer.getSchema().getLast().unsetLogicalType());
+    assertThat(read(TEXTS, file, "")).isEqualTo("1 months 2 days 1027 milliseconds\n");
+  }
+
+  @Test
   void aParquetFloatIsAKeyOnlyWhileItIsExact() throws IOException {
     assertThat(read(NOTES, parquet("required double k;", row -> row.add("k", 0x1p53 - 1)), ""))
         .isEqualTo("9007199254740991\n");
@@ -326,25 +347,17 @@ class FileReadingTest {
   @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void aParquetPageThatRunsPastItsColumnIsRefused() throws IOException {
     Path file = parquet("required binary k (STRING);", row -> row.add("k", "a".repeat(100)));
-    byte[] bytes = Files.readAllBytes(file);
-    int footerBytes =
-        ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(bytes.length - 8);
-    int start = bytes.length - 8 - footerBytes;
-    FileMetaData footer =
-        Util.readFileMetaData(new ByteArrayInputStream(bytes, start, footerBytes));
-    // Some writers leave the header of the dictionary's page out of the column's length.
-    ColumnChunk column = footer.getRow_groups().getFirst().getColumns().getFirst();
-    column.getMeta_data().total_compressed_size -= 10;
-    column.unsetOffset_index_offset();
-    column.unsetOffset_index_length();
-    column.unsetColumn_index_offset();
-    column.unsetColumn_index_length();
-    ByteArrayOutputStream out = new ByteArrayOutputStream();
-    out.write(bytes, 0, start);
-    Util.writeFileMetaData(footer, out);
-    out.write(Ints.toByteArray(Integer.reverseBytes(out.size() - start)));
-    out.write(bytes, bytes.length - 4, 4);
-    Files.write(file, out.toByteArray());
+    changeFooter(
+        file,
+        footer -> {
+          // Some writers leave the header of the dictionary's page out of the column's length.
+          ColumnChunk column = footer.getRow_groups().getFirst().getColumns().getFirst();
+          column.getMeta_data().total_compressed_size -= 10;
+          column.unsetOffset_index_offset();
+          column.unsetOffset_index_length();
+          column.unsetColumn_index_offset();
+          column.unsetColumn_index_length();
+        });
 
     assertThatThrownBy(() -> read(TEXTS, file, ""))
         .hasMessageContaining("past the end of its column");
@@ -454,6 +467,22 @@ class FileReadingTest {
 
   private Path write(String text) throws IOException {
     return Files.writeString(folder.resolve("file"), text);
+  }
+
+  private static void changeFooter(Path file, Consumer<FileMetaData> change) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    int footerBytes =
+        ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(bytes.length - 8);
+    int start = bytes.length - 8 - footerBytes;
+    FileMetaData footer =
+        Util.readFileMetaData(new ByteArrayInputStream(bytes, start, footerBytes));
+    change.accept(footer);
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    out.write(bytes, 0, start);
+    Util.writeFileMetaData(footer, out);
+    out.write(Ints.toByteArray(Integer.reverseBytes(out.size() - start)));
+    out.write(bytes, bytes.length - 4, 4);
+    Files.write(file, out.toByteArray());
   }
 
   private Path parquet(String columns, Consumer<Group> values) throws IOException {
