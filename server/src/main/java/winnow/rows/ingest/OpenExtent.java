@@ -184,7 +184,7 @@ final class OpenExtent implements Replication.Listener {
     } else {
       Map<Long, Frozen> segments = state.extents().frozenOf(table);
       if (!unnumbered.isEmpty() && state.extents().mayHaveArchived(table, id)) {
-        // Only a volume can tell whether these rows were numbered. A later state finds its answer.
+        // Only a volume can tell whether these rows were numbered. A later call finds its answer.
         if (archived == null || archived.isCompletedExceptionally()) {
           archived =
               new Volumes(context.host(), context.ledger()).segments(state, table, List.of(id));

@@ -281,6 +281,10 @@ public final class Writer implements Ingest {
             _ -> forget.run());
       }
     }
+    if (!busy.isEmpty()) {
+      // A volume that tells of numbered rows may have arrived since the ledger's last entry.
+      follow(context.admitted().state());
+    }
     for (TableWriter table : tables.values()) {
       if (!table.isBusy()) {
         table.follow(context.admitted().state());
