@@ -39,4 +39,25 @@ class DeadlinesTest {
     deadlines.observe();
     assertThat(deadlines.hasPassed(since, true, true)).isTrue();
   }
+
+  @Test
+  void rowsWaitWhileTheirHoldersWorkThroughAQueueAndNoLonger() {
+    World world = new World(1, new Settings(Map.of()), (_, _) -> {});
+    SimNode node = world.addNodes(1).getFirst();
+    Deadlines deadlines = new Deadlines(node.host(), node.ledger(), 8_000);
+    long since = node.host().nowMillis();
+
+    world.runFor(20_000);
+    deadlines.observe();
+    deadlines.noteStored(since);
+    assertThat(deadlines.hasPassed(since, false, true)).isFalse();
+    assertThat(deadlines.hasPassed(since, true, true)).isFalse();
+    assertThat(deadlines.hasPassed(since, false, false)).isTrue();
+
+    world.runFor(9_000);
+    deadlines.observe();
+    deadlines.noteStored(node.host().nowMillis() - 100);
+    assertThat(deadlines.hasPassed(since, false, true)).isTrue();
+    assertThat(deadlines.hasPassed(since, true, true)).isTrue();
+  }
 }

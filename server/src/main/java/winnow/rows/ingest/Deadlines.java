@@ -13,12 +13,17 @@ final class Deadlines {
   /** However busy the ledger is with others, a table's turn must come in this many timeouts. */
   private static final int MOST_TIMEOUTS = 15;
 
+  /** A holder syncs each extent by itself, and only a few at a time. */
+  private static final int FEW_EXTENTS = 16;
+
   private final Host host;
   private final Ledger ledger;
   private final long timeoutMillis;
   private Order order;
   private long movedMillis;
   private long ledMillis;
+  private long backlogMovedMillis = Long.MIN_VALUE;
+  private int appendingExtents;
 
   Deadlines(Host host, Ledger ledger, long timeoutMillis) {
     this.host = host;
@@ -41,6 +46,24 @@ final class Deadlines {
     }
   }
 
+  /** Counts extents that have begun, or ceased, to wait for their holders. */
+  void countAppending(int extents) {
+    appendingExtents += extents;
+  }
+
+  /** Whether an append that is sent now may queue behind many of this writer's own. */
+  boolean isCrowded() {
+    return appendingExtents > FEW_EXTENTS;
+  }
+
+  /** An append that is first stored only after long shows that its holders work through a queue. */
+  void noteStored(long sentMillis) {
+    long now = host.nowMillis();
+    if (now - sentMillis >= timeoutMillis / 2) {
+      backlogMovedMillis = now;
+    }
+  }
+
   /**
    * Whether a table's writes should fail.
    *
@@ -53,10 +76,12 @@ final class Deadlines {
     if (now - sinceMillis <= timeoutMillis) {
       return false;
     }
-    boolean waitsItsTurn = durable || (placeable && host.patience().isLargeCluster());
+    boolean queued = backlogMovedMillis >= now - timeoutMillis;
+    boolean waitsItsTurn = durable || (placeable && (queued || host.patience().isLargeCluster()));
+    long lastMoveMillis = Math.max(sinceMillis, Math.max(movedMillis, backlogMovedMillis));
     return !waitsItsTurn
         || now - ledMillis > timeoutMillis
-        || now - Math.max(sinceMillis, movedMillis) > host.patience().millis(timeoutMillis)
+        || now - lastMoveMillis > host.patience().millis(timeoutMillis)
         || now - sinceMillis > MOST_TIMEOUTS * timeoutMillis;
   }
 }

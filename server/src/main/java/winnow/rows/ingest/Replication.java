@@ -61,6 +61,7 @@ final class Replication {
   private final List<Link> links = new ArrayList<>();
   private final Deque<Sent> pending = new ArrayDeque<>();
   private boolean stopped;
+  private boolean counted;
 
   Replication(WriterContext context, List<Integer> holders, Listener listener) {
     this.context = context;
@@ -76,6 +77,7 @@ final class Replication {
   void send(Append append, int endRow) {
     Sent sent = new Sent(append, endRow, now());
     pending.add(sent);
+    countSelf();
     long bytes = append.blocks().stream().mapToLong(block -> block.length).sum();
     var answers = context.host().network().callAll(holders, append, bytes, timeoutMillis());
     AtomicInteger awaited = new AtomicInteger(links.size());
@@ -88,6 +90,14 @@ final class Replication {
   void stop() {
     stopped = true;
     pending.clear();
+    countSelf();
+  }
+
+  private void countSelf() {
+    if (counted == pending.isEmpty()) {
+      counted = !counted;
+      context.deadlines().countAppending(counted ? 1 : -1);
+    }
   }
 
   /**
@@ -131,7 +141,9 @@ final class Replication {
   }
 
   private long timeoutMillis() {
-    return isLargeCluster() ? LARGE_CALL_MILLIS : context.host().patience().millis(CALL_MILLIS);
+    return isLargeCluster() || context.deadlines().isCrowded()
+        ? LARGE_CALL_MILLIS
+        : context.host().patience().millis(CALL_MILLIS);
   }
 
   /** A good answer wakes the loop only if it is the last of those {@code awaited} together. */
@@ -190,6 +202,7 @@ final class Replication {
     link.progressMillis = millis;
     for (Sent sent : pending) {
       if (sent.endRow <= rows && !sent.storedSomewhere) {
+        context.deadlines().noteStored(sent.sentMillis);
         sent.storedSomewhere = true;
         sent.firstStoredMillis = link.progressMillis;
       }
@@ -205,6 +218,7 @@ final class Replication {
       context.waits().durable().record(now() - stored.sentMillis, MILLISECONDS);
     }
     if (pending.size() < before) {
+      countSelf();
       listener.durable(everywhere);
     }
   }

@@ -58,10 +58,11 @@ final class Appender {
     FileId id = FileId.log(append.table(), append.extent());
     try {
       health.reserve(append.blocks().stream().mapToLong(block -> block.length).sum());
-      if (shelf.has(id)) {
-        origins.require(append.opening());
-      } else {
+      boolean isNew = !shelf.has(id);
+      if (isNew) {
         origins.note(append.opening());
+      } else {
+        origins.require(append.opening());
       }
       Unsynced group = unsynced.get(id);
       if (group == null) {
@@ -71,6 +72,10 @@ final class Appender {
       }
       group.lease.log().append(append.blocks());
       group.answers.add(answer);
+      if (isNew) {
+        // Making a log takes a sync too, so its answer would wait for every new log in the queue.
+        sync(id);
+      }
     } catch (WinnowException | UncheckedIOException failure) {
       answer.completeExceptionally(noted(id, failure));
     }
@@ -79,7 +84,8 @@ final class Appender {
   private void sync(FileId id) {
     Unsynced group = unsynced.remove(id);
     if (group == null) {
-      throw new IllegalStateException(id + " has nothing to sync");
+      // The log was new, and was synced at once.
+      return;
     }
     try (SharedFile.Lease lease = group.lease) {
       lease.log().sync();
