@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.KnownBug;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.cluster.Sql;
 
@@ -49,8 +48,7 @@ class HungDiskTest {
       rig.shim.set(2, Shim.Switch.SPILLS_HANG, 1);
       try {
         assertThat(Sql.number(connection, GROUPS)).isEqualTo(300_000);
-        assertThat(Files.readString(rig.cluster.dir().resolve("node-2.log")))
-            .contains("The disk has not answered");
+        assertThat(Files.readString(rig.cluster.dir().resolve("node-2.log"))).contains("The disk has not answered");
         assertThat(Sql.rows(connection, UNWRITABLE)).isEmpty();
       } finally {
         rig.shim.set(2, Shim.Switch.SPILLS_HANG, 0);
@@ -75,8 +73,9 @@ class HungDiskTest {
       rig.shim.set(0, Shim.Switch.SPILLS_HANG, 0);
 
       assertThatThrownBy(query::get).hasMessageContaining("timeout");
-      KnownBug.shows(
-          "the query has ended", () -> assertThat(ended).as("the query has ended").isTrue());
+      assertThat(ended).as("the query has ended").isTrue();
+      Sql.execute(connection, "RESET statement_timeout");
+      assertThat(Sql.number(connection, GROUPS)).isEqualTo(200_000);
     }
   }
 }

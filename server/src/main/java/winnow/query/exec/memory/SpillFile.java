@@ -30,7 +30,7 @@ public final class SpillFile implements AutoCloseable {
   SpillFile(Scratch owner, SpillFolder folder) {
     this.owner = owner;
     this.folder = folder;
-    this.file = folder.create();
+    this.file = folder.threads.call(owner, folder::create, DiskFile::close);
   }
 
   public Block write(Batch batch) {
@@ -38,9 +38,13 @@ public final class SpillFile implements AutoCloseable {
   }
 
   public Block write(byte[] bytes) {
-    folder.admit(bytes.length);
     long position = size.getAndAdd(bytes.length);
-    file.write(position, bytes, 0, bytes.length);
+    folder.threads.run(
+        owner,
+        () -> {
+          folder.admit(bytes.length);
+          file.write(position, bytes, 0, bytes.length);
+        });
     return new Block(position, bytes.length, Checksum.of(bytes, 0, bytes.length));
   }
 
@@ -48,7 +52,7 @@ public final class SpillFile implements AutoCloseable {
     Effort.check();
     Effort.copying(block.length);
     byte[] bytes = new byte[block.length];
-    file.read(block.position, bytes, 0, bytes.length);
+    folder.threads.run(owner, () -> file.read(block.position, bytes, 0, bytes.length));
     if (Checksum.of(bytes, 0, bytes.length) != block.checksum) {
       throw new WinnowException(SqlState.DATA_CORRUPTED, "a query's spill file is damaged");
     }
@@ -63,7 +67,7 @@ public final class SpillFile implements AutoCloseable {
   @Override
   public void close() {
     if (!closed.getAndSet(true)) {
-      file.close();
+      folder.threads.close(file);
       owner.forget(this);
     }
   }

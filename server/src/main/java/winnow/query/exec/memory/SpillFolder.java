@@ -11,6 +11,7 @@ public final class SpillFolder {
   private static final String FOLDER = "spill";
   private static final long CHECK_EVERY_BYTES = 16 << 20;
 
+  final SpillThreads threads;
   private final Disk disk;
   private final long keepFreeBytes;
   private final AtomicLong files = new AtomicLong();
@@ -19,6 +20,7 @@ public final class SpillFolder {
   /** Deletes what an earlier process left. */
   public SpillFolder(Disk disk, long keepFreeBytes) {
     this.disk = disk;
+    threads = new SpillThreads(disk);
     this.keepFreeBytes = keepFreeBytes;
     disk.list(FOLDER).forEach(name -> disk.delete(FOLDER + "/" + name));
   }
