@@ -21,16 +21,4 @@ refused every INSERT for 20 s. So the suspicion now stays on the node, and `sys.
 
 **Limits.** A wait for a mapped page is no call, so such a hang is noticed only with the node's next read, write or sync.
 
-## Open: a query waits for its own node's disk
-
-**How it shows.** A query that spills on the node that its client uses waits until that disk answers, even past `statement_timeout`. Its client can only leave for another node.
-
-**Cause.** The query's own thread makes the call, and nothing can end a thread that is inside one.
-
-| Considered, and not built | Why |
-|---|---|
-| Refuse to spill while the disk seems hung | The queries of the first 10 s still wait, and one slow sync would fail all that spill, as it did INSERTs. |
-| Leave the coordinator out of its own shuffles | It still spools their result, and most queries have no shuffle. |
-| Give each spill to another thread, and stop waiting for it | It would work, but that thread keeps buffers that the query has given back, and closing the file can hang too. It is no small change. |
-
-**Test.** `HungDiskTest.aQueryWhoseOwnNodesDiskHangs…` is expected to fail.
+A query that spilled on its own node [waited for that disk](bug-query-waits-for-its-own-disk.md), and the log [told of the hang late](bug-hung-disk-logged-late.md).

@@ -37,7 +37,9 @@ final class Shim {
     SYNC_FAILS,
     CLOCK_SHIFT_SECONDS,
     /** While it is set, writes to the files that queries spill to do not return. */
-    SPILLS_HANG
+    SPILLS_HANG,
+    /** While it is set, questions about free space do not return. */
+    FREE_SPACE_HANGS
   }
 
   private final Path dir;

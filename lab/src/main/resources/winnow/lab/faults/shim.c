@@ -24,6 +24,7 @@ enum { MAX_NODES = 128, FIRST_PEER_PORT = 1000, END_PEER_PORT = 4000, BLOCK_BYTE
 
 struct switches {
   volatile int64_t disk_delay_millis, disk_full, sync_fails, clock_shift_seconds, spills_hang;
+  volatile int64_t free_space_hangs;
 };
 
 static struct switches all_off;
@@ -112,6 +113,7 @@ ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t position) {
 
 int statvfs64(const char *path, struct statvfs64 *space) {
   REAL(statvfs64);
+  while (faults->free_space_hangs) usleep(10000);
   int result = real(path, space);
   if (result == 0 && faults->disk_full) space->f_bavail = space->f_bfree = 0;
   return result;

@@ -23,6 +23,7 @@ import winnow.lab.cluster.Sql;
 @Tag("alone")
 class HungDiskTest {
   private static final String GROUPS = "SELECT count(*) FROM (SELECT v FROM t GROUP BY v) g";
+  private static final String HUNG = "The disk has not answered";
   private static final String UNWRITABLE = "SELECT \"sql\" FROM sys.nodes WHERE NOT writable";
 
   @Test
@@ -48,7 +49,7 @@ class HungDiskTest {
       rig.shim.set(2, Shim.Switch.SPILLS_HANG, 1);
       try {
         assertThat(Sql.number(connection, GROUPS)).isEqualTo(300_000);
-        assertThat(Files.readString(rig.cluster.dir().resolve("node-2.log"))).contains("The disk has not answered");
+        assertThat(Files.readString(rig.cluster.dir().resolve("node-2.log"))).contains(HUNG);
         assertThat(Sql.rows(connection, UNWRITABLE)).isEmpty();
       } finally {
         rig.shim.set(2, Shim.Switch.SPILLS_HANG, 0);
@@ -76,6 +77,22 @@ class HungDiskTest {
       assertThat(ended).as("the query has ended").isTrue();
       Sql.execute(connection, "RESET statement_timeout");
       assertThat(Sql.number(connection, GROUPS)).isEqualTo(200_000);
+    }
+  }
+
+  @Test
+  void aHungDiskIsLoggedWhileItStillHangs(@TempDir Path dir) throws Exception {
+    try (Rig rig = new Rig(dir, 1, ProcessCluster.freePort(1), "256m", List.of())) {
+      Path log = rig.cluster.dir().resolve("node-0.log");
+      rig.shim.set(0, Shim.Switch.FREE_SPACE_HANGS, 1);
+      try {
+        for (int second = 0; !Files.readString(log).contains(HUNG); second++) {
+          assertThat(second).as("seconds without a word").isLessThan(60);
+          Thread.sleep(1000);
+        }
+      } finally {
+        rig.shim.set(0, Shim.Switch.FREE_SPACE_HANGS, 0);
+      }
     }
   }
 }

@@ -146,15 +146,12 @@ public final class DiskHealth {
     boolean wasHung = calls.seemHung();
     calls.look();
     boolean nowHung = calls.seemHung();
-    if (nowHung != wasHung) {
-      // The log may be on that disk.
-      loop.execute(
-          nowHung
-              ? () ->
-                  LOG.error(
-                      "The disk has not answered a call for {} s",
-                      DiskCalls.LOOKS_UNTIL_HUNG * CHECK_MILLIS / 1000)
-              : () -> LOG.info("The disk answers again"));
+    if (nowHung && !wasHung) {
+      LOG.error(
+          "The disk has not answered a call for {} s",
+          DiskCalls.LOOKS_UNTIL_HUNG * CHECK_MILLIS / 1000);
+    } else if (wasHung && !nowHung) {
+      LOG.info("The disk answers again");
     }
   }
 
