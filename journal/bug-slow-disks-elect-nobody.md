@@ -20,9 +20,13 @@ wait for this timer at all. Which votes count is unchanged.
 
 **Tests.** `SlowDiskTest`: slow voters, a quick candidate with a slow voter, and a restart of all. `ElectionTimerTest`.
 
-**Measured** on three processes, once or twice each. After a kill, writes went on in 4 s with syncs of 250 ms. With 1 s there was a leader in 17 to 24 s, and after a restart of all in 61 s.
+**Measured** on three processes, once or twice each. After a kill, writes went on in 4 s with syncs of 250 ms. With 1 s there was a leader in 17 to 24 s, after a restart of all in 61 s,
+and among five voters in 37 s. With 3 s there was one in 63 s.
 
 **Cost.** Ratis has no way to change its timeouts, so one private field of it is replaced by reflection. If a later Ratis lacks the field, no voter starts, and every ledger test says so.
 
 **Limits.** The first one or two elections on slow disks still fail, since they are what measures. A proposal has 4 s and a write 8 s, so with syncs of 1 s writes fail with `57P03` or `40003`
-for up to 50 s after any fault, while logs are made, frozen and repaired.
+for about a minute after a fault, while logs are made, frozen and repaired. With 3 s no write succeeded.
+
+**The drain's longer gap** in writes, 24 s against 14 s before the recent fixes, was chance. In four runs each with five voters it was 21 to 64 s, against 24 to 56 s. The drain makes two changes of voters.
+Each took 11 to 26 s in either build, and the gap depends on whether a write gets through between them. Which syncs make a change so long was not traced.
