@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -42,6 +43,9 @@ final class RaftAppender extends LogAppenderBase {
   private final Semaphore work = new Semaphore(0);
   private boolean spare;
   private long commitToldAtNanos;
+
+  /** The last entry of an append that has had no answer, or else -1. */
+  private long unansweredEnd = -1;
 
   RaftAppender(
       RaftServer.Division server,
@@ -112,10 +116,16 @@ final class RaftAppender extends LogAppenderBase {
     if (request == null) {
       throw new IOException("the log no longer has the follower's next entry");
     }
-    request = withRareCommitIndex(request);
+    request = withRareCommitIndex(withoutNewerEntries(request));
+    if (request.getEntriesCount() > 0) {
+      unansweredEnd = request.getEntriesList().getLast().getIndex();
+    }
     follower.updateLastRpcSendTime(request.getEntriesCount() == 0);
     AppendEntriesReplyProto reply = rpc.appendEntries(request, this::askAfterFollower);
     noteAnswer();
+    if (request.getEntriesCount() > 0) {
+      unansweredEnd = -1;
+    }
     long previous = request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1;
     switch (reply.getResult()) {
       case SUCCESS -> matched(previous + request.getEntriesCount());
@@ -126,6 +136,19 @@ final class RaftAppender extends LogAppenderBase {
                   : Math.min(reply.getNextIndex(), getRaftLog().getNextIndex()));
       default -> refused(reply.getTerm());
     }
+  }
+
+  /**
+   * A repeat adds nothing, so a follower that has synced the entries since can answer at once. With
+   * newer ones it would need another sync, and a slow disk would never answer in time.
+   */
+  private AppendEntriesRequestProto withoutNewerEntries(AppendEntriesRequestProto request) {
+    if (request.getEntriesCount() == 0 || request.getEntries(0).getIndex() > unansweredEnd) {
+      return request;
+    }
+    List<LogEntryProto> repeated =
+        request.getEntriesList().stream().filter(one -> one.getIndex() <= unansweredEnd).toList();
+    return request.toBuilder().clearEntries().addAllEntries(repeated).build();
   }
 
   /** The feed tells nodes of commits. Ratis needs them only for snapshots, and so in batches. */

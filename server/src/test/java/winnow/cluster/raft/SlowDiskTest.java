@@ -2,10 +2,12 @@ package winnow.cluster.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.cluster.raft.TestCluster.await;
+import static winnow.cluster.raft.TestCluster.version;
 import static winnow.cluster.raft.TestCluster.write;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,6 +52,28 @@ class SlowDiskTest {
       cluster.heal();
 
       assertThat(write(quick, 1)).isGreaterThan(before);
+    }
+  }
+
+  /** A new leader adds entries until one is committed, so each append would need a new sync. */
+  @Test
+  void aLeaderCommitsThoughEverySyncOfItsFollowerOutlastsTheCall() throws InterruptedException {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      cluster.nodes.forEach(node -> await("a whole log", node::hasWholeLog));
+      TestNode leader = cluster.leader();
+      List<TestNode> rest = cluster.others(leader);
+      long before = write(leader, 1);
+      leader.stop();
+      List<CompletableFuture<Void>> syncs = rest.stream().map(TestNode::stallDisk).toList();
+      CompletableFuture<Long> read = CompletableFuture.supplyAsync(() -> version(rest.getFirst()));
+      while (!read.isDone()) {
+        Thread.sleep(1500);
+        List<CompletableFuture<Void>> due = syncs;
+        syncs = rest.stream().map(TestNode::stallDisk).toList();
+        due.forEach(sync -> sync.complete(null));
+      }
+
+      assertThat(read.join()).isEqualTo(before);
     }
   }
 
