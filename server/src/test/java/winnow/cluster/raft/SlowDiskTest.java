@@ -57,24 +57,43 @@ class SlowDiskTest {
 
   /** A new leader adds entries until one is committed, so each append would need a new sync. */
   @Test
-  void aLeaderCommitsThoughEverySyncOfItsFollowerOutlastsTheCall() throws InterruptedException {
+  void aLeaderCommitsThoughEverySyncOfItsFollowerOutlastsTheCall() {
     try (TestCluster cluster = new TestCluster(folder, 3)) {
       cluster.nodes.forEach(node -> await("a whole log", node::hasWholeLog));
       TestNode leader = cluster.leader();
       List<TestNode> rest = cluster.others(leader);
       long before = write(leader, 1);
-      leader.stop();
-      List<CompletableFuture<Void>> syncs = rest.stream().map(TestNode::stallDisk).toList();
-      CompletableFuture<Long> read = CompletableFuture.supplyAsync(() -> version(rest.getFirst()));
-      while (!read.isDone()) {
-        Thread.sleep(1500);
-        List<CompletableFuture<Void>> due = syncs;
-        syncs = rest.stream().map(TestNode::stallDisk).toList();
-        due.forEach(sync -> sync.complete(null));
-      }
+      List<Thread> disks = rest.stream().map(SlowDiskTest::slowLog).toList();
+      try {
+        leader.stop();
 
-      assertThat(read.join()).isEqualTo(before);
+        assertThat(version(rest.getFirst())).isEqualTo(before);
+      } finally {
+        disks.forEach(Thread::interrupt);
+      }
     }
+  }
+
+  /** Holds up each sync of the log for 1.5 s from when it begins, until it is interrupted. */
+  private static Thread slowLog(TestNode node) {
+    return Thread.ofPlatform()
+        .start(
+            () -> {
+              CompletableFuture<Void> sync = node.stallDisk();
+              try {
+                while (true) {
+                  while (sync.getNumberOfDependents() == 0) {
+                    Thread.sleep(5);
+                  }
+                  Thread.sleep(1500);
+                  CompletableFuture<Void> due = sync;
+                  sync = node.stallDisk();
+                  due.complete(null);
+                }
+              } catch (InterruptedException _) {
+                sync.complete(null);
+              }
+            });
   }
 
   @Test
