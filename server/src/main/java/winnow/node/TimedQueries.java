@@ -35,6 +35,11 @@ record TimedQueries(QueryEngine engine, Timer timer) implements QueryEngine {
   }
 
   @Override
+  public Prepared forOutsider(Catalog catalog, Prepared query) {
+    return engine.forOutsider(catalog, query);
+  }
+
+  @Override
   public Batches execute(Prepared query, Batch arguments, Context context) {
     long start = System.nanoTime();
     Batches rows = engine.execute(query, arguments, context);

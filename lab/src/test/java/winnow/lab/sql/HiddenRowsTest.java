@@ -2,7 +2,6 @@ package winnow.lab.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.rows;
 import static winnow.lab.sql.Refusal.refused;
@@ -19,7 +18,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import winnow.KnownBug;
 import winnow.lab.cluster.ProcessCluster;
 
 /** A view that leaves rows out only after the scan, which a query's comparisons do reach. */
@@ -96,11 +94,7 @@ class HiddenRowsTest {
   void aComparisonDoesNotBringAHiddenRowToAViewsOwnCondition(String query) throws SQLException {
     share(query);
     assertThat(rows(member, "TABLE mine")).hasSize(2);
-    String filtered = "SELECT * FROM mine WHERE book = 1";
-    assertThat(String.valueOf(catchThrowable(() -> rows(member, filtered))))
-        .doesNotContain("secret");
-
-    KnownBug.shows("\"secret\"", () -> assertThat(rows(db, filtered)).hasSize(1));
+    assertThat(rows(member, "SELECT * FROM mine WHERE book = 1")).hasSize(1);
   }
 
   @ParameterizedTest
@@ -143,15 +137,55 @@ class HiddenRowsTest {
         .hasMessageContaining("invalid input syntax for type integer: \"me\"");
   }
 
-  /** Row 3 is hidden and fails the cast, and there is no row 5. */
-  @Test
-  void whetherAViewsOwnConditionFailsTellsNothingOfAHiddenRow() throws SQLException {
-    share("SELECT k FROM deals JOIN allowed USING (member) WHERE ref::int > 0");
-    String ofNoRow = outcome("SELECT k FROM mine WHERE k = 5");
+  /** Row 3 is hidden and fails each view, and there is no row 5. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT k FROM deals JOIN allowed USING (member) WHERE ref::int > 0",
+        "SELECT k FROM deals WHERE ref::int < 3",
+        "SELECT k FROM deals WHERE 2147483645 + k % 4 > 0 AND member = current_user",
+        "SELECT k FROM deals JOIN books ON book = ref::int",
+        "SELECT k FROM deals d WHERE EXISTS (SELECT FROM deals n WHERE n.k = d.k AND n.ref::int < 3)",
+        "SELECT k FROM deals GROUP BY k HAVING sum(ref::int) < 3",
+        "SELECT k FROM (SELECT k, member, ref::int AS n FROM deals) d JOIN allowed USING (member) WHERE n > 0",
+        "WITH d AS (SELECT k FROM deals WHERE ref::int < 3) TABLE d UNION ALL SELECT 7 ORDER BY 1",
+        "SELECT k FROM deals JOIN allowed USING (member) WHERE k <> 3 OR k = current_setting('application_name')::int"
+      })
+  void whetherAViewsOwnConditionFailsTellsNothingOfAHiddenRow(String view) throws SQLException {
+    share(view);
+    for (String probe :
+        List.of(
+            "SELECT k FROM mine WHERE k = %d",
+            "SELECT k FROM mine WHERE k IN (1, %d) LIMIT 1",
+            "SELECT k FROM mine JOIN generate_series(%d, %<d) g ON g = k",
+            "SELECT (SELECT count(*) FROM mine WHERE k = g) FROM generate_series(%d, %<d) g")) {
+      assertThat(outcome(member, probe.formatted(3)))
+          .as(probe)
+          .isEqualTo(outcome(member, probe.formatted(5)));
+    }
+  }
 
-    KnownBug.shows(
-        "but was: \"22P02\"",
-        () -> assertThat(outcome("SELECT k FROM mine WHERE k = 3")).isEqualTo(ofNoRow));
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT k, ref::int AS n FROM deals JOIN allowed USING (member)",
+        "SELECT k, n FROM (SELECT *, ref::int AS n FROM deals) d JOIN allowed USING (member)",
+        "SELECT k, sum(ref::int) AS n FROM deals WHERE member = current_user GROUP BY k",
+        "SELECT k, k AS n FROM deals WHERE lower(member) LIKE 'm%' AND k % 2 = 0 AND k < extract(year FROM now())"
+      })
+  void aViewThatFailsOnNoHiddenRowIsStillNarrowed(String view) throws SQLException {
+    share(view);
+    String query = "SELECT n FROM mine WHERE k = 2";
+    assertThat(rows(member, query)).containsExactly("2");
+    assertThat(rows(member, "EXPLAIN " + query))
+        .anySatisfy(step -> assertThat(step).contains("one row of deals, through the key index"));
+  }
+
+  @Test
+  void aRoleThatMayReadAllStillLooksUpRowsBesideOneThatFails() throws SQLException {
+    share("SELECT k FROM deals WHERE ref::int < 3");
+    assertThat(rows(db, "SELECT k FROM mine WHERE k = 2")).containsExactly("2");
+    refused("22P02", member, "SELECT k FROM mine WHERE k = 2");
   }
 
   @Test
@@ -169,8 +203,12 @@ class HiddenRowsTest {
   }
 
   private static String outcome(String query) {
+    return outcome(db, query);
+  }
+
+  private static String outcome(Connection reader, String query) {
     try {
-      return rows(db, query).toString();
+      return rows(reader, query).toString();
     } catch (SQLException refused) {
       return refused.getSQLState();
     }

@@ -125,10 +125,13 @@ public final class SessionQuery {
       new SameNames(point).require(plan);
     }
     Variables variables = session.variables();
+    boolean outsider =
+        !plan.reached().stream()
+            .allMatch(name -> access.has(state.catalog(), Privilege.SELECT, name));
     Batches rows =
         node.engine()
             .execute(
-                plan,
+                outsider ? node.engine().forOutsider(state.catalog(), plan) : plan,
                 read(arguments, variables.zone()),
                 new QueryEngine.Context(
                     state,
@@ -138,11 +141,7 @@ public final class SessionQuery {
                     transaction.statementMicros(),
                     variables.all(),
                     access::shown));
-    return plan.viewsMayFail()
-            && !plan.reached().stream()
-                .allMatch(name -> access.has(state.catalog(), Privilege.SELECT, name))
-        ? new ValuelessErrors(rows)
-        : rows;
+    return outsider && plan.viewsMayFail() ? new ValuelessErrors(rows) : rows;
   }
 
   private Access requireRights(LedgerState state) {

@@ -64,7 +64,11 @@ public final class Queries implements QueryEngine {
       Map<String, SystemTable> systemTables) {}
 
   private record Text(
-      long catalogVersion, String sql, List<@Nullable Type> parameters, Set<Integer> keys) {}
+      long catalogVersion,
+      String sql,
+      List<@Nullable Type> parameters,
+      Set<Integer> keys,
+      boolean forOutsider) {}
 
   private record Weighed(Planned planned, long bytes) {}
 
@@ -138,7 +142,15 @@ public final class Queries implements QueryEngine {
   @Override
   public Prepared prepare(
       Catalog catalog, String sql, List<@Nullable Type> parameters, Set<Integer> keys) {
-    return entry(catalog, new Text(catalog.version(), sql, new ArrayList<>(parameters), keys))
+    return entry(
+            catalog, new Text(catalog.version(), sql, new ArrayList<>(parameters), keys, false))
+        .statement;
+  }
+
+  @Override
+  public Prepared forOutsider(Catalog catalog, Prepared query) {
+    Text text = ((Statement) query).text;
+    return entry(catalog, new Text(catalog.version(), text.sql, text.parameters, text.keys, true))
         .statement;
   }
 
@@ -162,7 +174,7 @@ public final class Queries implements QueryEngine {
             catalog,
             this::systemFields,
             table -> Math.max(LEAST_PLANNED_ROWS, (long) Plans.tableRows(table.id(), state)));
-    Planned planned = Planner.plan(schemas, text.sql, text.parameters, text.keys);
+    Planned planned = Planner.plan(schemas, text.sql, text.parameters, text.keys, text.forOutsider);
     Plan plan = planned.plan();
     Weighed weighed = new Weighed(planned, PLAN_BYTES + text.sql.length() + PlanWeight.of(plan));
     boolean runs = planned.explain() != Explain.PLAN;

@@ -123,6 +123,12 @@ public interface QueryEngine {
   Prepared prepare(Catalog catalog, String sql, List<@Nullable Type> parameters, Set<Integer> keys);
 
   /**
+   * The same query for a user who may not read all that its views do. Whether it fails tells of no
+   * particular row that they hide.
+   */
+  Prepared forOutsider(Catalog catalog, Prepared query);
+
+  /**
    * Starts a query. Its rows are computed as they are pulled.
    *
    * @param arguments one row, with a column for each parameter

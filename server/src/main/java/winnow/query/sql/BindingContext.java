@@ -21,20 +21,27 @@ final class BindingContext {
   private final Set<String> reached = new TreeSet<>();
   private final IdentityHashMap<QuerySyntax.Select, Set<List<String>>> dependents =
       new IdentityHashMap<>();
+  private final boolean forOutsider;
   private boolean expandsViews = true;
   private boolean readsCatalog;
   private boolean viewsMayFail;
 
-  BindingContext(Schemas schemas, List<@Nullable Type> declared) {
+  BindingContext(Schemas schemas, List<@Nullable Type> declared, boolean forOutsider) {
+    this.forOutsider = forOutsider;
     this.schemas = schemas;
     this.parameters = new Parameters(declared);
   }
 
   /** For learning about one text, and not for running it: its views have only their columns. */
   static BindingContext withoutViews(Schemas schemas) {
-    BindingContext statement = new BindingContext(schemas, List.of());
+    BindingContext statement = new BindingContext(schemas, List.of(), false);
     statement.expandsViews = false;
     return statement;
+  }
+
+  /** Whether its user may not read all that its views do. */
+  boolean isForOutsider() {
+    return forOutsider;
   }
 
   boolean expandsViews() {

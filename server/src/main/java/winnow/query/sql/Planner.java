@@ -37,25 +37,34 @@ public final class Planner {
    * @throws WinnowException with PostgreSQL's code for the mistake
    */
   public static Planned plan(Schemas schemas, String sql, List<@Nullable Type> declared) {
-    return plan(schemas, sql, declared, Set.of());
+    return plan(schemas, sql, declared, Set.of(), false);
   }
 
-  /** Plans a query whose outputs at these places fill key columns. */
+  /**
+   * Plans a query whose outputs at these places fill key columns.
+   *
+   * @param forOutsider whether its user may not read all that its views do
+   */
   public static Planned plan(
-      Schemas schemas, String sql, List<@Nullable Type> declared, Set<Integer> keys) {
+      Schemas schemas,
+      String sql,
+      List<@Nullable Type> declared,
+      Set<Integer> keys,
+      boolean forOutsider) {
     Tokens in = new Tokens(sql);
     Explain explain = explain(in);
     QuerySyntax query = new QueryParser(in).statement();
-    BindingContext statement = new BindingContext(schemas, declared);
+    BindingContext statement = new BindingContext(schemas, declared, forOutsider);
     Bound bound = new QueryBinder(statement).bind(query, Scope.EMPTY);
     if (statement.parameters().wereInferred()) {
       // A parameter has one type, so uses that came before the deciding one are bound again.
-      statement = new BindingContext(schemas, new ArrayList<>(statement.parameters().types()));
+      statement =
+          new BindingContext(schemas, new ArrayList<>(statement.parameters().types()), forOutsider);
       bound = new QueryBinder(statement).bind(query, Scope.EMPTY);
     }
     List<Expr> outputs = Expr.map(bound.outputs(), Typing::typed);
     Rel rel = PushDown.rewrite(bound.rel(), outputs, statement.variables(), schemas.tableRows());
-    Plan plan = Lowering.plan(rel, outputs);
+    Plan plan = new Lowering(statement.variables()).plan(rel, outputs);
     if (!statement.readsCatalog()) {
       Typing.checkArrays(plan);
     }

@@ -20,6 +20,7 @@ import winnow.query.plan.Plan.Mode;
 import winnow.query.plan.Plan.Scan;
 import winnow.query.sql.FromBinder.Rows;
 import winnow.query.sql.rel.Rel;
+import winnow.query.sql.rel.Sealing;
 import winnow.query.sql.syntax.QueryParser;
 import winnow.query.sql.syntax.QuerySyntax;
 import winnow.query.sql.syntax.Tokens;
@@ -131,7 +132,8 @@ final class Tables {
             ? rows.rel()
             : new ConstantTimes(ZoneId.of(view.zone())).fix(rows.rel());
     statement.noteView(rel);
-    return Rows.of(new Bound(new Rel.Fence(rel), rows.outputs(), names));
+    Rel safe = statement.isForOutsider() && scope.view() == null ? Sealing.of(rel) : rel;
+    return Rows.of(new Bound(new Rel.Fence(safe, false), rows.outputs(), names));
   }
 
   private Rows scan(Table table, Mode mode) {

@@ -220,6 +220,11 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
   }
 
   @Override
+  public QueryEngine.Prepared forOutsider(Catalog catalog, QueryEngine.Prepared query) {
+    return query;
+  }
+
+  @Override
   public Batches execute(QueryEngine.Prepared query, Batch arguments, Context context) {
     String sql = ((Plan) query).sql();
     if (sql.equals("SELECT forever()")) {

@@ -38,9 +38,15 @@ public final class Discreet {
   /** Whether computing a view's rows may raise an error that holds one of the values it reads. */
   public static boolean mayReveal(Rel rel) {
     return rel instanceof Rel.Expand
-        || !OVER_ROWS_WITHOUT_VALUES.containsAll(functionsOverRows(rel))
+        || !revealingFunctionsOverRows(rel).isEmpty()
         || !rel.exprs().stream().allMatch(Discreet::revealsNothing)
         || rel.inputs().stream().anyMatch(Discreet::mayReveal);
+  }
+
+  static List<String> revealingFunctionsOverRows(Rel rel) {
+    return functionsOverRows(rel).stream()
+        .filter(function -> !OVER_ROWS_WITHOUT_VALUES.contains(function))
+        .toList();
   }
 
   private static List<String> functionsOverRows(Rel rel) {
@@ -56,17 +62,21 @@ public final class Discreet {
     if (isConstant(expr)) {
       return true;
     }
+    // A CASE may keep all rows from a constant that fails, so that cannot be computed first.
     boolean own =
-        switch (expr) {
-          case Expr.Call(String function, List<Expr> arguments, _) when function.equals("= any") ->
-              comparesSafely(arguments.getFirst().type(), arguments.getLast().type());
-          case Expr.Call call -> NEVER_FAILING.contains(call.function());
-          case Expr.Cast cast -> neverFails(cast);
-          // A CASE may keep all rows from a constant that fails, so that cannot be computed first.
-          case Expr.Case _ -> withConstantsFirst(expr).equals(expr);
-          default -> true;
-        };
+        expr instanceof Expr.Case ? withConstantsFirst(expr).equals(expr) : neverFailsItself(expr);
     return own && expr.operands().stream().allMatch(Discreet::revealsNothing);
+  }
+
+  /** Whether it only compares, widens or chooses among its operands. */
+  static boolean neverFailsItself(Expr expr) {
+    return switch (expr) {
+      case Expr.Call(String function, List<Expr> arguments, _) when function.equals("= any") ->
+          comparesSafely(arguments.getFirst().type(), arguments.getLast().type());
+      case Expr.Call call -> NEVER_FAILING.contains(call.function());
+      case Expr.Cast cast -> neverFails(cast);
+      default -> true;
+    };
   }
 
   /**

@@ -4,15 +4,12 @@ import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import winnow.query.exec.Typing;
 import winnow.query.plan.AggregateCall;
 import winnow.query.plan.Expr;
-import winnow.query.plan.Inlining;
 import winnow.query.plan.Plan.JoinKind;
 import winnow.query.plan.WindowCall;
 import winnow.query.sql.rel.Rel.Def;
@@ -22,6 +19,8 @@ import winnow.query.sql.rel.Rel.Def;
  * the outer row. Only there can {@link Guards} keep it from the rows that nobody asks for.
  */
 record LateFailures(RelVariables variables, BitSet outer) {
+  private static final LateValues VALUES = new LateValues(Guards::mayFail, Guards::mayFail);
+
   /**
    * The same rows. A value that may fail stays where it is if it is a join's key, which would
    * otherwise have to be computed for all pairs.
@@ -89,14 +88,14 @@ record LateFailures(RelVariables variables, BitSet outer) {
     Rel below = rel.map(this::rewrite, expr -> expr);
     return below instanceof Rel.Filter filter && Exprs.readsAny(filter.condition(), outer)
         ? tied(filter)
-        : valuesLast(below);
+        : VALUES.last(below);
   }
 
   private Rel tied(Rel.Filter filter) {
     Rel tied = filter.input();
     List<Expr> kept = new ArrayList<>();
     for (Expr term : filter.condition().conjuncts()) {
-      if (Exprs.readsAny(term, outer) && isHarmless(term)) {
+      if (Exprs.readsAny(term, outer) && VALUES.isHarmless(term)) {
         tied = tie(tied, term);
       } else {
         kept.add(term);
@@ -105,62 +104,28 @@ record LateFailures(RelVariables variables, BitSet outer) {
     return Rel.filter(tied, kept);
   }
 
-  private static boolean isHarmless(Expr expr) {
-    return !Guards.mayFail(expr) && !Typing.isVolatile(expr);
-  }
-
   /**
-   * An operator that only drops, orders or pairs rows, below the values that its inputs end with.
-   * So a view's select list leaves its fence. No tie may enter one, since the outer rows would
-   * there meet those that the view leaves out.
+   * The rows that pass a condition, which is tested before all that may fail, where it can be. It
+   * never enters a view, where the outer rows would meet those that the view leaves out. Nor does
+   * it go below random values, which would be drawn anew for each outer row.
    */
-  private static Rel valuesLast(Rel rel) {
-    List<Rel> open =
-        switch (rel) {
-          case Rel.Fence _, Rel.Filter _, Rel.Sort _ -> rel.inputs();
-          case Rel.Join join when join.kind() != JoinKind.FULL && !join.isDependent() ->
-              join.kind() == JoinKind.INNER ? rel.inputs() : List.of(join.left());
-          default -> List.of();
-        };
-    for (int side = 0; side < open.size(); side++) {
-      if (open.get(side) instanceof Rel.Extend extend
-          && Guards.mayFail(extend)
-          && !drawsRandomValues(extend)) {
-        Map<Integer, Expr> values = Exprs.values(extend.defs());
-        if (rel.exprs().stream().allMatch(expr -> inlined(expr, values) != null)) {
-          List<Rel> inputs = new ArrayList<>(rel.inputs());
-          inputs.set(side, extend.input());
-          Rel below = rel.map(_ -> inputs.removeFirst(), expr -> Exprs.replace(expr, values));
-          return new Rel.Extend(valuesLast(below), extend.defs());
-        }
-      }
-    }
-    return rel;
-  }
-
-  /** The rows that pass a condition, which is tested before all that may fail, where it can be. */
   private Rel tie(Rel rel, Expr term) {
-    Rel tied = Guards.mayFail(rel) && !drawsRandomValues(rel) ? within(rel, term) : null;
+    Rel tied = Guards.mayFail(rel) && !LateValues.areRandom(rel) ? within(rel, term) : null;
     if (tied != null) {
       return tied;
     }
-    return rel instanceof Rel.Filter(Rel input, Expr condition) && !drawsRandomValues(rel)
+    return rel instanceof Rel.Filter(Rel input, Expr condition) && !LateValues.areRandom(rel)
         ? new Rel.Filter(input, Expr.and(List.of(condition, term)))
         : new Rel.Filter(rel, term);
-  }
-
-  /** Below a tie, such values would be drawn anew for each outer row. */
-  private static boolean drawsRandomValues(Rel rel) {
-    return rel.exprs().stream().anyMatch(Typing::isVolatile);
   }
 
   private @Nullable Rel within(Rel rel, Expr term) {
     return switch (rel) {
       case Rel.Filter _, Rel.Sort _ -> into(rel, term);
-      case Rel.Extend extend -> into(rel, inlined(term, Exprs.values(extend.defs())));
+      case Rel.Extend extend -> into(rel, VALUES.inlined(term, Exprs.values(extend.defs())));
       case Rel.Aggregate(_, List<Def<Expr>> keys, _)
           when !keys.isEmpty() && readsOnlyKeys(term, rel, Def.variables(keys)) ->
-          into(rel, inlined(term, Exprs.values(keys)));
+          into(rel, VALUES.inlined(term, Exprs.values(keys)));
       case Rel.Window window when readsOnlyKeys(term, rel, window.partition()) -> into(rel, term);
       case Rel.Join(JoinKind kind, Rel left, Rel right, Expr on) -> {
         if (!kind.yieldsRight() || !Exprs.readsAny(term, right.yielded())) {
@@ -182,7 +147,8 @@ record LateFailures(RelVariables variables, BitSet outer) {
   private @Nullable Rel union(Rel.Union union, Expr term) {
     List<Rel.Branch> branches = new ArrayList<>();
     for (Rel.Branch branch : union.branches()) {
-      Expr own = inlined(variables.copy(term), Exprs.values(union.variables(), branch.values()));
+      Expr own =
+          VALUES.inlined(variables.copy(term), Exprs.values(union.variables(), branch.values()));
       if (own == null) {
         return null;
       }
@@ -200,16 +166,5 @@ record LateFailures(RelVariables variables, BitSet outer) {
       }
     }
     return !Exprs.readsAny(term, others);
-  }
-
-  /** The expression without these variables; null if it could then fail, or would be large. */
-  private static @Nullable Expr inlined(Expr expr, Map<Integer, Expr> values) {
-    if (Exprs.reads(expr).stream()
-        .mapToObj(values::get)
-        .anyMatch(value -> value != null && (Inlining.isLarge(value) || !isHarmless(value)))) {
-      return null;
-    }
-    Expr written = Exprs.replace(expr, values);
-    return Inlining.isModest(expr, written) ? written : null;
   }
 }

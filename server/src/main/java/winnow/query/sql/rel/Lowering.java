@@ -55,14 +55,18 @@ public final class Lowering {
     }
   }
 
-  private Lowering() {}
+  private final RelVariables ids;
+
+  public Lowering(RelVariables ids) {
+    this.ids = ids;
+  }
 
   /** A plan whose columns are these expressions. */
-  public static Plan plan(Rel rel, List<Expr> outputs) {
+  public Plan plan(Rel rel, List<Expr> outputs) {
     return lower(rel, Exprs.reads(outputs)).project(outputs);
   }
 
-  private static Lowered lower(Rel rel, BitSet needed) {
+  private Lowered lower(Rel rel, BitSet needed) {
     return switch (rel) {
       case Rel.Scan scan -> scan(scan, needed, Expr.Literal.TRUE);
       case Rel.Filter(Rel.Scan scan, Expr condition) when !Typing.isVolatile(condition) ->
@@ -84,7 +88,8 @@ public final class Lowering {
             new Plan.Sort(input.plan(), SortKey.map(sort.keys(), input::read)), input.values());
       }
       case Rel.Extend extend -> extend(extend, needed);
-      case Rel.Fence fence -> lower(fence.input(), needed);
+      case Rel.Fence fence ->
+          fence.sealed() ? whole(fence.input(), needed) : lower(fence.input(), needed);
       case Rel.Expand expand -> {
         BitSet below = within(with(needed, rel), expand.input());
         Lowered input = computedInput(expand.input(), below);
@@ -118,6 +123,12 @@ public final class Lowering {
     };
   }
 
+  /** Shared rows are all made before the first is read, and no key of a join narrows them. */
+  private Lowered whole(Rel rel, BitSet needed) {
+    Lowered rows = computedInput(rel, within(needed, rel));
+    return new Lowered(new Plan.Shared(ids.sharedId(), rows.plan()), rows.values());
+  }
+
   private static BitSet with(BitSet needed, Rel reader) {
     BitSet all = Exprs.reads(reader.exprs());
     all.or(needed);
@@ -128,7 +139,7 @@ public final class Lowering {
     return defs.stream().filter(def -> needed.get(def.variable().index())).toList();
   }
 
-  private static Lowered computedInput(Rel rel, BitSet needed) {
+  private Lowered computedInput(Rel rel, BitSet needed) {
     return lower(rel, needed).computed(needed);
   }
 
@@ -148,7 +159,7 @@ public final class Lowering {
   }
 
   /** Expressions wait for their reader, so that an aggregate or a filter stays next to its scan. */
-  private static Lowered extend(Rel.Extend whole, BitSet needed) {
+  private Lowered extend(Rel.Extend whole, BitSet needed) {
     List<Def<Expr>> defs = used(whole.defs(), needed);
     BitSet below = with(needed, new Rel.Extend(whole.input(), defs));
     Lowered lowered = lower(whole.input(), below);
@@ -167,7 +178,7 @@ public final class Lowering {
         : extended;
   }
 
-  private static Lowered aggregate(Rel.Aggregate whole, BitSet needed) {
+  private Lowered aggregate(Rel.Aggregate whole, BitSet needed) {
     List<Def<AggregateCall>> calls = used(whole.calls(), needed);
     if (calls.isEmpty() && whole.keys().isEmpty()) {
       return lower(Rel.unit(), needed);
@@ -183,7 +194,7 @@ public final class Lowering {
     return Lowered.of(plan, aggregate.outputs());
   }
 
-  private static Lowered window(Rel.Window whole, BitSet needed) {
+  private Lowered window(Rel.Window whole, BitSet needed) {
     List<Def<WindowCall>> calls = used(whole.calls(), needed);
     if (calls.isEmpty()) {
       return lower(whole.input(), needed);
@@ -200,7 +211,7 @@ public final class Lowering {
     return Lowered.of(plan, Rel.concat(input.variables(below), Def.variables(calls)));
   }
 
-  private static Lowered join(Rel.Join join, BitSet needed) {
+  private Lowered join(Rel.Join join, BitSet needed) {
     BitSet below = with(needed, join);
     Lowered left = computedInput(join.left(), within(below, join.left()));
     Lowered right = computedInput(join.right(), within(below, join.right()));
@@ -234,7 +245,7 @@ public final class Lowering {
     return common;
   }
 
-  private static Lowered union(Rel.Union union, BitSet needed) {
+  private Lowered union(Rel.Union union, BitSet needed) {
     List<Ref> variables = new ArrayList<>();
     List<Integer> places = new ArrayList<>();
     for (int i = 0; i < union.variables().size(); i++) {

@@ -65,7 +65,7 @@ public final class PushDown {
           }
           case Rel.Limit limit -> limit(limit);
           case Rel.Sort sort -> into(sort, remove(rest, _ -> true));
-          case Rel.Fence fence -> {
+          case Rel.Fence fence when !fence.sealed() -> {
             BitSet fallible = rest.isEmpty() ? new BitSet() : Discreet.fallible(fence);
             List<Expr> safe =
                 remove(

@@ -96,8 +96,10 @@ public sealed interface Rel {
 
   /**
    * A view's rows. Nothing that could betray a value is computed of the rows that it leaves out.
+   *
+   * @param sealed whether all its rows are computed, in the same way, whichever of them are read
    */
-  record Fence(Rel input) implements Rel {}
+  record Fence(Rel input, boolean sealed) implements Rel {}
 
   /** One row without columns. */
   static Rel unit() {
@@ -182,7 +184,7 @@ public sealed interface Rel {
               SortKey.map(r.order, expr),
               mapDefs(r.calls, c -> c.mapExprs(expr)));
       case Sort r -> new Sort(rel.apply(r.input), SortKey.map(r.keys, expr));
-      case Fence r -> new Fence(rel.apply(r.input));
+      case Fence r -> new Fence(rel.apply(r.input), r.sealed);
       case Limit r -> new Limit(rel.apply(r.input), r.count, r.offset);
       case Join r ->
           new Join(r.kind, rel.apply(r.left), rel.apply(r.right), expr.apply(r.condition));

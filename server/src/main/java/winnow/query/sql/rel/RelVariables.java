@@ -86,7 +86,11 @@ public final class RelVariables {
           "reading twice a correlated subquery whose rows could differ, as with a LIMIT, a window or random values,");
     }
     List<Ref> outputs = read.stream().map(Ref.class::cast).toList();
-    return new Rel.Shared(fresh(Type.BOOL).index(), new Rel.Branch(rel, read), outputs);
+    return new Rel.Shared(sharedId(), new Rel.Branch(rel, read), outputs);
+  }
+
+  int sharedId() {
+    return fresh(Type.BOOL).index();
   }
 
   private static void require(boolean within, String limit) {
