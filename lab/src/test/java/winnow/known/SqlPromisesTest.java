@@ -73,19 +73,4 @@ class SqlPromisesTest {
                 .as("the rows of one transaction that show")
                 .isIn(0L, 60_000L));
   }
-
-  @Test
-  void aColumnOfFarDatesCanBeComparedWithATimestamp() throws SQLException {
-    execute(db, "CREATE TABLE far (d date PRIMARY KEY); INSERT INTO far VALUES ('5000000-01-01')");
-
-    KnownBug.shows(
-        "out of range",
-        () -> assertThat(rows(db, "SELECT d > now()::timestamp FROM far")).containsExactly("t"));
-  }
-
-  @Test
-  void aFarDateCanBeComparedWithATimestamp() {
-    KnownBug.shows(
-        "out of range", () -> execute(db, "SELECT now()::timestamp < date '5000000-01-01'"));
-  }
 }

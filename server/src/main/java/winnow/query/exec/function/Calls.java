@@ -1,5 +1,6 @@
 package winnow.query.exec.function;
 
+import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.UnaryOperator;
@@ -72,8 +73,16 @@ public final class Calls {
               .stream()
               .reduce((sum, one) -> of("+", sum, one))
               .orElseThrow();
-      default ->
-          Library.resolve(name, Library.isOperator(name) ? unmixFloats(arguments) : arguments);
+      default -> {
+        Expr.Call call =
+            Library.resolve(name, Library.isOperator(name) ? unmixFloats(arguments) : arguments);
+        yield Comparisons.OPERATORS.contains(name)
+            ? bool(
+                name,
+                Streams.zip(arguments.stream(), call.arguments().stream(), FarDates::compared)
+                    .toList())
+            : call;
+      }
     };
   }
 
@@ -177,6 +186,7 @@ public final class Calls {
     UnaryOperator<Expr> widen =
         value -> mixed ? Coercions.toKind(value, Kind.FLOAT8) : Coercions.toKind(value, kind);
     return new Expr.In(
-        widen.apply(operand), Expr.map(list, value -> widen.apply(Coercions.toKind(value, kind))));
+        FarDates.compared(operand, widen.apply(operand)),
+        Expr.map(list, value -> widen.apply(Coercions.toKind(value, kind))));
   }
 }

@@ -184,7 +184,7 @@ public final class Constants {
 
   /** The operand of a cast that keeps values apart and in order, or else the expression itself. */
   private Expr uncast(Expr expr) {
-    if (!(expr instanceof Expr.Cast cast)) {
+    if (!(FarDates.asCast(expr) instanceof Expr.Cast cast)) {
       return expr;
     }
     Kind from = cast.operand().type().kind();
@@ -211,6 +211,9 @@ public final class Constants {
         || type.kind() == Kind.TEXT
         || type.kind() == Kind.VARCHAR) {
       return stored(new Expr.Literal(literal.value(), type));
+    }
+    if (FarDates.standsForOne(literal)) {
+      return null;
     }
     try {
       Expr.Literal converted = compiler.constant(new Expr.Cast(literal, type));

@@ -32,6 +32,7 @@ final class Generics {
       case "concat_ws" -> concat(call, context, true);
       case "format" -> format(call, context);
       case Constants.FIRST -> (arguments, rows) -> arguments[0];
+      case FarDates.AS_TIME -> FarDates.kernel(call.type().kind(), context);
       case Casts.EXACT -> Casts.parseExactly(call.type(), context);
       case ArrayCasts.CAST, ArrayCasts.EXACT -> ArrayCasts.kernel(call, context);
       case "single_row" -> Generics::singleRow;

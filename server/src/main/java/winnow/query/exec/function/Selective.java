@@ -32,6 +32,7 @@ public final class Selective {
           "is not null",
           "coalesce",
           "nullif",
+          FarDates.AS_TIME,
           "abs");
 
   private final Expr expr;

@@ -8,6 +8,7 @@ import winnow.base.row.Kind;
 import winnow.base.row.Type;
 import winnow.query.exec.Typing;
 import winnow.query.exec.function.Constants;
+import winnow.query.exec.function.FarDates;
 import winnow.query.plan.Expr;
 
 /** Which conditions may be tested on rows that the query is not meant to see. */
@@ -27,7 +28,8 @@ public final class Discreet {
           "is not null",
           "is distinct from",
           "= any",
-          "coalesce");
+          "coalesce",
+          FarDates.AS_TIME);
 
   /** Aggregates and window functions whose errors, if they have any, hold no value. */
   private static final Set<String> OVER_ROWS_WITHOUT_VALUES =

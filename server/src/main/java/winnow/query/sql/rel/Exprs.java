@@ -8,6 +8,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Type;
 import winnow.query.exec.Typing;
+import winnow.query.exec.function.FarDates;
 import winnow.query.plan.Datum;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Expr.Ref;
@@ -17,7 +18,21 @@ import winnow.query.sql.rel.Rel.Def;
 /** Builds and inspects expressions over variables. */
 public final class Exprs {
   private static final Set<String> NULL_ON_NULL =
-      Set.of("=", "<>", "<", "<=", ">", ">=", "+", "-", "*", "/", "like", "ilike", "not");
+      Set.of(
+          "=",
+          "<>",
+          "<",
+          "<=",
+          ">",
+          ">=",
+          "+",
+          "-",
+          "*",
+          "/",
+          "like",
+          "ilike",
+          "not",
+          FarDates.AS_TIME);
 
   private Exprs() {}
 
