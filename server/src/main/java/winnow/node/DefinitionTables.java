@@ -11,6 +11,7 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.View;
 import winnow.door.session.Access;
 import winnow.query.engine.QueryEngine.SystemTable;
+import winnow.query.sql.Schemas;
 import winnow.query.sql.ViewText;
 
 /** The tables of the sys schema that list views, grants and the changes to definitions. */
@@ -29,7 +30,7 @@ final class DefinitionTables {
 
   static List<SystemTable> all() {
     return List.of(
-        new Listing<>("views", DefinitionTables::views)
+        Listing.ofTexts("views", DefinitionTables::views)
             .number("id", shown -> id(shown.view))
             .text("name", shown -> shown.view.name())
             .text("definition", ShownView::definition),
@@ -66,9 +67,9 @@ final class DefinitionTables {
     return Hashing.komihash5_0().hashCharsToLong(view.name()) >>> 1;
   }
 
-  private static List<ShownView> views(LedgerState state) {
+  private static List<ShownView> views(LedgerState state, Schemas whole) {
     return View.all(state.catalog()).stream()
-        .map(view -> new ShownView(view, ViewText.current(state.catalog(), view)))
+        .map(view -> new ShownView(view, ViewText.current(state.catalog(), whole, view)))
         .toList();
   }
 

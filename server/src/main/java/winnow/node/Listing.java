@@ -3,6 +3,7 @@ package winnow.node;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -15,6 +16,7 @@ import winnow.base.row.Type;
 import winnow.base.value.Identifiers;
 import winnow.cluster.ledger.LedgerState;
 import winnow.query.engine.QueryEngine.SystemTable;
+import winnow.query.sql.Schemas;
 
 /** A table of the sys schema, declared column by column, with one row for each item. */
 final class Listing<T> implements SystemTable {
@@ -23,13 +25,22 @@ final class Listing<T> implements SystemTable {
           "tables extents columns roles views view_columns view_reads grants privileges changes subscriptions meters");
 
   private final String name;
-  private final Function<LedgerState, List<T>> items;
+  private final BiFunction<LedgerState, Schemas, List<T>> items;
   private final List<Field> fields = new ArrayList<>();
   private final List<Function<List<T>, Column>> columns = new ArrayList<>();
 
   Listing(String name, Function<LedgerState, List<T>> items) {
+    this(name, (state, _) -> items.apply(state));
+  }
+
+  private Listing(String name, BiFunction<LedgerState, Schemas, List<T>> items) {
     this.name = name;
     this.items = items;
+  }
+
+  /** For items that hold texts which must be bound to be shown. */
+  static <T> Listing<T> ofTexts(String name, BiFunction<LedgerState, Schemas, List<T>> items) {
+    return new Listing<>(name, items);
   }
 
   Listing<T> number(String column, ToLongFunction<T> value) {
@@ -77,8 +88,8 @@ final class Listing<T> implements SystemTable {
   }
 
   @Override
-  public Batch rows(LedgerState state) {
-    List<T> all = items.apply(state);
+  public Batch rows(LedgerState state, Schemas whole) {
+    List<T> all = items.apply(state, whole);
     return new Batch(all.size(), columns.stream().map(column -> column.apply(all)).toList());
   }
 }

@@ -14,6 +14,7 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.door.session.Backend;
 import winnow.door.session.Backend.Activity;
 import winnow.query.engine.QueryEngine.SystemTable;
+import winnow.query.sql.Schemas;
 
 /** {@code pg_stat_activity}: PostgreSQL's columns, and {@code node}. Empty and 0 stand for NULL. */
 final class StatActivity implements SystemTable {
@@ -106,7 +107,7 @@ final class StatActivity implements SystemTable {
   }
 
   @Override
-  public Batch rows(LedgerState state) {
+  public Batch rows(LedgerState state, Schemas whole) {
     List<Activity> all = Backend.activities();
     return new Batch(all.size(), columns.stream().map(column -> column.apply(all)).toList());
   }

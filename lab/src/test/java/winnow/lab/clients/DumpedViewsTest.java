@@ -82,6 +82,8 @@ class DumpedViewsTest {
 
       execute(db, "CREATE VIEW system AS SELECT name FROM sys.views WHERE name > '2026-01-01'");
       assertThat(definition(db, "system")).endsWith("name > '2026-01-01';");
+      execute(db, "CREATE VIEW recent AS SELECT number FROM sys.changes WHERE at > '2026-01-01'");
+      assertThat(definition(db, "recent")).endsWith("at > '2026-01-01 00:00:00+09';");
     }
   }
 
@@ -95,6 +97,22 @@ class DumpedViewsTest {
       try (Connection member = DriverManager.getConnection(url, "member", "")) {
         assertThat(rows(member, "SELECT viewname, definition FROM pg_views"))
             .containsExactly("plain|SELECT id, at FROM t;");
+      }
+    }
+  }
+
+  @Test
+  void aRoleThatMayReadOnlyTheViewGetsOffsetsButNoHiddenColumn(@TempDir Path folder)
+      throws Exception {
+    try (ProcessCluster node = ProcessCluster.start(folder, 1);
+        Connection db = node.connect(0)) {
+      String query = "SELECT id FROM (SELECT * FROM t GROUP BY id) g WHERE at >= '2026-01-01%s'";
+      execute(db, TABLES + "; SET TIME ZONE 'America/New_York'");
+      execute(db, "CREATE VIEW late AS " + query.formatted(""));
+      execute(db, "CREATE ROLE member LOGIN; GRANT SELECT ON late TO member");
+      String url = "jdbc:postgresql://" + node.endpoints().hosts().getFirst() + "/winnow";
+      try (Connection member = DriverManager.getConnection(url, "member", "")) {
+        assertThat(definition(member, "late")).isEqualTo(query.formatted(" 00:00:00-05") + ";");
       }
     }
   }

@@ -61,7 +61,12 @@ public final class Queries implements QueryEngine {
       Shuffling shuffling,
       AggregateCache aggregates,
       TopGroups.Hints hints,
-      Map<String, SystemTable> systemTables) {}
+      Map<String, SystemTable> systemTables) {
+    @Nullable List<Field> systemFields(String schema, String name) {
+      SystemTable table = systemTables.get(schema + "." + name);
+      return table == null ? null : table.fields();
+    }
+  }
 
   private record Text(
       long catalogVersion,
@@ -172,7 +177,7 @@ public final class Queries implements QueryEngine {
     Schemas schemas =
         new Schemas(
             catalog,
-            this::systemFields,
+            shared::systemFields,
             table -> Math.max(LEAST_PLANNED_ROWS, (long) Plans.tableRows(table.id(), state)));
     Planned planned = Planner.plan(schemas, text.sql, text.parameters, text.keys, text.forOutsider);
     Plan plan = planned.plan();
@@ -222,10 +227,5 @@ public final class Queries implements QueryEngine {
         || (operator instanceof Plan.SystemScan(String schema, String name, _)
             && schema.equals("sys")
             && DEFINITIONS.contains(name));
-  }
-
-  private @Nullable List<Field> systemFields(String schema, String name) {
-    SystemTable table = shared.systemTables().get(schema + "." + name);
-    return table == null ? null : table.fields();
   }
 }

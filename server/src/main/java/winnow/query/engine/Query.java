@@ -22,6 +22,7 @@ import winnow.query.plan.Bindings;
 import winnow.query.plan.Plan;
 import winnow.query.read.Fragment;
 import winnow.query.read.ReadPlan;
+import winnow.query.sql.Schemas;
 import winnow.verdict.shard.KeyLookup;
 
 /** One execution of a statement on its coordinator, with all that it has open. For one thread. */
@@ -214,7 +215,8 @@ final class Query {
             table.listsDefinitions()
                 ? state().with(context.shown().apply(state().catalog()))
                 : state();
-        yield Batches.of(List.of(table.rows(shown)));
+        Schemas whole = new Schemas(state().catalog(), shared::systemFields, _ -> 1);
+        yield Batches.of(List.of(table.rows(shown, whole)));
       }
       case Plan.Scan _ -> throw new IllegalStateException("a scan was left on the coordinator");
     };

@@ -12,6 +12,7 @@ import winnow.base.row.Field;
 import winnow.base.row.Type;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.LedgerState;
+import winnow.query.sql.Schemas;
 
 /**
  * Runs SELECT, VALUES, WITH and EXPLAIN for the front doors. Calls block, so they belong on a
@@ -100,7 +101,12 @@ public interface QueryEngine {
 
     List<Field> fields();
 
-    Batch rows(LedgerState state);
+    /**
+     * Its rows.
+     *
+     * @param whole also what the state leaves out for this user, to bind the texts that it shows
+     */
+    Batch rows(LedgerState state, Schemas whole);
 
     /**
      * Whether it lists tables, views or roles, and so is given only those that its user may see.

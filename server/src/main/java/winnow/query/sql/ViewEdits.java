@@ -16,11 +16,11 @@ import winnow.base.value.ArrayText;
 import winnow.base.value.Identifiers;
 import winnow.base.value.ValueReader;
 import winnow.base.value.ValueWriter;
-import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.View;
 import winnow.query.exec.function.QuotedTimes;
 import winnow.query.sql.syntax.QueryParser;
 import winnow.query.sql.syntax.QuerySyntax;
+import winnow.query.sql.syntax.Sql;
 import winnow.query.sql.syntax.Token;
 import winnow.query.sql.syntax.Tokens;
 
@@ -38,13 +38,15 @@ final class ViewEdits {
   private ViewEdits() {}
 
   /**
-   * None for a view that reads system tables or what the catalog hides, or that no longer binds.
+   * None for a view that no longer binds.
    *
    * @param ends those of all its tokens
+   * @param addsColumns whether the edits may name columns that the text does not
    */
-  static List<Edit> of(Catalog catalog, View view, NavigableSet<Integer> ends) {
+  static List<Edit> of(
+      Schemas schemas, View view, NavigableSet<Integer> ends, boolean addsColumns) {
     try {
-      return find(catalog, view, ends);
+      return find(schemas, view, ends, addsColumns);
     } catch (WinnowException failure) {
       if (!FAULTS_OF_TEXT.contains(failure.state().code().substring(0, 2))) {
         throw failure;
@@ -53,22 +55,25 @@ final class ViewEdits {
     }
   }
 
-  private static List<Edit> find(Catalog catalog, View view, NavigableSet<Integer> ends) {
+  private static List<Edit> find(
+      Schemas schemas, View view, NavigableSet<Integer> ends, boolean addsColumns) {
     List<Token> tokens = new ArrayList<>();
     QueryParser parser = new QueryParser(new Tokens(view.sql(), tokens::add));
     QuerySyntax query = parser.statement();
-    BindingContext statement =
-        BindingContext.withoutViews(new Schemas(catalog, (_, _) -> null, _ -> 1));
+    BindingContext statement = BindingContext.withoutViews(schemas);
     Set<String> times =
         QuotedTimes.during(() -> new QueryBinder(statement).bind(query, Scope.EMPTY.inside(view)));
     List<Edit> edits = new ArrayList<>();
     for (Token token : tokens) {
-      if (view.zone() != null && times.contains(token.text())) {
-        String fixed = withOffsets(token.text(), ZoneId.of(view.zone()));
-        if (fixed != null) {
-          edits.add(new Edit(token.written().from(), token.written().to(), "'" + fixed + "'"));
-        }
+      if (times.contains(token.text()) && dependsOnZone(token.text())) {
+        edits.add(
+            view.zone() == null
+                ? inReadersZone(token, parser.typeBefore(token))
+                : withOffsets(token, ZoneId.of(view.zone())));
       }
+    }
+    if (!addsColumns) {
+      return edits;
     }
     statement
         .dependents()
@@ -81,15 +86,37 @@ final class ViewEdits {
     return edits;
   }
 
-  /** Null if the time, or the array of times, is the same in every zone. */
-  private static @Nullable String withOffsets(String constant, ZoneId zone) {
-    return shown(constant, ZoneOffset.MIN, zone).equals(shown(constant, ZoneOffset.MAX, zone))
-        ? null
-        : shown(constant, zone, zone);
+  private static boolean dependsOnZone(String constant) {
+    ZoneId utc = ZoneOffset.UTC;
+    return !shown(constant, ZoneOffset.MIN, utc).equals(shown(constant, ZoneOffset.MAX, utc));
+  }
+
+  private static Edit withOffsets(Token time, ZoneId zone) {
+    return new Edit(
+        time.written().from(), time.written().to(), "'" + shown(time.text(), zone, zone) + "'");
+  }
+
+  /**
+   * A view without a zone reads its times anew for each reader. PostgreSQL does that only for a
+   * cast from text.
+   */
+  private static Edit inReadersZone(Token time, @Nullable Sql type) {
+    Sql written = time.written();
+    String text = written + "::text";
+    return type == null
+        ? new Edit(
+            written.from(),
+            written.to(),
+            text + "::timestamptz" + (isArray(time.text()) ? "[] " : " "))
+        : new Edit(type.from(), written.to(), "CAST(" + text + " AS " + type + ")");
+  }
+
+  private static boolean isArray(String constant) {
+    return constant.strip().startsWith("{");
   }
 
   private static String shown(String constant, ZoneId readIn, ZoneId zone) {
-    if (constant.strip().startsWith("{")) {
+    if (isArray(constant)) {
       return ArrayText.elements(constant).stream()
           .map(time -> ArrayText.quote(time == null ? null : shown(time, readIn, zone)))
           .collect(joining(",", "{", "}"));

@@ -64,14 +64,17 @@ public final class ViewText {
     }
   }
 
-  public static String current(Catalog catalog, View view) {
-    return new ViewText(catalog, view).text();
+  /** The text for a role that may see only this catalog, which is a part of the whole. */
+  public static String current(Catalog catalog, Schemas whole, View view) {
+    return new ViewText(catalog, view).text(whole);
   }
 
-  private String text() {
+  private String text(Schemas whole) {
     QueryParser parser = new QueryParser(new Tokens(view.sql()));
     QuerySyntax query = parser.statement();
-    List<Edit> edits = new ArrayList<>(ViewEdits.of(catalog, view, ends));
+    boolean seesSources =
+        view.sources().stream().allMatch(name -> Relations.fields(catalog, name) != null);
+    List<Edit> edits = new ArrayList<>(ViewEdits.of(whole, view, ends, seesSources));
     Set<String> replaced = new HashSet<>();
     for (Mention mention : parser.mentions()) {
       String other = inPlaceOf(mention);

@@ -33,8 +33,10 @@ final class CallParser {
 
   private final Tokens in;
   private final TermParser terms;
+  private final QueryParser queries;
 
-  CallParser(Tokens in, TermParser terms) {
+  CallParser(Tokens in, TermParser terms, QueryParser queries) {
+    this.queries = queries;
     this.in = in;
     this.terms = terms;
   }
@@ -88,8 +90,11 @@ final class CallParser {
   }
 
   private Term typedString() {
+    Token first = in.peek();
     TypeName type = TypeParser.element(in, true);
-    String text = in.expect(Sort.STRING).text();
+    Token string = in.expect(Sort.STRING);
+    queries.noteTyped(first, string);
+    String text = string.text();
     Token unit = in.peek();
     if (TypeParser.seesQualifier(type, in)) {
       in.take();

@@ -20,6 +20,7 @@ public final class QueryParser {
   private final TermParser terms;
   private final List<Mention> mentions = new ArrayList<>();
   private final IdentityHashMap<QuerySyntax.Select, Integer> groupingEnds = new IdentityHashMap<>();
+  private final Map<Integer, Integer> typeStarts = new HashMap<>();
 
   /** The bytes {@code [from, to)} of the text, which name a table or view. */
   public record Mention(@Nullable String schema, String name, int from, int to, Form form) {
@@ -54,6 +55,17 @@ public final class QueryParser {
   /** Where the token after the GROUP BY clause of a SELECT that it has read starts. */
   public int afterGrouping(QuerySyntax.Select select) {
     return Objects.requireNonNull(groupingEnds.get(select));
+  }
+
+  /** The type in {@code type 'string'}; null if this string, which it has read, has none. */
+  public @Nullable Sql typeBefore(Token string) {
+    Sql written = string.written();
+    Integer from = typeStarts.get(written.from());
+    return from == null ? null : new Sql(written.bytes(), from, written.from());
+  }
+
+  void noteTyped(Token firstOfType, Token string) {
+    typeStarts.put(string.written().from(), firstOfType.written().from());
   }
 
   boolean seesQuery() {
