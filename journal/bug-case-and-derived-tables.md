@@ -18,7 +18,7 @@ Those are planned as before, and a copy now leaves out the subqueries that it do
 
 ## Open
 
-These still fail on rows that nobody asked for. None gives a wrong row. `caseGuardsAViewsAggregateAndTheFarSideOfAnOuterJoin` shows the first two, and
+These still fail on rows that nobody asked for. None gives a wrong row. PostgreSQL 15 answers all five cases of the tests. `caseGuardsAViewsAggregateAndTheFarSideOfAnOuterJoin` shows the first two, and
 `caseGuardsAGroupingThatIsTiedOnlyThroughAJoin` the third.
 
 | Where it fails | Why the fix stops there |

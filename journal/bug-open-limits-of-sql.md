@@ -1,11 +1,10 @@
 # Open: smaller bugs in transactions, the past and SQL
 
-Each has a test that is expected to fail. The first was a limit that the developers (models) had noted. The queries tester (a model) found the far date.
+Each has a test that is expected to fail. The first was a limit that the developers (models) had noted.
 
 | How it shows | Cause | Attempt, or a fix to try | Test |
 |---|---|---|---|
 | `winnow.as_of` can split a statement from before 0.4.0 | Its bounds were not recorded | None seen: a refusal would also hit real watermarks of that time | `UpgradedRowsTest` |
-| A timestamp cannot be compared with a date beyond all timestamps (`22008`) | The date is cast | **Undone:** folding such a constant to one time past the last made two different far dates equal, which is worse than the refusal | `SqlPromisesTest.aFarDateCan…` and `aColumnOfFarDates…` |
 
 More have entries of their own: [large transactions](bug-large-transaction-leaves-a-part.md), [query strings that read their rows](bug-read-commits-its-query-string.md),
 [guards in subqueries](bug-case-and-derived-tables.md) and [regular expressions](bug-regex-groups.md).

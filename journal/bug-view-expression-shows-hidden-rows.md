@@ -30,6 +30,11 @@ the aggregates themselves were overlooked, so `percentile_cont` still showed one
 
 **Cost.** On such a view, that role's own failed casts, and features that are refused only when the query runs, lose their message too.
 
-**Open.** The query still fails on the hidden row. So a reader learns that the row exists, and can find its columns' values by comparisons that keep it from the cast or not.
-Only rows on which the view itself fails are exposed. `whetherAViewsOwnConditionFails…` and `aComparisonDoesNotBring…` are expected to fail. A fix needs each row's error
-to wait until the view has kept that row, which every kernel and join would have to carry.
+**Fix of the probe.** A reader could still find a hidden row's values by whether the error came. For a role that may not read all that its views do, `Sealing` first moves
+a view's select lists above its filters and joins. If anything that can fail is still at or below one, the view is computed whole, and no condition, join key or limit narrows it.
+Other roles keep their plans, which is what the undone attempt lacked.
+
+**Test.** `whetherAViewsOwnConditionFails…`, `aComparisonDoesNotBring…` and `aViewThatFailsOnNoHiddenRowIsStillNarrowed`.
+
+**Cost.** For that role, a sealed view loses look-ups and pruning, and its rows are gathered on the coordinator. One bad row can fail all its reads of that view. Arithmetic in a
+condition counts, since it can overflow. Some views are sealed needlessly, such as one with a correlated subquery in its select list, or with computed columns under `WITH` or `EXISTS`.
