@@ -13,6 +13,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Between uses it gives up its descriptor when {@link OpenFiles} asks. It does not while it has
  * writes that are not synced, since only that descriptor is sure to hear of their loss.
+ *
+ * <p>A file that cannot be opened for writing, as on a read-only file system, can still be read.
+ * Each write then tries to open it again.
  */
 final class LocalFile implements DiskFile {
   /** Bounds the native buffer that the JDK keeps for each thread that moves heap bytes. */
@@ -50,6 +54,9 @@ final class LocalFile implements DiskFile {
   private volatile Path path;
   private @Nullable AsynchronousFileChannel channel;
 
+  /** The channel, if it only reads. It stays open for its users when a better one is had. */
+  private @Nullable AsynchronousFileChannel readOnly;
+
   /** Only once the file has lost its name. */
   private @Nullable FileChannel mappable;
 
@@ -62,8 +69,20 @@ final class LocalFile implements DiskFile {
   LocalFile(OpenFiles others, Path path) throws IOException {
     this.others = others;
     this.path = path;
-    this.channel = channel(path, READ, WRITE);
+    this.channel = openBest(path);
     this.behind = new WriteBehind(this::writeOut);
+  }
+
+  private AsynchronousFileChannel openBest(Path name) throws IOException {
+    try {
+      return channel(name, READ, WRITE);
+    } catch (IOException refused) {
+      if (!Files.isRegularFile(name)) {
+        throw refused;
+      }
+      readOnly = channel(name, READ);
+      return readOnly;
+    }
   }
 
   private void writeOut(long from, long to) {
@@ -207,8 +226,9 @@ final class LocalFile implements DiskFile {
   private <T> T change(Use<T> action) {
     return use(
         open -> {
+          AsynchronousFileChannel writable = onlyReads(open) ? underName(this::openToWrite) : open;
           try {
-            return action.of(open);
+            return action.of(writable);
           } finally {
             synchronized (this) {
               writes++;
@@ -249,8 +269,20 @@ final class LocalFile implements DiskFile {
   private synchronized AsynchronousFileChannel wake() throws IOException {
     if (channel == null) {
       requireName();
-      channel = channel(path, READ, WRITE);
+      channel = openBest(path);
       others.woke(this);
+    }
+    return channel;
+  }
+
+  private synchronized boolean onlyReads(AsynchronousFileChannel open) {
+    return open.equals(readOnly);
+  }
+
+  private synchronized AsynchronousFileChannel openToWrite() throws IOException {
+    if (channel == null || onlyReads(channel)) {
+      requireName();
+      channel = channel(path, READ, WRITE);
     }
     return channel;
   }
@@ -274,8 +306,10 @@ final class LocalFile implements DiskFile {
   private synchronized LocalFile release() throws IOException {
     others.rested(this);
     try (AsynchronousFileChannel _ = channel;
+        AsynchronousFileChannel _ = readOnly;
         FileChannel _ = mappable) {
       channel = null;
+      readOnly = null;
       mappable = null;
     }
     return this;

@@ -38,6 +38,31 @@ class LocalDiskTest {
     assertThatThrownBy(() -> disk.syncFolder("bad")).isInstanceOf(UncheckedIOException.class);
   }
 
+  /** Not even root may open a running program for writing, as on a read-only file system. */
+  @Test
+  void aFileThatCannotBeWrittenIsReadAndTakesWritesOnceItCan() throws Exception {
+    Path program = Files.copy(Path.of("/bin/sh"), folder.resolve("sh"));
+    byte[] content = Files.readAllBytes(program);
+    Disk disk = new LocalDisk(folder, 1);
+    disk.replace("other", new byte[1]);
+    DiskFile rested = disk.open("sh");
+    disk.readAll("other");
+    Process running = new ProcessBuilder(program.toString()).start();
+    try (rested) {
+      assertThat(disk.readAll("sh")).isEqualTo(content);
+      assertThat(rested.map().toArray(ValueLayout.JAVA_BYTE)).isEqualTo(content);
+      assertThatThrownBy(() -> rested.truncate(1)).isInstanceOf(UncheckedIOException.class);
+
+      running.destroyForcibly().waitFor();
+      rested.truncate(1);
+      rested.sync();
+      assertThat(disk.readAll("sh")).containsExactly(content[0]);
+    } finally {
+      running.destroyForcibly();
+    }
+    assertThat(descriptors()).isZero();
+  }
+
   @Test
   void anyNumberOfOpenFilesShareAFewDescriptorsThroughRenamesAndDeletes() throws IOException {
     Disk disk = new LocalDisk(folder, 4);
