@@ -8,8 +8,8 @@ ever. The other way round, a sole voter with a flipped bit in its last committed
 **Cause.** The only evidence was whether a whole entry followed the first bad byte. One sync covers several entries, whose sectors
 reach the disk in any order, and nothing follows the last entry.
 
-**Fix.** A `CommitMark` beside the log says how far it is committed, and is written before an entry is applied. A log that ends before
-the mark is damaged. With fewer than three voters, or during a change, the mark is synced, and whatever lies beyond it counts as torn.
+**Fix.** A `CommitMark` beside the log says how far it is committed, and is written as entries are applied. A log that ends before
+the mark is damaged. With fewer than three voters, or during a change, the mark is synced first, and whatever lies beyond it counts as torn.
 Otherwise it is not synced, so a gap beyond it still counts as damage unless a sector of zeros explains it. That rule also serves
 folders that have no mark yet.
 

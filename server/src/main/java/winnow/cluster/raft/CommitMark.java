@@ -13,7 +13,7 @@ import winnow.base.wire.Envelope;
  * {@link Envelope} of fixed length within one sector, and is overwritten in place.
  *
  * @param exact whether it is synced before any entry is applied, so that none after it has had an
- *     effect here. Otherwise a power loss may leave an earlier mark.
+ *     effect here. Otherwise a crash may leave an earlier mark.
  */
 record CommitMark(long index, boolean exact) {
   static final String FILE = RaftFolder.ROOT + "/" + RaftFolder.GROUP + "/committed";
@@ -30,18 +30,20 @@ record CommitMark(long index, boolean exact) {
     }
   }
 
-  /** Takes the place of the mark that the disk has. */
-  void replace(Disk disk, CommitMark before) {
-    byte[] bytes = FORMAT.seal(new long[] {index, exact ? 1 : 0});
-    if (before.equals(NONE)) {
-      disk.replace(FILE, bytes);
-      return;
+  /** Durably makes a new file, in the place of any other. */
+  void create(Disk disk) {
+    disk.replace(FILE, bytes());
+  }
+
+  /** Takes the place of the mark that the file has. */
+  void overwrite(DiskFile file, CommitMark before) {
+    file.writeLazily(0, ByteBuffer.wrap(bytes()));
+    if (exact || before.exact) {
+      file.sync();
     }
-    try (DiskFile file = disk.open(FILE)) {
-      file.writeLazily(0, ByteBuffer.wrap(bytes));
-      if (exact || before.exact) {
-        file.sync();
-      }
-    }
+  }
+
+  private byte[] bytes() {
+    return FORMAT.seal(new long[] {index, exact ? 1 : 0});
   }
 }

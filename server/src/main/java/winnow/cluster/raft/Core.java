@@ -45,6 +45,7 @@ final class Core implements Voter.Sink {
   private final Proposer proposer;
   private final LedgerReads reads;
   private final EntryRelay feed;
+  private final ApplyWatch applyWatch;
   private volatile @Nullable Steward steward;
   private volatile EntryRelay.Route route = EntryRelay.Route.NONE;
   private volatile @Nullable Read latestRead;
@@ -71,6 +72,7 @@ final class Core implements Voter.Sink {
     ImageTransfer images = new ImageTransfer(host, loop, chores, history);
     feed =
         new EntryRelay(host, loop, roster, history, images, this::heard, this::gone, this::reroute);
+    applyWatch = new ApplyWatch(host);
     reads = new LedgerReads(host, loop, roster, this::answerRead);
     host.network().serve(Steward.Ping.class, loop, this::pinged);
   }
@@ -242,6 +244,7 @@ final class Core implements Voter.Sink {
       steward = null;
     }
     takeOffice();
+    applyWatch.beat(voter.server());
     Steward office = steward;
     if (office != null && reigns()) {
       feed.lead(office.reign().term());

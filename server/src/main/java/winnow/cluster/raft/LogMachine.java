@@ -37,13 +37,13 @@ final class LogMachine extends BaseStateMachine {
   private final Snapshots snapshots;
   private final Voter.Sink sink;
   private final Executor chores;
+  private final MarkWriter mark;
   private final AtomicBoolean truncated = new AtomicBoolean();
   private volatile boolean paused;
   private volatile boolean belowFloor;
   private volatile @Nullable Throwable failure;
 
   // Used by the thread that applies entries.
-  private CommitMark mark;
   private boolean unmarked;
   private byte[] configuration = new byte[0];
   private long reportedSnapshot = RaftLog.INVALID_LOG_INDEX;
@@ -57,7 +57,7 @@ final class LogMachine extends BaseStateMachine {
     this.snapshots = new Snapshots(folder);
     this.sink = sink;
     this.chores = chores;
-    this.mark = CommitMark.read(folder.disk());
+    this.mark = new MarkWriter(folder.disk(), this::fail);
   }
 
   Snapshots snapshots() {
@@ -174,9 +174,7 @@ final class LogMachine extends BaseStateMachine {
         boolean exact =
             voters.getCurrentPeers().size() < REDUNDANT_VOTERS
                 || !voters.getPreviousPeers().isEmpty();
-        CommitMark next = new CommitMark(division.getRaftLog().getLastCommittedIndex(), exact);
-        next.replace(folder.disk(), mark);
-        mark = next;
+        mark.advance(new CommitMark(division.getRaftLog().getLastCommittedIndex(), exact));
       } catch (IOException | UncheckedIOException failed) {
         unmarked = true;
         fail(failed);
@@ -244,6 +242,12 @@ final class LogMachine extends BaseStateMachine {
     if (truncated.getAndSet(false)) {
       folder.syncLogFolder();
     }
+  }
+
+  /** Called by the thread that applies entries, as it ends. */
+  @Override
+  public void close() {
+    mark.close();
   }
 
   @Override

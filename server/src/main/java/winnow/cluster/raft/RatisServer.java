@@ -65,6 +65,7 @@ final class RatisServer {
   private final RaftServer.Division division;
   private boolean heldBack;
   private volatile long lastHeldUp = -1;
+  private volatile long yieldedAt = LogEnd.EMPTY.index();
   private final RaftCalls calls;
   private final ClientId client = ClientId.randomId();
   private volatile @Nullable Configuration configuration;
@@ -341,10 +342,22 @@ final class RatisServer {
     return lastHeldUp;
   }
 
-  /** Whether its disk still lacks the entry that it held up when it last led. */
+  /** The first entry that this leader has committed and not applied, or else -1. */
+  long unappliedEntry() {
+    long next = appliedEnd().index() + 1;
+    return leads() && next <= commitIndex() ? next : -1;
+  }
+
+  /** Keeps this voter from standing until it has applied the entry. */
+  void yieldUntilApplied(long entry) {
+    yieldedAt = entry;
+  }
+
+  /** Whether its disk still holds up the entry that it held up when it last led. */
   boolean isHeldUp() {
     long entry = lastHeldUp;
-    return entry >= 0 && division.getRaftLog().getFlushIndex() < entry && entry <= end().index();
+    return appliedEnd().index() < yieldedAt
+        || (entry >= 0 && division.getRaftLog().getFlushIndex() < entry && entry <= end().index());
   }
 
   /** The followers that have not answered this leader for so long. */

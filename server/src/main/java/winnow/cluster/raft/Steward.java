@@ -103,7 +103,7 @@ final class Steward {
     if (server.hasLostMajority(
         host.patience().millis(2 * RatisOptions.silenceMillis(host.settings())))) {
       LOG.warn("Most voters are out of reach, so this node steps down");
-      resign();
+      resign(host, server);
       return;
     }
     Cluster cluster = state.cluster();
@@ -122,7 +122,7 @@ final class Steward {
       if (changing) {
         // Ratis hands nothing over during a change, and the change waits for this disk.
         LOG.warn("This node's disk holds up a change of voters, so it steps down");
-        resign();
+        resign(host, server);
       } else {
         handOver(cluster, voters.current());
       }
@@ -142,7 +142,7 @@ final class Steward {
     }
   }
 
-  private void resign() {
+  static void resign(Host host, RatisServer server) {
     List<Integer> told = server.voters().all();
     server
         .stepDown()
@@ -217,7 +217,7 @@ final class Steward {
     // Elected while a voter left, Ratis keeps sending to that one. Adding it again then fails
     // halfway, and so does every later change of this reign.
     if (cause instanceof IllegalStateException && isInOffice()) {
-      resign();
+      resign(host, server);
       return;
     }
     tried.stream()

@@ -1,5 +1,7 @@
 package winnow.cluster.raft;
 
+import com.google.common.reflect.Reflection;
+import java.lang.reflect.InvocationTargetException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -11,8 +13,10 @@ import winnow.base.host.DiskFile;
  * A disk that passes a gate when the Raft log's files are looked for, as before each sync.
  *
  * @param beforeRename told the new name of each file that is put in place
+ * @param beforeMark run before the commit mark is written over or put in place
  */
-record GatedDisk(Disk real, Runnable gate, Consumer<String> beforeRename, DiskCalls watched)
+record GatedDisk(
+    Disk real, Runnable gate, Consumer<String> beforeRename, Runnable beforeMark, DiskCalls watched)
     implements Disk {
   @Override
   public List<String> list(String folder) {
@@ -29,7 +33,23 @@ record GatedDisk(Disk real, Runnable gate, Consumer<String> beforeRename, DiskCa
 
   @Override
   public DiskFile open(String name) {
-    return real.open(name);
+    DiskFile file = real.open(name);
+    return name.equals(CommitMark.FILE) ? gated(file) : file;
+  }
+
+  private DiskFile gated(DiskFile mark) {
+    return Reflection.newProxy(
+        DiskFile.class,
+        (_, method, arguments) -> {
+          if (method.getName().startsWith("write")) {
+            beforeMark.run();
+          }
+          try {
+            return method.invoke(mark, arguments);
+          } catch (InvocationTargetException failure) {
+            throw failure.getCause();
+          }
+        });
   }
 
   @Override
@@ -43,6 +63,9 @@ record GatedDisk(Disk real, Runnable gate, Consumer<String> beforeRename, DiskCa
   @Override
   public void rename(String from, String to) {
     beforeRename.accept(to);
+    if (to.equals(CommitMark.FILE)) {
+      beforeMark.run();
+    }
     real.rename(from, to);
   }
 

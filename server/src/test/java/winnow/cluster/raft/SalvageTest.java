@@ -90,7 +90,7 @@ class SalvageTest {
   }
 
   private Trust trustWith(CommitMark mark) {
-    mark.replace(folder.disk(), CommitMark.NONE);
+    mark.create(folder.disk());
     return Salvage.read(folder).standing().trust();
   }
 

@@ -46,6 +46,7 @@ final class TestNode {
   private Thread starter;
   private volatile VoterRecord openRecord;
   private volatile boolean hitGate;
+  private volatile Runnable beforeMark = () -> {};
   private volatile Duration termDelay = Duration.ZERO;
   private volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
   private volatile CompletableFuture<RaftLedger> ledger;
@@ -67,6 +68,11 @@ final class TestNode {
   /** Makes it take this much longer to record each term, also after a restart. */
   void delayTerms(long millis) {
     termDelay = Duration.ofMillis(millis);
+  }
+
+  /** Runs this before each write of the commit mark, also after a restart. */
+  void beforeMarks(Runnable action) {
+    beforeMark = action;
   }
 
   private void beforeRename(String name) {
@@ -115,7 +121,12 @@ final class TestNode {
     cuts = new CutNetwork(network, cluster);
     Machine host =
         new Machine(
-            new GatedDisk(new LocalDisk(folder), this::passGate, this::beforeRename, diskCalls),
+            new GatedDisk(
+                new LocalDisk(folder),
+                this::passGate,
+                this::beforeRename,
+                () -> beforeMark.run(),
+                diskCalls),
             cuts,
             cluster.settings,
             meters,
