@@ -2,7 +2,7 @@
 
 Run by the fixer of stalls (a model), once each. Real nodes had 4 cores of a busy machine in all, so 34 of them were far short of processor time.
 
-## Open: lost keys stop the watermark of a large cluster for up to 11 s
+## Open: lost keys stop the watermark of a large cluster for up to 8 s
 
 With 2% of messages lost on 50 simulated nodes, four seeds stood for 8.8 to 10.9 s. With 0.2%, three stood for 3.5 s.
 
@@ -16,7 +16,13 @@ loss. A sender cannot tell a round that lost keys from one that is slow.
 | Learn nothing from rounds | 1.8 and 1.5 s | 23,979, readable after up to 4,975 ms | 6,626 |
 | Shards ask for what they lack after 1.2 s | 1.4 and 1.4 s | 30,352 | 2,135 |
 
-Both make more work of slowness, which is what [brought down 600 nodes](overload.md), so neither was kept. Next to try: a real link knows when it has
+Both make more work of slowness, which is what [brought down 600 nodes](overload.md), so neither was kept.
+
+**Partly mended.** An unrelated change shifted the simulator's chances, and the test's seed then stood for 14.4 s, past its limit of 12. A round now teaches only the time since it was last sent.
+Over eight seeds the longest standstill went from between 6.5 and 16.4 s to between 3.5 and 7.8. Four seeds on 120 nodes of slowness 12 had 79,177 writes before and 80,469 after. No real cluster was timed.
+The wait still climbs, since the nodes' turns drift apart: one whose turn comes late takes another's resending for a slow first try. Learning from the lesser of two such times cost 29% of the slow nodes' writes, and was not kept.
+
+Next to try: a real link knows when it has
 broken, so its node could send again at once, and learn nothing from that round.
 
 **Test.** `LargeClusterTest.oneLossAfterAnother…`, as a known bug.

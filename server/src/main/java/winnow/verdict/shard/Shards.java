@@ -111,6 +111,11 @@ final class Shards {
     return inbox.overdueMillis();
   }
 
+  /** Safe from any thread. */
+  void noteResent(Round round) {
+    context.loop().execute(() -> inbox.noteResent(round));
+  }
+
   /** Whether this node is still waiting for a slice to be delivered. */
   boolean awaits(Round round, int slice) {
     SliceInbox.Arrivals arrivals = inbox.at(round.firstSeq());

@@ -158,6 +158,7 @@ final class Shuffle {
           if (round.firstSeq() >= state.watermark()) {
             List<Integer> slices = slicesOnDuty(state, round, attempt);
             context.host().meters().counter("winnow.judge.slices.resent").increment(slices.size());
+            shards.noteResent(round);
             send(state, round, slices);
             sendAgainIfOverdue(round, attempt + 1);
           }

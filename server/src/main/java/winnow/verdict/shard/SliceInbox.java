@@ -49,10 +49,12 @@ final class SliceInbox {
 
     private final BitSet delivered = new BitSet();
     private long heldBytes;
+    private long sentMillis;
 
     private Arrivals(Round round, int[] ownRanges) {
       this.round = round;
       this.seenMillis = context.now();
+      this.sentMillis = seenMillis;
       for (int range : ownRanges) {
         own.put(range, of(round.keyMap().ranges().get(range).from()));
       }
@@ -182,8 +184,9 @@ final class SliceInbox {
           .host()
           .patience()
           .noteRound(Math.min(tookMillis, Math.min(lastRoundMillis, earlierRoundMillis)));
-      // One round that spans an election must not lengthen the wait for the next one's keys.
-      long usualMillis = Math.min(tookMillis, lastRoundMillis);
+      // Neither a round that spans an election, nor the wait for keys that were lost, must lengthen
+      // the wait for the next one's.
+      long usualMillis = Math.min(context.now() - awaited.sentMillis, lastRoundMillis);
       roundMillis = Math.max(roundMillis * 3 / 4, Math.min(usualMillis, MAX_ROUND_MILLIS));
       earlierRoundMillis = lastRoundMillis;
       lastRoundMillis = tookMillis;
@@ -202,6 +205,14 @@ final class SliceInbox {
         bytes -= delivery.sizeBytes();
         unpack(delivery);
       }
+    }
+  }
+
+  /** Notes that the holders' next turn to send a round has come. */
+  void noteResent(Round round) {
+    Arrivals arrivals = roundsByNumber.get(round.number());
+    if (arrivals != null) {
+      arrivals.sentMillis = context.now();
     }
   }
 
