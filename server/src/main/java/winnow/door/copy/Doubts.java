@@ -2,6 +2,7 @@ package winnow.door.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import java.util.regex.Pattern;
 import winnow.base.value.Bytes;
 
@@ -36,7 +37,7 @@ public final class Doubts {
   }
 
   public static boolean namesTotals(String value) {
-    String word = value.strip();
+    String word = CharMatcher.whitespace().trimFrom(value);
     return word.length() < MAX_WORD_BYTES
         && !word.isEmpty()
         && "tsgTSG".indexOf(word.charAt(0)) >= 0

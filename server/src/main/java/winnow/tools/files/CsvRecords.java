@@ -214,9 +214,10 @@ final class CsvRecords implements Records {
   /** Quotes around a full row's first value, and not around all others, show that it is real. */
   private static void refuseTotals(Line line, boolean onlyFirstQuoted) {
     @Nullable String[] cells = line.cells();
-    String first = cells[0];
+    int place = Math.max(0, Iterables.indexOf(Arrays.asList(cells), Objects::nonNull));
+    String first = cells[place];
     if (first != null
-        && line.given()[0] == null
+        && line.given()[place] == null
         && Doubts.namesTotals(first)
         && Arrays.stream(cells)
             .anyMatch(

@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import winnow.base.row.Kind;
 import winnow.base.row.Table;
 import winnow.tools.files.Records.Line;
 
@@ -51,10 +52,11 @@ final class Headers {
     }
     for (int key : table.key()) {
       String value = values.get(columns.indexOf(key));
+      Kind kind = table.fields().get(key).type().kind();
       boolean fits =
-          table.fields().get(key).type().kind().isText()
-              ? value.matches("[^\\s:]+") && (filled(title) > 1 || value.matches(".*\\d.*"))
-              : value.matches("[-+]?[\\da-fA-F]*\\d[\\da-fA-F\\W]*");
+          kind.isText()
+              ? value.matches("\\S*[^\\s:]") && (filled(title) > 1 || value.matches(".*\\d.*"))
+              : value.matches(kind.isTime() ? "\\d.*" : "[-+]?[\\da-fA-F]*\\d[\\da-fA-F\\W]*");
       if (!fits) {
         return;
       }
@@ -64,18 +66,24 @@ final class Headers {
         "Remove it, or move it below the header.");
   }
 
-  /** A row of the table may hold a word such as ID. It then has numbers, and no other name. */
   private static boolean namesColumns(Line line, Table table) {
     long matches = names(line).stream().filter(name -> column(table, name) >= 0).count();
-    boolean likeRow =
-        matches == table.key().size()
-            && line.cells().length == table.fields().size()
-            && !looksLikeNames(line);
-    return !likeRow
-        && (matches * 2 > filled(line)
-            || table.key().stream()
-                .allMatch(
-                    key -> names(line).stream().anyMatch(name -> column(table, name) == key)));
+    if (matches * 2 > filled(line)) {
+      return true;
+    }
+    boolean namesKey =
+        table.key().stream()
+            .allMatch(key -> names(line).stream().anyMatch(name -> column(table, name) == key));
+    // A row may hold a word such as ID, and a header may name years.
+    if (namesKey
+        && matches == table.key().size()
+        && line.cells().length == table.fields().size()
+        && !looksLikeNames(line)) {
+      throw Problems.of(
+          "line " + line.line() + " could be a header or a row",
+          "If it is a row, say --no-header. Otherwise give its columns the table's names.");
+    }
+    return namesKey;
   }
 
   private static boolean looksLikeNames(Line line) {
