@@ -38,3 +38,6 @@ Other roles keep their plans, which is what the undone attempt lacked.
 
 **Cost.** For that role, a sealed view loses look-ups and pruning, and its rows are gathered on the coordinator. One bad row can fail all its reads of that view. Arithmetic in a
 condition counts, since it can overflow. Some views are sealed needlessly, such as one with a correlated subquery in its select list, or with computed columns under `WITH` or `EXISTS`.
+
+**A bug of the sealing**, found by the tester of the SQL fixes (a model). A guarded subquery that read a view's constant failed with `XX000`, since the guard was put inside a constant that is computed first.
+`HiddenRowsTest.aGuardedSubqueryReadsAViewsConstant` shows it.

@@ -182,6 +182,16 @@ class HiddenRowsTest {
   }
 
   @Test
+  void aGuardedSubqueryReadsAViewsConstant() throws SQLException {
+    share(
+        "SELECT * FROM (SELECT k, member, make_date(2026, 1, 1) AS since FROM deals) d WHERE member = 'me'");
+    String query =
+        "SELECT CASE WHEN g > 1 THEN (SELECT since FROM mine WHERE k = g) END FROM generate_series(1, 2) g ORDER BY g";
+
+    assertThat(rows(member, query)).containsExactly("", "2026-01-01");
+  }
+
+  @Test
   void aRoleThatMayReadAllStillLooksUpRowsBesideOneThatFails() throws SQLException {
     share("SELECT k FROM deals WHERE ref::int < 3");
     assertThat(rows(db, "SELECT k FROM mine WHERE k = 2")).containsExactly("2");

@@ -38,6 +38,10 @@ public final class Constants {
     return new Expr.Call(FIRST, List.of(constant), constant.type());
   }
 
+  public static boolean isFirst(Expr expr) {
+    return expr instanceof Expr.Call call && call.function().equals(FIRST);
+  }
+
   public Expr fold(Expr expr) {
     Expr folded = fold(expr, false);
     raiseFirst(folded);
@@ -46,8 +50,8 @@ public final class Constants {
 
   /** Only those that failed are left, and of them only those that no other constant ruled out. */
   private void raiseFirst(Expr folded) {
-    if (folded instanceof Expr.Call call && call.function().equals(FIRST)) {
-      compiler.constant(call);
+    if (isFirst(folded)) {
+      compiler.constant(folded);
     }
     folded.operands().forEach(this::raiseFirst);
   }

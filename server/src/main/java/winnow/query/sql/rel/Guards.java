@@ -10,6 +10,7 @@ import java.util.function.BiFunction;
 import winnow.base.row.Type;
 import winnow.base.value.Identifiers;
 import winnow.query.exec.Typing;
+import winnow.query.exec.function.Constants;
 import winnow.query.plan.Datum;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan.JoinKind;
@@ -200,6 +201,9 @@ public final class Guards {
   }
 
   private Expr flagged(Expr expr, boolean all) {
+    if (Constants.isFirst(expr)) {
+      return expr;
+    }
     return isPartial(expr) && (all || (selective && Exprs.readsAny(expr, outer)))
         ? Expr.onlyIf(flag, expr)
         : expr.mapOperands(operand -> flagged(operand, all));
