@@ -304,7 +304,7 @@ final class Core implements Voter.Sink {
     }
     return feed.withholdsSignsOfLife()
         ? CompletableFuture.failedFuture(
-            new WinnowException(SqlState.UNAVAILABLE, "its disk does not answer"))
+            new WinnowException(SqlState.UNAVAILABLE, "its disk does not work"))
         : CompletableFuture.completedFuture(true);
   }
 }
