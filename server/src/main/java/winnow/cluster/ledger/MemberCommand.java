@@ -94,6 +94,19 @@ public sealed interface MemberCommand extends Command {
     }
   }
 
+  /**
+   * A change that relies on the keepers for the rows of whomever it retires, as {@link OtherCopies}
+   * has found. It is rejected if one of them has been retired since, or they do not hold them all.
+   */
+  record RelyingOn(List<Integer> keepers, MemberCommand change) implements MemberCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      LedgerState next = change.apply(state);
+      LastCopies.require(state, next.cluster(), keepers);
+      return next;
+    }
+  }
+
   /** Ends a drain, provided that nothing has been put on the member since the proposer looked. */
   record RetireDrained(int member) implements MemberCommand {
     @Override

@@ -9,7 +9,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,9 +17,9 @@ import winnow.base.host.Request;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Cluster;
-import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.MemberCommand;
+import winnow.cluster.ledger.OtherCopies;
 
 /** How a node gets its member id, and how one that has moved or lost touch finds the others. */
 final class MemberAdmission {
@@ -116,18 +115,19 @@ final class MemberAdmission {
     }
   }
 
-  static void serve(
-      Host host, Executor on, Roster roster, Function<Command, CompletableFuture<Long>> propose) {
-    host.network().serve(Hello.class, on, (_, hello) -> answer(host, roster, hello, propose));
+  /**
+   * @param chores for work that grows with the number of segments
+   */
+  static void serve(Host host, Executor on, Executor chores, Roster roster, Core core) {
+    host.network().serve(Hello.class, on, (_, hello) -> answer(host, chores, roster, core, hello));
   }
 
   private static CompletableFuture<Welcome> answer(
-      Host host, Roster roster, Hello hello, Function<Command, CompletableFuture<Long>> propose) {
+      Host host, Executor chores, Roster roster, Core core, Hello hello) {
     Optional<Member> known = find(roster, hello);
     if (!hello.joined() && known.isEmpty()) {
-      MemberCommand join = new MemberCommand.Join(hello.identity(), hello.place());
-      return propose
-          .apply(new MemberCommand.SparingLastCopies(join))
+      return entryFor(host, chores, roster, core, hello)
+          .thenCompose(core::propose)
           .thenApply(_ -> roster.welcome(find(roster, hello).orElseThrow().id()));
     }
     if (known.isEmpty()) {
@@ -138,6 +138,25 @@ final class MemberAdmission {
         ? CompletableFuture.completedFuture(roster.welcome(member))
         : Tenancy.moveIn(host, roster, member, hello.place().link())
             .thenApply(_ -> roster.welcome(member));
+  }
+
+  private static CompletableFuture<MemberCommand> entryFor(
+      Host host, Executor chores, Roster roster, Core core, Hello hello) {
+    MemberCommand join = new MemberCommand.Join(hello.identity(), hello.place());
+    List<Integer> replaced =
+        roster.cluster().members().values().stream()
+            .filter(old -> old.phase() != Member.Phase.RETIRED)
+            .filter(old -> old.place().link().equals(hello.place().link()))
+            .map(Member::id)
+            .toList();
+    if (replaced.isEmpty()) {
+      return CompletableFuture.completedFuture(new MemberCommand.RelyingOn(List.of(), join));
+    }
+    // Under the alarm no holder can answer, and only this retirement ends the alarm.
+    if (core.witnesses().containsAll(replaced)) {
+      return CompletableFuture.completedFuture(new MemberCommand.SparingLastCopies(join));
+    }
+    return core.read().thenComposeAsync(state -> OtherCopies.secure(host, state, join), chores);
   }
 
   private static Optional<Member> find(Roster roster, Hello hello) {

@@ -291,7 +291,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
   }
 
   private void admitOthers() {
-    MemberAdmission.serve(host, loop, roster, core::propose);
+    MemberAdmission.serve(host, loop, chores, roster, core);
   }
 
   private boolean hasMoved() {

@@ -10,6 +10,7 @@ import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.MemberCommand;
+import winnow.cluster.ledger.OtherCopies;
 import winnow.cluster.ledger.RelationCommand;
 import winnow.door.copy.Target;
 import winnow.door.session.Roles.Right;
@@ -166,8 +167,12 @@ final class Definitions {
     if (cluster.active().stream().allMatch(member -> member.id() == id)) {
       throw new WinnowException(SqlState.WRONG_STATE, "node " + id + " is the last active node");
     }
-    Member.Phase phase = remove.retire() ? Member.Phase.RETIRED : Member.Phase.DRAINING;
-    return new MemberCommand.SparingLastCopies(new MemberCommand.SetPhase(id, phase));
+    if (!remove.retire()) {
+      return new MemberCommand.SetPhase(id, Member.Phase.DRAINING);
+    }
+    MemberCommand retire = new MemberCommand.SetPhase(id, Member.Phase.RETIRED);
+    LedgerState newest = WinnowException.await(node.ledger().read());
+    return WinnowException.await(OtherCopies.secure(node.host(), newest, retire));
   }
 
   private String tolerate(int nodes) {

@@ -98,6 +98,17 @@ final class ArchiveWatch {
     return lacking.contains(new LotId(lot));
   }
 
+  /** Whether the lot's files have been compared with the newest state, and all are here. */
+  @SuppressWarnings("ReferenceEquality") // The ledger never changes an archive in place.
+  boolean isWhole(Holding lot) {
+    LedgerState state = ledger.state();
+    return seen.get(lot.table()) == state.extents().archiveOf(lot.table())
+        && holds(state, new LotId(lot))
+        && !checking
+        && !unchecked.containsKey(lot.table())
+        && !lacks(lot);
+  }
+
   void noteLacking(Holding lot) {
     lacking.add(new LotId(lot));
   }

@@ -29,6 +29,7 @@ import winnow.cluster.ledger.HolderSet;
 import winnow.cluster.ledger.Holding;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.OtherCopies;
 import winnow.rows.store.Absences;
 import winnow.rows.store.FileId;
 import winnow.rows.store.HolderPlacement;
@@ -63,6 +64,7 @@ public final class Repair {
   private final ArchiveWatch archives;
   private final Archiver archiver;
   private final Mender mender;
+  private final Inventory inventory;
   private final Throttle repairRate;
   private final Throttle balanceRate;
   private final long balanceRows;
@@ -100,9 +102,9 @@ public final class Repair {
     this.archives = new ArchiveWatch(host, ledger, store, volumes, loop);
     this.archiver = new Archiver(host, ledger, loop);
     this.janitor = new Janitor(host, ledger.self(), store, archives);
-    this.mender =
-        new Mender(
-            host, ledger, store, loop, janitor, archives, new Lots(host, ledger, volumes, loop));
+    Lots lots = new Lots(host, ledger, volumes, loop);
+    this.mender = new Mender(host, ledger, store, loop, janitor, archives, lots);
+    this.inventory = new Inventory(ledger, host.disk(), store.shelf(), archives, lots, loop);
     this.repairRate = new Throttle(host.settings().getLong(Setting.REPAIR_BYTES_PER_SECOND));
     this.balanceRate = new Throttle(host.settings().getLong(Setting.BALANCE_BYTES_PER_SECOND));
     this.balanceRows = host.settings().getLong(Setting.BALANCE_LEAST_ROWS);
@@ -115,6 +117,8 @@ public final class Repair {
     Repair repair = new Repair(host, ledger, store);
     host.network()
         .serve(Mender.Vouch.class, repair.loop, (_, request) -> repair.mender.vouch(request));
+    host.network()
+        .serve(OtherCopies.Ask.class, repair.loop, (_, ask) -> repair.inventory.show(ask));
     host.meters().gauge("winnow.repair.lacking", repair, Repair::lacking);
     repair.loop.execute(repair::catchUp);
     Scrubber.start(host, ledger, store.shelf());

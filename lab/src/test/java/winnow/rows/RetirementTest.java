@@ -1,0 +1,150 @@
+package winnow.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import winnow.cluster.ledger.CatalogCommand;
+import winnow.cluster.ledger.Holding;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.MemberCommand;
+import winnow.cluster.ledger.OtherCopies;
+import winnow.rows.store.FileId;
+import winnow.sim.SimDisk;
+import winnow.sim.SimNode;
+
+/** A member is retired without a drain only once others have shown that they have its rows. */
+class RetirementTest {
+  enum Form {
+    LOG,
+    SEGMENT,
+    ARCHIVED
+  }
+
+  private Rig rig;
+  private SimNode older;
+  private SimNode other;
+  private SimNode leaver;
+  private SimDisk oldDisk;
+
+  @ParameterizedTest
+  @EnumSource
+  void aHolderWithAnOlderDiskIsNoCopyUntilItHasFetchedTheRows(Form form) {
+    fill(form);
+    comeBackOlderAndAlone();
+    assertRefused(retire());
+    assertRefused(replace());
+
+    other.start();
+    rig.world.runFor(20_000);
+    other.kill();
+
+    assertRetires(replace());
+    rig.check();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void oneHolderThatHasJustRestartedIsEnough(Form form) {
+    fill(form);
+    List.of(older, other, leaver).forEach(SimNode::kill);
+    older.start();
+    rig.world.runUntil(() -> rig.state().cluster().isUp(older.id()), 5_000);
+    rig.world.runFor(2_000);
+
+    assertRetires(replace());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void droppingTheTableGivesUpRowsThatAreLost(Form form) {
+    fill(form);
+    comeBackOlderAndAlone();
+    rig.world.consensus().commit(new CatalogCommand.DropTable(rig.table.id()));
+
+    assertRetires(retire());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SEGMENT", "ARCHIVED"})
+  void onlyAnOperatorSettlesForADamagedCopy(Form form) {
+    String path = fill(form);
+    leaver.kill();
+    List.of(older, other).forEach(node -> node.disk().flipBit(path));
+    rig.world.runFor(60_000);
+
+    assertRefused(replace());
+    assertRetires(retire());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SEGMENT", "ARCHIVED"})
+  void aFileThatIsGoneIsNoDamagedCopy(Form form) {
+    String path = fill(form);
+    leaver.kill();
+    List.of(older, other).forEach(node -> node.host().disk().delete(path));
+    rig.world.runFor(20_000);
+
+    assertRefused(retire());
+  }
+
+  /** Returns the path of the oldest extent. */
+  private String fill(Form form) {
+    String volume = form == Form.ARCHIVED ? "2" : "1024";
+    rig =
+        new Rig(
+            1,
+            6,
+            Map.of(
+                "extent.rows", "30", "store.volumeSegments", volume, "scrub.pauseMillis", "1000"));
+    older = rig.node(3);
+    other = rig.node(4);
+    leaver = rig.node(5);
+    oldDisk = older.disk().copy();
+    for (int statement = 0; statement < (form == Form.LOG ? 1 : 12); statement++) {
+      rig.world.await(rig.write(older, form == Form.LOG ? 5 : 30));
+    }
+    rig.settleAndCheck();
+    Holding oldest =
+        rig.holdings().stream().min(Comparator.comparingLong(Holding::extent)).orElseThrow();
+    assertThat(oldest.holders()).containsExactlyInAnyOrder(older.id(), other.id(), leaver.id());
+    assertThat(oldest.isSegment()).isEqualTo(form != Form.LOG);
+    assertThat(rig.state().extents().mayHaveArchived(oldest.table(), oldest.extent()))
+        .isEqualTo(form == Form.ARCHIVED);
+    return FileId.of(oldest).path();
+  }
+
+  private void comeBackOlderAndAlone() {
+    List.of(older, other, leaver).forEach(SimNode::kill);
+    older.restore(oldDisk);
+    older.start();
+    rig.world.runFor(5_000);
+  }
+
+  private MemberCommand retire() {
+    return new MemberCommand.SetPhase(leaver.id(), Member.Phase.RETIRED);
+  }
+
+  private MemberCommand replace() {
+    return new MemberCommand.Join(99, rig.state().cluster().member(leaver.id()).place());
+  }
+
+  private void assertRefused(MemberCommand change) {
+    assertThatThrownBy(() -> entryFor(change))
+        .hasMessageContainingAll("would retire", "table \"t\"");
+  }
+
+  private void assertRetires(MemberCommand change) {
+    assertThat(entryFor(change).apply(rig.state()).cluster().isRetired(leaver.id())).isTrue();
+  }
+
+  private MemberCommand entryFor(MemberCommand change) {
+    LedgerState state = rig.world.await(older.ledger().read());
+    return rig.world.await(OtherCopies.secure(older.host(), state, change));
+  }
+}

@@ -1,0 +1,61 @@
+package winnow.rows.repair;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import winnow.base.host.Disk;
+import winnow.base.host.Loop;
+import winnow.cluster.ledger.Holding;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.OtherCopies;
+import winnow.rows.store.FileId;
+import winnow.rows.store.Shelf;
+
+/** Says which copies this node really has, without reading them through. */
+record Inventory(
+    Ledger ledger, Disk disk, Shelf shelf, ArchiveWatch archives, Lots lots, Loop loop) {
+  CompletableFuture<OtherCopies.Shown> show(OtherCopies.Ask ask) {
+    return ledger
+        .await(state -> state.index() >= ask.index(), OtherCopies.TIMEOUT_MILLIS)
+        .thenComposeAsync(_ -> show(ask.holdings(), ask.damagedToo()), loop);
+  }
+
+  private CompletableFuture<OtherCopies.Shown> show(List<Holding> holdings, boolean damagedToo) {
+    List<Integer> shown = new ArrayList<>();
+    List<Integer> doubtfulLots = new ArrayList<>();
+    for (int i = 0; i < holdings.size(); i++) {
+      Holding holding = holdings.get(i);
+      if (holding.form() != Holding.Form.LOT) {
+        if (has(holding, damagedToo) || hasFrozen(holding, damagedToo)) {
+          shown.add(i);
+        }
+      } else if (archives.isWhole(holding)) {
+        shown.add(i);
+      } else if (damagedToo || !archives.lacks(holding)) {
+        doubtfulLots.add(i);
+      }
+    }
+    return Steps.each(
+            loop,
+            doubtfulLots,
+            position ->
+                lots.isSound(holdings.get(position), segment -> has(segment, damagedToo))
+                    .exceptionallyCompose(_ -> completedFuture(false))
+                    .thenApplyAsync(whole -> whole && shown.add(position), loop))
+        .thenApply(_ -> new OtherCopies.Shown(shown));
+  }
+
+  /** A log may have become a segment since the asker looked. */
+  private boolean hasFrozen(Holding asked, boolean damagedToo) {
+    Holding now = asked.in(ledger.state());
+    return now != null && now.isSegment() && has(now, damagedToo);
+  }
+
+  private boolean has(Holding holding, boolean damagedToo) {
+    FileId file = FileId.of(holding);
+    return shelf.hasSound(file, holding.rows())
+        || (damagedToo && file.segment() && shelf.has(file) && disk.surelyExists(file.path()));
+  }
+}
