@@ -19,6 +19,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.base.wire.Envelope;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.tools.cli.VerifySlice.Finding;
@@ -117,6 +119,32 @@ class VerifyTest {
     assertThat(verify("--resume=" + file)).contains("WRONG, for 1 keys", "found before", "exit 1");
     assertThat(verify("--resume=" + file)).contains("all verdicts agree");
     assertThat(dir).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aResumedAuditFollowsARenamedTable(boolean nameIsTaken, @TempDir Path dir) throws Exception {
+    execute(db, "CREATE TABLE z (k int PRIMARY KEY); INSERT INTO z VALUES (1), (2), (2)");
+    try {
+      execute(db, "SET winnow.fresh = on; SELECT count(*) FROM z; RESET winnow.fresh");
+      VerifyPlan plan = plan("100%");
+      var before = new Finding(3000, 2000, 1, 2000, List.of("found before"));
+      var found = Map.of(plan.tables().getFirst().slices().getFirst(), before);
+      var state = new VerifyCommand.State(List.of(), "100%", plan, found);
+      Path file = dir.resolve("audit");
+      Files.write(file, new Envelope<>("audit", 1, VerifyCommand.State.class).seal(state));
+      execute(db, "ALTER TABLE z RENAME TO y");
+      if (nameIsTaken) {
+        execute(db, "CREATE TABLE z (k int PRIMARY KEY)");
+      }
+
+      assertThat(verify("--resume=" + file))
+          .contains("found before", "3 rows, 2 winners, 1 excluded: all verdicts agree")
+          .doesNotContain("the ledger numbered");
+      assertThat(dir).isEmptyDirectory();
+    } finally {
+      execute(db, "DROP TABLE IF EXISTS y, z");
+    }
   }
 
   @Test

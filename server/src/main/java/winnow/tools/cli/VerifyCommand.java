@@ -79,7 +79,7 @@ final class VerifyCommand implements Callable<Integer> {
     VerifyPlan.Share shares = VerifyPlan.Share.parse(share);
     VerifyPlan plan;
     try (BackupCrew crew = new BackupCrew(endpoint::connect, endpoint::connect, SLICES_AT_ONCE)) {
-      plan = resumed(crew.ask(open -> VerifyPlan.of(open, tables, shares)));
+      plan = resumed(crew, crew.ask(open -> VerifyPlan.of(open, tables, shares)));
       List<Task> all =
           plan.tables().stream()
               .flatMap(table -> table.slices().stream().map(s -> new Task(s, table.watermark())))
@@ -100,7 +100,7 @@ final class VerifyCommand implements Callable<Integer> {
     return agree ? 0 : 1;
   }
 
-  private VerifyPlan resumed(VerifyPlan fresh) throws IOException {
+  private VerifyPlan resumed(BackupCrew crew, VerifyPlan fresh) throws IOException, SQLException {
     if (resume == null || !Presence.exists(resume)) {
       save(fresh);
       return fresh;
@@ -114,8 +114,14 @@ final class VerifyCommand implements Callable<Integer> {
           resume + " is of another audit",
           "Name the same tables and share, or delete it.");
     }
+    VerifyPlan plan = crew.ask(open -> state.plan.updated(open, tables));
     found.putAll(state.found);
-    return state.plan;
+    for (Subject table : state.plan.tables()) {
+      if (!plan.tables().contains(table)) {
+        table.slices().forEach(found::remove);
+      }
+    }
+    return plan;
   }
 
   private void audit(VerifyPlan plan, Connection open, Task task) throws SQLException {

@@ -11,6 +11,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.base.value.Identifiers;
 import winnow.query.exec.function.KeyShares;
 
 /**
@@ -36,7 +37,25 @@ record VerifyPlan(long cluster, int from, int to, List<VerifyPlan.Subject> table
   private static final int MOST_SLICES = 32;
 
   /** A table, with the rows that the ledger has numbered below the watermark. */
-  record Subject(String name, long watermark, long rawRows, List<VerifySlice> slices) {}
+  record Subject(String name, long watermark, long rawRows, List<VerifySlice> slices) {
+    /** Whether a table that now has this name still has the key and the rows that were planned. */
+    private boolean isStill(Subject now, Statement statement) throws SQLException {
+      if (!now.slices.getFirst().key().equals(slices.getFirst().key())) {
+        return false;
+      }
+      statement.execute("SET winnow.as_of = " + watermark);
+      try (ResultSet count =
+          statement.executeQuery("SELECT count(*) FROM raw." + Identifiers.quote(name))) {
+        return count.next() && count.getLong(1) == rawRows;
+      } catch (SQLException failure) {
+        // A name that was given again has no past.
+        if (SqlState.INVALID_PARAMETER.code().equals(failure.getSQLState())) {
+          return false;
+        }
+        throw failure;
+      }
+    }
+  }
 
   /** Shares {@code [from, to)}. */
   record Share(int from, int to) {
@@ -95,6 +114,23 @@ record VerifyPlan(long cluster, int from, int to, List<VerifyPlan.Subject> table
       }
       return new VerifyPlan(cluster, share.from, share.to, tables);
     }
+  }
+
+  /**
+   * This plan, unless some table has lost its name since. Then the tables that it no longer covers
+   * are planned anew, for the same shares.
+   */
+  VerifyPlan updated(Connection open, List<String> names) throws SQLException {
+    List<Subject> current = new ArrayList<>();
+    List<Subject> now = of(open, names, new Share(from, to)).tables;
+    try (Statement statement = open.createStatement()) {
+      for (Subject table : now) {
+        Subject planned =
+            tables.stream().filter(old -> old.name.equals(table.name)).findAny().orElse(null);
+        current.add(planned != null && planned.isStill(table, statement) ? planned : table);
+      }
+    }
+    return current.containsAll(tables) ? this : new VerifyPlan(cluster, from, to, current);
   }
 
   boolean isWhole() {
