@@ -3,8 +3,11 @@ package winnow.cluster.ledger;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -62,6 +65,9 @@ public final class StampKeeper {
   /** Those of them that are not here. */
   private final SortedSet<Long> lacked = new TreeSet<>();
 
+  /** Pages that every member has said it lacks. */
+  private final Set<Long> lost = new HashSet<>();
+
   private volatile boolean stocked;
 
   private StampKeeper(Host host, Ledger ledger) {
@@ -88,7 +94,7 @@ public final class StampKeeper {
     return keeper;
   }
 
-  /** False on a voter that has yet to look for each page. Safe from any thread. */
+  /** False on a new voter until it has each page that is not lost. Safe from any thread. */
   public boolean hasItsPages() {
     return stocked;
   }
@@ -146,26 +152,30 @@ public final class StampKeeper {
    */
   public static CompletableFuture<List<Stamp>> salvage(Host host, Cluster cluster, long page) {
     return fetch(host, cluster, page)
-        .thenApply(StampPage::stamps)
-        .exceptionallyCompose(_ -> searchAll(host, cluster, page));
+        .thenApply(Optional::of)
+        .exceptionallyCompose(_ -> searchAll(host, cluster, page))
+        .thenApply(found -> found.map(StampPage::stamps).orElse(List.of(Stamp.LOST_PAGE)));
   }
 
-  private static CompletableFuture<List<Stamp>> searchAll(Host host, Cluster cluster, long page) {
-    CompletableFuture<List<Stamp>> stamps = new CompletableFuture<>();
+  private static CompletableFuture<Optional<StampPage>> searchAll(
+      Host host, Cluster cluster, long page) {
+    CompletableFuture<Optional<StampPage>> found = new CompletableFuture<>();
     Search search = new Search(cluster.id(), page);
     CompletableFuture<?>[] answers =
         cluster.members().keySet().stream()
             .filter(member -> !cluster.isRetired(member))
             .map(member -> host.network().call(member, search, CALL_MILLIS))
-            .map(call -> call.thenAccept(its -> its.some.forEach(p -> stamps.complete(p.stamps()))))
+            .map(
+                call ->
+                    call.thenAccept(its -> its.some.forEach(p -> found.complete(Optional.of(p)))))
             .toArray(CompletableFuture<?>[]::new);
     CompletableFuture.allOf(answers)
         .whenComplete(
             (_, failure) -> {
               if (failure == null) {
-                stamps.complete(List.of(Stamp.LOST_PAGE));
+                found.complete(Optional.empty());
               } else {
-                stamps.completeExceptionally(
+                found.completeExceptionally(
                     new WinnowException(
                         SqlState.UNAVAILABLE,
                         "page " + page + " of the times may be on a node that does not answer",
@@ -174,7 +184,7 @@ public final class StampKeeper {
                             + "."));
               }
             });
-    return stamps;
+    return found;
   }
 
   /** A node that is behind would disown a page from an entry that it has yet to apply. */
@@ -255,6 +265,7 @@ public final class StampKeeper {
     if (pages == 0 || !state.cluster().voters().contains(ledger.self())) {
       checked = 0;
       lacked.clear();
+      lost.clear();
       stocked = pages == 0;
       loop.after(PAUSE_MILLIS, this::check);
       return;
@@ -266,12 +277,17 @@ public final class StampKeeper {
       checked++;
     }
     boolean first = checked < pages;
-    stocked |= !first;
-    long number = first ? checked++ : nextChecked++ % pages;
+    stocked |= !first && lost.containsAll(lacked);
+    long number = first ? checked++ : nextToCheck(pages);
     CompletableFuture<Boolean> sound = CompletableFuture.completedFuture(true);
-    if (read(cluster, number) == null) {
+    if (read(cluster, number) != null) {
+      lacked.remove(number);
+    } else {
       lacked.add(number);
-      sound = fetch(host, state.cluster(), number).thenApplyAsync(this::write, loop);
+      sound =
+          fetch(host, state.cluster(), number)
+              .exceptionallyComposeAsync(failure -> searchFor(number, failure), loop)
+              .thenApplyAsync(this::write, loop);
     }
     Callbacks.on(
         loop,
@@ -282,6 +298,34 @@ public final class StampKeeper {
           nextChecked = first ? Math.min(nextChecked, number) : nextChecked;
           loop.after(PAUSE_MILLIS, this::check);
         });
+  }
+
+  /** A new voter goes round only the pages that it still waits for. */
+  private long nextToCheck(long pages) {
+    List<Long> awaited =
+        stocked ? List.of() : lacked.stream().filter(page -> !lost.contains(page)).toList();
+    long turn = nextChecked++;
+    return awaited.isEmpty() ? turn % pages : awaited.get(Math.floorMod(turn, awaited.size()));
+  }
+
+  /** A new voter does not wait for a page that is lost, which takes every member's word. */
+  private CompletableFuture<StampPage> searchFor(long number, Throwable unfetched) {
+    Cluster cluster = ledger.state().cluster();
+    if (stocked
+        || lost.contains(number)
+        || !cluster.members().keySet().stream()
+            .allMatch(id -> cluster.isUp(id) || cluster.isRetired(id))) {
+      return CompletableFuture.failedFuture(unfetched);
+    }
+    return searchAll(host, cluster, number)
+        .thenApplyAsync(
+            found -> {
+              if (found.isEmpty()) {
+                lost.add(number);
+              }
+              return found.orElseThrow(() -> missing(number));
+            },
+            loop);
   }
 
   private StampPage give(Fetch ask) {
