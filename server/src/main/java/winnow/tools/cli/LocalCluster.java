@@ -108,8 +108,11 @@ final class LocalCluster {
     return setting.split("=", 2)[0];
   }
 
+  /** An earlier release may have saved one that no node accepts any more. */
   private static List<String> lasting(Stream<String> settings) {
-    return settings.filter(setting -> !setting.isEmpty() && !isForOneStart(setting)).toList();
+    return settings
+        .filter(setting -> SettingName.KNOWN.contains(nameOf(setting)) && !isForOneStart(setting))
+        .toList();
   }
 
   /** Remembering it would let every later loss of entries go unnoticed. */

@@ -23,9 +23,21 @@ class LocalClusterTest {
 
   @Test
   void aSettingIsRememberedUntilItIsGivenAgain(@TempDir Path folder) throws IOException {
-    Files.writeString(folder.resolve("cluster.properties"), "settings=a=1 b=2");
+    Files.writeString(
+        folder.resolve("cluster.properties"), "settings=extent.rows=1 store.volumeSegments=2");
 
-    assertThat(LocalCluster.plan(folder, 3, null, null, List.of("a=3", "c=4")).settings())
-        .containsExactly("b=2", "a=3", "c=4");
+    assertThat(
+            LocalCluster.plan(
+                    folder, 3, null, null, List.of("extent.rows=3", "repair.downMillis=4"))
+                .settings())
+        .containsExactly("store.volumeSegments=2", "extent.rows=3", "repair.downMillis=4");
+  }
+
+  @Test
+  void aSettingThatOnlyAnEarlierReleaseHadIsForgotten(@TempDir Path folder) throws IOException {
+    Files.writeString(
+        folder.resolve("cluster.properties"), "settings=ledger.grace_ms=1 extent.rows=5");
+
+    assertThat(LocalCluster.open(folder).settings()).containsExactly("extent.rows=5");
   }
 }
