@@ -11,7 +11,7 @@
 **Two bugs of this fix**, found by the tester of the storage fixes (a model). A node joined without a file that no holder *that was up* had, so one that was down with the only copy could be retired. It now joins
 so only if every holder is up or retired. And a sector that gave an I/O error still held the lot back, so a sender now leaves zeros there. Tests: `nobodyHoldsALotWithout…` and `aSectorThatCannotBeRead…`.
 
-**Not chosen.** Asking the other holders for each file before a retirement: an empty node that takes a member's address retires it too, and only the ledger can order those.
+**Not chosen.** Asking the other holders for each file before a retirement: an empty node that takes a member's address retires it too, and only the ledger can order those. [A later fix](bug-older-disk-counts-as-a-copy.md) does both.
 
 **Test.** `ArchiveTest.aSegmentWithoutASoundCopyDoesNotKeepTheRestOfItsLotShortOfCopies`. It had asserted that the newcomer lacks the file, which was the bug.
 
