@@ -159,11 +159,14 @@ final class RowEncoder {
   private void write(Source source, @Nullable String cell, @Nullable Type given, ByteSink out) {
     Field field = source.field();
     boolean text = field.type().kind().isText();
-    if (cell == null || (!text && cell.isBlank())) {
+    Kind kind = field.type().kind();
+    // Bytes that are not given in hexadecimal are the text's own, blanks included.
+    boolean asItIs =
+        text || (kind == Kind.BYTEA && cell != null && !cell.strip().startsWith("\\x"));
+    if (cell == null || (!asItIs && cell.isBlank())) {
       out.put(NULL);
       return;
     }
-    Kind kind = field.type().kind();
     if (given != null && given.kind().isFloat() && (source.key() || kind.isInteger())) {
       Numbers.requireExact(cell, given, field.type());
     }
@@ -173,7 +176,7 @@ final class RowEncoder {
         throw Numbers.inexact(cell);
       }
     }
-    String value = text ? cell : cell.strip();
+    String value = asItIs ? cell : cell.strip();
     if (kind.isTime()) {
       value = Dates.clean(value, kind, reading);
     } else if (kind.isNumber()) {

@@ -101,6 +101,11 @@ class FileReadingTest {
         form(SUMS, "Trades,\nDate:,\nk,v\nx,1", "", "x|1"),
         form(NOTES, "Trades of 2026,1,\nk,v,n\n1,a,1", "", "1|a|1"),
         form(NOTES, "1,K,5\n2,b,6", "--no-header", "1|K|5\n2|b|6"),
+        form(
+            table(Type.INT8, Type.BYTEA),
+            "k,v\n1,\" x \"\n2,\"\"\n3, \\x41 ",
+            "",
+            "1| x \n2|\n3|\\\\x41"),
         form(NOTES, "k;v;n\n1;a;1;\n", "", "1|a|1"),
         form(
             NOTES,
