@@ -3,7 +3,6 @@ package winnow.door.session;
 import com.google.common.base.Suppliers;
 import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -65,40 +64,32 @@ final class ValuesInsert {
     target = Writes.target(session, insert);
     zone = session.variables().zone();
     readings = new Reading[target.width()];
-    List<@Nullable Type> types = new ArrayList<>(declared);
-    types.addAll(Collections.nCopies(Math.max(0, insert.parameters() - types.size()), null));
     if (insert.parameters() > 0) {
       ValueRows rows = new ValueRows(insert.source(), target.width());
       for (List<Cell> row = rows.next(); row != null; row = rows.next()) {
-        keep(row, types);
+        keep(row);
       }
     }
-    parameters = types.stream().map(type -> type == null ? Type.TEXT : type).toList();
+    parameters =
+        new InsertParameters(
+                target,
+                declared,
+                insert.parameters(),
+                (expression, known) ->
+                    new SessionQuery(node, session, expression.query(), known).parameters())
+            .of(kept);
   }
 
   List<Type> parameters() {
     return parameters;
   }
 
-  private void keep(List<Cell> row, List<@Nullable Type> types) {
+  private void keep(List<Cell> row) {
     kept.add(row);
     if ((long) kept.size() * row.size() > MAX_KEPT_CELLS) {
       throw new WinnowException(
           SqlState.LIMIT_EXCEEDED,
           "an INSERT with parameters may have at most " + MAX_KEPT_CELLS + " values");
-    }
-    for (int column = 0; column < row.size(); column++) {
-      if (row.get(column) instanceof Cell.Parameter parameter) {
-        Type type = parameter.cast() == null ? target.field(column).type() : parameter.cast();
-        if (types.get(parameter.index()) == null) {
-          types.set(parameter.index(), Type.of(type.kind()));
-        }
-      } else if (row.get(column) instanceof Cell.Expression expression) {
-        List<Type> inferred = query(expression, types).parameters();
-        for (int i = 0; i < inferred.size(); i++) {
-          types.set(expression.parameters().get(i), inferred.get(i));
-        }
-      }
     }
   }
 
@@ -117,7 +108,7 @@ final class ValuesInsert {
       Cancellation.check();
       for (Cell cell : row) {
         if (cell instanceof Cell.Expression expression) {
-          SessionQuery query = query(expression, parameters);
+          SessionQuery query = query(expression);
           if (query.readsOwnRows() && query.storeRowsThatItReads()) {
             return;
           }
@@ -257,7 +248,7 @@ final class ValuesInsert {
 
   private long evaluate(
       Cell.Expression expression, List<Argument> arguments, int column, ColumnBuilder into) {
-    SessionQuery query = query(expression, parameters);
+    SessionQuery query = query(expression);
     query.fillKeys(_ -> target.isKey(column));
     List<Argument> used = expression.parameters().stream().map(arguments::get).toList();
     try (Batches rows = query.run(used)) {
@@ -273,7 +264,7 @@ final class ValuesInsert {
     }
   }
 
-  private SessionQuery query(Cell.Expression expression, List<? extends @Nullable Type> types) {
+  private SessionQuery query(Cell.Expression expression) {
     if (queries.size() >= MAX_KEPT_QUERIES) {
       queries.clear();
     }
@@ -281,7 +272,7 @@ final class ValuesInsert {
         expression,
         cell -> {
           List<@Nullable Type> declared = new ArrayList<>();
-          expression.parameters().forEach(index -> declared.add(types.get(index)));
+          expression.parameters().forEach(index -> declared.add(parameters.get(index)));
           return new SessionQuery(node, session, expression.query(), declared);
         });
   }

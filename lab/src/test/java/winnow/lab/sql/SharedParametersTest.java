@@ -1,0 +1,81 @@
+package winnow.lab.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static winnow.lab.cluster.Sql.execute;
+import static winnow.lab.cluster.Sql.rows;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Types;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import winnow.lab.cluster.ProcessCluster;
+
+/** One parameter without a declared type, for several columns of an INSERT. */
+class SharedParametersTest {
+  @TempDir static Path folder;
+  private static ProcessCluster node;
+  private static Connection db;
+
+  @BeforeAll
+  static void start() throws Exception {
+    node = ProcessCluster.start(folder, 1);
+    db = node.connect(0);
+    execute(db, "SET TIME ZONE 'UTC'");
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    db.close();
+    node.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          date      ; timestamptz   ; $1                ; 2026-01-31 14:30:00+00 ; 2026-01-31 14:30:00+00
+          timestamp ; timestamptz   ; $1::timestamptz   ; 2026-01-31 14:30:00+05 ; 2026-01-31 09:30:00+00
+          real      ; numeric(12,2) ; $1::numeric(12,2) ; 1234567.89             ; 1234567.89
+          bigint    ; text          ; $1                ; 007                    ; 007
+          bigint    ; int           ; $1 + 1            ; 7                      ; 8
+          date      ; date          ; $1 + 1            ; 2026-01-31             ; 2026-02-01
+          """)
+  void eachColumnGetsAllThatWasSent(
+      String first, String second, String cell, String sent, String stored) throws SQLException {
+    create(first, second);
+    insert(cell, sent);
+
+    assertThat(rows(db, "SELECT b::text FROM t")).containsExactly(stored);
+  }
+
+  @Test
+  void anExpressionThatNeedsMoreThanAnEarlierColumnKeepsIsRefused() throws SQLException {
+    create("date", "timestamptz");
+
+    assertThatThrownBy(() -> insert("coalesce($1, now())", "2026-01-31 14:30:00+00"))
+        .hasFieldOrPropertyWithValue("SQLState", "42P08");
+  }
+
+  /** The driver calls its one parameter $1 too. */
+  private static void insert(String secondCell, String value) throws SQLException {
+    try (PreparedStatement insert =
+        db.prepareStatement("INSERT INTO t VALUES (1, ?, " + secondCell + ")")) {
+      insert.setObject(1, value, Types.OTHER);
+      insert.execute();
+    }
+  }
+
+  private static void create(String first, String second) throws SQLException {
+    execute(db, "DROP TABLE IF EXISTS t");
+    execute(db, "CREATE TABLE t (k int PRIMARY KEY, a %s, b %s)".formatted(first, second));
+  }
+}
