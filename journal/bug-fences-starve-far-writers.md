@@ -12,4 +12,4 @@
 
 **Tests.** `CatalogLeaseTest.onlyAChangeThatTakesSomethingAwaySetsAFence` and `aFenceLeavesOtherNodesWriters…`. Only the tester's script has real distances.
 
-**Cost.** With more than one node, the other changes are acknowledged after 170 ms instead of 30. [A rename](bug-rows-arrive-after-a-rename.md) leaves writers no time.
+**Cost.** With more than one node, the other changes are acknowledged after 170 ms instead of 30.

@@ -7,10 +7,12 @@ Whoever copies such a table and drops it loses them. After the rotation's own ac
 
 **Cause.** The fence that stops rows for the old name was a second entry, 30 ms after the change. If the rotation's node failed, it never came.
 
-**Fix.** The entry of a rename is its own fence. Entries of earlier releases replay without it.
+**Fix.** The entry of a rename closes the table's open extents. Entries of earlier releases replay without that.
+
+**The first fix** made that entry a fence, which drops the reports of all tables. The tester of the ledger fixes (a model) starved a far node's feeds with renames of unrelated tables, for up to 21 s.
 
 **Left as it is.** A write that began before a `REVOKE` was acknowledged may still be stored, as in PostgreSQL.
 
-**Test.** `WholeWritesTest.aRenameIsAFenceByItself`.
+**Test.** `WholeWritesTest.aRenameStopsTheRowsOnTheirWay…`.
 
-**Cost.** Each rename drops the reports that are on their way, so every write under way takes a round trip to the leader longer. Renames that follow each other faster than that hold writes up.
+**Cost.** A rename ends its table's open extents early, so it leaves small segments.

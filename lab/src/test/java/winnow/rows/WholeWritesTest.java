@@ -198,12 +198,14 @@ class WholeWritesTest {
 
   /** Or a reader who has seen the new name could see the table grow. */
   @Test
-  void aRenameIsAFenceByItself() {
+  void aRenameStopsTheRowsOnTheirWayToItsTableAndNoOthers() {
     start(1, 3);
     List<Integer> all = world.nodes().stream().map(SimNode::id).toList();
     long extent =
         world.consensus().commit(new ExtentCommand.Open(tables.getFirst().id(), all.get(0), all));
-    LedgerState next = world.consensus().state().at(extent + 1);
+    long other =
+        world.consensus().commit(new ExtentCommand.Open(tables.getLast().id(), all.get(0), all));
+    LedgerState next = world.consensus().state().at(other + 1);
     Step rename = new Step(new RelationCommand.Rename("a", "old"), null);
     Step premises = new Step(new CatalogCommand.Require(List.of()), null);
 
@@ -211,7 +213,7 @@ class WholeWritesTest {
     LedgerState replayed = new CatalogCommit(List.of(rename), List.of()).apply(next);
 
     assertThat(cut(extent, extent).apply(renamed).order().numbered()).isZero();
-    assertThat(cut(extent, extent + 1).apply(renamed).order().numbered()).isEqualTo(ROWS);
+    assertThat(cut(other, other).apply(renamed).order().numbered()).isEqualTo(ROWS);
     assertThat(cut(extent, extent).apply(replayed).order().numbered()).isEqualTo(ROWS);
   }
 

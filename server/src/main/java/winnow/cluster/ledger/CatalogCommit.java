@@ -67,11 +67,26 @@ public record CatalogCommit(List<Step> steps, List<Table> written) implements Co
     LedgerState next = change(state, reuses);
     Catalog noted = Remakes.note(state.catalog(), next.catalog(), endSeq);
     next = next.with(reuses.noteIn(noted, endSeq, written));
-    // Rows that were sent to the old name must not arrive once a reader has seen the new.
     return statesPremises()
             && steps.stream().anyMatch(step -> step.command() instanceof RelationCommand.Rename)
-        ? new OrderCommand.Fence(state.index()).apply(next)
+        ? closeRenamed(state.catalog(), next)
         : next;
+  }
+
+  /**
+   * Rows that were sent to the old name must not arrive once a reader has seen the new. Their
+   * writer needs another extent, and learns of the new name before it has that.
+   */
+  private static LedgerState closeRenamed(Catalog before, LedgerState state) {
+    Extents extents = state.extents();
+    for (Extent extent : state.extents().unfrozen().values()) {
+      Table old = before.table(extent.table());
+      Table now = state.catalog().table(extent.table());
+      if (!extent.closed() && old != null && now != null && !old.name().equals(now.name())) {
+        extents = extents.close(extent);
+      }
+    }
+    return state.with(extents);
   }
 
   /** Releases before 0.5.0 stated none, and their entries must replay as they first did. */
