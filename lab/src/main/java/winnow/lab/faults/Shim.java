@@ -36,7 +36,7 @@ final class Shim {
     DISK_FULL,
     SYNC_FAILS,
     CLOCK_SHIFT_SECONDS,
-    /** While it is set, writes to the files that queries spill to do not return. */
+    /** While it is set, writes to the files that queries and sessions spill to do not return. */
     SPILLS_HANG,
     /** While it is set, questions about free space do not return. */
     FREE_SPACE_HANGS

@@ -107,7 +107,8 @@ ssize_t writev(int file, const struct iovec *parts, int count) {
 
 ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t position) {
   REAL(pwrite64);
-  while (faults->spills_hang && is_under(file, "spill/")) usleep(10000);
+  while (faults->spills_hang && (is_under(file, "spill/") || is_under(file, "spool/")))
+    usleep(10000);
   return is_full(file, position, length) ? fail(ENOSPC) : real(file, bytes, length, position);
 }
 

@@ -81,6 +81,39 @@ class HungDiskTest {
   }
 
   @Test
+  void aLargeInsertWhoseOwnNodesDiskHangsEndsAtItsTimeout(@TempDir Path dir) throws Exception {
+    String insert =
+        """
+        INSERT INTO t SELECT g, md5('a' || g) || md5('b' || g) || md5('c' || g) || md5('d' || g)
+        FROM generate_series(1, 50000) g""";
+    List<String> settings = List.of("client.memory=1000000");
+    try (Rig rig = new Rig(dir, 1, ProcessCluster.freePort(1), "512m", settings);
+        Connection connection = rig.cluster.connect(0)) {
+      Sql.execute(connection, "CREATE TABLE t (id int PRIMARY KEY, v text)");
+      Sql.execute(connection, "BEGIN; INSERT INTO t VALUES (0, ''); SAVEPOINT s");
+      Sql.execute(connection, "SET statement_timeout = '3s'");
+      rig.shim.set(0, Shim.Switch.SPILLS_HANG, 1);
+      FutureTask<Boolean> statement =
+          new FutureTask<>(
+              () -> {
+                Sql.execute(connection, insert);
+                return true;
+              });
+      boolean ended = Thread.ofPlatform().start(statement).join(Duration.ofSeconds(12));
+      rig.shim.set(0, Shim.Switch.SPILLS_HANG, 0);
+
+      assertThatThrownBy(statement::get).hasMessageContaining("timeout");
+      assertThat(ended).as("the statement has ended").isTrue();
+      Sql.execute(connection, "ROLLBACK TO s; RESET statement_timeout");
+      Sql.execute(connection, insert.replace("'a'", "'e'"));
+      Sql.execute(connection, "COMMIT");
+      assertThat(
+              Sql.number(connection, "SELECT count(*) FROM t WHERE left(v, 32) = md5('e' || id)"))
+          .isEqualTo(50_000);
+    }
+  }
+
+  @Test
   void aHungDiskIsLoggedWhileItStillHangs(@TempDir Path dir) throws Exception {
     try (Rig rig = new Rig(dir, 1, ProcessCluster.freePort(1), "256m", List.of())) {
       Path log = rig.cluster.dir().resolve("node-0.log");

@@ -10,6 +10,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import winnow.base.host.DiskThreads;
 import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
 import winnow.base.host.Setting;
@@ -37,6 +38,7 @@ public final class Sessions {
   private final Stamps stamps;
   private final ClientMemory memory;
   private final Backends backends;
+  private final DiskThreads spoolThreads;
   private final ScheduledThreadPoolExecutor timers;
   private final Counter statements;
   private final AtomicLong ids = new AtomicLong();
@@ -55,6 +57,7 @@ public final class Sessions {
             host.settings().getLong(Setting.CLIENT_MEMORY, HeapShare.CLIENT_ROWS.of(host)),
             HeapShare.STATEMENTS.of(host));
     backends = new Backends(host, ledger);
+    spoolThreads = new DiskThreads(host.disk(), "spool");
     timers =
         new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name("timeouts").daemon().factory());
     timers.setRemoveOnCancelPolicy(true);
@@ -110,7 +113,7 @@ public final class Sessions {
   }
 
   public Spool newSpool() {
-    return new Spool(host.disk());
+    return new Spool(host.disk(), spoolThreads);
   }
 
   public Ledger ledger() {

@@ -3,6 +3,7 @@ package winnow.door.session;
 import java.util.concurrent.atomic.AtomicLong;
 import winnow.base.host.Disk;
 import winnow.base.host.DiskFile;
+import winnow.base.host.DiskThreads;
 import winnow.base.row.Checksum;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -18,17 +19,29 @@ public final class Spool implements AutoCloseable {
   private static final AtomicLong NAMES = new AtomicLong();
 
   private final Disk disk;
+  private final DiskThreads threads;
   private final DiskFile file;
   private long size;
   private long checkedUpTo = FREE_CHECK_BYTES;
 
   public record Piece(long position, int length, int checksum) {}
 
-  Spool(Disk disk) {
+  Spool(Disk disk, DiskThreads threads) {
     this.disk = disk;
+    this.threads = threads;
+    file = threads.call(Spool::isStopped, () -> create(disk), DiskFile::close);
+  }
+
+  /** Only an interrupt ends a session's wait. */
+  private static boolean isStopped() {
+    return false;
+  }
+
+  private static DiskFile create(Disk disk) {
     String name = FOLDER + "/" + NAMES.incrementAndGet();
-    file = disk.create(name);
+    DiskFile file = disk.create(name);
     disk.delete(name);
+    return file;
   }
 
   /** Deletes what a crash left between creating a file and removing its name. */
@@ -41,7 +54,7 @@ public final class Spool implements AutoCloseable {
   public Piece write(byte[] bytes, int length) {
     if (size + length > checkedUpTo) {
       checkedUpTo = size + length + FREE_CHECK_BYTES;
-      if (disk.freeBytes() < RESERVED_BYTES) {
+      if (threads.call(Spool::isStopped, disk::freeBytes, _ -> {}) < RESERVED_BYTES) {
         throw new WinnowException(
             SqlState.DISK_FULL,
             "this node's disk has no room to hold the statement's rows",
@@ -49,13 +62,14 @@ public final class Spool implements AutoCloseable {
       }
     }
     Piece piece = new Piece(size, length, Checksum.of(bytes, 0, length));
-    file.write(size, bytes, 0, length);
+    // A write that nobody waits for any more may still happen, so its place is never used again.
     size += length;
+    threads.run(Spool::isStopped, () -> file.write(piece.position(), bytes, 0, length));
     return piece;
   }
 
   public void read(Piece piece, byte[] into, int at) {
-    file.read(piece.position(), into, at, piece.length());
+    threads.run(Spool::isStopped, () -> file.read(piece.position(), into, at, piece.length()));
     if (Checksum.of(into, at, piece.length()) != piece.checksum()) {
       throw new WinnowException(SqlState.DATA_CORRUPTED, "data spooled to disk was damaged");
     }
@@ -63,6 +77,6 @@ public final class Spool implements AutoCloseable {
 
   @Override
   public void close() {
-    file.close();
+    threads.close(file);
   }
 }

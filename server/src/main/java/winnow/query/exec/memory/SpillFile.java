@@ -30,7 +30,7 @@ public final class SpillFile implements AutoCloseable {
   SpillFile(Scratch owner, SpillFolder folder) {
     this.owner = owner;
     this.folder = folder;
-    this.file = folder.threads.call(owner, folder::create, DiskFile::close);
+    this.file = folder.threads.call(owner::isStopped, folder::create, DiskFile::close);
   }
 
   public Block write(Batch batch) {
@@ -40,7 +40,7 @@ public final class SpillFile implements AutoCloseable {
   public Block write(byte[] bytes) {
     long position = size.getAndAdd(bytes.length);
     folder.threads.run(
-        owner,
+        owner::isStopped,
         () -> {
           folder.admit(bytes.length);
           file.write(position, bytes, 0, bytes.length);
@@ -52,7 +52,7 @@ public final class SpillFile implements AutoCloseable {
     Effort.check();
     Effort.copying(block.length);
     byte[] bytes = new byte[block.length];
-    folder.threads.run(owner, () -> file.read(block.position, bytes, 0, bytes.length));
+    folder.threads.run(owner::isStopped, () -> file.read(block.position, bytes, 0, bytes.length));
     if (Checksum.of(bytes, 0, bytes.length) != block.checksum) {
       throw new WinnowException(SqlState.DATA_CORRUPTED, "a query's spill file is damaged");
     }

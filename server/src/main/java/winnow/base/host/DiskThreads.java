@@ -1,4 +1,4 @@
-package winnow.query.exec.memory;
+package winnow.base.host;
 
 import com.google.common.base.Throwables;
 import java.util.Objects;
@@ -8,18 +8,18 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import winnow.base.host.Disk;
-import winnow.base.host.DiskFile;
 import winnow.base.row.Effort;
 
 /**
- * Makes the calls to spill files. Nothing can end a thread that is inside a call to a hung disk, so
- * a query waits for one of these, and can stop waiting. Each holds at most one block then.
+ * Makes the calls to temporary files. Nothing can end a thread that is inside a call to a hung
+ * disk, so a statement waits for one of these, and can stop waiting. Each holds at most one block
+ * then.
  */
-final class SpillThreads {
+public final class DiskThreads {
   private static final int LEAST_THREADS = 4;
   private static final long IDLE_SECONDS = 10;
   private static final long LOOK_MILLIS = 100;
@@ -27,11 +27,11 @@ final class SpillThreads {
   /** None for a disk that cannot hang. */
   private final @Nullable ThreadPoolExecutor threads;
 
-  SpillThreads(Disk disk) {
-    threads = disk.calls().isPresent() ? pool() : null;
+  public DiskThreads(Disk disk, String name) {
+    threads = disk.calls().isPresent() ? pool(name) : null;
   }
 
-  private static ThreadPoolExecutor pool() {
+  private static ThreadPoolExecutor pool(String name) {
     int size = Math.max(LEAST_THREADS, Runtime.getRuntime().availableProcessors());
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
@@ -40,17 +40,17 @@ final class SpillThreads {
             IDLE_SECONDS,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().daemon().name("spill-", 1).factory());
+            Thread.ofPlatform().daemon().name(name + "-", 1).factory());
     pool.allowCoreThreadTimeOut(true);
     return pool;
   }
 
   /**
-   * Waits for a call, unless the query ends first.
+   * Waits for a call, unless the thread is interrupted or its work is stopped first.
    *
    * @param unwanted told if the call still succeeds after that
    */
-  <T> T call(Scratch query, Supplier<T> call, Consumer<T> unwanted) {
+  public <T> T call(BooleanSupplier stopped, Supplier<T> call, Consumer<T> unwanted) {
     if (threads == null) {
       return call.get();
     }
@@ -64,7 +64,7 @@ final class SpillThreads {
         } catch (TimeoutException _) {
           // A task that is not the session's own is stopped without an interrupt.
         }
-      } while (!query.isStopped());
+      } while (!stopped.getAsBoolean());
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     } catch (ExecutionException failed) {
@@ -76,9 +76,9 @@ final class SpillThreads {
     throw Effort.canceled();
   }
 
-  void run(Scratch query, Runnable action) {
+  public void run(BooleanSupplier stopped, Runnable action) {
     call(
-        query,
+        stopped,
         () -> {
           action.run();
           return action;
@@ -87,7 +87,7 @@ final class SpillThreads {
   }
 
   /** Does not wait. Closing a file waits for the calls to it. */
-  void close(DiskFile file) {
+  public void close(DiskFile file) {
     if (threads == null) {
       file.close();
     } else {
