@@ -10,6 +10,9 @@ A `bigint` before a text key made `007` and `7` one key.
 **Fix.** If it fills columns of different kinds it stays text, and each reads it. Integers and numerics that go into other numbers keep their type. If a later expression needs a finer type than the column gave,
 the statement is refused with `42P08`, as PostgreSQL refuses all of these.
 
+**A bug of this fix**, found by the tester of the last fixes (a model). It did so also where the first use had a cast, which in PostgreSQL gives the parameter its type. `($1::timestamptz, $1::date)` then stored another day.
+Only a bare first use counts now.
+
 **Left as it is.** In a query, a cast of a parameter gives it its one type. So `SELECT $1, $1::date` has two dates, as `SELECT $1::date, $1` has in PostgreSQL.
 
 **Test.** `SharedParametersTest`.

@@ -52,23 +52,41 @@ class SharedParametersTest {
   void eachColumnGetsAllThatWasSent(
       String first, String second, String cell, String sent, String stored) throws SQLException {
     create(first, second);
-    insert(cell, sent);
+    insert("?", cell, sent);
 
     assertThat(rows(db, "SELECT b::text FROM t")).containsExactly(stored);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          ?::timestamptz ; $1::date ; 2026-01-31T23:30:00-05:00 ; 2026-02-01
+          ?::int         ; $1::text ; 010                       ; 10
+          ?::float8      ; $1 * 2.0 ; 1.25                      ; 2.5
+          """)
+  void aFirstUseWithACastGivesItItsType(String first, String second, String sent, String stored)
+      throws SQLException {
+    create("text", "text");
+    insert(first, second, sent);
+
+    assertThat(rows(db, "SELECT b FROM t")).containsExactly(stored);
   }
 
   @Test
   void anExpressionThatNeedsMoreThanAnEarlierColumnKeepsIsRefused() throws SQLException {
     create("date", "timestamptz");
 
-    assertThatThrownBy(() -> insert("coalesce($1, now())", "2026-01-31 14:30:00+00"))
+    assertThatThrownBy(() -> insert("?", "coalesce($1, now())", "2026-01-31 14:30:00+00"))
         .hasFieldOrPropertyWithValue("SQLState", "42P08");
   }
 
   /** The driver calls its one parameter $1 too. */
-  private static void insert(String secondCell, String value) throws SQLException {
+  private static void insert(String firstCell, String secondCell, String value)
+      throws SQLException {
     try (PreparedStatement insert =
-        db.prepareStatement("INSERT INTO t VALUES (1, ?, " + secondCell + ")")) {
+        db.prepareStatement("INSERT INTO t VALUES (1, %s, %s)".formatted(firstCell, secondCell))) {
       insert.setObject(1, value, Types.OTHER);
       insert.execute();
     }

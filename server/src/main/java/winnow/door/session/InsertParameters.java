@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Kind;
@@ -17,7 +19,8 @@ import winnow.door.session.syntax.Cell;
 
 /**
  * Finds the types of the parameters among an INSERT's values. An undeclared one takes that of its
- * first use. If it fills columns of different kinds it stays text, which each reads for itself.
+ * first use. If that is bare, and it also fills a column of another kind, it stays text, which each
+ * reads for itself.
  */
 final class InsertParameters {
   /** The types of an expression's own parameters, given those that are known. */
@@ -49,7 +52,7 @@ final class InsertParameters {
       for (int column = 0; column < row.size(); column++) {
         if (row.get(column) instanceof Cell.Parameter use && types.get(use.index()) == null) {
           types.set(use.index(), Type.of(kindOf(use, column)));
-          typedByColumn.set(use.index());
+          typedByColumn.set(use.index(), use.cast() == null);
         } else if (row.get(column) instanceof Cell.Expression expression) {
           learnFrom(expression);
         }
@@ -60,12 +63,20 @@ final class InsertParameters {
 
   private void leaveSharedAsText(List<List<Cell>> rows) {
     Map<Integer, Kind> first = new HashMap<>();
+    Set<Integer> decided = new HashSet<>();
     for (List<Cell> row : rows) {
       for (int column = 0; column < row.size(); column++) {
-        if (row.get(column) instanceof Cell.Parameter use && types.get(use.index()) == null) {
+        if (row.get(column) instanceof Cell.Expression expression) {
+          decided.addAll(expression.parameters());
+        } else if (row.get(column) instanceof Cell.Parameter use
+            && types.get(use.index()) == null) {
           Kind kind = kindOf(use, column);
-          Kind earlier = first.computeIfAbsent(use.index(), _ -> kind);
-          if (earlier != kind && !(isExact(earlier) && kind.isNumber())) {
+          Kind earlier = first.get(use.index());
+          if (earlier == null) {
+            if (decided.add(use.index()) && use.cast() == null) {
+              first.put(use.index(), kind);
+            }
+          } else if (earlier != kind && !(isExact(earlier) && kind.isNumber())) {
             types.set(use.index(), Type.TEXT);
           }
         }
