@@ -41,3 +41,5 @@ condition counts, since it can overflow. Some views are sealed needlessly, such 
 
 **A bug of the sealing**, found by the tester of the SQL fixes (a model). A guarded subquery that read a view's constant failed with `XX000`, since the guard was put inside a constant that is computed first.
 `HiddenRowsTest.aGuardedSubqueryReadsAViewsConstant` shows it.
+
+The same tester found views that were not sealed: rows that a set function leaves out, and errors of float sums and of `RANGE` frames. They are now. The frames have no test.

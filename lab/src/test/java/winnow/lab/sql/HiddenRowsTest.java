@@ -43,6 +43,8 @@ class HiddenRowsTest {
         CREATE TABLE allowed (member text PRIMARY KEY); CREATE TABLE books (book int PRIMARY KEY);
         INSERT INTO deals VALUES (1, 'me', '1'), (2, 'me', '2'), (3, 'other', 'secret'), (4, 'other', '4');
         INSERT INTO allowed VALUES ('me'); INSERT INTO books VALUES (1), (2), (3), (4);
+        CREATE TABLE weights (n int PRIMARY KEY, k int, f float8);
+        INSERT INTO weights VALUES (1, 1, 1), (2, 3, 1e308), (3, 3, 1e308);
         CREATE ROLE me""");
     member =
         DriverManager.getConnection(
@@ -145,6 +147,8 @@ class HiddenRowsTest {
         "SELECT k FROM deals WHERE ref::int < 3",
         "SELECT k FROM deals WHERE 2147483645 + k % 4 > 0 AND member = current_user",
         "SELECT k FROM deals JOIN books ON book = ref::int",
+        "SELECT k, generate_series(1, (member = 'me')::int * ref::int) AS n FROM deals",
+        "SELECT k FROM weights GROUP BY k HAVING sum(f) < 2",
         "SELECT k FROM deals d WHERE EXISTS (SELECT FROM deals n WHERE n.k = d.k AND n.ref::int < 3)",
         "SELECT k FROM deals GROUP BY k HAVING sum(ref::int) < 3",
         "SELECT k FROM (SELECT k, member, ref::int AS n FROM deals) d JOIN allowed USING (member) WHERE n > 0",

@@ -8,6 +8,7 @@ import winnow.base.value.Identifiers;
 import winnow.query.exec.Typing;
 import winnow.query.plan.Datum;
 import winnow.query.plan.Expr;
+import winnow.query.plan.WindowCall;
 
 /** Which errors can come at all. Unlike for {@link Guards}, an overflow counts. */
 final class Failures {
@@ -32,8 +33,34 @@ final class Failures {
   static boolean areRaisedByRows(Rel rel) {
     return rel instanceof Rel.Expand
         || !TOTAL_OVER_ROWS.containsAll(Discreet.revealingFunctionsOverRows(rel))
+        || overflowsOverRows(rel)
         || rel.exprs().stream().anyMatch(Failures::areRaisedByRows)
         || rel.inputs().stream().anyMatch(Failures::areRaisedByRows);
+  }
+
+  /** A sum of floats can, and so can a value plus the offset of its frame. */
+  private static boolean overflowsOverRows(Rel rel) {
+    return switch (rel) {
+      case Rel.Aggregate all ->
+          all.calls().stream()
+              .map(Rel.Def::value)
+              .anyMatch(call -> sumsFloats(call.function(), call.type()));
+      case Rel.Window all ->
+          all.calls().stream()
+              .map(Rel.Def::value)
+              .anyMatch(
+                  call -> sumsFloats(call.function(), call.type()) || hasRangeOffset(call.frame()));
+      default -> false;
+    };
+  }
+
+  private static boolean sumsFloats(String function, Type result) {
+    return (function.equals("sum") || function.equals("avg")) && result.kind().isFloat();
+  }
+
+  private static boolean hasRangeOffset(WindowCall.Frame frame) {
+    return frame.unit() == WindowCall.Unit.RANGE
+        && (frame.start().offset() != null || frame.end().offset() != null);
   }
 
   /** A CASE may keep all rows from a constant that fails, so that cannot be computed first. */

@@ -37,6 +37,7 @@ public final class Sealing {
     return rel instanceof Rel.Filter
         || rel instanceof Rel.Join
         || rel instanceof Rel.Limit
+        || rel instanceof Rel.Expand
         || rel instanceof Rel.Recursion;
   }
 
