@@ -274,7 +274,7 @@ CREATE FUNCTION _view_oid(id) RETURN 16384 + (100000000 + $1 % 160000000) * 8;
 
 -- A relation may be given by its oid or its name.
 CREATE FUNCTION _class(class) RETURN
-  CASE WHEN $1::text ~ '^[0-9]+$' THEN $1::text::int8 ELSE to_regclass($1::text) END;
+  (SELECT CASE WHEN given ~ '^[0-9]+$' THEN given::int8 ELSE to_regclass(given) END FROM (SELECT $1::text) once (given));
 CREATE FUNCTION pg_get_viewdef(class) RETURN
   (SELECT definition || ';' FROM pg_catalog._views WHERE relid = _class($1));
 CREATE FUNCTION pg_get_viewdef(class, pretty) RETURN pg_get_viewdef($1);
