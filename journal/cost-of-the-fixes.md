@@ -12,3 +12,12 @@ Million rows a second, in the order of the runs:
 
 On five nodes no cost shows. On one, the median is 5% lower, as it was in three earlier runs at 0cc4567, which the second sync would explain. The machine
 was disturbed during the first run of 0.4.0. Queries, small statements and large clusters were not measured.
+
+At a44812f the same runs gave these rates for their last quarter:
+
+| Nodes | 0.4.0 | a44812f |
+|---|---|---|
+| 1 | 4.29, 5.64, 5.33 | 5.28, 5.12, 4.96 |
+| 5 | 3.30, 3.62, 3.65 | 3.88, 3.51, 3.71 |
+
+The median is 4% lower on one node, and no lower on five. Both lie within the spread of the runs.
