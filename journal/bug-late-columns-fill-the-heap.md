@@ -15,5 +15,5 @@
 **It came back with more columns.** A developer (a model) tried 1,598, and the node of `256m` ended again. A block is cut by its rows' unpacked size, so
 each held 16 rows and a directory of all columns: about 2 kB a row, for all of a write at once.
 Now a write whose NULLs would take over 16 MiB unpacked has only as many columns as its widest rows, and the rest read as NULL like any that are added later. That commit takes 0.6 s.
-If wider rows follow in the same write, the earlier ones are still widened. Once that adds more than the writes' pool holds, the commit is refused with `53200`.
+If wider rows follow in the same write, the earlier ones are still widened. If that does not fit, the commit is refused with `53200`. [The first limit was too low.](bug-late-columns-refused.md)
 Two tests of `WidenedTableTest` show both.

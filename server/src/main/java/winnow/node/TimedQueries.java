@@ -13,6 +13,7 @@ import winnow.base.row.Batches;
 import winnow.base.row.Type;
 import winnow.cluster.ledger.Catalog;
 import winnow.query.engine.QueryEngine;
+import winnow.query.exec.memory.Reservation;
 
 /**
  * Times the queries of tables that this node coordinates. The time in which a client does not ask
@@ -44,6 +45,11 @@ record TimedQueries(QueryEngine engine, Timer timer) implements QueryEngine {
     long start = System.nanoTime();
     Batches rows = engine.execute(query, arguments, context);
     return query.tables().isEmpty() ? rows : new Timed(rows, timer, System.nanoTime() - start);
+  }
+
+  @Override
+  public Reservation reserve() {
+    return engine.reserve();
   }
 
   private static final class Timed implements Batches {

@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import winnow.lab.cluster.ProcessCluster;
 
 /** A table that gains very many columns, on a small node. */
@@ -66,6 +68,24 @@ class WidenedTableTest {
 
       assertThatThrownBy(() -> execute(db, "COMMIT")).hasMessageContaining("too many columns");
       assertThat(number(db, "SELECT count(*) FROM w")).isZero();
+    }
+  }
+
+  /** One that is a single write, and one whose last write is its changes. */
+  @ParameterizedTest
+  @CsvSource({"600000, 100", "1440000, 600"})
+  void columnsMayComeBetweenTheRows(int rows, int columns, @TempDir Path folder) throws Exception {
+    try (ProcessCluster node = start(folder, "256m", List.of());
+        Connection db = node.connect(0)) {
+      execute(db, CREATE);
+      execute(db, "BEGIN");
+      execute(db, FILL.formatted(rows));
+      execute(db, widen(columns));
+      execute(db, "INSERT INTO w (k, c0) VALUES (0, 1), (%d, 2)".formatted(rows));
+      execute(db, "COMMIT");
+
+      assertThat(number(db, "SELECT count(*) FROM w WHERE v = 'x' AND c0 IS NULL")).isEqualTo(rows);
+      assertThat(number(db, "SELECT sum(c0) FROM w")).isOne();
     }
   }
 

@@ -72,7 +72,11 @@ final class PendingRows implements AutoCloseable {
       long turn) {
     /** What the NULLs take at most, in the columns that the table has gained since. */
     long addedBytes(Table table) {
-      return (long) Long.BYTES * rows * (table.fields().size() - columns);
+      return addedBytes(table.fields().size());
+    }
+
+    long addedBytes(int width) {
+      return (long) Long.BYTES * rows * (width - columns);
     }
   }
 

@@ -2,16 +2,20 @@ package winnow.door.session;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import winnow.base.row.Table;
 import winnow.door.session.PendingRows.Chunk;
 
 /**
  * Cuts a large transaction into pieces. Those up to any one hold the transaction's first rows, in
- * the order of its statements over all tables, and none ends inside a small statement.
+ * the order of its statements over all tables, and none ends inside a small statement. A piece ends
+ * where a table's rows gain columns, since a write's rows all take the width of its widest.
  */
 final class Pieces {
   static final long BYTES = 2 << 20;
@@ -22,7 +26,9 @@ final class Pieces {
   private record Placed(Table table, Chunk chunk) {}
 
   private final List<Placed> order = new ArrayList<>();
+  private final Set<Long> wideningTurns = new HashSet<>();
   private final long keptBytes;
+  private final int firstKept;
   private final boolean mixesTables;
   private long bytesLeft;
   private int next;
@@ -36,15 +42,21 @@ final class Pieces {
         (table, chunks) -> {
           chunks.forEach(chunk -> order.add(new Placed(table, chunk)));
           bytesLeft += RowCommit.bytes(chunks);
+          for (int at = 1; at < chunks.size(); at++) {
+            if (chunks.get(at).columns() > chunks.get(at - 1).columns()) {
+              wideningTurns.add(chunks.get(at).turn());
+            }
+          }
         });
     order.sort(Comparator.comparingLong(placed -> placed.chunk.turn()));
     mixesTables =
         IntStream.range(1, order.size()).filter(this::changesTable).count()
             > PendingRows.MOST_PARTINGS;
+    firstKept = firstWithFewNulls();
   }
 
   boolean hasNext() {
-    return bytesLeft > keptBytes;
+    return bytesLeft > keptBytes || next < firstKept;
   }
 
   Map<Table, List<Chunk>> next(long maxRows) {
@@ -57,13 +69,32 @@ final class Pieces {
         bytesLeft -= chunk(next).bytes();
         rows += chunk(next).rows();
       }
-    } while (hasNext() && bytes < BYTES && rows < maxRows && (mixesTables || !changesTable(next)));
+    } while (hasNext() && bytes < BYTES && rows < maxRows && !partsAt(next));
     return byTable(start, next);
   }
 
   /** The rows that no piece has taken. */
   Map<Table, List<Chunk>> rest() {
     return byTable(next, order.size());
+  }
+
+  private boolean partsAt(int at) {
+    return (!mixesTables && changesTable(at)) || wideningTurns.contains(chunk(at).turn());
+  }
+
+  /** The first chunk from which the rest can be one write without very many added NULLs. */
+  private int firstWithFewNulls() {
+    Map<Long, Integer> widest = new HashMap<>();
+    long addedBytes = 0;
+    for (int at = order.size() - 1; at >= 0; at--) {
+      Chunk chunk = chunk(at);
+      addedBytes +=
+          chunk.addedBytes(widest.merge(order.get(at).table.id(), chunk.columns(), Math::max));
+      if (addedBytes > RowCommit.ATOMIC_BYTES) {
+        return at + 1;
+      }
+    }
+    return 0;
   }
 
   private int undividedEnd(int start) {

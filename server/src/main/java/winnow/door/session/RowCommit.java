@@ -18,6 +18,7 @@ import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.door.session.PendingRows.Chunk;
+import winnow.query.exec.memory.Reservation;
 import winnow.rows.ingest.Ingest;
 import winnow.rows.ingest.RowWrite;
 import winnow.rows.ingest.Series;
@@ -41,8 +42,11 @@ final class RowCommit {
   private CompletableFuture<Long> awaited = CompletableFuture.completedFuture(0L);
   private long acknowledged;
 
-  /** How much more the write that is being made may grow by the NULLs of new columns. */
-  private long roomBytes;
+  /** How much the write that is being made has grown by the NULLs of new columns. */
+  private long grownBytes;
+
+  /** What the queries' memory holds of that, once it is more than the writes' pool. */
+  private @Nullable Reservation borrowed;
 
   RowCommit(Sessions node, long feed, @Nullable PendingRows pending, RowWrite.Permit permit) {
     this.node = node;
@@ -59,7 +63,7 @@ final class RowCommit {
       List<RowWrite.Part> more,
       boolean whole,
       @Nullable CatalogCommit changes) {
-    send(tables, more, whole, changes, null);
+    send(tables, more, whole, changes, null, 0);
     try {
       return finish();
     } catch (WinnowException failure) {
@@ -69,7 +73,7 @@ final class RowCommit {
 
   /** Starts one write of a table's chunks, which the caller waits for. */
   CompletableFuture<Long> start(Table table, List<Chunk> chunks) {
-    send(Map.of(table, chunks), List.of(), false, null, null);
+    send(Map.of(table, chunks), List.of(), false, null, null, 0);
     return inFlight.removeLast();
   }
 
@@ -89,19 +93,27 @@ final class RowCommit {
       if (whole || !piece.keySet().equals(underWay)) {
         awaitAllBut(0);
       }
-      awaitAllBut(mostInFlight(piece) - 1);
-      send(piece, List.of(), whole, null, whole ? null : series);
+      double share = share(piece);
+      awaitAllBut(Math.clamp((long) (1 / share), 1, PIECES_IN_FLIGHT) - 1);
+      long leastBytes = (long) (share * node.memory().writing().capacityBytes());
+      send(piece, List.of(), whole, null, whole ? null : series, leastBytes);
       underWay = piece.keySet();
       underWay.forEach(table -> sentInPieces.add(table.id()));
     }
     return finish();
   }
 
-  /** Fewer if the rows are narrow, since the writer refuses rows that count for half the memory. */
-  private int mostInFlight(Map<Table, List<Chunk>> piece) {
-    long rows = piece.values().stream().flatMap(List::stream).mapToLong(Chunk::rows).sum();
-    long cost = Math.max(1, rows) * Ingest.LEAST_ROW_COST;
-    return Math.clamp(node.host().memoryBytes() / 4 / cost, 1, PIECES_IN_FLIGHT);
+  /**
+   * The part of the writes' pool that a piece takes at least. The writer refuses rows that count
+   * for half the memory, so the pieces of all commits together count for a quarter at most.
+   */
+  private double share(Map<Table, List<Chunk>> piece) {
+    long cost = 1;
+    for (List<Chunk> chunks : piece.values()) {
+      long rows = chunks.stream().mapToLong(Chunk::rows).sum();
+      cost += Math.max(bytes(chunks), rows * Ingest.LEAST_ROW_COST);
+    }
+    return 4.0 * cost / node.host().memoryBytes();
   }
 
   /** Waits for every write, and returns one more than the highest sequence number given. */
@@ -145,25 +157,36 @@ final class RowCommit {
       List<RowWrite.Part> more,
       boolean whole,
       @Nullable CatalogCommit changes,
-      @Nullable Series after) {
+      @Nullable Series after,
+      long leastBytes) {
     Cancellation.check();
     Map<Table, List<Chunk>> narrow = new LinkedHashMap<>();
     tables.forEach((table, chunks) -> narrow.put(narrowed(table, chunks), chunks));
     MemoryPool.Claim memory = node.memory().writing().claim(0);
     try {
-      memory.resize(unheldBytes(narrow));
-      roomBytes = node.memory().writing().capacityBytes();
+      memory.resize(Math.max(leastBytes, unheldBytes(narrow)));
+      grownBytes = 0;
       List<RowWrite.Part> parts = new ArrayList<>(more);
       // Only a write with changes is ever tried again, and needs its blocks back.
       narrow.forEach((table, chunks) -> parts.add(part(table, chunks, changes != null)));
       CompletableFuture<Long> write =
           node.ingest().write(new RowWrite(feed, parts, whole, changes, permit, after));
-      write.whenComplete((seq, failure) -> memory.close());
+      Reservation lent = borrowed;
+      write.whenComplete((seq, failure) -> release(memory, lent));
       inFlight.add(write);
     } catch (RuntimeException failure) {
-      memory.close();
+      release(memory, borrowed);
       throw failure;
+    } finally {
+      borrowed = null;
     }
+  }
+
+  private static void release(MemoryPool.Claim memory, @Nullable Reservation lent) {
+    if (lent != null) {
+      lent.close();
+    }
+    memory.close();
   }
 
   /**
@@ -239,10 +262,10 @@ final class RowCommit {
     }
     List<byte[]> made = PendingRows.encode(table, Joining.join(table, loose));
     if (loose.stream().anyMatch(rows -> rows.columns().size() < table.fields().size())) {
-      roomBytes -= made.stream().mapToLong(block -> block.length).sum();
-      roomBytes += loose.stream().mapToLong(Batch::sizeBytes).sum();
+      grownBytes += made.stream().mapToLong(block -> block.length).sum();
+      grownBytes -= loose.stream().mapToLong(Batch::sizeBytes).sum();
     }
-    if (roomBytes < 0) {
+    if (!hasRoom()) {
       throw new WinnowException(
           SqlState.OUT_OF_MEMORY,
           "out of memory: table %s gained too many columns between this transaction's rows"
@@ -251,6 +274,20 @@ final class RowCommit {
     }
     blocks.addAll(made);
     loose.clear();
+  }
+
+  /**
+   * A write that outgrows the writes' pool has claimed all of it, so only one borrows at a time.
+   */
+  private boolean hasRoom() {
+    long beyond = grownBytes - node.memory().writing().capacityBytes();
+    if (beyond <= 0) {
+      return true;
+    }
+    if (borrowed == null) {
+      borrowed = node.engine().reserve();
+    }
+    return borrowed.tryRequire(beyond);
   }
 
   private void awaitAllBut(int count) {

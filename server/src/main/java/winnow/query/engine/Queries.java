@@ -30,6 +30,7 @@ import winnow.query.exec.PlanCaches;
 import winnow.query.exec.PlanWeight;
 import winnow.query.exec.Workspace;
 import winnow.query.exec.memory.QueryTask;
+import winnow.query.exec.memory.Reservation;
 import winnow.query.exec.memory.Scratch;
 import winnow.query.plan.Plan;
 import winnow.query.read.Reads;
@@ -157,6 +158,11 @@ public final class Queries implements QueryEngine {
     Text text = ((Statement) query).text;
     return entry(catalog, new Text(catalog.version(), text.sql, text.parameters, text.keys, true))
         .statement;
+  }
+
+  @Override
+  public Reservation reserve() {
+    return shared.workspace().scratch().reserve();
   }
 
   private Entry entry(Catalog catalog, Text text) {

@@ -12,6 +12,7 @@ import winnow.base.row.Field;
 import winnow.base.row.Type;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.LedgerState;
+import winnow.query.exec.memory.Reservation;
 import winnow.query.sql.Schemas;
 
 /**
@@ -140,4 +141,7 @@ public interface QueryEngine {
    * @param arguments one row, with a column for each parameter
    */
   Batches execute(Prepared query, Batch arguments, Context context);
+
+  /** An empty share of the queries' memory, which the caller closes. */
+  Reservation reserve();
 }

@@ -48,6 +48,8 @@ import winnow.cluster.ledger.Timeline;
 import winnow.door.pgwire.PgServer;
 import winnow.door.session.door.Door;
 import winnow.query.engine.QueryEngine;
+import winnow.query.exec.Workspace;
+import winnow.query.exec.memory.Reservation;
 import winnow.rows.ingest.Ingest;
 import winnow.rows.ingest.RowWrite;
 import winnow.rows.store.LogBlock;
@@ -238,6 +240,11 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
             .filter(w -> sql.equals("TABLE " + w.table().name()))
             .map(Write::rows)
             .toList());
+  }
+
+  @Override
+  public Reservation reserve() {
+    return new Workspace(host()).scratch().reserve();
   }
 
   @Override
