@@ -52,6 +52,7 @@ public final class SimDisk {
   private final TreeMap<String, Content> syncedNames = new TreeMap<>();
   private int changesUntilPowerLoss = -1;
   private boolean full;
+  private long freeBytes = 1L << 40;
   private boolean failingSyncs;
 
   public SimDisk(SplittableRandom random) {
@@ -79,6 +80,11 @@ public final class SimDisk {
 
   public void setFull(boolean isFull) {
     full = isFull;
+  }
+
+  /** What it says is free while it is not full. Writes do not lessen that. */
+  public void setFreeBytes(long bytes) {
+    freeBytes = bytes;
   }
 
   public void setFailingSyncs(boolean failing) {
@@ -254,7 +260,7 @@ public final class SimDisk {
 
     @Override
     public long freeBytes() {
-      return full ? 0 : 1L << 40;
+      return full ? 0 : freeBytes;
     }
   }
 
