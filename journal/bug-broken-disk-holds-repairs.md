@@ -1,20 +1,16 @@
-# A node with a dead or read-only disk kept its copies, and held up other nodes' drains
+# Open: a node with a dead or read-only disk keeps its copies, and holds up other nodes' drains
 
 **Found by** the tester of the core (a model).
 
-**How it showed.** The node stayed up and not writable. After 190 s its rows were still a copy short, and the drain of a healthy node that shared a segment with it did not end.
+**How it showed.** The node stayed up and not writable. After 190 s its rows were still a copy short, and the drain of a healthy node that shared a segment with it did not end. Draining the broken node ended both.
 
-**Cause.** The repair planner counts on every holder that is up, and only [a hung disk](bug-hung-disk-holds-repairs.md) got its node marked down.
+**Cause.** The repair planner counts on every holder that is up, and only [a hung disk](bug-hung-disk-holds-repairs.md) gets its node marked down.
 
-**Fix.** After three test writes in a row have failed, 10 s apart, a node withholds its signs of life in the same way. Repair then goes as for any node that is down, so
-a copy is dropped only once the others are vouched for. A lack of space, descriptors or memory does not count. The node stays up, or comes back, while it has rows that no
-other node which is up and writable has: a read-only disk can still serve and lend them. Test writes now also run while other writes keep failing, which used to put them off.
+**Failed attempt** (be79e16). After three failed test writes, the node withheld its signs of life in the same way, unless no other node had its rows. The copies were then whole within 100 s.
 
-**Not chosen.** Moving the rows of every node that is not writable: full disks would fill the others. A new flag in the ledger: it changes the stored state. Draining the node: that cannot be undone.
+The tester of the disk fixes (a model) found that worse. The node went on taking its clients' rows, and, by reading, the leader closes the extents of a writer that is down, every second. With 20 tables, 46 extents became 1,495.
+With 200 tables and slow syncs, writes failed through every node, even after the fault had ended. So it was undone. A later attempt must first stop that churn, which a node that is down for a hung disk may have too.
 
-**Tests.** `DiskHealthTest`, `DeadDiskTest.aNodeWithABrokenDisk…`. With the tester's scripts on ext4, the copies were whole within 100 s and the drain took 3 s.
+**Not chosen.** Moving the rows of every node that is not writable: full disks would fill the others. Draining the node unasked: that cannot be undone.
 
-**Cost.** As with a hung disk, the node's clients' advisory locks can be taken over, and tables that they are still building can be abandoned.
-
-**Limits.** A disk that nothing writes to is not noticed. The kind of failure is told from the system's English text and from the free space. Repair does not fetch from the node while it is down,
-even if the other holders' copies are damaged.
+**Test.** `BrokenDiskTest`, as a known bug. It shows the copies that stay, and not the drain.

@@ -6,8 +6,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The calls to a disk that have not returned yet. Their age is counted in looks and not by a clock,
- * so that a pause of the whole process does not make a disk seem hung. Also whether the disk keeps
- * failing the writes that do return.
+ * so that a pause of the whole process does not make a disk seem hung.
  */
 public final class DiskCalls {
   public static final int LOOKS_UNTIL_HUNG = 10;
@@ -19,7 +18,6 @@ public final class DiskCalls {
 
   private final Set<Call> open = ConcurrentHashMap.newKeySet();
   private volatile int mostLooks;
-  private volatile boolean broken;
 
   <T> T during(LocalDisk.Io<T> action) throws IOException {
     Call call = new Call();
@@ -48,14 +46,5 @@ public final class DiskCalls {
   /** Whether that call has been open for so long that the node is better done without. */
   public boolean seemDead() {
     return mostLooks > LOOKS_UNTIL_DEAD;
-  }
-
-  public void setBroken(boolean now) {
-    broken = now;
-  }
-
-  /** Whether test writes have long been failing, and not for lack of space. Reads may work. */
-  public boolean seemBroken() {
-    return broken;
   }
 }

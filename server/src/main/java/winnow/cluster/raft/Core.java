@@ -304,7 +304,7 @@ final class Core implements Voter.Sink {
     }
     return feed.withholdsSignsOfLife()
         ? CompletableFuture.failedFuture(
-            new WinnowException(SqlState.UNAVAILABLE, "its disk does not work"))
+            new WinnowException(SqlState.UNAVAILABLE, "its disk does not answer"))
         : CompletableFuture.completedFuture(true);
   }
 }

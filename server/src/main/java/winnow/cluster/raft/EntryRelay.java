@@ -3,24 +3,17 @@ package winnow.cluster.raft;
 import io.micrometer.core.instrument.Counter;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.DiskCalls;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Message;
 import winnow.base.host.Network;
-import winnow.cluster.ledger.Extent;
-import winnow.cluster.ledger.HolderSet;
-import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.Member;
 
 /**
  * Passes committed entries down the relay tree, and signs of life up it. A committed entry is the
@@ -188,29 +181,10 @@ final class EntryRelay {
    * A node whose disk has stopped lets itself be marked down, since repairs and reads would wait
    * for it. It still gets entries. A leader that hears no majority marks nobody, so disks that all
    * stop leave F + 1 nodes up. With F = 0 nobody could stand in for it.
-   *
-   * <p>So does one whose disk fails every write, but that may still be read. It stays up, or comes
-   * back, while it has rows that no node with a working disk can serve.
    */
   boolean withholdsSignsOfLife() {
-    DiskCalls calls = host.disk().calls().orElse(null);
-    return calls != null
-        && (calls.seemDead() || (calls.seemBroken() && hasStandIns(history.image().state())))
+    return host.disk().calls().filter(DiskCalls::seemDead).isPresent()
         && roster.cluster().tolerance() > 0;
-  }
-
-  private boolean hasStandIns(LedgerState state) {
-    Set<Integer> sound =
-        state.cluster().members().values().stream()
-            .filter(member -> member.id() != self && member.up() && member.writable())
-            .filter(member -> member.phase() != Member.Phase.RETIRED)
-            .map(Member::id)
-            .collect(Collectors.toSet());
-    return Stream.concat(
-            state.extents().holderSets().stream().map(HolderSet::holders),
-            state.extents().unfrozen().values().stream().map(Extent::holders))
-        .filter(holders -> holders.contains(self))
-        .allMatch(holders -> holders.stream().anyMatch(sound::contains));
   }
 
   /** Hundreds of nodes that are given longer need not tell each other so often that they live. */

@@ -2,7 +2,6 @@ package winnow.rows.store;
 
 import java.io.UncheckedIOException;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Callbacks;
@@ -31,11 +30,6 @@ public final class DiskHealth {
   private static final int PROBE_BYTES = 4096;
   private static final long SLOW_APPEND_MILLIS = 100;
   private static final int APPENDS_REMEMBERED = 8;
-  private static final int PROBES_UNTIL_BROKEN = 3;
-
-  // The JDK hides the error number, and gives only its text.
-  private static final Pattern NO_SPACE = Pattern.compile("No space left|quota exceeded");
-  private static final Pattern BROKEN = Pattern.compile("Input/output error|Read-only file system");
 
   private final Host host;
   private final Ledger ledger;
@@ -46,11 +40,9 @@ public final class DiskHealth {
   private volatile boolean failing;
   private volatile boolean restoring;
   private volatile long failedMillis;
-  private volatile long probedMillis;
   private volatile long usualAppendMillis;
   private volatile long lastAppendMillis;
   private boolean proposing;
-  private int brokenProbes;
 
   private DiskHealth(Host host, Ledger ledger) {
     this.host = host;
@@ -109,7 +101,6 @@ public final class DiskHealth {
     }
     failedMillis = host.nowMillis();
     if (!failing) {
-      probedMillis = failedMillis;
       failing = true;
       LOG.error("Taking no rows until the disk works again", failure);
       loop.execute(this::publish);
@@ -137,43 +128,17 @@ public final class DiskHealth {
   }
 
   private void check() {
-    if (failing && (isQuiet() || host.nowMillis() - probedMillis >= PROBE_AFTER_MILLIS)) {
-      probe();
+    if (failing && host.nowMillis() - failedMillis >= PROBE_AFTER_MILLIS) {
+      try {
+        host.disk().replace(Draft.FOLDER + "/probe", new byte[PROBE_BYTES]);
+        failing = false;
+        LOG.info("The disk works again");
+      } catch (UncheckedIOException failure) {
+        failed(failure);
+      }
     }
     measure();
     publish();
-  }
-
-  private boolean isQuiet() {
-    return host.nowMillis() - failedMillis >= PROBE_AFTER_MILLIS;
-  }
-
-  /** Other writes that keep failing put off the recovery, but not the probes. */
-  private void probe() {
-    try {
-      host.disk().replace(Draft.FOLDER + "/probe", new byte[PROBE_BYTES]);
-      brokenProbes = 0;
-      if (isQuiet()) {
-        failing = false;
-        LOG.info("The disk works again");
-      }
-    } catch (UncheckedIOException failure) {
-      failed(failure);
-      if (!Shortage.caused(failure)) {
-        brokenProbes = lacksSpace(failure) ? 0 : brokenProbes + 1;
-        if (brokenProbes == PROBES_UNTIL_BROKEN) {
-          LOG.error("The disk keeps failing test writes: {}", failure.getMessage());
-        }
-      }
-    }
-    probedMillis = host.nowMillis();
-    host.disk().calls().ifPresent(calls -> calls.setBroken(brokenProbes >= PROBES_UNTIL_BROKEN));
-  }
-
-  /** A dead disk may show no free space, and one that is out of inodes or quota may show plenty. */
-  private boolean lacksSpace(UncheckedIOException failure) {
-    String reason = String.valueOf(failure.getMessage());
-    return full ? !BROKEN.matcher(reason).find() : NO_SPACE.matcher(reason).find();
   }
 
   /** On a loop that never waits for the disk. One that seems hung still takes rows. */

@@ -3,7 +3,6 @@ package winnow.cluster.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.base.host.DiskCalls.LOOKS_UNTIL_DEAD;
 import static winnow.cluster.raft.TestCluster.awaitState;
-import static winnow.cluster.raft.TestCluster.retry;
 import static winnow.cluster.raft.TestCluster.write;
 
 import java.nio.file.Path;
@@ -12,15 +11,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.base.host.HungCall;
-import winnow.base.row.Field;
-import winnow.base.row.Type;
-import winnow.cluster.ledger.CatalogCommand;
-import winnow.cluster.ledger.ExtentCommand;
-import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.Member;
-import winnow.cluster.ledger.MemberCommand;
 
-/** Whom the ledger counts as up while calls to disks do not return, or keep failing. */
+/** Whom the ledger counts as up while calls to disks do not return. */
 class DeadDiskTest {
   /** More than it takes to mark a silent member down. */
   private static final Duration A_WHILE = Duration.ofSeconds(2);
@@ -31,7 +24,13 @@ class DeadDiskTest {
   void aNodeIsDownFromWhenItsDiskHasLongHungUntilTheCallReturns() throws InterruptedException {
     try (TestCluster cluster = new TestCluster(folder, 4)) {
       TestNode leader = cluster.leader();
-      TestNode sick = withoutVote(cluster);
+      // One without a vote, which no chance election can make the leader.
+      List<Integer> voters = TestCluster.retry(leader.ledger()::read).cluster().voters();
+      TestNode sick =
+          cluster.nodes.stream()
+              .filter(node -> !voters.contains(node.id()))
+              .findAny()
+              .orElseThrow();
       int id = sick.id();
       try (var _ = new HungCall(sick.diskCalls, LOOKS_UNTIL_DEAD)) {
         Thread.sleep(A_WHILE);
@@ -42,30 +41,6 @@ class DeadDiskTest {
         long version = write(leader, 1);
         assertThat(write(sick, 1)).as("its clients are still served").isGreaterThan(version);
       }
-      awaitState(leader, state -> state.cluster().isUp(id));
-    }
-  }
-
-  @Test
-  void aNodeWithABrokenDiskIsDownUnlessNoWorkingDiskHasItsRows() {
-    try (TestCluster cluster = new TestCluster(folder, 4)) {
-      TestNode leader = cluster.leader();
-      Ledger ledger = leader.ledger();
-      TestNode sick = withoutVote(cluster);
-      int id = sick.id();
-      int other = leader.id();
-      List<Field> fields = List.of(new Field("k", Type.INT8, true));
-      long table =
-          retry(() -> ledger.propose(new CatalogCommand.CreateTable("t", fields, List.of(0))));
-      retry(() -> ledger.propose(new ExtentCommand.Open(table, other, List.of(id, other))));
-
-      sick.diskCalls.setBroken(true);
-      awaitState(leader, state -> !state.cluster().isUp(id));
-      retry(() -> ledger.propose(new MemberCommand.SetWritable(other, false)));
-      awaitState(leader, state -> state.cluster().isUp(id));
-      retry(() -> ledger.propose(new MemberCommand.SetWritable(other, true)));
-      awaitState(leader, state -> !state.cluster().isUp(id));
-      sick.diskCalls.setBroken(false);
       awaitState(leader, state -> state.cluster().isUp(id));
     }
   }
@@ -95,14 +70,5 @@ class DeadDiskTest {
         awaitState(leader, state -> state.cluster().isUp(sick.id()));
       }
     }
-  }
-
-  /** One that no chance election can make the leader. */
-  private static TestNode withoutVote(TestCluster cluster) {
-    List<Integer> voters = retry(cluster.leader().ledger()::read).cluster().voters();
-    return cluster.nodes.stream()
-        .filter(node -> !voters.contains(node.id()))
-        .findAny()
-        .orElseThrow();
   }
 }
