@@ -30,7 +30,7 @@ public final class SpillFile implements AutoCloseable {
   SpillFile(Scratch owner, SpillFolder folder) {
     this.owner = owner;
     this.folder = folder;
-    this.file = folder.threads.call(owner::isStopped, folder::create, DiskFile::close);
+    this.file = folder.create();
   }
 
   public Block write(Batch batch) {
@@ -38,13 +38,9 @@ public final class SpillFile implements AutoCloseable {
   }
 
   public Block write(byte[] bytes) {
+    folder.admit(bytes.length);
     long position = size.getAndAdd(bytes.length);
-    folder.threads.run(
-        owner::isStopped,
-        () -> {
-          folder.admit(bytes.length);
-          file.write(position, bytes, 0, bytes.length);
-        });
+    file.write(position, bytes, 0, bytes.length);
     return new Block(position, bytes.length, Checksum.of(bytes, 0, bytes.length));
   }
 
@@ -52,7 +48,7 @@ public final class SpillFile implements AutoCloseable {
     Effort.check();
     Effort.copying(block.length);
     byte[] bytes = new byte[block.length];
-    folder.threads.run(owner::isStopped, () -> file.read(block.position, bytes, 0, bytes.length));
+    file.read(block.position, bytes, 0, bytes.length);
     if (Checksum.of(bytes, 0, bytes.length) != block.checksum) {
       throw new WinnowException(SqlState.DATA_CORRUPTED, "a query's spill file is damaged");
     }
@@ -67,7 +63,7 @@ public final class SpillFile implements AutoCloseable {
   @Override
   public void close() {
     if (!closed.getAndSet(true)) {
-      folder.threads.close(file);
+      file.close();
       owner.forget(this);
     }
   }

@@ -3,7 +3,6 @@ package winnow.query.exec.memory;
 import java.util.concurrent.atomic.AtomicLong;
 import winnow.base.host.Disk;
 import winnow.base.host.DiskFile;
-import winnow.base.host.DiskThreads;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 
@@ -12,7 +11,6 @@ public final class SpillFolder {
   private static final String FOLDER = "spill";
   private static final long CHECK_EVERY_BYTES = 16 << 20;
 
-  final DiskThreads threads;
   private final Disk disk;
   private final long keepFreeBytes;
   private final AtomicLong files = new AtomicLong();
@@ -21,7 +19,6 @@ public final class SpillFolder {
   /** Deletes what an earlier process left. */
   public SpillFolder(Disk disk, long keepFreeBytes) {
     this.disk = disk;
-    threads = new DiskThreads(disk, FOLDER);
     this.keepFreeBytes = keepFreeBytes;
     disk.list(FOLDER).forEach(name -> disk.delete(FOLDER + "/" + name));
   }
