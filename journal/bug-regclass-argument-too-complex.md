@@ -1,4 +1,4 @@
-# Partly open: catalog functions refused a `regclass` as too complex
+# Catalog functions refused a `regclass` as too complex
 
 **Found by** the tester of the SQL fixes (a model). 0.4.0 answered.
 
@@ -12,5 +12,13 @@
 
 **Cost.** None seen.
 
-**Still open.** Three calls of `has_table_privilege` in one query are refused so, where 0.4.0 refused five and took three. By reading, each subquery that is not tied by an equality copies the subqueries that it depends on.
-The same test shows it as a known bug.
+## Several calls in one query
+
+Three calls of `has_table_privilege` were still refused so, where 0.4.0 took three or four. Each call copied the query's rows five times, to find the distinct outer values
+of its guarded subqueries. Rows that could differ between two readings are kept whole, earlier calls included, so each call was six times the size of the last.
+
+**Fix.** The function now has one subquery, tied by an equality, over a view in which nothing can fail. It needs no guard and no copy. The test makes four calls with each
+kind of argument. Five calls with a `regclass` are still too complex, as in 0.4.0.
+
+**Attempts that failed.** One flat subquery over `pg_class` took five calls by oid, but only one with a `regclass`, since that view's casts asked for guards. Leaving more joins
+out of each copy changed nothing, since kept rows cannot be pruned.

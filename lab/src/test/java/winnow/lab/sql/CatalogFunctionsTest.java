@@ -2,7 +2,6 @@ package winnow.lab.sql;
 
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.rows;
 
@@ -11,7 +10,6 @@ import java.sql.Connection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.KnownBug;
 import winnow.lab.cluster.ProcessCluster;
 
 class CatalogFunctionsTest {
@@ -29,10 +27,9 @@ class CatalogFunctionsTest {
         for (String test : TESTS) {
           assertThat(rows(db, ofView(test.formatted(form)))).as(form).containsExactly("t");
         }
+        String fourTimes = String.join(" AND ", nCopies(4, TESTS.get(1).formatted(form)));
+        assertThat(rows(db, ofView(fourTimes))).as(form).containsExactly("t");
       }
-      String thrice = ofView(String.join(" AND ", nCopies(3, TESTS.get(1).formatted("oid"))));
-      KnownBug.shows(
-          "too complex", () -> assertThatCode(() -> rows(db, thrice)).doesNotThrowAnyException());
     }
   }
 

@@ -272,6 +272,9 @@ CREATE FUNCTION _typmod(type, digits, scale) RETURN
 -- Above every table's.
 CREATE FUNCTION _view_oid(id) RETURN 16384 + (100000000 + $1 % 160000000) * 8;
 
+CREATE FUNCTION _qualified(name) RETURN CASE WHEN strpos($1, '.') = 0 THEN 'public.' ELSE '' END
+  || CASE WHEN strpos($1, '"') = 0 THEN lower($1) ELSE replace($1, '"', '') END;
+
 -- A relation may be given by its oid or its name.
 CREATE FUNCTION _class(class) RETURN
   (SELECT CASE WHEN given ~ '^[0-9]+$' THEN given::int8 ELSE to_regclass(given) END FROM (SELECT $1::text) once (given));
@@ -279,11 +282,24 @@ CREATE FUNCTION pg_get_viewdef(class) RETURN
   (SELECT definition || ';' FROM pg_catalog._views WHERE relid = _class($1));
 CREATE FUNCTION pg_get_viewdef(class, pretty) RETURN pg_get_viewdef($1);
 
+-- Each privilege by its relation's oid and by its qualified name. Nothing here can fail, so a
+-- subquery on it needs no guard, and a query may have many.
+CREATE VIEW pg_catalog._privileges AS
+SELECT CASE WHEN by_oid THEN oid::text ELSE schema || '.' || relation END AS given, role, privilege
+FROM (
+  SELECT relid + place, schema, table_name
+  FROM pg_catalog._columns, (VALUES (0, 'public'), (3, 'raw'), (4, 'excluded')) f (place, schema)
+  WHERE position = 1
+  UNION ALL
+  SELECT _view_oid(view_id), 'public', view_name FROM sys.view_columns WHERE position = 1
+) c (oid, schema, name)
+JOIN sys.privileges ON relation = name CROSS JOIN (VALUES (true), (false)) ways (by_oid);
+
 -- A user who is no role is on a cluster without passwords.
 CREATE FUNCTION has_table_privilege(role, class, privileges) RETURN
   $1 = current_user AND NOT EXISTS (SELECT FROM sys.roles WHERE name = $1) AND upper($3) ~ 'SELECT|INSERT'
-  OR EXISTS (SELECT FROM sys.privileges JOIN pg_catalog.pg_class c ON relname = relation
-    WHERE c.oid = _class($2) AND role = $1 AND strpos(upper($3), privilege) > 0);
+  OR EXISTS (SELECT FROM pg_catalog._privileges WHERE role = $1 AND strpos(upper($3), privilege) > 0
+    AND given = CASE WHEN $2::text ~ '^[0-9]+$' THEN $2::text ELSE _qualified($2::text) END);
 CREATE FUNCTION has_table_privilege(class, privileges) RETURN has_table_privilege(current_user, $1, $2);
 
 CREATE FUNCTION pg_get_constraintdef(constraint_oid) RETURN
@@ -301,8 +317,7 @@ CREATE FUNCTION pg_get_indexdef(index, number, pretty) RETURN CASE WHEN $2 = 0 T
 CREATE FUNCTION to_regclass(name) RETURN CASE replace($1, 'pg_catalog.', '')
   WHEN 'pg_type' THEN 1247 WHEN 'pg_class' THEN 1259 WHEN 'pg_constraint' THEN 2606
   ELSE (SELECT c.oid FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
-    WHERE nspname || '.' || relname = CASE WHEN strpos($1, '.') = 0 THEN 'public.' ELSE '' END
-      || CASE WHEN strpos($1, '"') = 0 THEN lower($1) ELSE replace($1, '"', '') END) END;
+    WHERE nspname || '.' || relname = _qualified($1)) END;
 CREATE FUNCTION _regclass_name(class) RETURN
   (SELECT CASE nspname WHEN 'public' THEN '' ELSE nspname || '.' END || quote_ident(relname)
     FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE c.oid = $1);
