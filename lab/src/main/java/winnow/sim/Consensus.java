@@ -2,6 +2,7 @@ package winnow.sim;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,6 +37,7 @@ public final class Consensus {
   private final List<SimLedger> followers = new ArrayList<>();
   private final Map<Integer, SimNode> machines = new HashMap<>();
   private final Map<Integer, Integer> silence = new HashMap<>();
+  private final Set<Integer> withholding = new HashSet<>();
   private LedgerState state = LedgerState.EMPTY;
   private @Nullable SimNode leader;
   private long reign;
@@ -188,13 +190,21 @@ public final class Consensus {
     silenceMillis = millis;
   }
 
+  /** Has a member counted as down while it goes on running, like one whose disk hangs. */
+  public void withholdSignsOfLife(int member) {
+    withholding.add(member);
+  }
+
   private void markSilentMembers(SimNode current) {
     for (Member member : state.cluster().members().values()) {
       SimNode machine = machines.get(member.id());
       if (machine == null || member.phase() == Member.Phase.RETIRED) {
         continue;
       }
-      boolean heard = machine.isResponsive() && world.wires().connects(current, machine);
+      boolean heard =
+          !withholding.contains(member.id())
+              && machine.isResponsive()
+              && world.wires().connects(current, machine);
       int watches = heard ? 0 : silence.getOrDefault(member.id(), 0) + 1;
       silence.put(member.id(), watches);
       if (member.up() ? watches * WATCH_MILLIS >= silenceMillis : heard) {

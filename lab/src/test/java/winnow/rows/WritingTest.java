@@ -140,6 +140,25 @@ class WritingTest {
   }
 
   @Test
+  void aWriterThatIsDownButStillWritesKeepsItsExtentUntilItStops() {
+    Rig rig = new Rig(4, 5, Map.of());
+    SimNode writer = rig.node(3);
+    rig.world.await(rig.write(writer, 30));
+    rig.world.consensus().withholdSignsOfLife(writer.id());
+    rig.world.runFor(3_000);
+    assertThat(rig.state().cluster().isUp(writer.id())).isFalse();
+    for (int second = 0; second < 100; second++) {
+      rig.world.await(rig.write(writer, 1));
+      rig.world.runFor(1_000);
+    }
+    assertThat(rig.holdings()).as("one extent from before, and one since").hasSize(2);
+
+    writer.crash();
+    rig.world.runUntil(() -> rig.holdings().stream().allMatch(Holding::isSegment), 45_000);
+    rig.check();
+  }
+
+  @Test
   void aLogStaysReadableUntilItIsClosedThoughItsExtentFreezes() {
     Rig rig = new Rig(7, 1, TINY_EXTENTS);
     rig.world.await(rig.write(rig.node(0), 150));

@@ -37,6 +37,7 @@ public final class Writer implements Ingest {
   private final TreeMap<Long, TableWriter> busy = new TreeMap<>();
 
   private final Set<Long> sweeping = new HashSet<>();
+  private final DownWriters downWriters = new DownWriters();
   private final Trickle trickle = new Trickle();
   private final List<PendingWrite> held = new ArrayList<>();
   private Loop.Timer beat = () -> {};
@@ -263,15 +264,21 @@ public final class Writer implements Ingest {
   /** Closes the open extents that nobody will write: this node's strays, and a silent writer's. */
   private void sweep() {
     context.mailbox().empty();
-    trickle.tick(context.host().nowMillis());
+    long now = context.host().nowMillis();
+    trickle.tick(now);
     Ledger ledger = context.ledger();
     LedgerState state = ledger.state();
+    if (ledger.leads()) {
+      downWriters.observe(state, now);
+    } else {
+      downWriters.forget();
+    }
     for (Extent extent : state.extents().unfrozen().values()) {
       TableWriter table = tables.get(extent.table());
       boolean abandoned =
           extent.writer() == ledger.self()
               ? table == null || !table.claims(extent.id())
-              : ledger.leads() && !state.cluster().isUp(extent.writer());
+              : downWriters.hasAbandoned(extent, now);
       if (abandoned && !extent.closed() && sweeping.add(extent.id())) {
         Runnable forget = () -> sweeping.remove(extent.id());
         Callbacks.on(
