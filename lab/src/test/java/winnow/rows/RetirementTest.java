@@ -93,6 +93,43 @@ class RetirementTest {
     assertRefused(retire());
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aHolderWhoseDiskHasDiedUnnoticedIsNoCopy(Form form) {
+    fill(form);
+    List.of(other, leaver).forEach(SimNode::kill);
+    rig.world.runFor(20_000);
+    older.disk().setFailingSyncs(true);
+
+    assertRefused(retire());
+    assertRefused(replace());
+
+    older.disk().setFailingSyncs(false);
+    rig.world.runFor(2_000);
+    assertRetires(replace());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aFileThatHasJustGoneIsNoCopy(Form form) {
+    String path = fill(form);
+    leaver.kill();
+    List.of(older, other).forEach(node -> node.host().disk().delete(path));
+
+    assertRefused(retire());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aHolderWhoseDiskIsFullIsACopy(Form form) {
+    fill(form);
+    List.of(other, leaver).forEach(SimNode::kill);
+    older.disk().setFull(true);
+    rig.world.runFor(2_000);
+
+    assertRetires(replace());
+  }
+
   /** Returns the path of the oldest extent. */
   private String fill(Form form) {
     String volume = form == Form.ARCHIVED ? "2" : "1024";

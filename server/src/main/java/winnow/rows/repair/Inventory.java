@@ -2,9 +2,13 @@ package winnow.rows.repair;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import winnow.base.host.Disk;
 import winnow.base.host.Loop;
 import winnow.cluster.ledger.Holding;
@@ -14,8 +18,30 @@ import winnow.rows.store.FileId;
 import winnow.rows.store.Shelf;
 
 /** Says which copies this node really has, without reading them through. */
-record Inventory(
-    Ledger ledger, Disk disk, Shelf shelf, ArchiveWatch archives, Lots lots, Loop loop) {
+final class Inventory {
+  private static final Logger LOG = LoggerFactory.getLogger(Inventory.class);
+
+  /** A node that waits to replace a member asks several times a second. */
+  private static final long INSPECTION_HOLDS_MILLIS = 1_000;
+
+  private final Ledger ledger;
+  private final Disk disk;
+  private final Shelf shelf;
+  private final ArchiveWatch archives;
+  private final Lots lots;
+  private final Loop loop;
+  private boolean inspected;
+  private boolean diskWorks;
+
+  Inventory(Ledger ledger, Disk disk, Shelf shelf, ArchiveWatch archives, Lots lots, Loop loop) {
+    this.ledger = ledger;
+    this.disk = disk;
+    this.shelf = shelf;
+    this.archives = archives;
+    this.lots = lots;
+    this.loop = loop;
+  }
+
   CompletableFuture<OtherCopies.Shown> show(OtherCopies.Ask ask) {
     return ledger
         .await(state -> state.index() >= ask.index(), OtherCopies.TIMEOUT_MILLIS)
@@ -23,6 +49,14 @@ record Inventory(
   }
 
   private CompletableFuture<OtherCopies.Shown> show(List<Holding> holdings, boolean damagedToo) {
+    if (!inspected) {
+      diskWorks = inspect();
+      inspected = true;
+      loop.after(INSPECTION_HOLDS_MILLIS, () -> inspected = false);
+    }
+    if (!diskWorks) {
+      return completedFuture(new OtherCopies.Shown(List.of()));
+    }
     List<Integer> shown = new ArrayList<>();
     List<Integer> doubtfulLots = new ArrayList<>();
     for (int i = 0; i < holdings.size(); i++) {
@@ -45,6 +79,22 @@ record Inventory(
                     .exceptionallyCompose(_ -> completedFuture(false))
                     .thenApplyAsync(whole -> whole && shown.add(position), loop))
         .thenApply(_ -> new OtherCopies.Shown(shown));
+  }
+
+  /** The shelf answers from memory, which outlasts a file or a whole disk. */
+  private boolean inspect() {
+    Set<FileId> known = Set.copyOf(shelf.damagedFiles());
+    try {
+      shelf.testDisk();
+      shelf.findMissing();
+    } catch (UncheckedIOException failure) {
+      LOG.warn("This node cannot show its copies: {}", failure.getMessage());
+      return false;
+    }
+    shelf.damagedFiles().stream()
+        .filter(file -> !known.contains(file) && ArchiveWatch.isArchived(ledger.state(), file))
+        .forEach(file -> archives.doubt(file.table()));
+    return true;
   }
 
   /** A log may have become a segment since the asker looked. */

@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,6 +33,11 @@ import winnow.base.row.WinnowException;
  */
 public final class Shelf {
   private static final Logger LOG = LoggerFactory.getLogger(Shelf.class);
+  private static final int TEST_BYTES = 4096;
+  private static final long FULL_BYTES = 16 << 20;
+
+  /** A disk that is out of inodes or quota shows free space, and the JDK hides error numbers. */
+  private static final Pattern NO_SPACE = Pattern.compile("No space left|quota exceeded");
 
   private final Disk disk;
   private final Spares spares;
@@ -165,6 +171,24 @@ public final class Shelf {
       if (!present.contains(id)) {
         markDamaged(id, "it is gone");
       }
+    }
+  }
+
+  /**
+   * Throws unless the disk works. Reads cannot show that, since they may come from the page cache.
+   * A disk that lacks only space has to sync, and no more.
+   */
+  public void testDisk() {
+    byte[] bytes = new byte[TEST_BYTES];
+    try (Draft test = draft()) {
+      test.write(0, bytes, 0, bytes.length);
+      test.sync();
+      test.read(0, bytes, 0, bytes.length);
+    } catch (UncheckedIOException failure) {
+      if (disk.freeBytes() >= FULL_BYTES && !NO_SPACE.matcher(failure.toString()).find()) {
+        throw failure;
+      }
+      disk.syncFolder("");
     }
   }
 
