@@ -9,7 +9,7 @@
 **Failed attempt** (be79e16). After three failed test writes, the node withheld its signs of life in the same way, unless no other node had its rows. The copies were then whole within 100 s.
 
 The tester of the disk fixes (a model) found that worse. The node went on taking its clients' rows, and, by reading, the leader closes the extents of a writer that is down, every second. With 20 tables, 46 extents became 1,495.
-With 200 tables and slow syncs, writes failed through every node, even after the fault had ended. So it was undone. A later attempt must first stop that churn, which a node that is down for a hung disk may have too.
+With 200 tables and slow syncs, writes failed through every node, even after the fault had ended. So it was undone. That churn [has been stopped since](bug-down-writer-churns-extents.md), but the attempt has not been repeated.
 
 **Not chosen.** Moving the rows of every node that is not writable: full disks would fill the others. Draining the node unasked: that cannot be undone.
 
