@@ -249,6 +249,15 @@ class FilesTest {
   }
 
   @Test
+  void aParquetExportNamesTheColumnThatIsAnArray() throws Exception {
+    Sql.execute(winnow, "CREATE VIEW lists AS SELECT ARRAY[1, 2] AS ids");
+    assertThat(run("export lists " + dir.resolve("lists.parquet")))
+        .contains("column ids is an array", "Cast it to text");
+    assertThat(dir).isEmptyDirectory();
+    Sql.execute(winnow, "DROP VIEW lists");
+  }
+
+  @Test
   void tabsOverHttpKeepInchMarksAndAskAboutBackslashes() throws Exception {
     assertThat(postTabs("", "a\t3\" bolt\t1\nb\tnut\t2\nc\t4\" bolt\t3\n"))
         .isEqualTo("{\"rows\":3}\n");

@@ -195,6 +195,22 @@ class KafkaTest {
   }
 
   @Test
+  void aByteOrderMarkIsPartOfAKeyOnlyInQuotes() throws Exception {
+    execute(db, "CREATE TABLE marks (id text PRIMARY KEY, n int)");
+    broker.createTopic("marks", 1);
+    for (String message : List.of("\uFEFFa,1", "a,2", "\"\uFEFFa\",3")) {
+      broker.send("marks", "", message);
+    }
+    broker.flush();
+    execute(
+        db,
+        "CREATE SUBSCRIPTION marks CONNECTION '%s' TOPIC 'marks' INTO marks WITH (format csv, consumers 1)"
+            .formatted(broker.plain));
+    await(db, "SELECT string_agg(id || n, ' ' ORDER BY n) FROM marks", "a1 \uFEFFa3");
+    execute(db, "DROP SUBSCRIPTION marks");
+  }
+
+  @Test
   void aMissingTopicShowsInTheStatusAndUnknownOptionsAreRefused() throws Exception {
     execute(db, "CREATE TABLE waiting (id int PRIMARY KEY)");
     String create =

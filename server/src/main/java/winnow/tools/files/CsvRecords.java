@@ -2,6 +2,7 @@ package winnow.tools.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -11,10 +12,13 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Field;
+import winnow.base.row.Kind;
 import winnow.base.row.Table;
+import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.base.value.ByteSink;
 import winnow.door.copy.Doubts;
@@ -40,6 +44,12 @@ final class CsvRecords implements Records {
 
   /** Whether every value has quotes, which then say nothing about it. */
   private final boolean allQuoted;
+
+  /** Where each column of the key is in a line, or -1. */
+  private final List<Integer> keyCells;
+
+  /** The places of bytea values, in which only quotes tell blanks from padding. */
+  private final List<Integer> byteCells;
 
   private final ByteSink scratch = new ByteSink(0);
   private @Nullable PlainLines plain;
@@ -71,14 +81,40 @@ final class CsvRecords implements Records {
     long headerLine = header == null ? 0 : header.line();
     first.stream().filter(line -> line.line() > headerLine).forEach(ahead::add);
     Line model = header != null ? header : filled.isEmpty() ? ahead.peekFirst() : filled.getFirst();
-    this.allQuoted = header != null && !Arrays.asList(header.given()).contains(null);
     List<String> named = header == null ? List.of() : Headers.names(header);
+    this.allQuoted =
+        header != null
+            && !Arrays.asList(header.given()).contains(null)
+            && named.stream().anyMatch(CharMatcher.anyOf(delimiter + "\"\r\n")::matchesNoneOf);
     this.spaced = named.size() > 1 && named.stream().skip(1).allMatch(name -> name.startsWith(" "));
     this.names =
         header == null
             ? named
             : fitToRows(named, filled.stream().filter(line -> line.line() > headerLine).toList());
     this.width = header != null ? names.size() : model == null ? 0 : model.cells().length;
+    this.keyCells =
+        table == null
+            ? reading.key.stream().map(this::cellNamed).toList()
+            : table.key().stream().map(column -> cellOf(table, column)).toList();
+    this.byteCells =
+        table == null || reading.quoting == Reading.Quotes.BACKSLASH
+            ? List.of()
+            : IntStream.range(0, table.fields().size())
+                .filter(this::isBytes)
+                .mapToObj(column -> cellOf(table, column))
+                .filter(cell -> cell >= 0)
+                .toList();
+  }
+
+  private int cellNamed(String wanted) {
+    return Iterables.indexOf(names, name -> Headers.plain(name).equals(Headers.plain(wanted)));
+  }
+
+  private int cellOf(Table table, int column) {
+    if (header == null) {
+      return column < width ? column : -1;
+    }
+    return Iterables.indexOf(names, name -> Headers.column(table, name) == column);
   }
 
   /** A file of one column has no delimiter, whatever its values hold. */
@@ -106,7 +142,11 @@ final class CsvRecords implements Records {
   }
 
   private static boolean isBlank(Line line) {
-    return Arrays.stream(line.cells()).allMatch(cell -> cell == null || Doubts.isBlank(cell));
+    return Arrays.stream(line.cells()).allMatch(CsvRecords::isBlank);
+  }
+
+  private static boolean isBlank(@Nullable String cell) {
+    return cell == null || Doubts.isBlank(cell);
   }
 
   @Override
@@ -123,14 +163,13 @@ final class CsvRecords implements Records {
   public @Nullable Line next() throws IOException {
     while (!ahead.isEmpty() || rows.advance()) {
       Line line = ahead.isEmpty() ? rows.toLine() : ahead.removeFirst();
-      boolean onlyFirstQuoted =
-          line.given()[0] != null && Arrays.asList(line.given()).contains(null);
+      @Nullable Type[] quoted = line.given().clone();
       if (allQuoted && width > 1) {
         Arrays.fill(line.given(), null);
       }
       if (isRow(line)) {
-        refuseTotals(line, onlyFirstQuoted);
-        return checked(line);
+        refuseTotals(line, quoted[0] != null && Arrays.asList(quoted).contains(null));
+        return unpadded(checked(line), quoted);
       }
     }
     return null;
@@ -195,40 +234,62 @@ final class CsvRecords implements Records {
     if (table == null) {
       return likely && Arrays.stream(line.cells()).anyMatch(Objects::nonNull);
     }
-    for (int column : table.key()) {
-      int cell =
-          header == null
-              ? column
-              : Iterables.indexOf(names, name -> Headers.column(table, name) == column);
-      if (!isText(column) || cell < 0 || cell >= width || line.cells()[cell] == null) {
-        return false;
-      }
-    }
-    return !spaced;
+    return !spaced
+        && table.key().stream().allMatch(column -> isText(column) || isBytes(column))
+        && keyCells.stream().allMatch(cell -> cell >= 0 && line.cells()[cell] != null);
   }
 
   private boolean isText(int column) {
     return table == null || column < 0 || table.fields().get(column).type().kind().isText();
   }
 
+  private boolean isBytes(int column) {
+    return table != null && table.fields().get(column).type().kind() == Kind.BYTEA;
+  }
+
   /** Quotes around a full row's first value, and not around all others, show that it is real. */
-  private static void refuseTotals(Line line, boolean onlyFirstQuoted) {
+  private void refuseTotals(Line line, boolean onlyFirstQuoted) {
     @Nullable String[] cells = line.cells();
-    int place = Math.max(0, Iterables.indexOf(Arrays.asList(cells), Objects::nonNull));
+    int place = Math.max(0, Iterables.indexOf(Arrays.asList(cells), cell -> !isBlank(cell)));
     String first = cells[place];
     if (first != null
         && line.given()[place] == null
         && Doubts.namesTotals(first)
-        && Arrays.stream(cells)
-            .anyMatch(
-                cell ->
-                    cell == null
-                        || cell.isEmpty()
-                        || (!onlyFirstQuoted && AMOUNT.matcher(cell).matches()))) {
+        && (place > 0
+            ? !hasKeyAfter(cells, place)
+            : Arrays.stream(cells)
+                .anyMatch(
+                    cell ->
+                        cell == null
+                            || cell.isEmpty()
+                            || (!onlyFirstQuoted && AMOUNT.matcher(cell).matches())))) {
       throw Problems.of(
           "line " + line.line() + " looks like a row of totals",
-          "Remove it, or its amounts would count twice. If it is a real row, put only its first value in quotes.");
+          "Remove it, or its amounts would count twice. If it is a real row, put %s in quotes%s."
+              .formatted(first.strip(), allQuoted ? ", and take them off the header" : ""));
     }
+  }
+
+  /** A row of totals has no key of its own. */
+  private boolean hasKeyAfter(@Nullable String[] cells, int place) {
+    return !keyCells.isEmpty()
+        && keyCells.stream()
+            .allMatch(cell -> cell > place && cell < cells.length && !isBlank(cells[cell]));
+  }
+
+  private Line unpadded(Line line, @Nullable Type[] quoted) {
+    for (int cell : byteCells) {
+      String value = line.cells()[cell];
+      if (value != null && quoted[cell] == null && Doubts.isBlank(value)) {
+        if (keyCells.contains(cell)) {
+          throw Problems.of(
+              "line " + line.line() + " has only blanks for a key of type bytea",
+              "If they are the key, put them in quotes. Otherwise remove the line.");
+        }
+        line.cells()[cell] = value.isBlank() ? null : value;
+      }
+    }
+    return line;
   }
 
   private Line checked(Line line) {

@@ -1,6 +1,7 @@
 package winnow.tools.files;
 
 import java.util.Arrays;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -8,15 +9,20 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Kind;
 import winnow.base.row.Table;
+import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
 import winnow.tools.files.Records.Line;
 
 /** Finds a file's line of column names, and matches those names with a table's. */
 final class Headers {
+  private static final String DATE = "\\d{1,4}([-./])\\d\\d?\\1\\d{1,4}";
+
   private Headers() {}
 
   /** The header among the first lines, perhaps under a title; null if the file has none. */
   static @Nullable Line find(List<Line> lines, @Nullable Table table) {
     long widest = lines.stream().mapToLong(Headers::filled).max().orElse(0);
+    Line unnamed = null;
     for (Line line : lines) {
       if (table == null
           ? filled(line) == widest && looksLikeNames(line)
@@ -27,6 +33,7 @@ final class Headers {
         return line;
       }
       if (!isTitle(line, widest, table)) {
+        unnamed = line;
         break;
       }
     }
@@ -35,7 +42,64 @@ final class Headers {
           "the first line names no column of table " + table.name(),
           "If it is a row and not a header, say --no-header.");
     }
+    if (table != null && unnamed != null) {
+      List<Line> below = lines.subList(lines.indexOf(unnamed) + 1, lines.size());
+      if (namesYears(unnamed, below) || namesBytes(unnamed, below, table)) {
+        throw headerOrRow(unnamed);
+      }
+    }
     return null;
+  }
+
+  /** Whether its only numbers are successive years, above values that mostly are not. */
+  private static boolean namesYears(Line line, List<Line> below) {
+    List<String> names = names(line).stream().map(String::strip).toList();
+    List<Integer> cells =
+        IntStream.range(0, names.size()).filter(i -> isNumeric(names.get(i))).boxed().toList();
+    if (cells.size() < 2 || !cells.stream().map(names::get).allMatch(Headers::isYear)) {
+      return false;
+    }
+    IntSummaryStatistics years =
+        cells.stream().map(names::get).mapToInt(Integer::parseInt).distinct().summaryStatistics();
+    List<String> values = cells.stream().flatMap(cell -> values(below, cell).stream()).toList();
+    return years.getCount() == cells.size()
+        && years.getMax() - years.getMin() == cells.size() - 1
+        && values.stream().filter(Headers::isYear).count() * 2 < values.size();
+  }
+
+  private static boolean isYear(String value) {
+    return value.matches("(19|20)\\d\\d");
+  }
+
+  /** Whether it has a word above hexadecimal, in a table that would take any words for a row. */
+  private static boolean namesBytes(Line line, List<Line> below, Table table) {
+    List<Kind> kinds = table.types().stream().map(Type::kind).toList();
+    return kinds.stream().allMatch(kind -> kind.isText() || kind == Kind.BYTEA)
+        && IntStream.range(0, kinds.size())
+            .anyMatch(
+                cell ->
+                    kinds.get(cell) == Kind.BYTEA
+                        && values(List.of(line), cell).stream().anyMatch(name -> !isHex(name))
+                        && values(below, cell).stream().anyMatch(Headers::isHex));
+  }
+
+  private static boolean isHex(String value) {
+    return value.startsWith("\\x");
+  }
+
+  /** What the lines have in one place, if it is not blank. */
+  private static List<String> values(List<Line> lines, int cell) {
+    return lines.stream()
+        .filter(line -> cell < line.cells().length)
+        .map(line -> names(line).get(cell).strip())
+        .filter(value -> !value.isEmpty())
+        .toList();
+  }
+
+  private static WinnowException headerOrRow(Line line) {
+    return Problems.of(
+        "line " + line.line() + " could be a header or a row",
+        "If it is a row, say --no-header. Otherwise give its columns the table's names.");
   }
 
   /** Only a line with little in it may be passed over. */
@@ -50,20 +114,34 @@ final class Headers {
     if (values.size() < columns.size() || !columns.containsAll(table.key())) {
       return;
     }
+    if (namesGroups(values, columns, table)) {
+      return;
+    }
     for (int key : table.key()) {
       String value = values.get(columns.indexOf(key));
       Kind kind = table.fields().get(key).type().kind();
       boolean fits =
-          kind.isText()
-              ? value.matches("\\S*[^\\s:]") && (filled(title) > 1 || value.matches(".*\\d.*"))
+          (kind.isText() || kind == Kind.BYTEA)
+              ? value.matches("\\S*[^\\s:]")
+                  && (filled(title) > 1 || value.matches(".*\\d.*") || isHex(value))
               : value.matches(kind.isTime() ? "\\d.*" : "[-+]?[\\da-fA-F]*\\d[\\da-fA-F\\W]*");
-      if (!fits) {
+      if (!fits || (kind.isNumber() && value.matches(DATE))) {
         return;
       }
     }
     throw Problems.of(
         "line " + title.line() + ", above the header, could be a title or a row",
         "Remove it, or move it below the header.");
+  }
+
+  /** Whether a line has only words, and one of them where a row has a number or a time. */
+  private static boolean namesGroups(List<String> values, List<Integer> columns, Table table) {
+    return values.stream()
+            .noneMatch(value -> value.matches("(?is).*\\d.*|\\W*(nan|inf(inity)?)\\s*"))
+        && IntStream.range(0, columns.size())
+            .filter(cell -> columns.get(cell) >= 0 && !values.get(cell).isBlank())
+            .mapToObj(cell -> table.fields().get(columns.get(cell)).type().kind())
+            .anyMatch(kind -> kind.isNumber() || kind.isTime());
   }
 
   private static boolean namesColumns(Line line, Table table) {
@@ -79,15 +157,17 @@ final class Headers {
         && matches == table.key().size()
         && line.cells().length == table.fields().size()
         && !looksLikeNames(line)) {
-      throw Problems.of(
-          "line " + line.line() + " could be a header or a row",
-          "If it is a row, say --no-header. Otherwise give its columns the table's names.");
+      throw headerOrRow(line);
     }
     return namesKey;
   }
 
   private static boolean looksLikeNames(Line line) {
-    return names(line).stream().noneMatch(name -> name.matches("\\s*[-+]?\\.?\\d.*"));
+    return names(line).stream().noneMatch(Headers::isNumeric);
+  }
+
+  private static boolean isNumeric(String name) {
+    return name.matches("\\s*[-+]?\\.?\\d.*");
   }
 
   private static long filled(Line line) {

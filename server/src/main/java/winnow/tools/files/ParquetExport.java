@@ -96,6 +96,11 @@ final class ParquetExport extends WriteSupport<Integer> {
           throw Problems.of(
               "two columns are named " + name, "Parquet needs distinct names: use AS.");
         }
+        if (columns.getColumnType(i) == java.sql.Types.ARRAY) {
+          throw Problems.of(
+              "column " + name + " is an array, which is not exported as Parquet",
+              "Cast it to text, or export as CSV.");
+        }
         Type type = winnow.query.sql.Types.resolve(TypeName.of(columns.getColumnTypeName(i)));
         if (type.kind() == Kind.NUMERIC) {
           boolean declared =

@@ -63,6 +63,10 @@ class FileReadingTest {
   private static final Table TEXTS = table(Type.TEXT, Type.TEXT);
   private static final Table SUMS = table(Type.TEXT, Type.numeric(10, 3));
   private static final Table TIMES = table(Type.INT8, Type.TIMESTAMPTZ);
+  private static final Table BYTES = table(Type.BYTEA);
+  private static final Table BLOBS = table(Type.INT8, Type.BYTEA);
+  private static final Table YEARS = table(Type.TEXT, Type.INT8, Type.INT8);
+  private static final Table LABELS = table(Type.TEXT, Type.TEXT, Type.INT8);
   private static final String TABS = "k\tv\tn\n";
 
   @TempDir Path folder;
@@ -106,6 +110,24 @@ class FileReadingTest {
             "k,v\n1,\" x \"\n2,\"\"\n3, \\x41 ",
             "",
             "1| x \n2|\n3|\\\\x41"),
+        form(BYTES, "k\na\n\" \"\n\"\"\n\n", "", "a\n \n"),
+        form(BYTES, "k\n\\x41\nk\n\\x42", "", "\\\\x41\n\\\\x42"),
+        form(BYTES, "\\x41\n\\x42", "", "\\\\x41\n\\\\x42"),
+        form(BYTES, "a\nb", "", "a\nb"),
+        form(NOTES, "31.01.2026,,\nk,v,n\n1,a,1", "", "1|a|1"),
+        form(LABELS, "Details,,Values\nk,v,n\nx,a,1", "", "x|a|1"),
+        form(TEXTS, "\"v,\",\"k,\"\n,\"sum\"\n,\" \"", "", "\\N|sum\n\\N| "),
+        form(BLOBS, "k ,v   \n1 ,    \n2 ,\\x41\n3 ,\" \"", "", "1|\\N\n2|\\\\x41\n3| "),
+        form(BLOBS, "1,  \n2,\\x41", "", "1|\\N\n2|\\\\x41"),
+        form(BLOBS, "\"k\",\"v\"\n\"1\",\" \"", "", "1| "),
+        form(BLOBS, "k\tv\n1\t \n2\t", "--quoting=backslash", "1| \n2|"),
+        form(LABELS, "v,k,n\n\"\",\"Total\",1\n,\"sum\",\"2\"", "", "|Total|1\n\\N|sum|2"),
+        form(LABELS, "n,v,k\n,sum,2", "", "\\N|sum|2"),
+        form(LABELS, "\"n\",\"v\",\"k\"\n,\"sum\",\"2\"", "", "\\N|sum|2"),
+        form(YEARS, "Konto,2025,2024\nx,1,2", "--no-header", "Konto|2025|2024\nx|1|2"),
+        form(YEARS, "x,2024,2025\ny,1999,", "", "x|2024|2025\ny|1999|\\N"),
+        form(YEARS, "x,2000,1950\ny,1,2", "", "x|2000|1950\ny|1|2"),
+        form(YEARS, "x,2024,2025", "", "x|2024|2025"),
         form(NOTES, "k;v;n\n1;a;1;\n", "", "1|a|1"),
         form(
             NOTES,
@@ -199,6 +221,19 @@ class FileReadingTest {
             ".*above the header.*"),
         form(SUMS, "k,v\nx,1\nTotal\u00a0,1", "", "line 3 looks like a row of totals"),
         form(SUMS, "v,k\n1,x\n,Total", "", "line 3 looks like a row of totals"),
+        form(LABELS, "v,k,n\na,x,1\n\"\",Total,1", "", "line 3 looks like a row of totals"),
+        form(LABELS, "v,k,n\na,x,1\n ,Total,1", "", "line 3 looks like a row of totals"),
+        form(LABELS, "k,v,n\nx,a,1\n\"\",Total,1", "", "line 3 looks like a row of totals"),
+        form(LABELS, "\"k\",\"v\"\n\"\",\"Total\"", "", "line 2 looks like a row of totals"),
+        form(BYTES, "k\na\n \nb", "", "line 3 has only blanks .*"),
+        form(table(Type.BYTEA, Type.INT8), "k,v\n  ,1", "", "line 2 has only blanks .*"),
+        form(table(Type.BYTEA, Type.INT8), "\\xab,\nk,v\n\\x42,1", "", ".*above the header.*"),
+        form(YEARS, "Konto,2025,2024\nx,1,2000\ny,3,4", "", "line 1 could be a header or a row"),
+        form(YEARS, "Bilanz,,\nKonto,2024,2025\nx,1,2", "", "line 2 could be a header or a row"),
+        form(LABELS, "x,,NaN\nk,v,n\ny,a,1", "", "line 1, above the header, could be .*"),
+        form(LABELS, "T1,,n/a\nk,v,n\ny,a,1", "", "line 1, above the header, could be .*"),
+        form(LABELS, "x,a,\nk,v,n\ny,a,1", "", "line 1, above the header, could be .*"),
+        form(BYTES, "hash\n\\x41", "", "line 1 could be a header or a row"),
         form(NOTES, "7,a,\nk,v,n\n8,b,1", "", "line 1, above the header, could be .*"),
         form(SUMS, "T1,\nk,v\nT2,1", "", "line 1, above the header, could be .*"),
         form(TIMES, "k,v\n1,202601311430", "--epoch=millis", ".*could be a date.*"),
