@@ -86,7 +86,7 @@ public final class Census {
     int voters = cluster.voters().size();
     int ready = readyVoters();
     int votes = Math.min(cluster.tolerance() - (voters - ready), ready - (voters / 2 + 1));
-    Redundancy whole = Redundancy.of(state, id -> Integer.valueOf(0).equals(lackedExtents(id)));
+    Redundancy whole = Redundancy.of(state, this::isWhole);
     return Math.clamp(votes, 0, whole.tolerance());
   }
 
@@ -110,12 +110,17 @@ public final class Census {
     return missing;
   }
 
-  /** Whether F nodes may fail, and voters and key shards are where they belong. */
+  /**
+   * Whether F nodes may fail, and voters and key shards are where they belong. A node that is
+   * fetching its own files may take no rows, so it cannot stand in for one that fails, even if its
+   * copies are spare ones.
+   */
   public boolean isSettled() {
     Cluster cluster = state.cluster();
     return cluster.hasItsVoters()
         && readyVoters() == cluster.voters().size()
         && mayLose() == cluster.tolerance()
+        && (cluster.tolerance() == 0 || stocks.keySet().stream().allMatch(this::isWhole))
         && state.keyMap().ranges().stream()
             .flatMap(range -> range.copies().stream())
             .map(stocks::get)
@@ -129,6 +134,10 @@ public final class Census {
             .map(stocks::get)
             .filter(stock -> stock != null && stock.canVote)
             .count();
+  }
+
+  private boolean isWhole(int member) {
+    return Integer.valueOf(0).equals(lackedExtents(member));
   }
 
   private @Nullable Integer lackedExtents(int member) {

@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -60,6 +61,12 @@ final class ArchiveWatch {
 
   /** By table: the number of the first volume that has to be compared with the files. */
   private final Map<Long, Integer> unchecked = new LinkedHashMap<>();
+
+  /**
+   * Those of them that the present pass has yet to check. A pass answers the doubts that were open
+   * when it began, so it ends although new volumes keep coming.
+   */
+  private final Set<Long> leftInPass = new HashSet<>();
 
   private final Set<LotId> lacking = new LinkedHashSet<>();
   private final Map<LotId, Long> sparedUntilMillis = new HashMap<>();
@@ -133,8 +140,14 @@ final class ArchiveWatch {
         .toList();
   }
 
-  /** The state must be as new as for {@link Janitor#sweep}. */
-  void survey(LedgerState state) {
+  /**
+   * Notes what has changed, and goes on with the checks.
+   *
+   * @param state must be as new as for {@link Janitor#sweep}
+   * @param awaited whether the pass must go on even while lots are being fetched
+   * @return whether a pass began. The one before it, if any, has then ended.
+   */
+  boolean survey(LedgerState state, boolean awaited) {
     try {
       noteChanges(state);
       endSparing();
@@ -147,7 +160,12 @@ final class ArchiveWatch {
     } catch (UncheckedIOException failure) {
       store.health().failed(failure);
     }
-    checkNext();
+    boolean beginsPass = !checking && leftInPass.isEmpty();
+    if (beginsPass) {
+      leftInPass.addAll(unchecked.keySet());
+    }
+    checkNext(awaited);
+    return beginsPass;
   }
 
   @SuppressWarnings("ReferenceEquality") // The ledger never changes an archive in place.
@@ -196,7 +214,11 @@ final class ArchiveWatch {
         shelf.damagedFiles().stream().filter(file -> isArchived(state, file)).toList();
     damaged.stream()
         .filter(file -> !knownDamaged.contains(file))
-        .forEach(file -> doubt(file.table()));
+        .forEach(
+            file -> {
+              doubt(file.table());
+              leftInPass.add(file.table());
+            });
     knownDamaged = Set.copyOf(damaged);
   }
 
@@ -215,19 +237,21 @@ final class ArchiveWatch {
   }
 
   /** One table at a time has its volumes read. The others need not wait for it to add up. */
-  private void checkNext() {
+  private void checkNext(boolean awaited) {
     LedgerState state = ledger.state();
     for (long table : List.copyOf(unchecked.keySet())) {
       int first = unchecked.getOrDefault(table, 0);
       Archive archive = state.extents().archiveOf(table);
-      if (isFetchingFor(table)) {
+      if (isFetchingFor(table) && !(awaited && leftInPass.contains(table))) {
         continue;
       }
       if (archive.volumes().isEmpty() || (first == 0 && addsUp(state, table))) {
         unchecked.remove(table);
+        leftInPass.remove(table);
         shelf.noteChecked(table);
       } else if (!checking) {
         unchecked.remove(table);
+        leftInPass.remove(table);
         check(table, archive.volumes().subList(first, archive.volumes().size()));
       }
     }
@@ -287,6 +311,7 @@ final class ArchiveWatch {
                           WinnowException.of(failure).getMessage());
                       whole[0] = false;
                       unchecked.merge(table, volume.number(), Math::min);
+                      leftInPass.add(table);
                       return null;
                     },
                     loop);

@@ -81,6 +81,10 @@ public final class Repair {
   private final Set<Long> lackedAtStart = new HashSet<>();
   private volatile int lacking;
   private volatile @Nullable Integer shortfall;
+
+  /** The most that was lacking since the archives' present pass began. Null before the first. */
+  private @Nullable Integer mostInPass;
+
   private int busySlots;
 
   /**
@@ -132,7 +136,8 @@ public final class Repair {
 
   /**
    * As {@link #lacking}, but it falls only once the archived files are checked too, since a lacked
-   * segment may just have joined them. Null until they first are.
+   * segment may just have joined them. If new ones await a check by then, it falls to the most that
+   * was lacking during the pass that ended. Null until they first are checked.
    */
   public @Nullable Integer shortfall() {
     return shortfall;
@@ -156,7 +161,8 @@ public final class Repair {
     LedgerState state = ledger.state();
     watch.advanceTo(state, holding -> noteChange(state, holding));
     janitor.sweep(state);
-    archives.survey(state);
+    boolean awaitsPass = lacking == 0 && !Integer.valueOf(0).equals(shortfall);
+    boolean beganPass = archives.survey(state, awaitsPass);
     Balance balance = new Balance(state, balanceRows);
     planner = plannerFor(state.cluster(), balance);
     archiver.advance(planner);
@@ -172,6 +178,7 @@ public final class Repair {
       }
     }
     noteLacking(lacked);
+    noteShortfall(beganPass);
     moves.sort(
         Comparator.comparingLong(h -> h.holders().stream().filter(state.cluster()::isUp).count()));
     queue.clear();
@@ -244,15 +251,25 @@ public final class Repair {
     Set<Long> extents = new HashSet<>();
     lacked.forEach(holding -> extents.add(holding.extent()));
     // Lots are found later than segments, once their volumes have been read.
-    Integer before = shortfall;
-    if (before == null && lackedAtStart.addAll(Sets.difference(extents, setbacks.keySet()))) {
+    if (shortfall == null && lackedAtStart.addAll(Sets.difference(extents, setbacks.keySet()))) {
       LOG.warn("This node lacks {} extents that it should hold, and will fetch them", lacking);
-    }
-    if (!archives.isChecking() || (before != null && lacking > before)) {
-      shortfall = lacking;
     }
     lackedAtStart.retainAll(extents);
     store.health().setRestoring(!lackedAtStart.isEmpty());
+  }
+
+  private void noteShortfall(boolean beganPass) {
+    Integer before = shortfall;
+    Integer most = mostInPass == null ? null : Math.max(mostInPass, lacking);
+    boolean allChecked = !archives.isChecking();
+    if (allChecked) {
+      shortfall = lacking;
+    } else if (beganPass && most != null) {
+      shortfall = most;
+    } else if (before != null && lacking > before) {
+      shortfall = lacking;
+    }
+    mostInPass = beganPass || allChecked ? Integer.valueOf(lacking) : most;
   }
 
   private boolean lacks(Holding holding) {
