@@ -15,6 +15,6 @@ A smaller transaction must stay one write, so `RowCommit` reserves what the pool
 
 **Test.** `WidenedTableTest.columnsMayComeBetweenTheRows`.
 
-**Cost and limit.** Queries have less memory during such a commit. One of up to 16 MiB whose NULLs fit in neither place is still refused whole, as 1.9 million rows with 200 columns are at `256m`.
+**Cost and limit.** Queries have less memory during such a commit. One of up to 16 MiB whose NULLs fit in neither place is still refused whole, as 1.9 million rows with 80 columns are at `256m`.
 Before there was a limit, that commit lost its connection.
 In a larger one, fewer of the last statements may show together with the changes.

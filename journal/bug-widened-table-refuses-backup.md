@@ -14,6 +14,6 @@ with four large ones at `256m`, `400m` and `512m`.
 
 **Not taken.** Reserving each run's own largest block would not help a table with two large rows.
 
-**Test.** `WidenedTableTest.aSortThatSpillsTakesALargeRow`, which was a known bug's test. It also passed with that test's share of 40 MB, but with too little to spare, so it has 44.
+**Test.** `WidenedTableTest.aSortThatSpillsTakesALargeRow`, which was a known bug's test. Its share was raised from 40 MB to 44 with the fix, and put back after it had passed at 40 in six of six runs on a busy machine.
 
 **Cost.** Where the queries share under 120 MB, a shuffle writes to disk sooner: at `512m` after 3.6 MB, not 9. Its time was not measured.

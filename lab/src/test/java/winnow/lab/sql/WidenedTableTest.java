@@ -27,7 +27,7 @@ class WidenedTableTest {
   /** A backup's sort, with fewer rows and less memory than a node of 512m needs to show it. */
   @Test
   void aSortThatSpillsTakesALargeRow(@TempDir Path folder) throws Exception {
-    try (ProcessCluster node = start(folder, "512m", List.of("exec.memoryBytes=44000000"));
+    try (ProcessCluster node = start(folder, "512m", List.of("exec.memoryBytes=40000000"));
         Connection db = node.connect(0)) {
       execute(db, CREATE);
       execute(db, FILL.formatted(20_000));
@@ -64,6 +64,21 @@ class WidenedTableTest {
       execute(db, "BEGIN");
       execute(db, FILL.formatted(1_000_000));
       execute(db, widen(600));
+      execute(db, "INSERT INTO w (k, c0) VALUES (0, 1)");
+
+      assertThatThrownBy(() -> execute(db, "COMMIT")).hasMessageContaining("too many columns");
+      assertThat(number(db, "SELECT count(*) FROM w")).isZero();
+    }
+  }
+
+  /** These fit once, but not beside the copy that a holder's failure makes. */
+  @Test
+  void rowsWhoseNullsCouldNotMoveToOtherHoldersAreRefused(@TempDir Path folder) throws Exception {
+    try (ProcessCluster node = start(folder, "256m", List.of());
+        Connection db = node.connect(0)) {
+      execute(db, "CREATE TABLE w (k bigint PRIMARY KEY)");
+      execute(db, "BEGIN; INSERT INTO w SELECT generate_series(1, 1900000)");
+      execute(db, widen(80));
       execute(db, "INSERT INTO w (k, c0) VALUES (0, 1)");
 
       assertThatThrownBy(() -> execute(db, "COMMIT")).hasMessageContaining("too many columns");

@@ -277,10 +277,11 @@ final class RowCommit {
   }
 
   /**
-   * A write that outgrows the writes' pool has claimed all of it, so only one borrows at a time.
+   * A write that outgrows the writes' pool has claimed all of it, so only one borrows at a time. It
+   * counts twice: if a holder fails, the writer copies it while messages still hold its bytes.
    */
   private boolean hasRoom() {
-    long beyond = grownBytes - node.memory().writing().capacityBytes();
+    long beyond = 2 * grownBytes - node.memory().writing().capacityBytes();
     if (beyond <= 0) {
       return true;
     }
