@@ -216,6 +216,39 @@ class HiddenRowsTest {
         "DROP VIEW IF EXISTS mine; CREATE VIEW mine AS " + query + "; GRANT SELECT ON mine TO me");
   }
 
+  @Test
+  void aGroupingKeyDoesNotUnmaskAView() throws SQLException {
+    execute(
+        db,
+        """
+        CREATE VIEW masked AS
+        SELECT k, 1 / k AS other, CASE WHEN member <> current_user THEN 'x' ELSE ref END AS ref FROM deals;
+        GRANT SELECT ON masked TO me""");
+    String query =
+        """
+        SELECT CASE WHEN x > 0 THEN (SELECT max(ref) FROM masked WHERE k = x) END
+        FROM (VALUES (3)) g (x) GROUP BY x, ROLLUP (current_user)""";
+    assertThat(rows(member, query)).containsExactly("x", "x");
+  }
+
+  @Test
+  void aResendThatDoesNotDifferStaysHidden() throws SQLException {
+    execute(
+        db,
+        """
+        CREATE TABLE resent (id int PRIMARY KEY, ref text);
+        CREATE VIEW breaks AS SELECT id, ref FROM excluded.resent WHERE _differs;
+        GRANT SELECT ON breaks TO me;
+        INSERT INTO resent VALUES (1, '1'), (2, 'secret'), (3, '3'), (1, '11'), (2, 'secret'), (3, '33')""");
+    rows(db, "SELECT count(*) FROM resent");
+    assertThat(rows(member, "SELECT id FROM breaks ORDER BY ref::int LIMIT 1"))
+        .containsExactly("1");
+    assertThat(
+            rows(
+                member, "SELECT id FROM breaks WHERE ref::int > (SELECT 20 * min(id) FROM breaks)"))
+        .containsExactly("3");
+  }
+
   private static String outcome(String query) {
     return outcome(db, query);
   }

@@ -15,6 +15,7 @@ import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 import winnow.query.plan.SortKey;
 import winnow.query.plan.Spread;
+import winnow.query.sql.rel.Discreet;
 
 /** Plans the scans of losers that read {@code _winner_seq} or {@code _differs}. */
 final class ExcludedRows {
@@ -51,10 +52,16 @@ final class ExcludedRows {
     columns.addAll(compared);
     width = columns.size();
     columns.addAll(table.key());
-    List<Expr> terms = scan.filter().conjuncts();
-    late = Expr.and(terms.stream().filter(term -> needsWinner(scan, term)).toList());
-    Expr early = Expr.and(terms.stream().filter(term -> !needsWinner(scan, term)).toList());
-    losers = new Plan.Scan(table, scan.mode(), columns, early);
+    List<Expr> early = new ArrayList<>();
+    List<Expr> waiting = new ArrayList<>();
+    for (Expr term : scan.filter().conjuncts()) {
+      // A term that waits may be a view's, whose hidden rows no later term may fail on.
+      boolean waits =
+          needsWinner(scan, term) || (!waiting.isEmpty() && !Discreet.revealsNothing(term));
+      (waits ? waiting : early).add(term);
+    }
+    late = Expr.and(waiting);
+    losers = new Plan.Scan(table, scan.mode(), columns, Expr.and(early));
   }
 
   static boolean isNeededFor(Plan.Scan scan) {
@@ -92,7 +99,7 @@ final class ExcludedRows {
 
   /**
    * A plan for the coordinator that starts with the first rows of a sort, and finds winners only
-   * for losers that are read. Null unless the sort is of losers, by keys that need no winner.
+   * for losers that are read. Null unless the sort is of losers, by keys that need not wait.
    *
    * @param most how many rows are wanted at most
    */
@@ -105,7 +112,7 @@ final class ExcludedRows {
     if (!(sort.input() instanceof Plan.Scan scan)
         || !isNeededFor(scan)
         || Plans.anyExpr(sort, Typing::isVolatile)
-        || SortKey.values(sort.keys()).stream().anyMatch(key -> needsWinner(scan, key))) {
+        || SortKey.values(sort.keys()).stream().anyMatch(key -> mustWait(scan, key))) {
       return null;
     }
     ExcludedRows rows = new ExcludedRows(query, scan);
@@ -173,6 +180,11 @@ final class ExcludedRows {
     }
     Plan rows = new Plan.Project(all, outputs);
     return late.equals(Expr.Literal.TRUE) ? rows : new Plan.Filter(rows, late);
+  }
+
+  private static boolean mustWait(Plan.Scan scan, Expr key) {
+    return needsWinner(scan, key)
+        || (needsWinner(scan, scan.filter()) && !Discreet.revealsNothing(key));
   }
 
   private static boolean needsWinner(int column) {

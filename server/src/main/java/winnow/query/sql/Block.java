@@ -11,12 +11,14 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Type;
+import winnow.query.exec.Typing;
 import winnow.query.plan.AggregateCall;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Expr.Ref;
 import winnow.query.plan.SortKey;
 import winnow.query.plan.WindowCall;
 import winnow.query.sql.rel.Exprs;
+import winnow.query.sql.rel.Facts;
 import winnow.query.sql.rel.Guards;
 import winnow.query.sql.rel.Rel;
 import winnow.query.sql.rel.RelVariables;
@@ -51,7 +53,8 @@ final class Block {
   private final int firstVariable;
   private final Map<Integer, Wanted> wanted = new HashMap<>();
   private final Map<Windowed, Ref> windowed = new HashMap<>();
-  private final Map<AggregateCall, Ref> aggregates = new LinkedHashMap<>();
+  private final Map<Ref, AggregateCall> aggregates = new LinkedHashMap<>();
+  private final Map<AggregateCall, Ref> firstOfCall = new HashMap<>();
   private final Map<List<Expr>, Ref> groupings = new LinkedHashMap<>();
   private final IdentityHashMap<Term, String> subqueryNames = new IdentityHashMap<>();
   private final List<Repeat> subqueries = new ArrayList<>();
@@ -96,21 +99,33 @@ final class Block {
     return windowed.computeIfAbsent(value, _ -> want(value, value.call().type()));
   }
 
-  Ref want(AggregateCall call) {
-    return aggregates.computeIfAbsent(call, _ -> statement.variables().fresh(call.type()));
+  /** Equal calls are one value, as in {@link #once}. */
+  Ref want(AggregateCall call, boolean mayRepeatAnOutput) {
+    Ref earlier = firstOfCall.get(call);
+    if (earlier != null && (mayRepeatAnOutput || !drawsRandomValues(call))) {
+      return earlier;
+    }
+    Ref variable = statement.variables().fresh(call.type());
+    aggregates.put(variable, call);
+    firstOfCall.putIfAbsent(call, variable);
+    return variable;
   }
 
   Ref wantGrouping(List<Expr> keys) {
     return groupings.computeIfAbsent(keys, _ -> statement.variables().fresh(Type.INT4));
   }
 
-  /** A subquery that is written twice is one value, so that GROUP BY and ORDER BY can repeat it. */
-  Expr once(Term written, Scope scope, Supplier<Expr> binding) {
+  /**
+   * A subquery that is written twice is one value, so that GROUP BY and ORDER BY can repeat it.
+   * Elsewhere, each draws its own random values.
+   */
+  Expr once(Term written, Scope scope, boolean mayRepeatAnOutput, Supplier<Expr> binding) {
     // Not hashed: a term that is not yet bound may share its parts into a huge tree.
     for (Repeat earlier : subqueries) {
       if (earlier.names() == scope.names()
           && earlier.arguments() == scope.arguments()
-          && earlier.written().equals(written)) {
+          && earlier.written().equals(written)
+          && (mayRepeatAnOutput || !drawsRandomValues(earlier.value()))) {
         if (written instanceof Term.Subquery) {
           subqueryNames.put(written, subqueryNames.get(earlier.written()));
         }
@@ -122,6 +137,20 @@ final class Block {
       subqueries.add(new Repeat(written, scope.names(), scope.arguments(), value));
     }
     return value;
+  }
+
+  private static boolean drawsRandomValues(AggregateCall call) {
+    return Typing.isVolatile(call.filter())
+        || Rel.concat(call.arguments(), SortKey.values(call.order())).stream()
+            .anyMatch(Typing::isVolatile);
+  }
+
+  private boolean drawsRandomValues(Expr subquery) {
+    return switch (wanted(subquery)) {
+      case Scalar(Rel rows, Expr value) -> Typing.isVolatile(value) || Facts.isVolatile(rows);
+      case Exists(Rel rows) -> Facts.isVolatile(rows);
+      case null, default -> false;
+    };
   }
 
   void nameColumn(Term.Subquery subquery, String name) {
@@ -176,7 +205,8 @@ final class Block {
 
   boolean readsAggregate(Expr expr) {
     return readBy(expr)
-        .intersects(Exprs.reads(Rel.concat(variables(aggregates), variables(groupings))));
+        .intersects(
+            Exprs.reads(Rel.concat(List.copyOf(aggregates.keySet()), variables(groupings))));
   }
 
   boolean readsWindow(Expr expr) {
@@ -192,7 +222,7 @@ final class Block {
     return List.copyOf(map.values());
   }
 
-  Map<AggregateCall, Ref> aggregates() {
+  Map<Ref, AggregateCall> aggregates() {
     return aggregates;
   }
 

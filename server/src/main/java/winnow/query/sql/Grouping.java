@@ -56,7 +56,7 @@ final class Grouping {
     block
         .aggregates()
         .forEach(
-            (call, name) -> calls.add(new Def<>(name, before.takeFixed(inOrderOf(from, call)))));
+            (name, call) -> calls.add(new Def<>(name, before.takeFixed(inOrderOf(from, call)))));
     addDependentColumns(from, sets, calls);
     if (sets.size() > 1 && !before.rel().free().isEmpty() && !Facts.isRepeatable(before.rel())) {
       return new SelectStage(block, inOneReading(before.rel(), sets, taken, calls), this::regroup);
@@ -188,9 +188,34 @@ final class Grouping {
     return Expr.Literal.of(mask, Type.INT4);
   }
 
-  private Expr regroup(Expr expr) {
-    Ref key = use(Typing.typed(expr));
-    return key != null ? key : regroupOperand(expr);
+  private Expr regroup(Expr expr, SelectStage.Place place) {
+    return switch (place) {
+      case ITEM -> {
+        Ref key = use(Typing.typed(expr));
+        yield key != null ? key : regroupOperand(expr);
+      }
+      case OPERAND -> regroupOperand(expr);
+      case SUBQUERY -> regroupInSubquery(expr);
+    };
+  }
+
+  /**
+   * A subquery reads the groups by their columns, and its own expressions stay. Only one with a
+   * column that is no key can mean nothing but a key that is written the same.
+   */
+  private Expr regroupInSubquery(Expr expr) {
+    if (expr instanceof Ref ref) {
+      return ungrouped.get(ref.index()) ? regroupOperand(ref) : ref;
+    }
+    return keys.containsKey(expr) && readsColumnThatIsNoKey(expr)
+        ? variableOf(expr)
+        : expr.mapOperands(this::regroupInSubquery);
+  }
+
+  private boolean readsColumnThatIsNoKey(Expr expr) {
+    return expr instanceof Ref ref
+        ? ungrouped.get(ref.index()) && !keys.containsKey(ref)
+        : expr.operands().stream().anyMatch(this::readsColumnThatIsNoKey);
   }
 
   /** The groups' variable for an expression, if they have one. */

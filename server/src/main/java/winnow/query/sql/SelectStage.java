@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import winnow.query.exec.Typing;
 import winnow.query.plan.AggregateCall;
@@ -23,19 +24,27 @@ import winnow.query.sql.rel.Subqueries;
  * expressions to be computed there are waiting for.
  */
 final class SelectStage {
+  /** Where an expression stands, which decides what a grouping key may replace in it. */
+  enum Place {
+    /** An output or a sort key, which may be a key even if it is a literal. */
+    ITEM,
+    OPERAND,
+    SUBQUERY
+  }
+
   private final Block block;
   private final Subqueries rows;
-  private final UnaryOperator<Expr> regroup;
+  private final BiFunction<Expr, Place, Expr> regroup;
 
   /** By the wanted variable, and then the conditions under which it was computed. */
   private final Map<List<Expr>, Expr> supplied = new HashMap<>();
 
   SelectStage(Block block, Rel rel) {
-    this(block, rel, UnaryOperator.identity());
+    this(block, rel, (expr, _) -> expr);
   }
 
   /** {@code regroup} restates an expression over the groups' keys. */
-  SelectStage(Block block, Rel rel, UnaryOperator<Expr> regroup) {
+  SelectStage(Block block, Rel rel, BiFunction<Expr, Place, Expr> regroup) {
     this.block = block;
     this.rows = new Subqueries(block.statement().variables(), rel);
     this.regroup = regroup;
@@ -56,12 +65,16 @@ final class SelectStage {
 
   /** The expression in a form that {@link #rel} can compute from now on. */
   Expr take(Expr expr) {
-    return takeIf(Expr.Literal.TRUE, expr);
+    return take(expr, Place.ITEM);
+  }
+
+  private Expr take(Expr expr, Place place) {
+    return takeIf(Expr.Literal.TRUE, expr, place);
   }
 
   /** As {@link #take}, for a value that only the rows that pass a filter need. */
-  private Expr takeIf(Expr filter, Expr expr) {
-    Expr regrouped = regroup.apply(expr);
+  private Expr takeIf(Expr filter, Expr expr, Place place) {
+    Expr regrouped = regroup.apply(expr, place);
     return block.wantedBy(regrouped).isEmpty()
         ? regrouped
         : supply(regrouped, new ArrayList<>(filter.conjuncts()));
@@ -75,7 +88,7 @@ final class SelectStage {
   /** An aggregate is computed in several parts, each of which evaluates its arguments. */
   AggregateCall takeFixed(AggregateCall written) {
     Expr filter = takeFixed(written.filter());
-    AggregateCall call = written.mapExprs(expr -> takeIf(filter, expr));
+    AggregateCall call = written.mapExprs(expr -> takeIf(filter, expr, Place.OPERAND));
     List<Expr> arguments = Expr.map(call.arguments(), value -> fixedIf(filter, value));
     List<SortKey> order =
         SortKey.map(
@@ -92,18 +105,18 @@ final class SelectStage {
     return Typing.isVolatile(value) ? rows.fixed(Expr.onlyIf(filter, value)) : value;
   }
 
-  /** What is sought among a subquery's rows is the same for all of them. */
-  private Expr fixedOutside(Rel subquery, Expr test) {
+  /** What is sought among a subquery's rows is computed once, and without regard to them. */
+  private Expr takeSought(Rel subquery, Expr test) {
     return Exprs.readsAny(test, subquery.yielded())
-        ? test.mapOperands(operand -> fixedOutside(subquery, operand))
-        : rows.fixed(test);
+        ? test.mapOperands(operand -> takeSought(subquery, operand))
+        : rows.fixed(take(test, Place.OPERAND));
   }
 
   /** Keeps the rows that pass. The plain terms go first, to leave less for the subqueries. */
   void filter(Expr condition) {
     List<Expr> plain = new ArrayList<>();
     List<Expr> waiting = new ArrayList<>();
-    for (Expr term : regroup.apply(condition).conjuncts()) {
+    for (Expr term : regroup.apply(condition, Place.OPERAND).conjuncts()) {
       (block.wantedBy(term).isEmpty() ? plain : waiting).add(term);
     }
     rows.filter(plain);
@@ -113,7 +126,7 @@ final class SelectStage {
         case Block.Exists(Rel subquery) ->
             rows.join(negated ? JoinKind.ANTI : JoinKind.SEMI, inside(subquery), Expr.Literal.TRUE);
         case Block.Any(Rel subquery, Expr test) ->
-            rows.filterByAny(inside(subquery), fixedOutside(subquery, take(test)), negated);
+            rows.filterByAny(inside(subquery), takeSought(subquery, test), negated);
         case null, default -> rows.filter(List.of(supply(term, new ArrayList<>())));
       }
     }
@@ -132,13 +145,13 @@ final class SelectStage {
       value =
           switch (wanted) {
             case Block.Scalar(Rel subquery, Expr only) ->
-                rows.scalar(inside(subquery), take(only), guard);
+                rows.scalar(inside(subquery), take(only, Place.SUBQUERY), guard);
             case Block.Exists(Rel subquery) -> rows.exists(inside(subquery), guard);
             case Block.Any(Rel subquery, Expr test) ->
-                rows.any(inside(subquery), fixedOutside(subquery, take(test)), guard);
+                rows.any(inside(subquery), takeSought(subquery, test), guard);
             case Block.Windowed windowed -> window((Ref) expr, windowed);
             case Block.Each(Rel values, Expr each) -> {
-              rows.join(JoinKind.INNER, inside(values), Expr.Literal.TRUE);
+              rows.join(JoinKind.INNER, take(values, Place.OPERAND), Expr.Literal.TRUE);
               yield each;
             }
           };
@@ -149,14 +162,18 @@ final class SelectStage {
 
   /** A subquery reads this query's values as they are at this stage. */
   private Rel inside(Rel subquery) {
-    return subquery.free().isEmpty() ? subquery : subquery.mapAllExprs(this::take);
+    return take(subquery, Place.SUBQUERY);
+  }
+
+  private Rel take(Rel rel, Place place) {
+    return rel.free().isEmpty() ? rel : rel.mapAllExprs(expr -> take(expr, place));
   }
 
   private Expr window(Ref variable, Block.Windowed windowed) {
     List<Expr> partition = Expr.map(windowed.partition(), this::takeFixed);
     List<SortKey> order = SortKey.map(windowed.order(), this::takeFixed);
-    Expr filter = takeFixed(windowed.call().filter());
-    WindowCall call = windowed.call().mapExprs(expr -> takeIf(filter, expr));
+    Expr filter = rows.fixed(take(windowed.call().filter(), Place.OPERAND));
+    WindowCall call = windowed.call().mapExprs(expr -> takeIf(filter, expr, Place.OPERAND));
     List<Expr> arguments = Expr.map(call.arguments(), value -> fixedIf(filter, value));
     rows.window(
         partition,

@@ -23,6 +23,12 @@ import winnow.query.sql.syntax.Tokens;
 record TermBinder(Block block, Scope scope, String clause) {
 
   private static final Set<String> COLLATIONS = Set.of("C", "POSIX", "default", "ucs_basic");
+  private static final Set<String> REPEATING_OUTPUTS =
+      Set.of("GROUP BY", "ORDER BY", "DISTINCT ON");
+
+  boolean mayRepeatAnOutput() {
+    return REPEATING_OUTPUTS.contains(clause);
+  }
 
   List<Expr> bindAll(List<Term> terms) {
     return terms.stream().map(this::bind).toList();
@@ -58,10 +64,14 @@ record TermBinder(Block block, Scope scope, String clause) {
           learn(withoutRowFunction("COALESCE", () -> new CallBinder(this).bind(call)));
       case Term.Call call -> learn(new CallBinder(this).bind(call));
       case Term.Case choice -> learn(withoutRowFunction("CASE", () -> choice(choice)));
-      case Term.Subquery subquery -> block.once(term, scope, () -> scalar(subquery));
+      case Term.Subquery subquery ->
+          block.once(term, scope, mayRepeatAnOutput(), () -> scalar(subquery));
       case Term.Exists(QuerySyntax query) ->
           block.once(
-              term, scope, () -> block.want(new Block.Exists(subquery(query).rel()), Type.BOOL));
+              term,
+              scope,
+              mayRepeatAnOutput(),
+              () -> block.want(new Block.Exists(subquery(query).rel()), Type.BOOL));
       case Term.Star _,
           Term.Row _,
           Term.FieldOf _,

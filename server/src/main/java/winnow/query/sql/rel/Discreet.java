@@ -60,7 +60,7 @@ public final class Discreet {
   }
 
   /** Whether a row's values show only in its result, and never in an error or a long delay. */
-  static boolean revealsNothing(Expr expr) {
+  public static boolean revealsNothing(Expr expr) {
     if (isConstant(expr)) {
       return true;
     }

@@ -28,6 +28,12 @@ public final class Facts {
     };
   }
 
+  /** Whether it draws random values. */
+  public static boolean isVolatile(Rel rel) {
+    return rel.exprs().stream().anyMatch(Typing::isVolatile)
+        || rel.inputs().stream().anyMatch(Facts::isVolatile);
+  }
+
   public static boolean isNeverNull(Expr expr, Rel rel) {
     return switch (expr) {
       case Expr.Literal literal -> !literal.isNull();

@@ -1,0 +1,11 @@
+# Two random subqueries with the same text gave one value
+
+**Found by** the queries tester (a model). 0.4.0 has it.
+
+**How it showed.** `SELECT (SELECT gen_random_uuid()), (SELECT gen_random_uuid())` gave one value twice, and `sum(random()) = sum(random())` was true.
+
+**Cause.** Equal subqueries and aggregates are merged, so that `GROUP BY` and `ORDER BY` can repeat an output. That was done in every clause.
+
+**Fix.** Those that draw random values are merged only in `GROUP BY`, `ORDER BY` and `DISTINCT ON`.
+
+**Test.** `RepeatedExpressionsTest.eachRandomValueIsDrawnByItself`. **Cost.** None seen.
