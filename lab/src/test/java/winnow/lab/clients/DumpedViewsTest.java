@@ -47,6 +47,7 @@ class DumpedViewsTest {
       WITH g AS (SELECT id, day, rank() OVER (ORDER BY at) FROM t GROUP BY id) SELECT day, rank FROM g
       SELECT public.t.id, public . t."Old" FROM public.t WHERE winnow.public.t.id > 1
       SELECT public.t.* FROM t
+      SELECT array_agg(id ORDER BY id) AS ids, count(*) FROM t
       """
           .lines()
           .toList();

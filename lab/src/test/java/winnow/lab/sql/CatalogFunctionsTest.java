@@ -7,6 +7,8 @@ import static winnow.lab.cluster.Sql.rows;
 
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.Types;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,6 +31,25 @@ class CatalogFunctionsTest {
         }
         String fourTimes = String.join(" AND ", nCopies(4, TESTS.get(1).formatted(form)));
         assertThat(rows(db, ofView(fourTimes))).as(form).containsExactly("t");
+      }
+    }
+  }
+
+  @Test
+  void aViewsArrayIsListedAmongItsColumns(@TempDir Path folder) throws Exception {
+    try (ProcessCluster node = ProcessCluster.start(folder, 1);
+        Connection db = node.connect(0)) {
+      execute(
+          db,
+          "CREATE TABLE t (id int PRIMARY KEY); CREATE VIEW v AS SELECT array_agg(id) ids FROM t");
+      assertThat(
+              rows(
+                  db,
+                  "SELECT data_type, udt_name FROM information_schema.columns WHERE table_name = 'v'"))
+          .containsExactly("ARRAY|_int4");
+      try (ResultSet column = db.getMetaData().getColumns(null, "public", "v", "ids")) {
+        assertThat(column.next()).isTrue();
+        assertThat(column.getInt("DATA_TYPE")).isEqualTo(Types.ARRAY);
       }
     }
   }

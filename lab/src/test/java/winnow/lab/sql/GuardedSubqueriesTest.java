@@ -76,6 +76,22 @@ class GuardedSubqueriesTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "texts a LEFT JOIN texts b",
+        "texts b RIGHT JOIN texts a",
+        "texts b LEFT JOIN texts a"
+      })
+  void caseGuardsASubqueryInAnOuterJoinsCondition(String join) throws SQLException {
+    String query =
+        """
+        SELECT a.k, b.k FROM %s
+        ON b.k + 4 = CASE WHEN a.k = 1 THEN (SELECT s::int FROM texts u WHERE u.k = a.k) END"""
+            .formatted(join);
+    assertThat(rows(db, query)).hasSize(2).contains("1|1").containsAnyOf("2|", "|2");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"SELECT DISTINCT k, k::float8 f FROM texts", "TABLE texts LIMIT 2"})
   void aCorrelatedRollupReadsRowsThatCouldDiffer(String rows) throws SQLException {
     String query =

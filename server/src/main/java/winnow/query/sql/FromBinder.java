@@ -136,14 +136,18 @@ final class FromBinder {
   private Rel outerJoin(JoinKind kind, Rel leftRows, Rel rightRows, Expr written) {
     SelectStage left = new SelectStage(block, leftRows);
     SelectStage right = new SelectStage(block, rightRows);
-    Expr condition = supplyOnOneSide(written, left, right);
+    Expr condition = supplyOnOneSide(written, new ArrayList<>(), left, right);
     return joined(kind, left.rel(), right.rel(), condition);
   }
 
-  /** An outer join's condition cannot wait until after the join for its subqueries. */
-  private Expr supplyOnOneSide(Expr expr, SelectStage left, SelectStage right) {
+  /**
+   * An outer join's condition cannot wait until after the join for its subqueries. Their guards are
+   * the conditions that one side can test for all its rows.
+   */
+  private Expr supplyOnOneSide(Expr expr, List<Expr> reached, SelectStage left, SelectStage right) {
     if (block.wanted(expr) == null) {
-      return expr.mapOperands(operand -> supplyOnOneSide(operand, left, right));
+      return Guards.mapOperands(
+          expr, reached, (operand, guard) -> supplyOnOneSide(operand, guard, left, right));
     }
     BitSet read = block.readBy(expr);
     boolean readsRight = read.intersects(right.rel().yielded());
@@ -151,7 +155,12 @@ final class FromBinder {
       throw Tokens.unsupported(
           "a subquery that reads both sides of an outer join in its condition");
     }
-    return (readsRight ? right : left).take(expr);
+    BitSet otherSide = (readsRight ? left : right).rel().yielded();
+    List<Expr> guard =
+        reached.stream()
+            .filter(term -> !Exprs.readsAny(term, otherSide) && !Guards.mayFail(term))
+            .toList();
+    return (readsRight ? right : left).takeIf(Expr.and(guard), expr, SelectStage.Place.OPERAND);
   }
 
   private static List<String> commonNames(Rows left, Rows right) {

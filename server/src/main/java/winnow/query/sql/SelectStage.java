@@ -73,7 +73,7 @@ final class SelectStage {
   }
 
   /** As {@link #take}, for a value that only the rows that pass a filter need. */
-  private Expr takeIf(Expr filter, Expr expr, Place place) {
+  Expr takeIf(Expr filter, Expr expr, Place place) {
     Expr regrouped = regroup.apply(expr, place);
     return block.wantedBy(regrouped).isEmpty()
         ? regrouped

@@ -16,7 +16,7 @@ SELECT relid, table_name AS name, count(*)::int2 AS columns,
   string_agg(quote_ident(name), ', ' ORDER BY key_position) FILTER (WHERE key_position > 0) AS key_names
 FROM pg_catalog._columns GROUP BY 1, 2;
 
-CREATE VIEW pg_catalog._types AS
+CREATE VIEW pg_catalog._elements AS
 SELECT oid::int8, name, sql_name, length::int2, category, array_oid::int8 FROM (VALUES
   (16, 'bool', 'boolean', 1, 'B', 1000), (17, 'bytea', 'bytea', -1, 'U', 1001),
   (19, 'name', 'name', 64, 'S', 1003), (20, 'int8', 'bigint', 8, 'N', 1016),
@@ -29,15 +29,22 @@ SELECT oid::int8, name, sql_name, length::int2, category, array_oid::int8 FROM (
   (1186, 'interval', 'interval', 16, 'T', 1187), (1700, 'numeric', 'numeric', -1, 'N', 1231),
   (2950, 'uuid', 'uuid', 16, 'U', 2951)) t (oid, name, sql_name, length, category, array_oid);
 
+-- Only a view's column can be an array.
+CREATE VIEW pg_catalog._types AS
+SELECT *, 0::int8 AS element FROM pg_catalog._elements
+UNION ALL
+SELECT array_oid, '_' || name, sql_name || '[]', (-1)::int2, 'A', 0::int8, oid FROM pg_catalog._elements;
+
 CREATE VIEW pg_catalog.pg_type AS
 SELECT oid, name AS typname, 11::int8 AS typnamespace, 10::int8 AS typowner, length AS typlen,
   'b' AS typtype, category AS typcategory, true AS typisdefined, ',' AS typdelim, 0::int8 AS typrelid,
-  0::int8 AS typelem, array_oid AS typarray, name || 'in' AS typinput, name || 'out' AS typoutput,
-  name || joint || 'recv' AS typreceive, name || joint || 'send' AS typsend, _storage(oid, length) AS typstorage,
+  element AS typelem, array_oid AS typarray, stem || 'in' AS typinput, stem || 'out' AS typoutput,
+  stem || joint || 'recv' AS typreceive, stem || joint || 'send' AS typsend, _storage(oid, length) AS typstorage,
   false AS typnotnull,
   0::int8 AS typbasetype, -1 AS typtypmod, 0 AS typndims, 0::int8 AS typcollation,
   NULL AS typdefault, NULL AS typacl
-FROM (SELECT *, CASE WHEN category IN ('D', 'T') OR name IN ('numeric', 'uuid') THEN '_' ELSE '' END AS joint
+FROM (SELECT *, CASE WHEN category IN ('D', 'T') OR name IN ('numeric', 'uuid') THEN '_' ELSE '' END AS joint,
+  CASE category WHEN 'A' THEN 'array_' ELSE name END AS stem
   FROM pg_catalog._types) t;
 
 CREATE VIEW pg_catalog.pg_namespace AS
@@ -190,7 +197,8 @@ SELECT * FROM information_schema.table_privileges WHERE grantee <> 'PUBLIC';
 CREATE VIEW information_schema.columns AS
 SELECT 'winnow' AS table_catalog, nspname AS table_schema, relname AS table_name, attname AS column_name,
   attnum::int AS ordinal_position, NULL AS column_default,
-  CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END AS is_nullable, sql_name AS data_type,
+  CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END AS is_nullable,
+  CASE category WHEN 'A' THEN 'ARRAY' ELSE sql_name END AS data_type,
   CASE WHEN category = 'S' AND atttypmod >= 0 THEN atttypmod - 4 END AS character_maximum_length,
   CASE atttypid WHEN 21 THEN 16 WHEN 23 THEN 32 WHEN 20 THEN 64 WHEN 700 THEN 24 WHEN 701 THEN 53
     WHEN 1700 THEN (nullif(atttypmod, -1) - 4) / 65536 END AS numeric_precision,
