@@ -23,4 +23,4 @@ Two exceptions keep the documented recoveries open:
 as long as a scrub of the node, so damage that nobody has noticed yet still counts as a copy.
 
 **Cost.** A replacement waits, and `RETIRE NODE` is refused, while all other holders of some extent are down. Before, only the last of them was refused. There is one more
-kind of ledger entry. Rows that no holder has, while the holders stay members, still raise no alarm: `missing_copies` and failed reads show them.
+kind of ledger entry. Rows that no holder has, while the holders stay members, [raise an alarm of their own](bug-no-alarm-for-rows-that-no-holder-has.md).

@@ -130,6 +130,28 @@ class RetirementTest {
     assertRetires(replace());
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void rowsCountAsLostOnlyWhileEveryHolderIsUpAndNoneHasThem(Form form) {
+    String path = fill(form);
+    SimDisk sound = leaver.disk().copy();
+    List.of(older, other, leaver).forEach(SimNode::kill);
+    List.of(older, other, leaver).forEach(node -> node.disk().lose(path));
+    List.of(older, other).forEach(SimNode::start);
+    rig.world.runFor(40_000);
+    assertThat(rig.repair(older).lostTables()).isEmpty();
+
+    leaver.start();
+    rig.world.runFor(60_000);
+    assertThat(rig.repair(older).lostTables()).containsExactly(rig.table.id());
+
+    leaver.kill();
+    leaver.restore(sound);
+    leaver.start();
+    rig.settleAndCheck();
+    assertThat(rig.repair(older).lostTables()).isEmpty();
+  }
+
   /** Returns the path of the oldest extent. */
   private String fill(Form form) {
     String volume = form == Form.ARCHIVED ? "2" : "1024";

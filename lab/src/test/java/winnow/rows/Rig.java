@@ -103,6 +103,10 @@ final class Rig {
     return services.get(node.host()).store;
   }
 
+  Repair repair(SimNode node) {
+    return services.get(node.host()).repair;
+  }
+
   /** The newest state that any running node has. */
   LedgerState state() {
     LedgerState newest = LedgerState.EMPTY;

@@ -1,5 +1,6 @@
 package winnow.node;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -28,8 +29,10 @@ public final class Census {
    * @param canVote whether, if it is a voter, it is current and has the old stamps
    * @param lackedExtents null while it has yet to compare its files with the ledger
    * @param lackedRanges its copies of key ranges that have yet to reach the watermark
+   * @param lostTables those with rows that it lacks, and that no other holder has either
    */
-  record Stock(boolean canVote, @Nullable Integer lackedExtents, int lackedRanges) {}
+  record Stock(
+      boolean canVote, @Nullable Integer lackedExtents, int lackedRanges, List<Long> lostTables) {}
 
   record Ask() implements Request<Stock> {}
 
@@ -99,6 +102,15 @@ public final class Census {
       missing += Objects.requireNonNullElse(stock.lackedExtents, 0) + stock.lackedRanges;
     }
     return missing;
+  }
+
+  /** The tables with rows of which no holder has a sound copy. */
+  List<Long> lostTables() {
+    return stocks.values().stream()
+        .flatMap(stock -> stock.lostTables.stream())
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** Copies of key ranges that no such node is meant to have. */

@@ -20,7 +20,7 @@ import winnow.verdict.shard.KeyLookup;
  *
  * @param host with the overlay as its network, for the parts that are built on these
  */
-public record DataPath(Host host, Ingest ingest, Store store, KeyLookup lookup) {
+public record DataPath(Host host, Ingest ingest, Store store, KeyLookup lookup, Repair repair) {
   public static DataPath start(Host machine, Ledger ledger) {
     Host host = Overlay.start(machine, ledger);
     StampKeeper stamps = StampKeeper.start(host, ledger);
@@ -39,7 +39,8 @@ public record DataPath(Host host, Ingest ingest, Store store, KeyLookup lookup) 
                         new Census.Stock(
                             ledger.isCurrent() && stamps.hasItsPages(),
                             repair.shortfall(),
-                            ranges)));
-    return new DataPath(host, Writer.start(host, ledger, reports), store, judging);
+                            ranges,
+                            repair.lostTables())));
+    return new DataPath(host, Writer.start(host, ledger, reports), store, judging, repair);
   }
 }

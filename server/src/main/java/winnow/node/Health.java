@@ -51,7 +51,10 @@ final class Health {
   private final Lookout lookout;
   private volatile @Nullable Counted counted;
 
-  Health(Host host, Ledger ledger, Lag lag) {
+  /**
+   * @param lostTables as this node has found them
+   */
+  Health(Host host, Ledger ledger, Lag lag, Supplier<List<Long>> lostTables) {
     this.host = host;
     this.ledger = ledger;
     this.lag = lag;
@@ -61,7 +64,7 @@ final class Health {
     gauge("winnow.rows.numbered", () -> ledger.state().order().numbered());
     gauge("winnow.rows.excluded", () -> ledger.state().order().excluded());
     gauge("winnow.copies.missing", () -> ofThoseUp(this::missingCopies));
-    gauge("winnow.alarms", () -> listAlarms(ledger.state()).size());
+    gauge("winnow.alarms", () -> listAlarms(ledger.state(), lostTables.get()).size());
     gauge("winnow.leader", () -> ledger.leads() ? 1 : 0);
     gauge(
         "winnow.nodes.down",
@@ -129,15 +132,16 @@ final class Health {
     return last.redundancy();
   }
 
-  String alarms(Outlook outlook) {
-    List<String> alarms = listAlarms(outlook.state());
+  String alarms(Coverage coverage) {
+    Outlook outlook = coverage.outlook();
+    List<String> alarms = listAlarms(outlook.state(), coverage.census().lostTables());
     if (outlook.alarmed()) {
       alarms.addFirst(outlook.refusal());
     }
     return String.join("; ", alarms);
   }
 
-  private List<String> listAlarms(LedgerState state) {
+  private List<String> listAlarms(LedgerState state, List<Long> lostTables) {
     List<String> alarms = new ArrayList<>();
     if (Restoration.running(state.catalog()) != null) {
       alarms.add(
@@ -156,6 +160,12 @@ final class Health {
     int lost = redundancy(state).lost();
     if (lost > 0) {
       alarms.add(lost + " extents have lost every holder");
+    }
+    for (long id : lostTables) {
+      Table table = state.catalog().table(id);
+      if (table != null) {
+        alarms.add("no holder has a sound copy of some rows of " + table.name());
+      }
     }
     return alarms;
   }

@@ -96,7 +96,10 @@ public final class Node {
     Subscribers subscribers = new Subscribers(host, ledger);
     List<SystemTable> system =
         new ArrayList<>(
-            SysTables.all(ledger, new Health(host, ledger, lag), new Volumes(host, ledger)));
+            SysTables.all(
+                ledger,
+                new Health(host, ledger, lag, data.repair()::lostTables),
+                new Volumes(host, ledger)));
     system.add(
         new Listing<>("subscriptions", subscribers::statuses)
             .text("name", status -> status.subscription().name())

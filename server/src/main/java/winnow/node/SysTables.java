@@ -89,7 +89,7 @@ final class SysTables {
             .number("missing_copies", o -> o.census().missingCopies())
             .flag("settled", Coverage::isSettled)
             .text("held_back_by", o -> health.heldBackBy(o.outlook()))
-            .text("alarms", o -> health.alarms(o.outlook())),
+            .text("alarms", health::alarms),
         new Listing<>("tables", SysTables::tables)
             .text("name", t -> t.table.name())
             .text(

@@ -161,7 +161,7 @@ final class Mender {
   }
 
   /** A holder that is down may have a sound copy, and must stay the last that can be retired. */
-  private boolean areAllUp(Holding holding) {
+  boolean areAllUp(Holding holding) {
     Cluster cluster = ledger.state().cluster();
     return holding.holders().stream().allMatch(id -> cluster.isUp(id) || cluster.isRetired(id));
   }
@@ -177,7 +177,7 @@ final class Mender {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  private static boolean isDamage(Throwable failure) {
+  static boolean isDamage(Throwable failure) {
     return WinnowException.of(failure).state().equals(SqlState.DATA_CORRUPTED);
   }
 

@@ -65,6 +65,7 @@ public final class Repair {
   private final Archiver archiver;
   private final Mender mender;
   private final Inventory inventory;
+  private final Losses losses;
   private final Throttle repairRate;
   private final Throttle balanceRate;
   private final long balanceRows;
@@ -108,6 +109,7 @@ public final class Repair {
     this.janitor = new Janitor(host, ledger.self(), store, archives);
     Lots lots = new Lots(host, ledger, volumes, loop);
     this.mender = new Mender(host, ledger, store, loop, janitor, archives, lots);
+    this.losses = new Losses(mender, loop);
     this.inventory = new Inventory(ledger, host.disk(), store.shelf(), archives, lots, loop);
     this.repairRate = new Throttle(host.settings().getLong(Setting.REPAIR_BYTES_PER_SECOND));
     this.balanceRate = new Throttle(host.settings().getLong(Setting.BALANCE_BYTES_PER_SECOND));
@@ -141,6 +143,11 @@ public final class Repair {
    */
   public @Nullable Integer shortfall() {
     return shortfall;
+  }
+
+  /** The tables of rows that this node should hold, and of which no holder has a sound copy. */
+  public List<Long> lostTables() {
+    return losses.tables();
   }
 
   /**
@@ -177,6 +184,7 @@ public final class Repair {
         moves.add(log);
       }
     }
+    losses.survey(lacked);
     noteLacking(lacked);
     noteShortfall(beganPass);
     moves.sort(
@@ -333,7 +341,7 @@ public final class Repair {
       return mender.close(holding);
     }
     if (lacks(holding)) {
-      return mender.fetch(holding, repairRate);
+      return losses.watch(holding, () -> mender.fetch(holding, repairRate));
     }
     RepairPlanner.Step step = planner.next(holding).orElseThrow();
     return switch (step.kind()) {
