@@ -60,8 +60,7 @@ final class FromBinder {
   /** {@code lateral} also holds the tables to the left, which functions and LATERAL may read. */
   private Rows bind(QuerySyntax.From from, Scope lateral) {
     return switch (from) {
-      case QuerySyntax.Named named ->
-          new Tables(statement, outer).find(named).as(named.name(), List.of());
+      case QuerySyntax.Named named -> named(named);
       case QuerySyntax.Derived derived ->
           Rows.of(
               new QueryBinder(statement)
@@ -83,6 +82,14 @@ final class FromBinder {
           bind(aliased.from(), lateral).as(aliased.name(), aliased.columns());
       case QuerySyntax.Join join -> join(join, lateral);
     };
+  }
+
+  private Rows named(QuerySyntax.Named named) {
+    Rows rows = new Tables(statement, outer).find(named);
+    String name = named.name();
+    boolean isPublic =
+        named.schema() == null && outer.withEntry(name) == null && !name.startsWith("pg_");
+    return new Rows(rows.rel(), rows.names().in(isPublic ? "public" : named.schema(), name));
   }
 
   private Rows function(QuerySyntax.Function function, String name, Scope lateral) {

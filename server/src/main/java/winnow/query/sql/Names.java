@@ -21,7 +21,8 @@ record Names(List<Names.Range> tables, List<Names.Column> columns) {
   /** A hidden column can be named, but is not part of {@code *}. */
   record Column(String name, Expr value, boolean hidden) {}
 
-  record Range(String name, List<Column> columns) {}
+  /** Only a table or view that has no alias has a schema. */
+  record Range(@Nullable String schema, String name, List<Column> columns) {}
 
   static Names of(Bound query) {
     List<Column> columns = new ArrayList<>();
@@ -44,7 +45,12 @@ record Names(List<Names.Range> tables, List<Names.Column> columns) {
           "table \"%s\" has %d columns available but %d columns specified"
               .formatted(table, next, renamed.size()));
     }
-    return new Names(List.of(new Range(table, all)), all);
+    return new Names(List.of(new Range(null, table, all)), all);
+  }
+
+  /** The same columns as one table, whose name may follow this schema. */
+  Names in(@Nullable String schema, String table) {
+    return new Names(List.of(new Range(schema, table, columns)), columns);
   }
 
   Names and(Names other) {

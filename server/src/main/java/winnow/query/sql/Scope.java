@@ -89,16 +89,27 @@ record Scope(
     throw new WinnowException(SqlState.UNDEFINED_COLUMN, "column " + written + " does not exist");
   }
 
-  /** The columns of the table with this name, which may follow its schema. */
+  /**
+   * The columns of the table with this name, which may follow its schema. A stored view may name a
+   * wrong schema, since earlier releases let it.
+   */
   List<Names.Column> columnsOf(List<String> table) {
+    String schema = table.size() > 1 ? table.get(table.size() - 2) : null;
+    Names.Range fallback = null;
     for (Scope scope = this; scope != null; scope = scope.outer) {
       Names.Range range = scope.names.table(table.getLast());
-      if (range != null) {
+      if (range != null && (schema == null || schema.equals(range.schema()))) {
         return range.columns();
       }
+      if (range != null && fallback == null && (range.schema() == null || view != null)) {
+        fallback = range;
+      }
     }
-    throw new WinnowException(
-        SqlState.UNDEFINED_TABLE,
-        "missing FROM-clause entry for table \"" + table.getLast() + "\"");
+    if (fallback == null) {
+      throw new WinnowException(
+          SqlState.UNDEFINED_TABLE,
+          "missing FROM-clause entry for table \"" + String.join(".", table) + "\"");
+    }
+    return fallback.columns();
   }
 }

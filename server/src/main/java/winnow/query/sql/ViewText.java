@@ -5,8 +5,10 @@ import static winnow.base.value.Identifiers.quote;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -75,15 +77,7 @@ public final class ViewText {
     boolean seesSources =
         view.sources().stream().allMatch(name -> Relations.fields(catalog, name) != null);
     List<Edit> edits = new ArrayList<>(ViewEdits.of(whole, view, ends, seesSources));
-    Set<String> replaced = new HashSet<>();
-    for (Mention mention : parser.mentions()) {
-      String other = inPlaceOf(mention);
-      if (other != null) {
-        edits.add(new Edit(mention.from(), mention.to(), other));
-        replaced.add(mention.name());
-      }
-    }
-    edits.addAll(withoutSchemas(replaced));
+    edits.addAll(tableEdits(parser.mentions()));
     edits.sort(Comparator.comparingInt(Edit::from));
     byte[] written = Sql.of(view.sql()).bytes();
     StringBuilder text = new StringBuilder();
@@ -106,26 +100,64 @@ public final class ViewText {
                     .collect(Collectors.joining(", ")));
   }
 
-  /** Makes {@code public.t.a} into {@code t.a}, for tables whose names have become aliases. */
-  private List<Edit> withoutSchemas(Set<String> tables) {
+  /**
+   * Replaces the tables that have changed. Their names become aliases, so {@code public.t.a}
+   * becomes {@code t.a}, or {@code "public.t".a} where only its schema tells two tables apart.
+   */
+  private List<Edit> tableEdits(List<Mention> mentions) {
+    List<List<Token>> paths = pathsWithSchemas();
     List<Edit> edits = new ArrayList<>();
-    for (Tokens in = new Tokens(view.sql());
-        !tables.isEmpty() && in.peek().sort() != Token.Sort.END; ) {
-      List<Token> path = new ArrayList<>(List.of(in.take()));
-      while (in.accept(".")) {
-        path.add(in.take());
+    Map<List<String>, String> aliases = new HashMap<>();
+    for (Mention mention : mentions) {
+      List<String> table = List.of(schemaOf(mention), mention.name());
+      boolean contested =
+          paths.stream().anyMatch(path -> path.getLast().text().equals(mention.name()))
+              && mentions.stream().anyMatch(other -> sharesOnlyItsName(mention, other));
+      String alias = quote(contested ? String.join(".", table) : mention.name());
+      String other = inPlaceOf(mention, alias);
+      if (other != null) {
+        edits.add(new Edit(mention.from(), mention.to(), other));
+        aliases.put(table, alias);
       }
-      Token table = path.size() > 2 ? path.get(path.size() - 2) : null;
-      if (table != null && tables.contains(table.text())) {
-        edits.add(new Edit(path.getFirst().written().from(), table.written().from(), " "));
+    }
+    for (List<Token> path : paths) {
+      String alias = aliases.get(path.stream().skip(path.size() - 2).map(Token::text).toList());
+      if (alias != null) {
+        edits.add(new Edit(path.getFirst().written().from(), path.getLast().written().to(), alias));
       }
     }
     return edits;
   }
 
+  private static boolean sharesOnlyItsName(Mention one, Mention other) {
+    return one.name().equals(other.name())
+        && !schemaOf(one).equals(schemaOf(other))
+        && one.form() == Mention.Form.BARE
+        && other.form() == Mention.Form.BARE;
+  }
+
+  private static String schemaOf(Mention mention) {
+    return mention.schema() == null ? PUBLIC : mention.schema();
+  }
+
+  /** What stands before each column that is written with a schema. */
+  private List<List<Token>> pathsWithSchemas() {
+    List<List<Token>> paths = new ArrayList<>();
+    for (Tokens in = new Tokens(view.sql()); in.peek().sort() != Token.Sort.END; ) {
+      List<Token> path = new ArrayList<>(List.of(in.take()));
+      while (in.accept(".")) {
+        path.add(in.take());
+      }
+      if (path.size() > 2) {
+        paths.add(path.subList(0, path.size() - 1));
+      }
+    }
+    return paths;
+  }
+
   /** Null if the mention may stay. */
-  private @Nullable String inPlaceOf(Mention mention) {
-    String schema = mention.schema() == null ? PUBLIC : mention.schema();
+  private @Nullable String inPlaceOf(Mention mention, String alias) {
+    String schema = schemaOf(mention);
     View.Source source = view.reads().get(mention.name());
     if (source == null || !SCHEMAS.contains(schema)) {
       return null;
@@ -138,7 +170,7 @@ public final class ViewText {
     } else if (source.name().equals(mention.name())) {
       return null;
     }
-    String aliased = rows + " AS " + quote(mention.name());
+    String aliased = rows + " AS " + alias;
     return switch (mention.form()) {
       case ALIASED -> rows;
       case BARE -> aliased;
