@@ -3,9 +3,11 @@ package winnow.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.number;
+import static winnow.lab.cluster.Sql.rows;
 
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -40,6 +42,13 @@ class LostRowsTest {
             .contains("sound copy of some rows of t");
         assertThat(number(db, "SELECT value FROM sys.meters WHERE name = 'winnow.alarms'"))
             .isPositive();
+
+        execute(db, "CREATE ROLE guest");
+        String url = "jdbc:postgresql://" + cluster.endpoints().hosts().getFirst() + "/winnow";
+        try (Connection guest = DriverManager.getConnection(url, "guest", "")) {
+          assertThat(rows(guest, "SELECT alarms FROM sys.coverage"))
+              .containsExactly("no holder has a sound copy of some rows of a table");
+        }
 
         execute(db, "DROP TABLE t");
         await(db, ALARMS, 0);

@@ -10,6 +10,7 @@ import winnow.base.host.Host;
 import winnow.base.host.Network;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
@@ -28,8 +29,12 @@ final class Health {
   /** An acknowledged row is promised to be readable by then. */
   private static final long ALARMING_AGE_MILLIS = 5_000;
 
-  /** Without a majority the state may be old, so nothing is promised. */
-  record Coverage(Outlook outlook, Census census) {
+  /**
+   * Without a majority the state may be old, so nothing is promised.
+   *
+   * @param shown the tables that may be named to whoever asks
+   */
+  record Coverage(Outlook outlook, Census census, Catalog shown) {
     LedgerState state() {
       return outlook.state();
     }
@@ -64,7 +69,9 @@ final class Health {
     gauge("winnow.rows.numbered", () -> ledger.state().order().numbered());
     gauge("winnow.rows.excluded", () -> ledger.state().order().excluded());
     gauge("winnow.copies.missing", () -> ofThoseUp(this::missingCopies));
-    gauge("winnow.alarms", () -> listAlarms(ledger.state(), lostTables.get()).size());
+    gauge(
+        "winnow.alarms",
+        () -> listAlarms(ledger.state(), lostTables.get(), ledger.state().catalog()).size());
     gauge("winnow.leader", () -> ledger.leads() ? 1 : 0);
     gauge(
         "winnow.nodes.down",
@@ -88,9 +95,9 @@ final class Health {
   }
 
   /** Blocks while it asks the members. */
-  Coverage coverage() {
+  Coverage coverage(Catalog shown) {
     Outlook outlook = look();
-    return new Coverage(outlook, WinnowException.await(Census.take(host, outlook.state())));
+    return new Coverage(outlook, WinnowException.await(Census.take(host, outlook.state())), shown);
   }
 
   long watermarkAgeMillis() {
@@ -134,14 +141,15 @@ final class Health {
 
   String alarms(Coverage coverage) {
     Outlook outlook = coverage.outlook();
-    List<String> alarms = listAlarms(outlook.state(), coverage.census().lostTables());
+    List<String> alarms =
+        listAlarms(outlook.state(), coverage.census().lostTables(), coverage.shown());
     if (outlook.alarmed()) {
       alarms.addFirst(outlook.refusal());
     }
     return String.join("; ", alarms);
   }
 
-  private List<String> listAlarms(LedgerState state, List<Long> lostTables) {
+  private List<String> listAlarms(LedgerState state, List<Long> lostTables, Catalog shown) {
     List<String> alarms = new ArrayList<>();
     if (Restoration.running(state.catalog()) != null) {
       alarms.add(
@@ -150,7 +158,8 @@ final class Health {
     for (Table table : state.catalog().tables().values()) {
       Long seq = state.order().doubted().get(table.id());
       if (seq != null) {
-        alarms.add("verdicts of %s are in doubt from row %d".formatted(table.name(), seq));
+        alarms.add(
+            "verdicts of %s are in doubt from row %d".formatted(name(table.id(), shown), seq));
       }
     }
     long waitedMillis = lag.millis();
@@ -162,12 +171,16 @@ final class Health {
       alarms.add(lost + " extents have lost every holder");
     }
     for (long id : lostTables) {
-      Table table = state.catalog().table(id);
-      if (table != null) {
-        alarms.add("no holder has a sound copy of some rows of " + table.name());
+      if (state.catalog().table(id) != null) {
+        alarms.add("no holder has a sound copy of some rows of " + name(id, shown));
       }
     }
     return alarms;
+  }
+
+  private static String name(long id, Catalog shown) {
+    Table table = shown.table(id);
+    return table == null ? "a table" : table.name();
   }
 
   private void gauge(String name, Supplier<Number> value) {

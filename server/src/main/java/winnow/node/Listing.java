@@ -22,7 +22,7 @@ import winnow.query.sql.Schemas;
 final class Listing<T> implements SystemTable {
   private static final Set<String> DEFINITIONS =
       Identifiers.words(
-          "tables extents columns roles views view_columns view_reads grants privileges changes subscriptions meters");
+          "tables extents columns roles views view_columns view_reads grants privileges changes subscriptions meters coverage");
 
   private final String name;
   private final BiFunction<LedgerState, Schemas, List<T>> items;

@@ -72,7 +72,7 @@ final class SysTables {
                 n ->
                     LocalNames.of(
                         n.member, requireNonNull(ledger.state().cluster().member(ledger.self())))),
-        new Listing<Coverage>("coverage", _ -> List.of(health.coverage()))
+        new Listing<Coverage>("coverage", shown -> List.of(health.coverage(shown.catalog())))
             .number("watermark", o -> o.state().watermark())
             .number("numbered", o -> o.state().order().numbered())
             .number("age_ms", _ -> health.watermarkAgeMillis())

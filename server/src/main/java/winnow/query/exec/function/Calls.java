@@ -1,6 +1,7 @@
 package winnow.query.exec.function;
 
 import com.google.common.collect.Streams;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.UnaryOperator;
@@ -60,9 +61,16 @@ public final class Calls {
         yield new Expr.Call(
             name, Expr.map(arguments, value -> Coercions.toType(value, type)), type);
       }
-      case "concat", "concat_ws", "format" ->
-          new Expr.Call(name, Expr.map(arguments, Coercions::typed), Type.TEXT);
-
+      case "concat", "concat_ws", "format" -> {
+        List<Expr> values = new ArrayList<>(Expr.map(arguments, Coercions::typed));
+        // A separator or a format is text, and so loses its padding.
+        if (!name.equals("concat")
+            && !values.isEmpty()
+            && values.getFirst().type().kind() == Kind.CHAR) {
+          values.set(0, Coercions.toType(values.getFirst(), Type.TEXT));
+        }
+        yield new Expr.Call(name, List.copyOf(values), Type.TEXT);
+      }
       case "num_nulls", "num_nonnulls" ->
           Expr.map(
                   arguments,

@@ -63,13 +63,16 @@ final class Regexes {
           library,
           "regexp_replace(text,text,text" + more + ") text",
           (cache, row) -> cache.replace(row.text(0), row.text(1), row.text(2), row.text(3, "")));
-      define(
-          library,
-          "similar to(text,text" + more + ") bool",
-          (cache, row) ->
-              cache
-                  .matcher(row.text(0), RegexSyntax.fromSimilar(row.text(1), row.text(2, "\\")), "")
-                  .matches());
+      for (String kind : List.of("text", "char")) {
+        define(
+            library,
+            "similar to(" + kind + ",text" + more + ") bool",
+            (cache, row) ->
+                cache
+                    .matcher(
+                        row.text(0), RegexSyntax.fromSimilar(row.text(1), row.text(2, "\\")), "")
+                    .matches());
+      }
     }
     define(
         library,
