@@ -14,9 +14,9 @@ import winnow.base.host.Network;
 import winnow.base.host.Request;
 
 /**
- * Makes a leader hand over when it reaches its followers, but most of them cannot reach it. Its
- * heartbeats then keep it in office while no read or change gets through. A slow leader is not
- * taken for one: it must keep getting answers while the calls to it keep failing.
+ * Makes a leader hand over when it reaches followers that cannot reach it, and has no majority
+ * without them. Its heartbeats then keep it in office while no read or change gets through. A slow
+ * leader is not taken for one: it must keep getting answers while the calls to it keep failing.
  */
 final class Reachability {
   /** Asks whether the voter can call the asker back. */
@@ -28,11 +28,15 @@ final class Reachability {
   private static final long CALL_MILLIS = 500;
   private static final int FAILURES_IN_A_ROW = 2;
 
+  /** The word of a minority counts only beside the silence of others, which proves less. */
+  private static final int FAILURES_BESIDE_SILENCE = 6;
+
   private final Host host;
   private final Loop loop;
   private final RatisServer server;
   private final Set<Integer> asking = new HashSet<>();
   private final Map<Integer, Integer> failures = new HashMap<>();
+  private final Map<Integer, Integer> silences = new HashMap<>();
   private int handOvers;
 
   Reachability(Host host, Loop loop, RatisServer server) {
@@ -57,20 +61,35 @@ final class Reachability {
   void check() {
     if (!server.leads()) {
       failures.clear();
+      silences.clear();
       return;
     }
     Voters voters = server.voters();
-    List<Integer> cutOff =
-        voters.current().stream()
-            .filter(id -> failures.getOrDefault(id, 0) >= FAILURES_IN_A_ROW)
-            .toList();
-    if (voters.hasMajority(cutOff::contains)) {
+    List<Integer> cutOff = cutOff(voters);
+    if (!cutOff.isEmpty()) {
       int heir = cutOff.get(handOvers++ % cutOff.size());
       LOG.warn("Voters {} cannot open a link to this node, so it hands over to {}", cutOff, heir);
       failures.clear();
       var _ = server.handOver(heir);
     }
     voters.all().stream().filter(id -> id != server.self() && asking.add(id)).forEach(this::ask);
+  }
+
+  /** The voters that cannot call this leader, if it cannot do without them. */
+  private List<Integer> cutOff(Voters voters) {
+    List<Integer> most = failing(voters, FAILURES_IN_A_ROW);
+    if (voters.hasMajority(most::contains)) {
+      return most;
+    }
+    List<Integer> some = failing(voters, FAILURES_BESIDE_SILENCE);
+    return voters.hasMajority(
+            id -> !some.contains(id) && silences.getOrDefault(id, 0) < FAILURES_IN_A_ROW)
+        ? List.of()
+        : some;
+  }
+
+  private List<Integer> failing(Voters voters, int times) {
+    return voters.current().stream().filter(id -> failures.getOrDefault(id, 0) >= times).toList();
   }
 
   private void ask(int voter) {
@@ -81,6 +100,11 @@ final class Reachability {
                 loop.execute(
                     () -> {
                       asking.remove(voter);
+                      if (reached == null) {
+                        silences.merge(voter, 1, Integer::sum);
+                      } else {
+                        silences.remove(voter);
+                      }
                       if (Boolean.FALSE.equals(reached)) {
                         failures.merge(voter, 1, Integer::sum);
                       } else {

@@ -51,6 +51,23 @@ class LeadershipTest {
     }
   }
 
+  @Test
+  void aLeaderThatOneVoterCannotCallAndTheOtherCannotHearHandsOver() {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      TestNode leader = cluster.leader();
+      write(leader, 1);
+      List<TestNode> others = cluster.others(leader);
+      others.forEach(node -> await("a whole log", node::hasWholeLog));
+      int old = leader.id();
+      int apart = others.getLast().id();
+      cluster.mute(others.getFirst().id(), Reachability.CallBack.class);
+      cluster.cut((from, to) -> (from == old && to == apart) || (from == apart && to == old));
+      await("an heir", () -> others.stream().anyMatch(node -> node.ledger().leads()));
+
+      assertThat(write(others.getLast(), 1)).isPositive();
+    }
+  }
+
   /**
    * A leader that wakes from a pause takes the later term a moment before it drops its leader's
    * state. The test holds Ratis in that moment, with the followers as silent as after a pause.
