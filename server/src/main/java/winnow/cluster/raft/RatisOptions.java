@@ -1,5 +1,6 @@
 package winnow.cluster.raft;
 
+import java.io.File;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.RaftConfigKeys;
@@ -44,9 +45,8 @@ final class RatisOptions {
   }
 
   static RaftProperties of(Settings settings, RaftFolder folder, boolean alone) {
-    RaftProperties options = new RaftProperties();
+    RaftProperties options = storedIn(folder.path(RaftFolder.ROOT).toFile().getAbsoluteFile());
     RaftConfigKeys.Rpc.setType(options, new LinkRpcType());
-    RaftServerConfigKeys.setStorageDir(options, List.of(folder.path(RaftFolder.ROOT).toFile()));
     elections(options, timeoutMillis(settings), alone);
     log(options, settings.getLong(Setting.LEDGER_SNAPSHOT_ENTRIES));
     RaftServerConfigKeys.setStagingCatchupGap(options, 100);
@@ -55,6 +55,18 @@ final class RatisOptions {
     // Sessions catch repeated proposals, so Ratis need not keep a minute of replies.
     RaftServerConfigKeys.RetryCache.setExpiryTime(options, millis(1000));
     return options;
+  }
+
+  /** Ratis would keep the path as text, split it at commas, and expand any variable in it. */
+  private static RaftProperties storedIn(File root) {
+    return new RaftProperties() {
+      @Override
+      public List<File> getFiles(String name, List<File> otherwise) {
+        return name.equals(RaftServerConfigKeys.STORAGE_DIR_KEY)
+            ? List.of(root)
+            : super.getFiles(name, otherwise);
+      }
+    };
   }
 
   private static void elections(RaftProperties options, long timeoutMillis, boolean alone) {

@@ -43,6 +43,21 @@ class RestartTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a,b", "a${user.name}b"})
+  void aVoterKeepsItsLogInAFolderOfAnyName(String name) {
+    try (TestCluster cluster = new TestCluster(folder.resolve(name), 1)) {
+      TestNode voter = cluster.node(0);
+      long version = write(voter, 1);
+
+      voter.stop();
+      assertThat(folder.toFile().list()).containsExactly(name);
+      voter.start();
+
+      assertThat(version(voter)).isEqualTo(version);
+    }
+  }
+
   @Test
   void aMemberWithoutAVoteDoesNotHoldBackAVoterThatHasMoved() {
     try (TestCluster cluster = new TestCluster(folder, 2)) {
