@@ -211,6 +211,22 @@ class KafkaTest {
   }
 
   @Test
+  void aLoneBackslashAtTheEndOfAMessageIsItself() throws Exception {
+    execute(db, "CREATE TABLE slashes (n int, id text PRIMARY KEY)");
+    broker.createTopic("slashes", 1);
+    for (String message : List.of("1\ta\\", "2\ta\\\\", "3\tb\n4\tc\\", "5\td")) {
+      broker.send("slashes", "", message);
+    }
+    broker.flush();
+    execute(
+        db,
+        "CREATE SUBSCRIPTION slashes CONNECTION '%s' TOPIC 'slashes' INTO slashes WITH (format csv, quoting backslash, consumers 1)"
+            .formatted(broker.plain));
+    await(db, "SELECT string_agg(id || n, ' ' ORDER BY n) FROM slashes", "a\\1 b3 c\\4 d5");
+    execute(db, "DROP SUBSCRIPTION slashes");
+  }
+
+  @Test
   void aMissingTopicShowsInTheStatusAndUnknownOptionsAreRefused() throws Exception {
     execute(db, "CREATE TABLE waiting (id int PRIMARY KEY)");
     String create =

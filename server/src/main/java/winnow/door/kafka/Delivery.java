@@ -156,7 +156,9 @@ final class Delivery {
     ByteSink lines = new ByteSink(values.stream().mapToInt(value -> value.length + 1).sum());
     for (byte[] value : values) {
       lines.put(value);
-      if (value.length > 0 && value[value.length - 1] != '\n') {
+      int last = value.length == 0 ? '\n' : value[value.length - 1];
+      // Where a backslash would escape the line end, its message does not stand apart.
+      if (last != '\n' && (last != '\\' || values.size() > 1)) {
         lines.put('\n');
       }
     }
