@@ -21,6 +21,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -339,6 +341,37 @@ class FilesTest {
     Sql.execute(winnow, "INSERT INTO trades (trade_id, note) VALUES ('long', repeat('x', 32768))");
     assertThat(run("export trades " + dir.resolve("long.xlsx"))).contains("column note", "32,767");
     assertThat(dir.toFile().list()).containsExactly("trades.xlsx");
+  }
+
+  @Test
+  void anExportRefusesAnOffsetThatSqlCountsWestward() throws Exception {
+    Path file = dir.resolve("time.csv");
+    String export = "export SELECT/**/'2026-01-01T20:00Z'::timestamptz " + file + " --time-zone=";
+    for (String zone : List.of("+05:30", "-05:00", "5:30", "UTC+2", "gmt-5")) {
+      assertThat(run(export + zone)).contains("--time-zone takes a name");
+      assertThat(file).doesNotExist();
+    }
+    for (String zone : List.of("Asia/Kolkata", "+5.5")) {
+      assertThat(run(export + zone)).startsWith("1 row");
+      assertThat(file).content().contains("2026-01-02 01:30:00+05:30");
+    }
+    assertThat(run(export + "+00:00")).startsWith("1 row");
+    assertThat(run(export + "-5")).startsWith("1 row");
+    assertThat(file).content().contains("2026-01-01 15:00:00-05");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"9999-12-31T23:59:59.999999", "2026-01-01T23:59:59.9996"})
+  void aWorkbookKeepsTheLastMomentOfADayInThatDay(String time) throws Exception {
+    Path file = dir.resolve("time.xlsx");
+    assertThat(run("export SELECT/**/'" + time + "'::timestamp " + file)).startsWith("1 row");
+    try (FileSystem zip = FileSystems.newFileSystem(file)) {
+      String sheet = Files.readString(zip.getPath("xl/worksheets/sheet1.xml"));
+      double days = Double.parseDouble(sheet.replaceFirst("(?s).*<v>(.*)</v>.*", "$1"));
+      Duration shown = Duration.ofMillis(Math.round(days * Duration.ofDays(1).toMillis()));
+      assertThat(LocalDate.of(1899, 12, 30).atStartOfDay().plus(shown))
+          .hasToString(time.substring(0, 23));
+    }
   }
 
   private static Arguments form(String content, String second) {

@@ -100,6 +100,15 @@ public final class Times {
     return id == null ? null : ZoneId.of(id).normalized();
   }
 
+  /**
+   * Whether the TimeZone setting gives this offset POSIX's sign, which is the opposite of a time's
+   * own. A bare number counts hours east.
+   */
+  public static boolean countsWestward(String zone) {
+    return POSIX_ZONE.matcher(zone.toLowerCase(Locale.ROOT)).matches()
+        && !zone.matches("[+-]?[0-9]+|[^1-9]*");
+  }
+
   /** Only abbreviations with one common meaning: CST, IST and BST have several. */
   public static @Nullable ZoneOffset abbreviation(String lowerCase) {
     return switch (lowerCase) {

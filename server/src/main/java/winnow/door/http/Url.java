@@ -6,6 +6,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.base.value.Times;
 
 /**
  * What a request's first line asks for.
@@ -47,9 +50,19 @@ record Url(String route, Map<String, List<String>> parameters) {
   Map<String, String> settings(boolean all) {
     Map<String, String> settings = new HashMap<>();
     parameters.forEach((name, values) -> settings.put(name, values.getLast()));
+    settings.forEach(Url::refuseWestwardZone);
     if (!all) {
       settings.keySet().removeAll(COPY_OPTIONS);
     }
     return settings;
+  }
+
+  private static void refuseWestwardZone(String name, String value) {
+    if (name.equalsIgnoreCase("timezone") && Times.countsWestward(value)) {
+      throw new WinnowException(
+          SqlState.INVALID_PARAMETER,
+          "TimeZone takes a name such as Asia/Kolkata, or hours east of Greenwich such as 5.5",
+          "SQL would read " + value + " with the opposite sign.");
+    }
   }
 }

@@ -12,6 +12,9 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.base.value.Times;
 import winnow.tools.files.BackupCrew;
 import winnow.tools.files.Export;
 
@@ -43,6 +46,12 @@ final class ExportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws SQLException, IOException {
+    if (Times.countsWestward(zone)) {
+      throw new WinnowException(
+          SqlState.INVALID_PARAMETER,
+          "--time-zone takes a name such as Asia/Kolkata, or hours east of Greenwich such as 5.5",
+          "SQL would read " + zone + " with the opposite sign.");
+    }
     try (BackupCrew crew =
         new BackupCrew(endpoint::connect, endpoint::connect, 1, zone, List.of())) {
       Export.Done done = Export.run(crew, source, file, asOf, spec.commandLine().getErr()::println);

@@ -47,6 +47,9 @@ final class WorkbookExport {
 
   private static final long LAST_DAY = LocalDate.of(9999, 12, 31).toEpochDay();
 
+  /** Sheets round to the millisecond, which would make any later time the next day. */
+  private static final long LAST_MICROS_OF_DAY = Times.MICROS_PER_DAY - 1000;
+
   /** What XML cannot hold, and what would be read as the code for that. */
   private static final Pattern NEEDS_CODE =
       Pattern.compile("[\\x00-\\x08\\x0b\\x0c\\x0e-\\x1f\\uFFFE\\uFFFF]|_(?=x\\p{XDigit}{4})");
@@ -172,11 +175,8 @@ final class WorkbookExport {
       return;
     }
     long micros = ValueWriter.longAt(ValueReader.parse(Type.TIMESTAMP, ZoneOffset.UTC, value), 0);
-    sheet.value(
-        row,
-        column,
-        (double) (day - DAY_ZERO)
-            + (double) Math.floorMod(micros, Times.MICROS_PER_DAY) / Times.MICROS_PER_DAY);
+    long ofDay = Math.min(Math.floorMod(micros, Times.MICROS_PER_DAY), LAST_MICROS_OF_DAY);
+    sheet.value(row, column, (double) (day - DAY_ZERO) + (double) ofDay / Times.MICROS_PER_DAY);
   }
 
   private void putText(int column, String value) {

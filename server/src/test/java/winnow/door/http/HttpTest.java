@@ -75,6 +75,23 @@ class HttpTest {
   }
 
   @Test
+  void anOffsetThatSqlCountsWestwardIsRefusedInTheUrl() throws Exception {
+    post("/query", "CREATE TABLE u (k timestamptz PRIMARY KEY)");
+    String rows = "k\n2026-01-01 15:00\n";
+    for (String zone : List.of("TimeZone=-05:00", "timezone=%2B05:30", "TimeZone=UTC-5")) {
+      assertThat(post("/tables/u/rows?" + zone, rows, TYPE, "text/csv"))
+          .startsWith("400")
+          .contains("TimeZone takes a name");
+      assertThat(post("/query?" + zone, "TABLE u")).startsWith("400");
+    }
+    assertThat(node.writes).isEmpty();
+    for (String zone : List.of("TimeZone=-5", "TimeZone=America/New_York")) {
+      assertThat(post("/tables/u/rows?" + zone, rows, TYPE, "text/csv")).startsWith("200");
+    }
+    assertThat(post("/query", "TABLE u")).contains("2026-01-01 20:00:00+00");
+  }
+
+  @Test
   void theByteOrderMarksOfJoinedFilesAreNoPartOfAKey() throws Exception {
     post("/query", "CREATE TABLE u (k text PRIMARY KEY)");
     String joined = "\uFEFFa\n\uFEFFb\nc\n\uFEFF\"d\"\n\"\uFEFFe\"\n\uFEFF";
