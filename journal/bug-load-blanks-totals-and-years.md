@@ -18,7 +18,7 @@
 - `,"sum","2"` under a header in quotes is refused if the word is in the key, since such a file writes its totals the same way. The message
   asked for quotes that were already there. It now says to take them off the header.
 - Kafka drops a byte order mark at the start of a CSV message. Producers on Windows write one unasked, and a resend without it must be the same key. Quotes keep it.
-- A repeated header is passed over in a `bytea` table, where joined exports are far likelier than a row that spells the header.
+- A repeated header is passed over among hexadecimal `bytea` values, where joined exports are far likelier than a row that spells the header.
 - A header with one year, as `Konto,2025`, and a word above plain text for `bytea` are still rows. Nothing tells them from the first row of a file without a header.
 
 **Tests.** Cases of `FileReadingTest`, `FilesTest.aParquetExportNamesTheColumnThatIsAnArray`, `KafkaTest.aByteOrderMarkIsPartOfAKeyOnlyInQuotes`.

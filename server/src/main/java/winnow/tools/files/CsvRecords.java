@@ -51,6 +51,9 @@ final class CsvRecords implements Records {
   /** The places of bytea values, in which only quotes tell blanks from padding. */
   private final List<Integer> byteCells;
 
+  /** Whether the header's words could be a row, in a file that writes bytea as plain text. */
+  private final boolean headerFitsBytes;
+
   private final ByteSink scratch = new ByteSink(0);
   private @Nullable PlainLines plain;
 
@@ -104,6 +107,17 @@ final class CsvRecords implements Records {
                 .mapToObj(column -> cellOf(table, column))
                 .filter(cell -> cell >= 0)
                 .toList();
+    this.headerFitsBytes = header != null && table != null && fitsBytes(header, table);
+  }
+
+  private boolean fitsBytes(Line header, Table table) {
+    List<Integer> columns = names.stream().map(name -> Headers.column(table, name)).toList();
+    List<Line> below =
+        ahead.stream().filter(line -> !Arrays.equals(line.cells(), header.cells())).toList();
+    return columns.stream().allMatch(column -> isText(column) || isBytes(column))
+        && IntStream.range(0, width)
+            .filter(cell -> !isText(columns.get(cell)))
+            .anyMatch(cell -> !Headers.values(below, cell).stream().allMatch(Headers::isHex));
   }
 
   private int cellNamed(String wanted) {
@@ -123,9 +137,15 @@ final class CsvRecords implements Records {
         table == null
             ? reading.key
             : table.key().stream().map(table.fields()::get).map(Field::name).toList();
-    return key.size() == 1
-        && line.matches("[^,;|\t]*")
-        && Headers.plain(line).equals(Headers.plain(key.getFirst()));
+    if (key.size() != 1) {
+      return false;
+    }
+    String name = key.getFirst();
+    return line.matches("[^,;|\t]*")
+        ? Headers.plain(line).equals(Headers.plain(name))
+        : table != null
+            && table.fields().size() == 1
+            && (line.equals(name) || line.equals('"' + name.replace("\"", "\"\"") + '"'));
   }
 
   /** Some programs end each row with the delimiter, and not the header, or the other way round. */
@@ -213,6 +233,11 @@ final class CsvRecords implements Records {
     }
     if (header == null || !Arrays.equals(line.cells(), header.cells())) {
       return true;
+    }
+    if (headerFitsBytes) {
+      throw Problems.of(
+          "line " + line.line() + " could be the header again, or a row",
+          "Remove it, or write its bytea values in hexadecimal if it is a row.");
     }
     boolean allText =
         table == null || names.stream().allMatch(name -> isText(Headers.column(table, name)));

@@ -83,12 +83,12 @@ final class Headers {
                         && values(below, cell).stream().anyMatch(Headers::isHex));
   }
 
-  private static boolean isHex(String value) {
+  static boolean isHex(String value) {
     return value.startsWith("\\x");
   }
 
   /** What the lines have in one place, if it is not blank. */
-  private static List<String> values(List<Line> lines, int cell) {
+  static List<String> values(List<Line> lines, int cell) {
     return lines.stream()
         .filter(line -> cell < line.cells().length)
         .map(line -> names(line).get(cell).strip())

@@ -114,6 +114,10 @@ class FileReadingTest {
         form(BYTES, "k\n\\x41\nk\n\\x42", "", "\\\\x41\n\\\\x42"),
         form(BYTES, "\\x41\n\\x42", "", "\\\\x41\n\\\\x42"),
         form(BYTES, "a\nb", "", "a\nb"),
+        form(BYTES, "k\nk\n\\x41", "", "\\\\x41"),
+        form(BLOBS, "k,v\n1,a\nk,v\n2,b", "", "1|a\n2|b"),
+        form(table(Type.TEXT, Type.BYTEA), "k,v\na,\nk,v\nb,", "", "a|\\N\nb|\\N"),
+        form(SUMS, "rent,2025\nfood,350", "", "rent|2025\nfood|350"),
         form(NOTES, "31.01.2026,,\nk,v,n\n1,a,1", "", "1|a|1"),
         form(LABELS, "Details,,Values\nk,v,n\nx,a,1", "", "x|a|1"),
         form(TEXTS, "\"v,\",\"k,\"\n,\"sum\"\n,\" \"", "", "\\N|sum\n\\N| "),
@@ -233,6 +237,12 @@ class FileReadingTest {
         form(LABELS, "x,,NaN\nk,v,n\ny,a,1", "", "line 1, above the header, could be .*"),
         form(LABELS, "T1,,n/a\nk,v,n\ny,a,1", "", "line 1, above the header, could be .*"),
         form(LABELS, "x,a,\nk,v,n\ny,a,1", "", "line 1, above the header, could be .*"),
+        form(BYTES, "k\nj\nk\nl", "", "line 3 could be the header again.*"),
+        form(
+            table(Type.TEXT, Type.BYTEA),
+            "k,v\nk,v\na,b",
+            "",
+            "line 2 could be the header again.*"),
         form(BYTES, "hash\n\\x41", "", "line 1 could be a header or a row"),
         form(NOTES, "7,a,\nk,v,n\n8,b,1", "", "line 1, above the header, could be .*"),
         form(SUMS, "T1,\nk,v\nT2,1", "", "line 1, above the header, could be .*"),
@@ -276,6 +286,26 @@ class FileReadingTest {
       sent.add(key + "|failed" + "\\n\\tin step".repeat(20));
     }
     assertThat(read(table, write(file.toString()), "").lines()).containsExactlyElementsOf(sent);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a;b", "a|b", "a,b", "a\tb", "a;\"b\",c"})
+  void anExportOfOneColumnLoadsAgainWhateverDelimiterItsNameHolds(String name) throws IOException {
+    Table table = new Table(1, "t", List.of(new Field(name, Type.TEXT, true)), List.of(0));
+    for (String delimiter : List.of(",", "\t")) {
+      CopyWriter writer = exporter(table, delimiter);
+      ByteSink file = new ByteSink(0);
+      writer.writeStart(file);
+      for (String value : List.of("x;y", "x,y", name)) {
+        OpenRows row = new OpenRows(table);
+        row.columns[0].addString(value);
+        row.endRow(0);
+        writer.writeRow(row.batch(), 0, file);
+      }
+      Path saved =
+          Files.write(folder.resolve(delimiter.equals(",") ? "a.csv" : "a.tsv"), file.toBytes());
+      assertThat(read(table, saved, "")).isEqualTo("x;y\nx,y\n" + name.replace("\t", "\\t") + "\n");
+    }
   }
 
   private static CopyWriter exporter(Table table, String delimiter) {
