@@ -173,8 +173,8 @@ public final class Typing {
   }
 
   /** Refuses the uses of arrays that would give the answer for their text. */
-  public static void checkArrays(Plan plan) {
-    ArrayFunctions.check(plan);
+  public static void checkArrays(Plan plan, boolean besideText) {
+    ArrayFunctions.check(plan, besideText);
   }
 
   /** Whether computing the expression twice may give two results. */

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.query.exec.function.QuotedTimes;
 import winnow.query.sql.syntax.QuerySyntax;
 import winnow.query.sql.syntax.Term;
+import winnow.query.sql.syntax.Tokens;
 
 /** An array that is written out can be used as the list of its elements. */
 final class ArrayTerms {
@@ -22,6 +23,9 @@ final class ArrayTerms {
               .toList();
       case Term.Cast(Term operand, Term.TypeName type) when type.array() -> {
         List<Term> elements = elements(operand);
+        if (elements != null && elements.stream().anyMatch(Term.Array.class::isInstance)) {
+          throw Tokens.unsupported("an array of arrays");
+        }
         Term.TypeName each = new Term.TypeName(type.name(), type.modifiers(), false);
         yield elements == null
             ? null

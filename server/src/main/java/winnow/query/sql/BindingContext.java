@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Type;
 import winnow.query.sql.rel.Discreet;
@@ -67,6 +68,17 @@ final class BindingContext {
 
   void noteCatalogRead() {
     readsCatalog = true;
+  }
+
+  /** Binds a view's text as it would be bound alone, whatever was named before it. */
+  Bound apart(Supplier<Bound> view) {
+    boolean before = readsCatalog;
+    readsCatalog = false;
+    try {
+      return view.get();
+    } finally {
+      readsCatalog |= before;
+    }
   }
 
   void noteView(Rel rows) {

@@ -204,9 +204,14 @@ final class Block {
   }
 
   boolean readsAggregate(Expr expr) {
-    return readBy(expr)
-        .intersects(
-            Exprs.reads(Rel.concat(List.copyOf(aggregates.keySet()), variables(groupings))));
+    BitSet read = readBy(expr);
+    for (Wanted value : wantedBy(expr)) {
+      if (value instanceof Each(Rel rows, Expr each)) {
+        addReads(rows, each, read);
+      }
+    }
+    return read.intersects(
+        Exprs.reads(Rel.concat(List.copyOf(aggregates.keySet()), variables(groupings))));
   }
 
   boolean readsWindow(Expr expr) {

@@ -112,7 +112,7 @@ record CallBinder(TermBinder terms) {
     if (!terms.clause().equals("SELECT") || terms.block().rowFunction() != null) {
       throw Tokens.unsupported("a set-returning function other than one in a select list or FROM");
     }
-    Bound rows = new RowFunctions(terms).rows(call);
+    Bound rows = new RowFunctions(terms).rows(call, false);
     if (terms.block().rowFunction() != null) {
       throw Tokens.unsupported("a set-returning function inside another");
     }

@@ -186,16 +186,17 @@ record ComparisonBinder(TermBinder terms) {
       bare = cast.operand();
     }
     Expr text = terms.bind(bare);
+    if (!casts.isEmpty() && bare instanceof Term.Name name) {
+      text = new Introspection(terms).asArray(name, text, casts.getFirst().kind());
+    }
     BindingContext statement = terms.block().statement();
     Type own = text.type().element();
-    // The catalog's arrays are all called text, whatever they hold.
-    boolean typed = own != null && !(statement.readsCatalog() && own.kind().isText());
     boolean becomesList =
         operator.equals("=")
             && Exprs.reads(text).isEmpty()
             && !Typing.isVolatile(text)
             && hasParameter(text);
-    if (typed && !becomesList) {
+    if (own != null && !becomesList) {
       Bound elements = new RowFunctions(statement, terms.scope()).unnest(Rel.unit(), List.of(text));
       Expr element = elements.outputs().getFirst();
       for (Type type : casts) {

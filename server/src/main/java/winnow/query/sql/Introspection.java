@@ -21,12 +21,10 @@ import winnow.query.sql.syntax.Tokens;
 
 /**
  * The types and arrays that clients use on pg_catalog, stated in the types that Winnow has. The
- * arrays stand in as text, so only a statement that reads the catalog may use them.
+ * catalog's arrays stand in as text, so a statement that reads the catalog may use a text as an
+ * array. A value of an array type is treated alike in every statement.
  */
 record Introspection(TermBinder terms) {
-  /** No array of the catalog is longer than a table's key. */
-  private static final int MAX_ELEMENTS = 32;
-
   private static final Map<String, Type> TYPES =
       Map.of("oid", Type.INT8, "name", Type.TEXT, "char", Type.TEXT, "regproc", Type.TEXT);
   private static final Set<String> NAMED_OIDS = Set.of("regclass", "regtype", "regnamespace");
@@ -34,6 +32,10 @@ record Introspection(TermBinder terms) {
   /** Columns that name a function, and that clients compare with 0 to find those without one. */
   private static final Set<String> FUNCTION_COLUMNS =
       Set.of("typinput", "typoutput", "typreceive", "typsend");
+
+  /** Columns that are written as '1 2' and counted from 0, also after a cast. */
+  private static final Set<String> VECTOR_COLUMNS =
+      Set.of("indkey", "indcollation", "indclass", "indoption");
 
   /** The rows of a catalog, with the hidden column that says which catalog they are from. */
   static FromBinder.Rows withTableOid(Bound rows, String name, RelVariables variables) {
@@ -93,14 +95,21 @@ record Introspection(TermBinder terms) {
     if (catalog != null) {
       return Expr.Literal.of(catalog, Type.INT8);
     }
-    if (cast.type().array() && readsCatalog() && operand instanceof Term.Name) {
-      return terms.bind(operand);
+    if (cast.type().array() && readsCatalog() && operand instanceof Term.Name name) {
+      Expr column = terms.bind(name);
+      Kind kind = TYPES.containsKey(target) ? type(TypeName.of(target)).kind() : Types.kind(target);
+      if (kind == null || (cast.type().modifiers().isEmpty() && standsIn(column))) {
+        return asArray(name, column, kind);
+      }
+      if (cast.type().modifiers().isEmpty()) {
+        return converted(column, kind);
+      }
     }
     if (NAMED_OIDS.contains(target) && !cast.type().array()) {
       Expr value = terms.bind(operand);
       return apply(isName(value) ? "to_" + target : "_" + target + "_name", Typing.typed(value));
     }
-    List<Term> elements = cast.type().array() && !readsCatalog() ? ArrayTerms.elements(cast) : null;
+    List<Term> elements = cast.type().array() ? ArrayTerms.elements(cast) : null;
     if (elements != null) {
       return elements.isEmpty()
           ? new Expr.Literal(
@@ -109,10 +118,7 @@ record Introspection(TermBinder terms) {
     }
     List<Integer> digits = cast.type().modifiers();
     Kind element = cast.type().array() && digits.isEmpty() ? Types.kind(target) : null;
-    Expr array =
-        element == null || readsCatalog()
-            ? null
-            : ArrayCasts.lossless(terms.bind(operand), element);
+    Expr array = element == null ? null : ArrayCasts.lossless(terms.bind(operand), element);
     if (array != null) {
       return array;
     }
@@ -134,6 +140,35 @@ record Introspection(TermBinder terms) {
     return Typing.cast(terms.bind(operand), type);
   }
 
+  /** A text column that is cast to an array of this kind becomes one, unless it is a vector. */
+  Expr asArray(Term.Name name, Expr column, @Nullable Kind element) {
+    return !standsIn(column) || element == null || VECTOR_COLUMNS.contains(name.column())
+        ? column
+        : converted(column, element);
+  }
+
+  private static Expr converted(Expr array, Kind element) {
+    Type from = array.type().element();
+    if (from != null && !from.kind().isText() && !element.isText()) {
+      Expr lossless = ArrayCasts.lossless(array, element);
+      if (lossless == null) {
+        throw unsupported();
+      }
+      return lossless;
+    }
+    return new Expr.Call(ArrayCasts.CAST, List.of(Typing.typed(array)), Type.arrayOf(element));
+  }
+
+  /** Whether it is to be read as one of the catalog's arrays. */
+  boolean standsIn(Expr array) {
+    return readsCatalog() && array.type().element() == null;
+  }
+
+  /** One of the catalog's arrays as the array of numbers that it is taken for. */
+  Expr numbers(Expr array) {
+    return converted(apply("_braced", array), Kind.INT4);
+  }
+
   private static boolean isName(Expr value) {
     return value.type().kind().isText();
   }
@@ -141,10 +176,9 @@ record Introspection(TermBinder terms) {
   /** An expression that makes or reads an array. */
   Expr array(Term term) {
     if (term instanceof Term.ArrayOf(QuerySyntax query)) {
-      Expr array = terms.bind(ArrayTerms.aggregated(query));
-      return readsCatalog() ? Typing.cast(array, Type.TEXT) : array;
+      return terms.bind(ArrayTerms.aggregated(query));
     }
-    if (!readsCatalog() && term instanceof Term.Array(List<Term> elements) && !elements.isEmpty()) {
+    if (term instanceof Term.Array(List<Term> elements) && !elements.isEmpty()) {
       return Typing.call("array", terms.bindAll(elements));
     }
     if (!readsCatalog() && term instanceof Term.Subscript(Term array, Term index)) {
@@ -186,15 +220,19 @@ record Introspection(TermBinder terms) {
     }
     Term first = call.arguments().getFirst();
     return switch (call.name()) {
-      case "array_agg" -> aggregate(call, first);
-      case "array_to_string" ->
-          apply("_joined", terms.bind(first), terms.bind(call.arguments().getLast()));
+      case "array_to_string" -> {
+        List<Expr> arguments = terms.bindAll(call.arguments());
+        yield new CallBinder(terms)
+            .apply(standsIn(arguments.getFirst()) ? "_joined" : call.name(), arguments);
+      }
       case "unnest", "_pg_expandarray" -> {
-        if (ArrayTerms.elements(first) != null) {
-          yield null;
+        Expr array = ArrayTerms.elements(first) == null ? terms.bind(first) : null;
+        if (array != null && standsIn(array)) {
+          yield number(apply("_element", array, place(array)));
         }
-        Expr array = terms.bind(first);
-        yield number(apply("_element", array, place(array)));
+        yield array == null || call.name().equals("unnest")
+            ? null
+            : Typing.call("subscript", List.of(array, place(array)));
       }
       case "array_length", "array_lower", "array_upper", "array_remove" -> {
         Expr[] arguments = terms.bindAll(call.arguments()).toArray(Expr[]::new);
@@ -203,6 +241,9 @@ record Introspection(TermBinder terms) {
       }
       case "generate_subscripts" -> {
         Expr array = terms.bind(first);
+        if (!standsIn(array)) {
+          yield place(array);
+        }
         Expr before = Exprs.call("-", place(array), Expr.Literal.of(1, Type.INT4));
         yield Exprs.call("+", before, apply("_first_index", array));
       }
@@ -210,38 +251,30 @@ record Introspection(TermBinder terms) {
     };
   }
 
-  private Expr aggregate(Call call, Term element) {
-    List<Term> arguments = List.of(Call.of("_quoted", element), new Term.Text(","));
-    Term joined =
-        new Call(
-            "string_agg",
-            arguments,
-            call.distinct(),
-            call.order(),
-            false,
-            call.filter(),
-            call.over());
-    Expr opened = Exprs.call("||", Expr.Literal.of("{"), terms.bind(joined));
-    return new Expr.Call("||", List.of(opened, Expr.Literal.of("}")), Type.TEXT_ARRAY);
-  }
-
   /** One row for each element, numbered from 1. All arrays of a select list advance together. */
   private Expr place(Expr array) {
+    Expr one = Expr.Literal.of(1, Type.INT4);
+    Expr count = standsIn(array) ? apply("_count", array) : apply("cardinality", array);
     Expr known = terms.block().rowFunction();
-    if (known != null) {
+    if (known == null) {
+      RelVariables variables = terms.block().statement().variables();
+      Expr.Ref place = variables.fresh(Type.INT4);
+      Rel places =
+          new Rel.Expand(
+              Rel.unit(),
+              "generate_series",
+              List.of(one, count, one),
+              place,
+              variables.fresh(Type.INT8));
+      return terms.block().want(new Block.Each(places, place), Type.INT4);
+    }
+    if (terms.block().wanted(known) instanceof Block.Each(Rel.Expand series, Expr _)
+        && series.arguments().getFirst().equals(one)
+        && series.arguments().getLast().equals(one)
+        && (standsIn(array) || series.arguments().get(1).equals(count))) {
       return known;
     }
-    Expr one = Expr.Literal.of(1, Type.INT4);
-    Expr.Ref place = terms.block().statement().variables().fresh(Type.INT4);
-    Rel places =
-        new Rel.Expand(
-            Rel.unit(),
-            "generate_series",
-            List.of(one, Expr.Literal.of(MAX_ELEMENTS, Type.INT4), one),
-            place,
-            terms.block().statement().variables().fresh(Type.INT8));
-    Expr within = Exprs.call("<=", place, apply("_count", array));
-    return terms.block().want(new Block.Each(new Rel.Filter(places, within), place), Type.INT4);
+    throw Tokens.unsupported("a set-returning function other than one in a select list or FROM");
   }
 
   private static Expr number(Expr element) {

@@ -65,9 +65,7 @@ public final class Planner {
     List<Expr> outputs = Expr.map(bound.outputs(), Typing::typed);
     Rel rel = PushDown.rewrite(bound.rel(), outputs, statement.variables(), schemas.tableRows());
     Plan plan = new Lowering(statement.variables()).plan(rel, outputs);
-    if (!statement.readsCatalog()) {
-      Typing.checkArrays(plan);
-    }
+    Typing.checkArrays(plan, statement.readsCatalog());
     List<Field> fields = new ArrayList<>();
     for (int i = 0; i < outputs.size(); i++) {
       fields.add(new Field(bound.names().get(i), outputs.get(i).type(), false));

@@ -121,13 +121,17 @@ final class QueryBinder {
   Bound values(List<List<Term>> written, Scope scope) {
     Block block = new Block(statement);
     TermBinder terms = new TermBinder(block, scope, "VALUES");
-    List<List<Expr>> rows = written.stream().map(terms::bindAll).toList();
-    int width = rows.getFirst().size();
-    if (rows.stream().anyMatch(row -> row.size() != width)) {
+    return values(block, written.stream().map(terms::bindAll).toList());
+  }
+
+  /** Supplies what the rows want from this block, and leaves what they want from another. */
+  Bound values(Block block, List<List<Expr>> bound) {
+    int width = bound.getFirst().size();
+    if (bound.stream().anyMatch(row -> row.size() != width)) {
       throw SqlErrors.syntax("VALUES lists must all be the same length");
     }
-    List<Type> types = commonTypes(rows);
-    rows = rows.stream().map(row -> coerce(row, types)).toList();
+    List<Type> types = commonTypes(bound);
+    List<List<Expr>> rows = bound.stream().map(row -> coerce(row, types)).toList();
     List<Ref> columns = variables.fresh(types);
     Rel rel;
     if (rows.stream()
@@ -141,10 +145,26 @@ final class QueryBinder {
         List<Expr> values = Expr.map(row, stage::take);
         branches.add(new Rel.Branch(stage.rel(), values));
       }
-      rel = new Rel.Union(branches, columns);
+      rel = inWrittenOrder(new Rel.Union(branches, columns));
     }
     List<String> names = IntStream.rangeClosed(1, width).mapToObj(i -> "column" + i).toList();
     return new Bound(rel, List.copyOf(columns), names);
+  }
+
+  /** Rows that are computed for each outer row keep their order only if they carry their place. */
+  private Rel inWrittenOrder(Rel.Union rows) {
+    if (rows.branches().size() == 1 || rows.free().isEmpty()) {
+      return rows;
+    }
+    List<Rel.Branch> branches = new ArrayList<>();
+    for (Rel.Branch row : rows.branches()) {
+      List<Expr> values = Rel.concat(row.values(), List.of(Exprs.bigint(branches.size())));
+      branches.add(new Rel.Branch(row.input(), values));
+    }
+    Ref place = variables.fresh(Type.INT8);
+    return new Rel.Sort(
+        new Rel.Union(branches, Rel.concat(rows.variables(), List.of(place))),
+        List.of(new SortKey(place, false, false)));
   }
 
   private static List<Type> commonTypes(List<List<Expr>> rows) {

@@ -1,5 +1,6 @@
 package winnow.query.sql;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -45,9 +46,12 @@ final class RowFunctions {
     if (view != null) {
       return new QueryBinder(statement).bind(view, Scope.EMPTY).computed(statement.variables());
     }
-    Bound rows = rows(function.call());
+    Bound rows = rows(function.call(), function.ordinality());
     if (!function.ordinality()) {
-      return new Bound(rows.rel(), rows.outputs(), List.of(name));
+      return new Bound(rows.rel(), List.of(rows.outputs().getFirst()), List.of(name));
+    }
+    if (rows.outputs().size() > 1) {
+      return new Bound(rows.rel(), rows.outputs(), List.of(name, "ordinality"));
     }
     if (rows.rel() instanceof Rel.Expand expand) {
       return new Bound(
@@ -61,41 +65,58 @@ final class RowFunctions {
         List.of(name, "ordinality"));
   }
 
-  Bound rows(Term.Call call) {
-    if (NAMES.contains(call.name()) && !call.name().equals("unnest")) {
+  /** The first output is the value. Those of a written array may have their place as a second. */
+  Bound rows(Term.Call call, boolean numbered) {
+    if (!NAMES.contains(call.name())) {
+      return new QueryBinder(statement).values(List.of(List.of(call)), scope);
+    }
+    List<Term> values =
+        call.name().equals("unnest") && call.arguments().size() == 1
+            ? ArrayTerms.elements(call.arguments().getFirst())
+            : null;
+    if (values == null) {
       return expand(call);
     }
-
-    List<Term> values = List.of(call);
-    if (call.name().equals("unnest")) {
-      values =
-          call.arguments().size() == 1 ? ArrayTerms.elements(call.arguments().getFirst()) : null;
-      if (values == null && statement.readsCatalog()) {
-        return new QueryBinder(statement)
-            .bind(QuerySyntax.select(call), scope)
-            .computed(statement.variables());
-      }
-      if (values == null) {
-        return expand(call);
-      }
-      if (values.isEmpty()) {
-        if (!(call.arguments().getFirst() instanceof Term.Cast(Term _, Term.TypeName type))) {
-          throw Tokens.unsupported("unnest of an empty array without a type");
-        }
-        Term none = new Term.Cast(new Term.Null(), Term.TypeName.of(type.name()));
-        Bound one = new QueryBinder(statement).values(List.of(List.of(none)), scope);
-        return new Bound(new Rel.Filter(one.rel(), Expr.Literal.FALSE), one.outputs(), one.names());
-      }
+    if (!values.isEmpty()) {
+      return written(values, numbered);
     }
-    return new QueryBinder(statement).values(values.stream().map(List::of).toList(), scope);
+    if (!(call.arguments().getFirst() instanceof Term.Cast(Term _, Term.TypeName type))) {
+      throw Tokens.unsupported("unnest of an empty array without a type");
+    }
+    Term none = new Term.Cast(new Term.Null(), Term.TypeName.of(type.name()));
+    Bound one = new QueryBinder(statement).values(List.of(List.of(none)), scope);
+    return new Bound(new Rel.Filter(one.rel(), Expr.Literal.FALSE), one.outputs(), one.names());
+  }
+
+  /** Each place is a constant, since neither a union's branches nor ties keep an order. */
+  private Bound written(List<Term> values, boolean numbered) {
+    Block block = new Block(statement);
+    List<Expr> elements = binder(block).bindAll(values);
+    if (elements.stream().anyMatch(element -> element.type().element() != null)) {
+      throw Tokens.unsupported("an array of arrays");
+    }
+    List<List<Expr>> rows = new ArrayList<>();
+    for (Expr element : elements) {
+      rows.add(numbered ? List.of(element, Exprs.bigint(rows.size() + 1L)) : List.of(element));
+    }
+    return new QueryBinder(statement).values(block, rows);
+  }
+
+  private TermBinder binder(Block block) {
+    return selectList != null ? selectList : new TermBinder(block, scope, "functions in FROM");
   }
 
   private Bound expand(Term.Call call) {
     Block block = new Block(statement);
     SelectStage stage = new SelectStage(block, Rel.unit());
-    TermBinder terms =
-        selectList != null ? selectList : new TermBinder(block, scope, "functions in FROM");
-    List<Expr> written = Expr.map(terms.bindAll(call.arguments()), stage::take);
+    TermBinder terms = binder(block);
+    List<Expr> written = terms.bindAll(call.arguments());
+    Introspection catalog = new Introspection(terms);
+    if (call.name().equals("unnest")) {
+      written =
+          Expr.map(written, array -> catalog.standsIn(array) ? catalog.numbers(array) : array);
+    }
+    written = Expr.map(written, stage::take);
     return switch (call.name()) {
       case "generate_series" -> expand(stage.rel(), call.name(), series(written));
       case "unnest" -> unnest(stage.rel(), written);

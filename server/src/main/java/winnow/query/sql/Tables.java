@@ -126,7 +126,9 @@ final class Tables {
     }
     QuerySyntax query = new QueryParser(new Tokens(view.sql())).statement();
     Bound rows =
-        new QueryBinder(statement).bind(query, scope.inside(view)).computed(statement.variables());
+        statement
+            .apart(() -> new QueryBinder(statement).bind(query, scope.inside(view)))
+            .computed(statement.variables());
     Rel rel =
         view.zone() == null
             ? rows.rel()

@@ -340,6 +340,7 @@ CREATE FUNCTION _regnamespace_name(namespace) RETURN
 
 CREATE FUNCTION _elements(list) RETURN
   CASE WHEN $1 LIKE '{%' THEN btrim($1, '{}') ELSE replace($1, ' ', ',') END;
+CREATE FUNCTION _braced(list) RETURN '{' || _elements($1) || '}';
 CREATE FUNCTION _first_index(list) RETURN ($1 LIKE '{%')::int;
 CREATE FUNCTION _element(list, place) RETURN
   nullif(split_part(_elements($1), ',', CASE WHEN $2 > 0 THEN $2::int END), '');

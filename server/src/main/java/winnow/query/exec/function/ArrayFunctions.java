@@ -204,10 +204,15 @@ public final class ArrayFunctions {
     return new Expr.Call("array of", List.of(elements), Type.arrayOf(kind));
   }
 
-  /** Refuses a plan that sorts an array, or gives one to a function of text. */
-  public static void check(Plan plan) {
-    plan.children().forEach(ArrayFunctions::check);
-    plan.exprs().forEach(ArrayFunctions::check);
+  /**
+   * Refuses a plan that sorts an array, or gives one to a function of text.
+   *
+   * @param besideText whether an array may equal a text or take its place, as the catalog's are
+   *     text
+   */
+  public static void check(Plan plan, boolean besideText) {
+    plan.children().forEach(child -> check(child, besideText));
+    plan.exprs().forEach(expr -> check(expr, besideText));
     switch (plan) {
       case Plan.Sort sort -> check("ORDER BY", SortKey.values(sort.keys()));
       case Plan.Join join ->
@@ -225,9 +230,15 @@ public final class ArrayFunctions {
     }
   }
 
-  private static void check(Expr expr) {
-    expr.operands().forEach(ArrayFunctions::check);
+  private static void check(Expr expr, boolean besideText) {
+    expr.operands().forEach(operand -> check(operand, besideText));
     switch (expr) {
+      case Expr.Call call
+          when besideText
+              && EQUALITIES.contains(call.function())
+              && Expr.types(call.arguments()).contains(Type.TEXT) -> {}
+      case Expr.Cast cast
+          when besideText && Expr.types(List.of(cast, cast.operand())).contains(Type.TEXT) -> {}
       case Expr.Call call -> check(call.function(), call.arguments());
       case Expr.In in -> check("IN", in.operands());
       case Expr.Cast cast -> {

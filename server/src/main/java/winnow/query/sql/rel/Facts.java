@@ -92,7 +92,24 @@ public final class Facts {
     return switch (rel) {
       case Rel.Sort sort -> sort.keys();
       case Rel.Filter _, Rel.Extend _, Rel.Limit _, Rel.Fence _ -> order(rel.inputs().getFirst());
+      // What is computed for each outer row is sorted or regrouped, which keeps no order of ties.
+      case Rel.Expand expand when expand.input().equals(Rel.unit()) && !expand.free().isEmpty() ->
+          List.of(new SortKey(expand.number(), false, false));
+      case Rel.Join join when join.kind() == JoinKind.INNER && hasAtMostOneRow(join.left()) ->
+          order(join.right());
       default -> List.of();
+    };
+  }
+
+  private static boolean hasAtMostOneRow(Rel rel) {
+    return switch (rel) {
+      case Rel.Aggregate aggregate -> aggregate.keys().isEmpty();
+      case Rel.Filter _, Rel.Extend _ -> hasAtMostOneRow(rel.inputs().getFirst());
+      case Rel.Join join ->
+          join.kind() == JoinKind.INNER
+              && hasAtMostOneRow(join.left())
+              && hasAtMostOneRow(join.right());
+      default -> rel.equals(Rel.unit());
     };
   }
 

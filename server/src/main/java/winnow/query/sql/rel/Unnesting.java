@@ -314,7 +314,14 @@ final class Unnesting {
         new Rel.Join(JoinKind.LEFT, rows, grouped, Expr.and(groups.conditions())), counts);
   }
 
-  private Lifted window(Rel.Window window) {
+  /** Row numbers without an order follow that of the input, whose sort is not lifted. */
+  private Lifted window(Rel.Window written) {
+    boolean follows =
+        written.order().isEmpty()
+            && written.calls().stream().allMatch(call -> call.value().equals(Exprs.rowNumber()));
+    List<SortKey> order = follows ? Facts.order(written.input()) : written.order();
+    Rel.Window window =
+        new Rel.Window(written.input(), written.partition(), order, written.calls());
     Keyed input = keyedInput(window);
     Rel.Window local = (Rel.Window) window.map(_ -> input.rel(), input::local);
     List<Expr> partition = Rel.concat(input.keys(), local.partition());
