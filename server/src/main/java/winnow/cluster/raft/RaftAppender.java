@@ -215,16 +215,20 @@ final class RaftAppender extends LogAppenderBase {
             });
   }
 
-  private void install(SnapshotInfo snapshot) throws IOException {
+  void install(SnapshotInfo snapshot) throws IOException {
     // Ratis would send this leader's latest voters, which the follower's log does not have yet.
     LogEntryProto voters =
         machine.snapshots().configurationAt(new LogEnd(snapshot.getTerm(), snapshot.getIndex()));
     FollowerInfo follower = getFollower();
     for (InstallSnapshotRequestProto chunk :
         newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
+      // It would also send the latest term that it has heard of, which may be another leader's.
       InstallSnapshotReplyProto reply =
           rpc.installSnapshot(
-              chunk.toBuilder().setLastRaftConfigurationLogEntryProto(voters).build());
+              chunk.toBuilder()
+                  .setLeaderTerm(term)
+                  .setLastRaftConfigurationLogEntryProto(voters)
+                  .build());
       noteAnswer();
       if (reply.getResult() == InstallSnapshotResult.ALREADY_INSTALLED) {
         break;

@@ -3,6 +3,7 @@ package winnow.cluster.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static winnow.cluster.raft.TestCluster.await;
 import static winnow.cluster.raft.TestCluster.write;
 
@@ -11,8 +12,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -94,6 +101,41 @@ class LeadershipTest {
       cluster.isolate(woken);
 
       assertThat(write(cluster.others(woken).getFirst(), 1)).isGreaterThan(before);
+    }
+  }
+
+  /** In that same moment, a follower's thread may be about to send a snapshot. */
+  @Test
+  void aDeposedLeadersSnapshotDoesNotClaimTheLaterTerm() throws Exception {
+    try (TestCluster cluster =
+        new TestCluster(folder, 3, 1, Map.of("ledger.snapshot_entries", "10"))) {
+      TestNode leader = cluster.leader();
+      write(leader, 40);
+      var division = (RaftServer.Division) field(leader.ledger().server(), "division");
+      await("a snapshot", () -> division.getStateMachine().getLatestSnapshot() != null);
+      Object office = ((AtomicReference<?>) field(field(division, "role"), "leaderState")).get();
+      var running = (LogAppender) ((Iterable<?>) field(office, "senders")).iterator().next();
+      var rpc = (LinkRpc) field(leader.ledger().server(), "rpc");
+      var appender =
+          (RaftAppender) rpc.newLogAppender(division, (LeaderState) office, running.getFollower());
+      List<byte[]> sent = new CopyOnWriteArrayList<>();
+      cluster.mute(
+          (_, message) -> {
+            if (message instanceof RaftCall call && call.kind() == RaftCall.Kind.SNAPSHOT) {
+              sent.add(call.request());
+            }
+            return false;
+          });
+      long own;
+      synchronized (division) {
+        own = ((AtomicLong) field(field(division, "state"), "currentTerm")).getAndIncrement();
+        // The follower may refuse it.
+        var _ =
+            catchThrowable(() -> appender.install(division.getStateMachine().getLatestSnapshot()));
+      }
+
+      assertThat(InstallSnapshotRequestProto.parseFrom(sent.getFirst()).getLeaderTerm())
+          .isEqualTo(own);
     }
   }
 
